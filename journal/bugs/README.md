@@ -189,6 +189,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G77](G77-past-the-pole.md): A world could reach past the pole
 - [G78](G78-parquet-loads.md): A Parquet load took infinity for an empty cell
 - [G79](G79-negative-numbers-in-python.md): Python raised a plain `ValueError` for a negative tick or region
+- [G80](G80-init-destroyed-what-it-had-not-made.md): `baton init` destroyed files that it had not made
+- [G81](G81-two-stray-quotation-marks.md): An open quotation mark still dropped rows if another came below it
+- [G82](G82-empty-rows.md): A spreadsheet's empty row was refused
+- [G83](G83-a-name-in-hex.md): A Parquet load gave entities their names in hex
 
 ## Members and the clock
 

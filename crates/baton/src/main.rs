@@ -11,6 +11,7 @@ mod order;
 mod own_server;
 mod parse;
 mod recording_path;
+mod staging;
 mod view;
 mod world_path;
 

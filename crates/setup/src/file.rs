@@ -10,8 +10,8 @@ use std::{
 
 use tempfile::NamedTempFile;
 
-/// How the name of a file or folder begins until it is whole. One that a crash leaves can be deleted.
-pub const UNFINISHED: &str = ".unfinished-";
+/// How the name of a file begins until it is whole. One that a crash leaves can be deleted.
+const UNFINISHED: &str = ".unfinished-";
 
 /// Shown as `world.toml:12: region.3.servers: gives one agency two seats`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -23,7 +23,7 @@ mod world_file;
 pub use card::*;
 pub use csv_file::*;
 pub use draft::*;
-pub use file::{FileError, NewFile, Readers, UNFINISHED};
+pub use file::{FileError, NewFile, Readers};
 pub use folder::*;
 pub use key_file::*;
 pub use link_load::*;

@@ -1,19 +1,11 @@
 //! `baton init`.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    io,
-    path::{Path, PathBuf},
-    process::ExitCode,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use baton_protocol::{AgencyId, Party, World};
-use baton_setup::{Card, UNFINISHED, WorldFolder};
+use baton_setup::{Card, WorldFolder};
 use clap::value_parser;
-use tempfile::TempDir;
 
 use super::init_disks::init_disk;
 use crate::{
@@ -22,8 +14,8 @@ use crate::{
     output::Output,
     own_server::OwnServer,
     parse,
+    staging::Staging,
     view::WorldView,
-    world_path::new_folder,
 };
 
 /// Make a whole world for this machine: its file, everyone's keys and every server's disk
@@ -65,18 +57,11 @@ impl Init {
         let servers = self.servers.unwrap_or(agencies);
         let room = self.port.checked_add(servers.saturating_sub(1)).is_some();
         ensure!(room, "there are not {servers} ports from {} on", self.port);
-        sweep_unfinished(&self.folder)?;
-        new_folder(&self.folder)?;
         let owners = Vec::from_iter((0..servers).map(|server| AgencyId(server % agencies)));
         let draft = self.blueprint.draft(&owners, self.population)?;
 
-        // The files are made in a folder of their own, so that a failure deletes nothing else.
-        fs::create_dir_all(&self.folder).with_context(|| self.folder.display().to_string())?;
-        let unfinished = TempDir::with_prefix_in(UNFINISHED, &self.folder)?;
-        let in_use = File::open(&unfinished)?;
-        // Where there are no locks, nothing is swept either.
-        _ = in_use.lock();
-        let staged = WorldFolder::new(unfinished.path());
+        let staging = Staging::begin(&self.folder)?;
+        let staged = staging.folder();
         let enrol = |agency: u16| {
             let name = format!("agency-{agency}").parse().expect("a plain name");
             let own = (agency..servers).step_by(agencies.into());
@@ -91,10 +76,7 @@ impl Init {
         for server in world.edition().server_ids() {
             init_disk(&OwnServer::in_folder(&world, &staged, server)?)?;
         }
-        for entry in fs::read_dir(&unfinished)?.collect::<Result<Vec<_>, _>>()? {
-            fs::rename(entry.path(), self.folder.join(entry.file_name()))?;
-        }
-        File::open(&self.folder)?.sync_all()?;
+        staging.finish()?;
         self.output.show(&WorldView::new(&world))?;
         Ok(ExitCode::SUCCESS)
     }
@@ -113,16 +95,4 @@ impl Init {
         }
         loads.install(loads.make_genesis(world)?, folder)
     }
-}
-
-/// Deletes what a run that was killed has left, if the folder has nothing else.
-fn sweep_unfinished(folder: &Path) -> Result<()> {
-    let entries = fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let Ok([left]) = entries.as_deref() else { return Ok(()) };
-    let is_staged =
-        left.file_name().to_string_lossy().starts_with(UNFINISHED) && left.file_type()?.is_dir();
-    if is_staged && File::open(left.path())?.try_lock().is_ok() {
-        fs::remove_dir_all(left.path()).with_context(|| left.path().display().to_string())?;
-    }
-    Ok(())
 }

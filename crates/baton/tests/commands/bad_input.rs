@@ -1,6 +1,8 @@
 //! Each mistake gets a plain message and a non-zero exit.
 
-use std::{fs, net::TcpListener, path::PathBuf, process::Command};
+use std::{
+    fs, io::Write, net::TcpListener, os::unix::fs::symlink, path::PathBuf, process::Command, thread,
+};
 
 use crate::{
     servers::Servers,
@@ -141,6 +143,32 @@ fn an_init_that_is_interrupted_can_be_run_again_and_one_that_is_at_work_is_left_
 }
 
 #[test]
+fn init_deletes_no_folder_that_merely_looks_unfinished() {
+    let shell = Shell::new();
+    fs::create_dir_all(shell.path("w/.unfinished-drafts")).unwrap();
+    fs::write(shell.path("w/.unfinished-drafts/plan.txt"), "ours").unwrap();
+    shell.fails("init w", "is not empty");
+    fs::create_dir(shell.path("v")).unwrap();
+    symlink("../w/.unfinished-drafts", shell.path("v/.unfinished-baton-init")).unwrap();
+    shell.fails("init v", "is not empty");
+    assert!(shell.path("w/.unfinished-drafts/plan.txt").exists());
+}
+
+#[test]
+fn init_replaces_no_file_that_came_while_it_was_at_work() {
+    let shell = Shell::new();
+    assert!(Command::new("mkfifo").arg(shell.path("slow.geojson")).status().unwrap().success());
+    thread::scope(|scope| {
+        scope.spawn(|| shell.fails("init w --load agency-0=slow.geojson", "already exists"));
+        let mut writer = fs::File::options().write(true).open(shell.path("slow.geojson")).unwrap();
+        fs::write(shell.path("w/world.toml"), "ours").unwrap();
+        writer.write_all(br#"{"features": []}"#).unwrap();
+    });
+    assert_eq!(fs::read_to_string(shell.path("w/world.toml")).unwrap(), "ours");
+    assert_eq!(fs::read_dir(shell.path("w")).unwrap().count(), 1);
+}
+
+#[test]
 fn a_world_may_not_reach_past_the_pole_or_round_it() {
     let shell = Shell::new();
     shell.fails("init w --origin 0,85 --size 1000x600000", "past the pole");
@@ -162,6 +190,34 @@ fn an_open_quotation_mark_does_not_swallow_the_rows_below_it() {
     }
     write(["\"Wind,\nand a \"\"gale\"\"\"", "2\" of rain"]);
     assert_eq!(shell.json("inject e.csv --report")["rows"][1]["description"], "2\" of rain");
+}
+
+#[test]
+fn an_open_quotation_mark_is_found_whatever_marks_follow_it_and_however_lines_end() {
+    let shell = with_world("");
+    for end in ["\n", "\r\n", "\r"] {
+        let write = |[first, second]: [&str; 2]| {
+            let rows = format!("1,5,close 0 fire,,{first}\n2,5,close 0 fire,{second}\n");
+            let list = format!("number,time,command,note,description\n{rows}");
+            fs::write(shell.path("e.csv"), list.replace('\n', end)).unwrap();
+        };
+        for second in [",2\" of rain", ",\"Rain", ",Rain", ",\"\""] {
+            write(["\"Wind", second]);
+            shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
+        }
+        write(["\"Wind,\nand a \"\"gale\"\"\n\" ", "2\" of rain,\"Rain,\nand hail\""]);
+        assert_eq!(shell.json("inject e.csv --report")["rows"][1]["number"], "2");
+    }
+}
+
+#[test]
+fn the_empty_rows_of_a_spreadsheet_are_skipped() {
+    let shell = with_world("");
+    let list = "number,time,command\n1,5,close 0 fire\n,,\n \n2,6,close 0 fire\n,,\n";
+    fs::write(shell.path("e.csv"), list).unwrap();
+    assert_eq!(shell.json("inject e.csv --report")["rows"][1]["number"], "2");
+    fs::write(shell.path("p.csv"), ",\nx_m,y_m\n1,2\n,\n3,\n").unwrap();
+    shell.fails("init w --population-file p.csv", "p.csv:5: y_m");
 }
 
 #[test]
