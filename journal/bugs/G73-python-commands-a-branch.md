@@ -12,3 +12,5 @@ went to the branch, where the parent's later ids are issued again to other entit
 **Cost.** After such a restart a program must connect again.
 
 **Tests.** `test_a_connection_to_a_parent_does_not_command_its_branch`.
+
+**Attacked.** A connection goes on through a restart of its gateway on the same world (`test_a_connection_outlasts_a_restart_of_its_gateway`).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_world_may_not_reach_past_the_pole_or_round_it`.
+
+**Attacked.** Worlds with the origins and grids of the documents are still made, and so are the largest size, a world across the date line and ones at 85 degrees north and south. The test fails without the fix.

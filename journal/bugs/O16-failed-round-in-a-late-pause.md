@@ -15,4 +15,4 @@ The block is then proposed again like any other with a polka. No other block can
 **Tests.** `a_block_that_was_precommitted_in_a_round_that_failed_is_committed_in_a_late_pause`, `a_late_pause_finishes_a_block_whichever_replica_precommitted_it_and_whatever_round_0_lacks`,
 and for a pause that came in time, `a_block_without_a_polka_starts_no_rounds_in_a_pause`.
 
-**Attacked.** By reading only. In a pause a replica prevotes before a block's time only if that very block has a polka, and the first polka needs f+1 honest replicas that saw its time come, so no other tick is committed. An outage stops the schedule as a pause does. A liar that keeps the last prevote back can choose when in the pause that one block is committed.
+**Attacked.** First by reading. In a pause a replica prevotes before a block's time only if that very block has a polka, and the first polka needs f+1 honest replicas that saw its time come, so no other tick is committed. An outage stops the schedule as a pause does. A liar that keeps the last prevote back can choose when in the pause that one block is committed. A script tried all 729 ways to hand out the liar's two votes, most with a cut link or a restart (`a_late_pause_finishes_a_precommitted_block_whatever_the_liar_tells_each_mate` keeps a sample). At least two honest replicas always committed the block, and nobody's reach stayed ahead of its commits. In 31 the third lacked the block until the resume.

@@ -17,4 +17,4 @@ The four seeds recover in 4.1 to 4.6 s.
 **Tests.** `a_backlog_is_soon_cleared_though_the_leader_holds_every_list_for_some_ticks`, and seed 1000075000045.
 
 **Attacked.** After an outage, a leader held every list of a backlog of 5,000 for up to 1.5 s. No command was answered twice, and with default quotas holds of 0.3 and 0.55 s cleared it in 3 and 10 s.
-The cost above falls hardest on a small budget, whose first window is small: at 20 KB a second, holds of 0, 0.3 and 0.55 s took 1, 30 and 105 s.
+The cost above falls hardest on a small budget, whose first window is small: at 20 KB a second, holds of 0, 0.3 and 0.55 s took 1, 30 and 105 s. A leader that changed between two holds of 0 to 1.5 s, every 1 to 40 ticks, did no better than one that kept to 0.55 s: over half of 10,000 commands were answered in 10 s, and none twice.

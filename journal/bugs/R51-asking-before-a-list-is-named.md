@@ -15,4 +15,4 @@ Every server that was asked also charged the agency for [R9](R9-replica-stays-be
 
 **Tests.** `a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back`, `a_liar_that_asks_for_every_list_leaves_an_agency_half_a_megabyte_a_second`.
 
-**Attacked.** By reading only, and nothing was found. A list stays named after its block has failed, so requests for it count until a block holds it or it expires, but that needs a failed round first.
+**Attacked.** By reading, nothing was found. A list stays named after its block has failed, so requests for it count until a block holds it or it expires, but that needs a failed round first. In runs, a liar that voted and asked for the newest two lists or for all, of up to 60 KB, left 98 in a hundred answered with no wait. So did a silent one that asked for two or three of up to 20 KB.
