@@ -246,6 +246,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M90](M90-built-on-and-failed.md): A change of the clock was said to have failed, though a later one was built on it
 - [M91](M91-a-rival-moves-the-horizon.md): Taking a lower rival freed servers from their pledges
 - [M92](M92-lost-on-one-side.md): A change of the clock that had lost on one side of a split was said to have failed
+- [M93](M93-a-pledge-for-step-0.md): A liar's pledge for step 0 halted a region
 
 ## Recovery
 

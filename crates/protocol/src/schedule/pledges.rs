@@ -78,9 +78,12 @@ impl Pledges {
     /// before, and so on, down to the first step or through f+2 servers. So liars cannot take one
     /// honest server far, and a mate that is not among the top f+1 can always add one more stair.
     pub fn allowed_step(&self, world: &World, roster: &[ServerId]) -> u32 {
-        let mut steps = Vec::from_iter(roster.iter().filter_map(|it| self.last_step(*it)));
+        // A pledge for an earlier step counts as none, or a liar could lower the stairs.
+        let floor = Self::FIRST_STEP - 1;
+        let step = |it: &ServerId| self.last_step(*it).unwrap_or_default().max(floor);
+        let mut steps = Vec::from_iter(roster.iter().map(step).chain([floor]));
         steps.sort_unstable();
-        let stairs = steps.into_iter().rev().chain([Self::FIRST_STEP - 1]).take(world.f() + 2);
+        let stairs = steps.into_iter().rev().take(world.f() + 2);
         stairs.zip(0..).map(|(step, below)| step.saturating_add(below)).fold(u32::MAX, u32::min)
     }
 

@@ -448,6 +448,24 @@ fn servers_that_have_pledged_for_different_steps_come_to_name_one() {
     assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
 }
 
+/// Server 2 passes the liar's pledge on with its own, to mates whose region has moved on a step.
+#[test]
+fn a_liars_pledge_for_an_early_step_keeps_no_mate_from_following() {
+    let mut council = Council::new();
+    let mut news = kept_pause(&council);
+    show(&mut council, 2, &news);
+    run_informing(&mut council, 100, &[]);
+    let Fixture { world, server_keys, .. } = &council.fixture;
+    let key = &server_keys[usize::from(LIAR)];
+    news.pledges = Pledges::for_step(ServerId(LIAR), key, world, (news.holds, HOME), 0);
+    show(&mut council, 2, &news);
+    run_informing(&mut council, 10_000, &[]);
+    council.switch_off(LIAR);
+    council.run_ms(30_000);
+    let reached = council.replica(0, HOME).tick;
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))], "it has stopped at tick {reached}");
+}
+
 /// Servers 2 and 3 have missed a change of speed, and pledge for a rival that a second director drafts.
 #[test]
 fn taking_a_lower_rival_frees_no_server_from_its_pledge() {
