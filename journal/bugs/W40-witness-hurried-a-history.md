@@ -13,3 +13,5 @@ It must then say `ok` within 20 s of the step, which is the bound of every other
 **Cost.** A server that has rejoined now has 12 s more for its history. No promise gives that a bound of 8 s.
 
 **Tests.** The self-test's `stay_out_of_one_group_after_a_step`, `answer_nothing_after_a_step` and `fetch_no_history_in_a_pause`. The old check had none.
+
+**Attacked.** A second reader finds it as strict as promise 33, which asks that the server catches up and rejoins, and names no time. Voting is still due after 8 s, and `ok` within the 20 s of promise 30.

@@ -12,3 +12,5 @@ The round `resume_a_watch` demands the same without that excuse, of the other ga
 **Cost.** Records from before this cannot be judged again.
 
 **Tests.** The self-test's `keep_a_table_without_a_cursor` and `reset_a_watch_that_gave_its_cursor`.
+
+**Attacked.** A second reader finds that it only adds complaints: the older check of promise 25 is unchanged, and the excuse for a reset holds only where a region lacked its quorum or its ticks.

@@ -282,7 +282,7 @@ def lose_too_many_disks(stage, rng, outage_s=0):
 # The members
 
 
-def _amend(stage, agency, change, first_try=None, options=""):
+def _amend(stage, agency, change, first_try=None):
     """Drafts an amendment, has every agency sign it, and has it enacted.
 
     `first_try` is given the signed file, to submit it in a way of its own.
@@ -298,9 +298,7 @@ def _amend(stage, agency, change, first_try=None, options=""):
     if first_try:
         first_try(file)
     stage.eventually(
-        48,
-        f"enactment of `{change}`",
-        lambda: stage.operate(f"amend submit {file} --no-wait {options}").ok,
+        48, f"enactment of `{change}`", lambda: stage.operate(f"amend submit {file} --no-wait").ok
     )
     stage.record.add("amendment", change=change)
 
@@ -329,12 +327,10 @@ def any_but_the_first(stage, rng):
     return rng.choice(stage.world.servers[1:])
 
 
-def begin_to_replace(stage, leaver, options=""):
+def begin_to_replace(stage, leaver):
     """Has the amendment enacted, and gives the newcomer, which has just been started."""
     port, key = next(stage.world.ports), stage.world.next_key(leaver.agency)
-    _amend(
-        stage, leaver.agency, f"replace {leaver.number} --address 127.0.0.1:{port}", options=options
-    )
+    _amend(stage, leaver.agency, f"replace {leaver.number} --address 127.0.0.1:{port}")
     return _start_newcomer(stage, leaver.agency, key, port)
 
 

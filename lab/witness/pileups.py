@@ -32,8 +32,7 @@ def lie_through_an_amendment(stage, rng):
     leaver = liar if liar.number and rng.random() < 0.4 else leaver
     stage.calm.wait()
     with lying(stage, liar, rng.choice(LIES)):
-        # `submit` twice waits out its timeout for a server that is silent.
-        operations.begin_to_replace(stage, leaver, options="--timeout 3")
+        operations.begin_to_replace(stage, leaver)
         time.sleep(6)
     operations.await_whole(stage)
     leaver.retire()

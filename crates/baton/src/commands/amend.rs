@@ -29,6 +29,8 @@ use crate::{
 const GLANCE: Duration = Duration::from_millis(250);
 /// A group that has a quorum commits a block well within this time.
 const BLOCK_PATIENCE: Duration = Duration::from_secs(3);
+/// A sound server on an ordinary link answers well within this time.
+const BRIEF_SURVEY: Duration = Duration::from_secs(2);
 
 /// Change the servers and their seats while the world runs
 #[derive(clap::Args)]
@@ -122,6 +124,26 @@ impl Amend {
         Ok(reports)
     }
 
+    /// The same, but it does not wait for a few silent servers if the amendment can do without them.
+    fn survey_for(
+        &self,
+        client: &Client,
+        amendment: &Amendment,
+    ) -> Result<Vec<(ServerId, Option<Report>)>> {
+        let (world, mut patience) = (client.world(), BRIEF_SURVEY);
+        while 2 * patience < self.connection.timeout {
+            let reports = client.survey(patience)?;
+            if reports.iter().filter(|(_, report)| report.is_none()).count() <= world.f()
+                && progress::check_quorums(world, amendment, &reports, |_| None).is_ok()
+            {
+                self.connection.folder()?.write_amendments(world)?;
+                return Ok(reports);
+            }
+            patience *= 2;
+        }
+        self.survey(client)
+    }
+
     /// It needs the servers only if the folder lacks the edition that the draft amends.
     fn read(&self, file: &Path) -> Result<(Arc<World>, Draft)> {
         let (mut draft, mut world) = (Draft::read(file)?, self.connection.identity.world()?.0);
@@ -156,7 +178,7 @@ impl Amend {
             draft.seals.extend(copy.seals);
         }
         let (client, amendment) = (self.connection.open()?, draft.amendment.clone());
-        let (world, reports) = (client.world(), self.survey(&client)?);
+        let (world, reports) = (client.world(), self.survey_for(&client, &amendment)?);
         let made = || world.edition_named(amendment.number()).map(Edition::hash);
         if made().is_none() {
             let bill = self.bill(&client, draft, &reports);
@@ -172,8 +194,8 @@ impl Amend {
                 Instant::now() < deadline,
                 OutcomeUnknown(format!(
                     "region {CLERK}, which puts amendments in order, has not enacted it yet, as it \
-                     cannot while the clock stands. It still may: see `baton amend status`, and \
-                     submit it again"
+                     cannot while the clock stands or it waits for the last one's newcomer. It still \
+                     may: see `baton amend status`, and submit it again"
                 ))
             );
             thread::sleep(GLANCE / 10);
@@ -191,10 +213,11 @@ impl Amend {
     fn follow(&self, client: &Client, no_wait: bool) -> Result<()> {
         let world = client.world();
         self.connection.folder()?.write_amendments(world)?;
-        let mut shown = None;
+        let (mut shown, timeout) = (None, self.connection.timeout);
+        let timeout = if no_wait { timeout.min(BRIEF_SURVEY) } else { timeout };
         loop {
             // It is enacted, so we wait on even if no server answers for now.
-            let progress = Progress::new(world, &client.survey(self.connection.timeout)?);
+            let progress = Progress::new(world, &client.survey(timeout)?);
             if shown.as_ref() != Some(&progress) {
                 self.output.show(&progress)?;
             }
