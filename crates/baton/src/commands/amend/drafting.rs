@@ -100,6 +100,19 @@ fn active(edition: &Edition, server: ServerId) -> Result<ServerId> {
     Ok(server)
 }
 
+/// Refuses an amendment that gives a seat to a retired server. Its key may have leaked since, and whoever
+/// has it would vote in its agency's name.
+pub fn check_none_returns(before: &Edition, after: &Edition) -> Result<()> {
+    for server in after.active_servers() {
+        ensure!(
+            !before.is_retired(server),
+            "server {server} is retired, and whoever has its old key would get a seat. A server comes \
+             back only as a new one, with a new key"
+        );
+    }
+    Ok(())
+}
+
 /// Refuses an amendment that adds a server in this agency's name with a key that its folder lacks.
 /// Whoever has that key would get a seat of the agency's, perhaps beside one of its own.
 pub fn check_own_keys(

@@ -10,7 +10,7 @@ use baton_protocol::*;
 use baton_setup::Draft;
 use serde::Serialize;
 
-use super::REFUSED;
+use super::{REFUSED, drafting::check_none_returns};
 use crate::{output::listed, view::agency_name};
 
 #[derive(Serialize)]
@@ -24,10 +24,12 @@ pub struct Wording {
 }
 
 impl Wording {
-    /// Fails for an amendment that could never be enacted. The draft's seals must be true.
+    /// Fails for an amendment that could never be enacted, or that nobody should sign. The draft's seals
+    /// must be true.
     pub fn new(world: &World, Draft { amendment, seals }: &Draft) -> Result<Self> {
         let before = amendment.predecessor(world).context(REFUSED)?;
         let after = amendment.outcome(world).context(REFUSED)?;
+        check_none_returns(before, &after).context(REFUSED)?;
         let signers = BTreeSet::from_iter(seals.keys().copied());
         Ok(Self {
             number: amendment.number(),
