@@ -17,7 +17,7 @@ use baton_region::StandardRules;
 use bytes::Bytes;
 pub use cached_disk::CachedDisk;
 
-use crate::{Config, Disk, Machine, Node, ServerError, init};
+use crate::{Config, Disk, Job, Machine, Node, ServerError, init};
 
 #[derive(Default)]
 pub struct MemoryDisk {
@@ -126,6 +126,27 @@ pub fn start(
         segment_bytes: 1 << 16,
     };
     Node::start(config, at(&fixture.world, now))
+}
+
+/// A server, or `None` while it is switched off.
+pub struct Slot(pub Option<Node>);
+
+impl Machine for Slot {
+    fn peers(&self) -> Vec<ServerId> {
+        self.0.iter().flat_map(Node::peers).collect()
+    }
+
+    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        self.0.iter_mut().for_each(|node| node.handle(now, event.clone(), out));
+    }
+
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        self.0.as_mut().map_or(Ok(Moment::NEVER), |node| node.step(now, out))
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        self.0.as_mut()?.take_job()
+    }
 }
 
 /// Every server of a world, in order.

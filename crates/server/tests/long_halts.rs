@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use baton_group::{Envelope, Message};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
-    Job, Machine, Node, PeerFrame, ServerError,
-    testing::{self, MemoryDisk, TestNet},
+    PeerFrame,
+    testing::{self, MemoryDisk, Slot, TestNet},
 };
 
 /// The first four servers host it. Four others host its neighbour, which keeps the clock running.
@@ -20,33 +20,10 @@ const MISSING: ServerId = ServerId(3);
 const CLIENT: Link = Link::Client { agency: AgencyId(1), connection: 0 };
 const STEP: Duration = Duration::from_millis(100);
 
-/// `None` while the server is switched off.
-struct Switched(Option<Node>);
-
-impl Machine for Switched {
-    fn peers(&self) -> Vec<ServerId> {
-        self.0.iter().flat_map(Node::peers).collect()
-    }
-
-    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
-        if let Some(node) = &mut self.0 {
-            node.handle(now, event, out);
-        }
-    }
-
-    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
-        self.0.as_mut().map_or(Ok(Moment::NEVER), |node| node.step(now, out))
-    }
-
-    fn take_job(&mut self) -> Option<Job> {
-        self.0.as_mut()?.take_job()
-    }
-}
-
 struct Halt {
     fixture: Fixture,
     disks: Vec<Arc<MemoryDisk>>,
-    testnet: TestNet<Switched>,
+    testnet: TestNet<Slot>,
     /// Whether the liar votes against every block, so that round follows round. Otherwise it is silent.
     liar_votes: bool,
 }
@@ -77,7 +54,7 @@ impl Halt {
         let mut testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = disks[server.index()].clone();
             testing::init_disk(&fixture, server, disk.clone());
-            Switched(Some(testing::start(&fixture, server, disk, Moment(0)).unwrap()))
+            Slot(Some(testing::start(&fixture, server, disk, Moment(0)).unwrap()))
         });
         testnet.one_way = Duration::from_millis(15);
         testnet.run_for(Duration::from_secs(5), |_, _, _| {});

@@ -12,35 +12,14 @@ use baton_group::Message;
 use baton_protocol::{testing::Fixture, *};
 use baton_region::StandardRules;
 use baton_server::{
-    Job, Machine, Node, PeerFrame, ServerError,
-    testing::{self, CachedDisk, TestNet},
+    Machine, Node, PeerFrame,
+    testing::{self, CachedDisk, Slot, TestNet},
 };
 
 const CLIENT: Link = Link::Client { agency: AgencyId(0), connection: 0 };
 /// So many drive out of the middle region to each side.
 const TRUCKS: i32 = 40;
 const SLICE: Duration = Duration::from_millis(50);
-
-/// `None` while it is switched off.
-struct Slot(Option<Node>);
-
-impl Machine for Slot {
-    fn peers(&self) -> Vec<ServerId> {
-        self.0.iter().flat_map(Node::peers).collect()
-    }
-
-    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
-        self.0.iter_mut().for_each(|node| node.handle(now, event.clone(), out));
-    }
-
-    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
-        self.0.as_mut().map_or(Ok(Moment::NEVER), |node| node.step(now, out))
-    }
-
-    fn take_job(&mut self) -> Option<Job> {
-        self.0.as_mut()?.take_job()
-    }
-}
 
 struct Storm {
     /// Its world has every amendment that any server has. Each server has a copy of its own.
