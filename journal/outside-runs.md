@@ -173,6 +173,7 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 51e3926 | witness | 10704 | `--seconds 180` | held, 9 rounds |
 | 5e632f5 | the witness of b7cb232 | 9805 | `--seconds 150` | held, 11 rounds |
 | 5e632f5 | witness | 50717 | `--seconds 180` | held, 7 rounds |
+| ac99d110 | witness | 50717 | `--seconds 180`, `submit` with its usual timeout, before a rebase | held, 4 rounds |
 | 5e632f5 | witness | 40704 | `--seconds 180` | held, 11 rounds |
 | 5e632f5 | witness | 50718 | `--seconds 180`, with `--only` for 6 kinds of round, mostly new ones | held, 12 rounds |
 | 5e632f5 | outsider | 9705 | `--duration 60` | held |
