@@ -28,7 +28,10 @@ impl Clock {
     ) -> Standstill {
         let stood = |server: &ServerId| {
             let source = &self.sources[server.index()];
-            let unix_us = source.sample?.hold(now).unix_us;
+            // A pause that was still to come when it answered may have been called off since.
+            let ago_us = (now.steady - source.answered).as_micros() as i64;
+            let then = Now { steady: source.answered, unix_us: now.unix_us.saturating_sub(ago_us) };
+            let unix_us = source.sample?.hold(then).unix_us;
             self.agreement.stands(*server, unix_us).then_some(source.answered)
         };
         let by_quorum = |region| {
