@@ -50,7 +50,7 @@ fn unix_us(now: Moment) -> i64 {
 }
 
 /// What each honest server that is running holds.
-fn clocks(servers: &[Server]) -> impl Iterator<Item = (ServerId, &ClockState)> {
+pub fn clocks(servers: &[Server]) -> impl Iterator<Item = (ServerId, &ClockState)> {
     let honest = servers.iter().filter(|server| !server.repute.has_lied);
     honest.filter_map(|server| Some((server.id, server.honest_node()?.clock())))
 }

@@ -118,6 +118,8 @@ struct Spell {
 pub struct Network {
     dice: Dice,
     servers: usize,
+    /// How many servers of a group may be faulty.
+    f: usize,
     lanes: Vec<Vec<Lane>>,
     host_states: Vec<HostState>,
     inboxes: Vec<Inbox>,
@@ -125,6 +127,8 @@ pub struct Network {
     spells: Vec<Spell>,
     spell_max: Duration,
     pub weather: Vec<Weather>,
+    /// When the last frame arrives that was delayed on its way to or from a client.
+    clients_delayed_until: Moment,
     /// What the liars say is wrong with the frames that they have forged.
     pub forgeries: BTreeMap<Bytes, Forgery>,
     /// Numbers connections.
@@ -135,7 +139,7 @@ impl Network {
     /// `kept` is how long the servers keep history.
     pub fn new(
         mut dice: Dice,
-        servers: usize,
+        (servers, f): (usize, usize),
         clients: usize,
         latency: Duration,
         kept: Duration,
@@ -149,6 +153,7 @@ impl Network {
         Self {
             dice,
             servers,
+            f,
             lanes,
             host_states,
             inboxes,
@@ -156,6 +161,7 @@ impl Network {
             spells,
             spell_max,
             weather: Vec::new(),
+            clients_delayed_until: Moment(0),
             forgeries: BTreeMap::new(),
             count: 0,
         }
@@ -300,8 +306,11 @@ impl Network {
             self.deliver(now + self.lanes[from][to].latency + late, to, event.clone());
         }
         let client = from.max(to).checked_sub(self.servers);
-        if client.is_some_and(|client| client != ROAMER && self.spells[client].is_in_peril) {
-            delay = Duration::ZERO;
+        if let Some(client) = client.filter(|_| !delay.is_zero()) {
+            if self.spares_delays(now, client) {
+                delay = Duration::ZERO;
+            }
+            self.clients_delayed_until = self.clients_delayed_until.max(now + delay);
         }
         if !lost || client.is_some_and(|client| self.spares(now, client)) {
             self.deliver_in_order(now + delay, from, to, event);
@@ -315,10 +324,28 @@ impl Network {
         self.weather.iter().any(|it| matches!(it.trouble, Trouble::Loss(_) | Trouble::Delay(_)))
     }
 
-    /// No frame of a client that is in peril is lost or delayed. So if it loses its place, it does so
-    /// while connected. Delays add up, and can outlast every connection when servers keep restarting.
+    /// Whether a client's frames may still be waiting behind a delayed one, even if the weather is over.
+    pub fn delays_clients(&self, now: Moment) -> bool {
+        now < self.clients_delayed_until
+    }
+
+    /// No frame of a client that is in peril is lost. So if it loses its place, it does so while connected.
     pub fn note_peril(&mut self, client: usize, is_in_peril: bool) {
         self.spells[client].is_in_peril = is_in_peril;
+    }
+
+    /// Delays add up, and can outlast every connection when servers keep restarting. But if no more than
+    /// f servers are delayed, one of the others has each block and is honest, and the client must find it.
+    fn spares_delays(&self, now: Moment, client: usize) -> bool {
+        let host = self.servers + client;
+        let is_delayed = |server: &Host| {
+            let mut delays =
+                self.weather.iter().filter(|it| matches!(it.trouble, Trouble::Delay(_)));
+            delays.any(|it| it.covers(now, host, *server) || it.covers(now, *server, host))
+        };
+        client != ROAMER
+            && self.spells[client].is_in_peril
+            && (0..self.servers).filter(is_delayed).count() > self.f
     }
 
     /// Whether to deliver a frame that would have been lost, because this client needs its
@@ -477,7 +504,7 @@ mod tests {
 
     /// Of 6 s in which every frame is lost, the tenths of a second in which one got through.
     fn spared(client: usize) -> Vec<u64> {
-        let mut network = Network::new(Dice::new(0), 1, ROAMER + 1, ms(1), ms(3_000));
+        let mut network = Network::new(Dice::new(0), (1, 0), ROAMER + 1, ms(1), ms(3_000));
         let (host, everyone) = (1 + client, Hosts::from_iter(0..=1 + ROAMER));
         network.keep_connected(host, ServerId(0));
         network.weather.push(Weather {
@@ -499,8 +526,8 @@ mod tests {
 
     #[test]
     fn a_client_is_spared_delays_only_while_it_is_in_peril() {
-        let is_delayed = |client: usize, is_in_peril| {
-            let mut network = Network::new(Dice::new(0), 1, ROAMER + 1, ms(1), ms(3_000));
+        let is_delayed = |client: usize, is_in_peril, f| {
+            let mut network = Network::new(Dice::new(0), (1, f), ROAMER + 1, ms(1), ms(3_000));
             let (host, everyone) = (1 + client, Hosts::from_iter(0..=1 + ROAMER));
             network.keep_connected(host, ServerId(0));
             network.tend(Moment(0));
@@ -510,10 +537,14 @@ mod tests {
             network.note_peril(client, is_in_peril);
             network.send(Moment(0), host, Link::Server(ServerId(0)), Bytes::new());
             let arrived = network.receive(Moment(0) + ms(50), 0);
-            !arrived.iter().any(|event| matches!(event, LinkEvent::Frame(..)))
+            let is_delayed = !arrived.iter().any(|event| matches!(event, LinkEvent::Frame(..)));
+            let is_noted = [599, 600].map(|at| network.delays_clients(Moment(0) + ms(at)));
+            assert_eq!(is_noted, [is_delayed, false]);
+            is_delayed
         };
         let cases = [(0, false), (0, true), (ROAMER, true)];
-        assert_eq!(cases.map(|(client, peril)| is_delayed(client, peril)), [true, false, true]);
+        assert_eq!(cases.map(|(client, peril)| is_delayed(client, peril, 0)), [true, false, true]);
+        assert!(is_delayed(0, true, 1), "it must do without f servers");
     }
 
     #[test]
