@@ -14,3 +14,5 @@ Short turns for all were tried first, and left four streams on one link up to 20
 A liar can still keep its turn for 8 s by sending each block within a round trip of the last, and for 30 s by gaining slowly.
 
 **Tests.** `a_reader_soon_leaves_a_silent_replica_though_all_have_lately_been_too_slow`.
+
+**Attacked.** By reading only: a liar that is late with its first block, or whose turn begins on a queue, gains no more than the long turn that is named above.

@@ -14,3 +14,5 @@ With 1, 2 or 4 regions that took 72 or 80% of a link, and began up to 5 s behind
 **Cost.** A stream that is 250 ms to 1 s behind takes one more round trip to leave a silent replica.
 
 **Tests.** `a_stream_that_is_behind_catches_up_on_a_link_that_has_little_to_spare`, `four_streams_that_are_behind_catch_up_on_one_link_that_has_little_to_spare`.
+
+**Attacked.** At speed 10 and round trips of up to 600 ms, a lone reader that was 2,000 blocks behind caught up, and was sent at most one block twice.

@@ -12,3 +12,5 @@ After 150 s the servers had sent 150,000 blocks, and both readers had all but st
 **Cost.** While old blocks fill a link, new ones queue behind them: by up to 13 s in that test. A silent replica is left after 0.6 s, not 0.4 s. The second subscription may take the first's replica, which then loses a round trip.
 
 **Tests.** `old_blocks_cross_a_slow_link_once_though_another_reader_is_at_the_present`.
+
+**Attacked.** A reader of old blocks beside a live one was run at speed 10, with round trips of up to 600 ms and a caller that pauses: see [R87](R87-distant-readers-of-a-fast-world.md). When it takes the first subscription's replica, the requests leave in the right order.

@@ -9,6 +9,8 @@ And among the readers behind it, the first to come was served to its end.
 
 **Fix.** It moves forward to a reader that is over 100 ticks further on, if f+1 replicas say that they have got there (`Feed::place_head`). The readers behind it take turns of 256 blocks.
 
-**Cost.** A round trip for each turn.
+**Cost.** Two round trips for each turn.
 
 **Tests.** `a_command_is_answered_while_its_client_is_still_reading_a_long_history`, `a_snapshot_does_not_wait_for_another_readers_long_history`.
+
+**Attacked.** A turn costs two round trips, so two distant readers of a fast world never caught up: [R87](R87-distant-readers-of-a-fast-world.md). By reading, f liars or a reader of the future cannot move the head, and at f = 0 it still waits for the readers behind it, which take its only replica.

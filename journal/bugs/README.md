@@ -287,6 +287,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R82](R82-new-blocks-waited-for-history.md): Answers and snapshots waited for another reader's history
 - [R83](R83-pieces-of-retired-keys.md): Retired keys could fill a client's memory with pieces
 - [R84](R84-delays-cut-off-the-observer.md): Delays in the simulator cut off clients that it holds to be connected
+- [R85](R85-a-pause-that-never-began.md): A command was refused for a pause that never began
+- [R86](R86-late-offers.md): A cancelled fetch's late answers gave the next an old checkpoint
+- [R87](R87-distant-readers-of-a-fast-world.md): A distant reader of a fast world lost its place, or never caught up
+- [R88](R88-a-region-further-ahead-than-it-keeps.md): A region that is further ahead than it keeps blocks leaves a command's outcome unknown (**open**)
+- [R89](R89-settled-before-delays-had-ended.md): The judge took the clock for settled while delayed frames were still on their way
 
 ## Found from outside, and what "now" is
 

@@ -3,9 +3,12 @@
 
 use std::time::Duration;
 
-use baton_protocol::Moment;
+use baton_protocol::{Moment, Now};
 
-use crate::tuning::{WINDOW_BLOCKS_LEAST, WINDOW_BLOCKS_MAX, WINDOW_PERIOD_MAX, WINDOW_PERIOD_MIN};
+use crate::{
+    servers::Servers,
+    tuning::{WINDOW_BLOCKS_LEAST, WINDOW_BLOCKS_MAX, WINDOW_PERIOD_MAX, WINDOW_PERIOD_MIN},
+};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pace {
@@ -31,8 +34,16 @@ impl Pace {
         (2 * self.longest_gap).clamp(WINDOW_PERIOD_MIN, WINDOW_PERIOD_MAX)
     }
 
-    pub fn window(self) -> u32 {
+    pub fn window(self, now: Now, servers: &Servers) -> u32 {
         let least = WINDOW_BLOCKS_LEAST * self.period().as_secs() as u32;
+        let least = least.max(at_speed(WINDOW_BLOCKS_LEAST, now, servers));
         least.saturating_add(self.present.max(self.last)).min(WINDOW_BLOCKS_MAX)
     }
+}
+
+/// So many blocks of a world in real time, and more of a faster one. That makes and trims blocks as
+/// much faster, so its readers must get as many more for each round trip.
+pub(super) fn at_speed(blocks: u32, now: Now, servers: &Servers) -> u32 {
+    let schedule = servers.schedule();
+    blocks * (schedule.speed_at(schedule.tick_at(now.unix_us)).as_f64() as u32).max(1)
 }

@@ -62,7 +62,8 @@ impl Source {
             None => Request::SubscribeToSummaries { region, from },
         });
         if self.asked != asked {
-            let (present, allowed) = (servers.schedule().tick_at(now.unix_us), self.pace.window());
+            let present = servers.schedule().tick_at(now.unix_us);
+            let allowed = self.pace.window(now, servers);
             let backlog = from.filter(|from| awaited.is_none() && from.plus(allowed) < present);
             self.window = backlog.map(|next| Window { next, heard: 0, allowed, heard_at: None });
             self.tell_window(servers);
@@ -87,7 +88,7 @@ impl Source {
         (window.next, window.heard) = (header.last_tick.next(), window.heard.saturating_add(1));
         let before = window.heard_at.replace(now.steady).unwrap_or(now.steady);
         self.pace.on_block(now.steady, now.steady - before);
-        let size = self.pace.window();
+        let size = self.pace.window(now, servers);
         // It is moved on by a quarter at a time, so that there are few requests.
         if window.allowed.saturating_sub(window.heard) <= size - size / 4 {
             window.allowed = window.heard.saturating_add(size);

@@ -186,3 +186,54 @@ fn every_reader_gets_every_block_whatever_has_happened() {
         }
     }
 }
+
+/// The world has made 2,000 blocks and makes 200 a second, and a round trip takes 600 ms.
+fn far_from_a_fast_world() -> (Bench, Ticket) {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {})).at_speed_10();
+    bench.run_ticks(2_000);
+    bench.uplink_ms = 600;
+    let live = subscribe_to_the_present(&mut bench);
+    bench.run_ms(3_000);
+    (bench, live)
+}
+
+fn ticks_behind(bench: &Bench, reader: Ticket) -> u32 {
+    bench.tick().since(bench.blocks(reader).last().unwrap().0.header().last_tick)
+}
+
+#[test]
+fn a_distant_reader_of_a_fast_world_stays_ahead_of_the_trimming() {
+    let (mut bench, _) = far_from_a_fast_world();
+    let (began, reader) = (bench.tick(), bench.subscribe(WEST, 200));
+    for _ in 0..100 {
+        bench.run_ms(50);
+        let (next, oldest) = (200 + bench.blocks(reader).count() as u32, bench.tick().since(began));
+        assert!(next >= oldest, "it wants tick {next}, and those before {oldest} are gone");
+    }
+}
+
+/// Its caller takes 400 blocks a second, and pauses the stream as a `Client` does.
+#[test]
+fn a_distant_recorder_that_keeps_pausing_catches_up_with_a_fast_world() {
+    let (mut bench, _) = far_from_a_fast_world();
+    let reader = bench.subscribe(WEST, 1);
+    let (mut unread, mut is_paused, mut read) = (0, false, 0);
+    for _ in 0..2_500 {
+        bench.updates.clear();
+        bench.run_ms(10);
+        let new = bench.blocks(reader).count() as u32;
+        (unread, read) = ((unread + new).saturating_sub(4), read + new);
+        is_paused = if is_paused { unread > 128 } else { unread >= 256 };
+        bench.ask(|session, _| session.pause(reader, is_paused));
+    }
+    assert!(Tick(read + 200) >= bench.tick(), "it has {read} of {} blocks", bench.tick());
+}
+
+#[test]
+fn two_distant_readers_that_take_turns_catch_up_with_a_fast_world() {
+    let (mut bench, _) = far_from_a_fast_world();
+    let readers = [1, 1_000].map(|from| bench.subscribe(WEST, from));
+    bench.run_ms(25_000);
+    let behind = readers.map(|reader| ticks_behind(&bench, reader));
+    assert!(behind.iter().all(|ticks| *ticks <= 200), "{behind:?}");
+}

@@ -62,6 +62,25 @@ fn a_window_holds_back_the_blocks_that_were_there_already_and_no_later_ones() {
 }
 
 #[test]
+fn a_window_may_come_without_a_subscription_or_late_or_with_any_number() {
+    let mut cluster = Cluster::new();
+    let window = |region, blocks| Request::Window { region, blocks };
+    cluster.request(CLIENT, window(HOME, 0));
+    cluster.request(CLIENT, window(RegionId(u16::MAX), u32::MAX));
+    cluster.request(CLIENT, subscribe(2));
+    cluster.request(CLIENT, window(HOME, 0));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), []);
+    cluster.request(CLIENT, window(HOME, 3));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), ticks(2..=4));
+    cluster.request(CLIENT, window(HOME, 1));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), []);
+    cluster.request(CLIENT, window(HOME, u32::MAX));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), ticks(5..=16));
+    cluster.request(CLIENT, window(HOME, 0));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), ticks(17..=18));
+}
+
+#[test]
 fn old_blocks_go_as_a_download_and_recent_ones_wait_until_they_have_left() {
     /// The ticks that went as ordinary frames and as heavy ones, and those that were downloads.
     #[derive(Default)]

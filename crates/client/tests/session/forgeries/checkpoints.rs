@@ -12,8 +12,8 @@ impl Bench {
     }
 
     pub(super) fn offer(&mut self, server: u16, block: &CertifiedBlock) {
-        let (region, proof) = (WEST, Some(block.commit.clone()));
-        self.say(server, &Response::Checkpoint { region, proof });
+        let offer = self.offer_of(WEST, Some(block.commit.clone()));
+        self.say(server, &offer);
     }
 
     fn last_chunk_request(&self) -> Option<(u16, ChunkRequest)> {
@@ -205,10 +205,13 @@ fn eight_checkpoints_are_downloaded_at_once_and_no_more() {
     }
     bench.run_ms(1);
     for (region, server) in regions.flat_map(|region| (0..3).map(move |server| (region, server))) {
-        bench.inject(ServerId(server), &Response::Checkpoint { region, proof: None });
+        bench.inject(
+            ServerId(server),
+            &Response::Checkpoint { region, at_most: Tick(0), proof: None },
+        );
     }
     bench.run_ms(2);
-    bench.say(3, &Response::Checkpoint { region: RegionId(9), proof: None });
+    bench.say(3, &Response::Checkpoint { region: RegionId(9), at_most: Tick(0), proof: None });
     assert_eq!(bench.count_requests(|it| matches!(it, Request::Chunk(_))), 8);
 }
 
@@ -249,8 +252,8 @@ fn a_shunned_server_is_not_asked_for_chunks() {
 fn nobody_waits_for_the_offer_of_a_replica_that_is_down_or_has_refused() {
     let mut bench = puppets();
     bench.set(ServerId(3), Conduct::Down);
-    bench.fetch(Tick::NEVER);
-    bench.say(2, &trimmed(Topic::Checkpoint, 0));
+    bench.fetch(Tick(90));
+    bench.say(2, &trimmed(Topic::Checkpoint, 120));
     (0..2).for_each(|server| bench.offer(server, &bench.block(WEST, NEWEST)));
     assert!(bench.last_chunk_request().is_some());
 }
