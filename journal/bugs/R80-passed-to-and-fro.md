@@ -14,4 +14,4 @@ Seed 76009287 showed it with no liar: a reader of trimmed ticks went to and fro 
 
 **Tests.** `a_liar_and_a_replica_that_lacks_the_history_cannot_pass_a_reader_to_and_fro`, for every pair of seats. The seed is in `seeds_that_once_failed_pass`.
 
-**Attacked.** By reading only: a lost link, a resting replica and one that has lost its seat are passed over, and a turn is never taken without a replica to ask.
+**Attacked.** Two honest replicas could still do the same to a distant reader: [R90](R90-passed-between-two-refusals.md).

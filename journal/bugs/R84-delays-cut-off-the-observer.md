@@ -13,5 +13,5 @@ The commander had no block of that region for 29 s, in a world that keeps 2.5 s.
 
 **Tests.** `a_client_is_spared_delays_only_while_it_is_in_peril`. Every change steers such storms elsewhere, so the seeds prove little.
 
-**Attacked.** A second reader finds the change justified: no client can keep its place over a round trip that is longer than history is kept. But it did not settle seed 3000077015006, which failed again after the next change to the servers, so R70 is open again. The other seed passes either way.
+**Attacked.** A second reader finds the change justified: no client can keep its place over a round trip that is longer than history is kept. But it did not settle seed 3000077015006, which failed again after the next change to the servers: see R70. The other seed passes either way.
 A client that is stuck by its own fault still fails. Another reader found that one which clung to a single delayed replica no longer did, so a client is now spared only if more than f servers are delayed.

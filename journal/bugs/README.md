@@ -292,6 +292,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R87](R87-distant-readers-of-a-fast-world.md): A distant reader of a fast world lost its place, or never caught up
 - [R88](R88-a-region-further-ahead-than-it-keeps.md): A region that is further ahead than it keeps blocks leaves a command's outcome unknown (**open**)
 - [R89](R89-settled-before-delays-had-ended.md): The judge took the clock for settled while delayed frames were still on their way
+- [R90](R90-passed-between-two-refusals.md): Two replicas that refused passed a distant reader to and fro for good
 
 ## Found from outside, and what "now" is
 

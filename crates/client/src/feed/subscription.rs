@@ -131,6 +131,14 @@ impl Subscription {
         (self.position, self.last) = (position, None);
     }
 
+    /// Has the seats take turns after this one, if it is ours. The best two would pass a distant reader
+    /// to and fro, since each has rested by the time that the other has refused.
+    pub fn pass_turn(&mut self, now: Now, server: ServerId) {
+        if self.first() == Some(server) {
+            self.inquiry.begin_turn(now, server);
+        }
+    }
+
     pub fn drop_server(&mut self, server: ServerId, servers: &mut Servers) {
         self.drop_where(servers, |other, _| other == server);
     }

@@ -237,3 +237,48 @@ fn two_distant_readers_that_take_turns_catch_up_with_a_fast_world() {
     let behind = readers.map(|reader| ticks_behind(&bench, reader));
     assert!(behind.iter().all(|ticks| *ticks <= 200), "{behind:?}");
 }
+
+/// A round trip outlasts the longest rest that a replica is given when it has refused.
+#[test]
+fn replicas_that_refuse_cannot_pass_a_distant_reader_to_and_fro() {
+    for keeper in [None, Some(0), Some(1), Some(2), Some(3)] {
+        let mut bench = with_history(200);
+        bench.uplink_ms = 600;
+        bench.servers.iter_mut().for_each(|server| server.oldest = Tick(100));
+        if let Some(keeper) = keeper {
+            bench.servers[keeper].oldest = Tick(0);
+            bench.servers[(keeper + 1) % 4].is_catching_up = true;
+        }
+        let reader = bench.subscribe(WEST, 1);
+        bench.run_ms(10_000);
+        let is_told =
+            matches!(bench.last_word(reader), Some(News::Failed(_, Error::Trimmed { .. })));
+        let has_blocks = bench.blocks(reader).count() > 0;
+        assert_eq!((is_told, has_blocks), (keeper.is_none(), keeper.is_some()), "{keeper:?}");
+    }
+}
+
+/// After each power cut they catch up for a while, and serve for only 150 ms. They keep 49 ticks.
+#[test]
+fn a_reader_keeps_its_place_while_its_servers_restart_several_times_a_second() {
+    for catching_up_ms in (100..=400).step_by(30) {
+        let mut bench = with_history(10);
+        let reader = bench.subscribe(WEST, 1);
+        for _ in 0..30 {
+            let oldest = bench.tick().minus(49);
+            for (conduct, is_catching_up, ms) in [
+                (Conduct::Down, true, 20),
+                (Conduct::Honest, true, catching_up_ms),
+                (Conduct::Honest, false, 150),
+            ] {
+                for server in &mut bench.servers {
+                    (server.conduct, server.is_catching_up) = (conduct, is_catching_up);
+                    server.oldest = oldest;
+                }
+                bench.run_ms(ms);
+            }
+            let behind = bench.tick().since(Tick(bench.blocks(reader).count() as u32));
+            assert!(behind < 49, "{behind} ticks behind, with {catching_up_ms} ms to catch up");
+        }
+    }
+}
