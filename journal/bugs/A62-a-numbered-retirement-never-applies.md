@@ -13,3 +13,5 @@ A program that uses `send_numbered` for both works as it did before the recall: 
 
 **Tests.** `a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, `a_player_that_was_killed_retires_no_second_entity_with_the_same_id`.
 The tests of the recall, `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity` among them, now call `send_again`.
+
+**Attacked.** A second reader found the tests of the recall as strict as before: only the names of their calls have changed.

@@ -14,3 +14,7 @@ A time limit on the recall would not do: the silent region may have retired a fo
 
 **Tests.** `a_halted_region_elsewhere_does_not_hold_up_a_retirement_after_the_player_was_killed`, `a_recall_waits_for_the_regions_that_were_permitted_and_for_no_other`,
 `a_retirement_goes_only_where_it_is_permitted_and_still_catches_its_entity`, `a_retirement_asks_for_no_permit_to_a_halted_region_that_its_entity_has_left`.
+
+**Attacked.** On real processes, 88 `retire` rows for entities that kept crossing or were aboard a vehicle each applied, and four for ids that did not exist were rejected for that reason. The player was killed at its third or fifth sync,
+or had its second fail, 57 times in all, with a torn line after each. Undisturbed, 61 rows applied within five ticks of each other. By reading, a clock that is set back sends a row without a permit anew and recalls the others.
+Two bugs were found: [A66](A66-a-rejected-retirement-applies.md) and [A68](A68-a-player-acts-on-an-unsynced-line.md).

@@ -12,3 +12,5 @@ and did not come back when the forgery was retired.
 **Cost.** A note for each entity that has left a stale region, until that region has caught up.
 
 **Tests.** `a_watcher_keeps_the_real_entity_though_a_region_was_stale_when_its_forgery_came`. The random watches of honest worlds now also check that nothing is listed beside the table.
+
+**Attacked.** By reading only: a note on a stale region outlives the look at the current ones, and the shown copy is always looked at with it, so no order of catching up loses a copy. The test of A61 was split, and asserts what it did.

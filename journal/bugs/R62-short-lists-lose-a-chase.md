@@ -20,3 +20,5 @@ nothing is chased, each crossing costs a round trip as it always has, and 66 of 
 **Attacked.** In 300 chases round a corner, with regions that halt, fall silent or drop lists, every command applied once and in order (`commands_apply_once_and_in_order_round_a_corner_whose_regions_halt` keeps 20).
 With lists of 8 and 700 ms, an entity that crosses every two or three seconds takes only 10 or 15 commands a second, so a faster stream's backlog grows without end. Promise 16 holds all the same,
 since the queue never goes more than 15 ticks without progress. The slow-uplink test fails if any one of the three parts of the fix is taken out.
+A second reader sent 60 commands a second for ten minutes. The queue still never stood for more than 15 ticks, so none would end as `unknown`, which is all that promise 16 says.
+Those that had waited for five minutes were rejected as `Expired`. A gateway has room for only so many commands, so there the backlog is bounded.

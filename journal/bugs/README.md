@@ -91,6 +91,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A19](A19-set-aside-is-not-listed.md): Snapshots and exports omitted an entity that was set aside
 - [A20](A20-one-command-in-two-regions.md): One command retired a forgery in one region and the real entity in another
 - [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means (**fixed in part**)
+- [A67](A67-a-rejected-command-reaches-the-other-entity.md): A command that one of two entities with an id has rejected can still apply to the other (**open**)
 - [A22](A22-guests-beyond-both-quotas.md): Guests who have used up their host's spare room keep its vehicles out (**open**)
 - [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**fixed in part**)
 - [A30](A30-a-detour-to-a-halted-region.md): A retirement went to a region that had long been halted, and waited for it
@@ -103,6 +104,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A63](A63-a-halted-region-holds-up-a-recall.md): Any halted region held up a `retire` row after a restart
 - [A64](A64-a-liars-ticks-hide-the-real-entity.md): One liar's ticks made a retired forgery hide the real entity again
 - [A65](A65-a-stale-watch-loses-the-real-entity.md): A watch still lost the real entity if a region was stale when its forgery came
+- [A66](A66-a-rejected-retirement-applies.md): A `retire` row that was journalled as rejected could still apply
+- [A68](A68-a-player-acts-on-an-unsynced-line.md): A restarted player sent a row on a line that had never been synced
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list (**open**)
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list
 

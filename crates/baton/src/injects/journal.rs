@@ -137,6 +137,8 @@ impl Journal {
         let file = File::options().create(true).append(true).open(&path)?;
         ensure!(file.try_lock().is_ok(), "another `baton inject` is playing for this agency");
         file.set_len(whole_lines(&path)?.len() as u64)?;
+        // A player that was killed may have left its last line unsynced, and we are about to act on it.
+        file.sync_data().with_context(|| path.display().to_string())?;
         // A journal that a power cut could take away would be of no use.
         for made in folder.canonicalize()?.ancestors().take(3) {
             File::open(made)?.sync_all()?;

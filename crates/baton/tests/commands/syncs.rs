@@ -21,7 +21,7 @@ const SYNCED_AT_ONCE: &str = "synced at once";
 const HANDED_OVER: &str = "handed over";
 
 /// Only CI insists on strace, since a laptop may lack it or forbid tracing.
-fn can_trace() -> bool {
+pub fn can_trace() -> bool {
     let works = Command::new("strace").args(["-D", "-o/dev/null", "true"]).output();
     let works = works.is_ok_and(|it| it.status.success() && it.stderr.is_empty());
     if !works {

@@ -3,7 +3,8 @@
 //! If colluders have given its id to two entities, a new copy could retire one and an old copy the
 //! other. So it is not sent again. Every region that may have a copy is asked instead never to carry
 //! it out, and agrees unless an entity with that id has been retired there already. Once all have
-//! agreed, it never took effect and never will.
+//! agreed, it never took effect and never will. One region's `Retired` may be of another command and
+//! the other entity, so it says nothing of the copies in the other regions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,15 +18,38 @@ struct Recall {
     unheard: BTreeMap<RegionId, Tick>,
     /// Those that have been asked in a list which a block could still take.
     asked: BTreeSet<RegionId>,
+    /// The latest `Retired`. If the command has taken effect where that was said, it was by this tick.
+    retired: Option<Answer>,
+    awaits: Await,
+}
+
+/// Which regions must have answered before a recall ends as `Retired`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Await {
+    /// The sender does not know where its copies went, and any halted region would hide the news.
+    First,
+    All,
 }
 
 #[derive(Default)]
 pub(super) struct Recalls(BTreeMap<CommandId, Recall>);
 
 impl Recalls {
-    pub fn add(&mut self, id: CommandId, retirement: Command, regions: Vec<RegionId>) {
+    pub fn add(
+        &mut self,
+        id: CommandId,
+        retirement: Command,
+        regions: Vec<RegionId>,
+        awaits: Await,
+    ) {
         let unheard = regions.into_iter().map(|region| (region, retirement.valid_from)).collect();
-        self.0.insert(id, Recall { command: retirement.recall(), unheard, asked: BTreeSet::new() });
+        let (command, asked) = (retirement.recall(), BTreeSet::new());
+        self.0.insert(id, Recall { command, unheard, asked, retired: None, awaits });
+    }
+
+    /// The tick of a `Retired` that is held back until the other regions have answered.
+    pub fn retired_by(&self, id: CommandId) -> Option<Tick> {
+        self.0.get(&id)?.retired.as_ref().map(|answer| answer.tick)
     }
 
     pub fn ids(&self) -> impl ExactSizeIterator<Item = CommandId> {
@@ -43,7 +67,7 @@ impl Recalls {
     /// Offers each recall for each region that is to be asked, with the first tick to aim it at.
     /// Those that `send` takes are marked as sent.
     pub fn send(&mut self, mut send: impl FnMut((AgencyId, RegionId), &Command, Tick) -> bool) {
-        for (id, Recall { command, unheard, asked }) in &mut self.0 {
+        for (id, Recall { command, unheard, asked, .. }) in &mut self.0 {
             for (region, not_before) in unheard {
                 if !asked.contains(region) && send((id.agency, *region), command, *not_before) {
                     asked.insert(*region);
@@ -71,14 +95,20 @@ impl Recalls {
         tick: Tick,
         block: &Receipt,
     ) -> Option<News> {
-        let unheard = &mut self.0.get_mut(&id)?.unheard;
-        let answer = |result| News::Answer(Answer { id, result, tick, block: block.clone() });
+        let Recall { unheard, retired, awaits, .. } = self.0.get_mut(&id)?;
+        let answer = |result| Answer { id, result, tick, block: block.clone() };
         let last_word = match outcome {
-            Outcome::Applied(entity) => answer(Ok(entity)),
-            Outcome::Rejected(why) => answer(Err(why)),
+            Outcome::Applied(entity) => News::Answer(answer(Ok(entity))),
+            Outcome::Rejected(why @ Rejection::Retired) if *awaits == Await::All => {
+                unheard.remove(&block.region());
+                *retired = retired.take().filter(|it| it.tick > tick).or(Some(answer(Err(why))));
+                News::Answer(retired.take_if(|_| unheard.is_empty())?)
+            }
+            Outcome::Rejected(why) => News::Answer(answer(Err(why))),
             Outcome::TryAgain(Obstacle::Recalled) => {
                 unheard.remove(&block.region());
-                unheard.is_empty().then_some(News::Unsent(id, Error::Recalled))?
+                let recalled = unheard.is_empty().then_some(News::Unsent(id, Error::Recalled))?;
+                retired.take().map_or(recalled, News::Answer)
             }
             Outcome::TryAgain(_) => {
                 *unheard.get_mut(&block.region())? = tick.plus(PROBE_TICKS);

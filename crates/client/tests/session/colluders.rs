@@ -221,6 +221,64 @@ fn a_recall_waits_for_the_regions_that_were_permitted_and_for_no_other() {
     assert!(is_recalled(&bench));
 }
 
+/// The west has an old copy for a later tick and loses the recall. Another client retires the forgery.
+#[test]
+fn a_recall_does_not_end_as_retired_while_an_old_copy_may_still_apply() {
+    let mut bench = with_two_trucks();
+    let issued = old_retirement(&bench);
+    for (region, client, order, wait) in [(WEST, 4, RETIRE, 30), (EAST, 5, RETIRE_FORGERY, 2)] {
+        let (client, tick) = (ClientId(client), bench.tick().plus(wait));
+        let list = vec![Command { order, ..issued.command.clone() }];
+        let commands = Commands { region, agency: US, client, tick, list };
+        bench.group(region).offer(Hashed::new(commands), 0);
+    }
+    bench.group(WEST).drops_commands = true;
+    bench.run_until(|bench| retirements(bench) > 0);
+    bench.ask(|session, now| session.send_by_permit(now, issued.clone(), &[WEST, EAST])).unwrap();
+    bench.run_ticks(40);
+    assert_eq!(retirements(&bench), 2);
+    assert_eq!(bench.answer_to(issued.id), Ok(Some(TRUCK)));
+}
+
+#[test]
+fn a_recall_ends_as_retired_once_its_other_regions_have_agreed() {
+    for late in [WEST, EAST] {
+        let mut bench = with_two_trucks();
+        let issued = old_retirement(&bench);
+        let (client, tick) = (ClientId(5), bench.tick().plus(2));
+        let list = vec![Command { order: RETIRE_FORGERY, ..issued.command.clone() }];
+        let commands = Commands { region: EAST, agency: US, client, tick, list };
+        bench.group(EAST).offer(Hashed::new(commands), 0);
+        bench.run_until(|bench| retirements(bench) > 0);
+        bench.group(late).is_stalled = true;
+        let id = issued.id;
+        bench.ask(|session, now| session.send_by_permit(now, issued, &[WEST, EAST])).unwrap();
+        bench.run_ticks(20);
+        assert_eq!(bench.ask(|session, _| session.progress(id)).is_some(), late == WEST);
+        bench.group(late).is_stalled = false;
+        assert_eq!(bench.answer_to(id), Err(Rejection::Retired));
+    }
+}
+
+/// A command goes to the west, whose leader sits on it, and then to the forgery's tombstone.
+#[test]
+#[should_panic(expected = "known issue A67")]
+fn a_command_that_is_answered_retired_does_not_apply_to_the_other_entity_afterwards() {
+    let mut bench = with_two_trucks();
+    let id = bench.send(RETIRE_FORGERY).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+    bench.group(WEST).holds_lists_ms = 2_000;
+    let id = bench.send(set(TRUCK)).id;
+    bench.run_ticks(5);
+    let now = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, EAST, now)).unwrap();
+    let answer = bench.answer_to(id);
+    bench.run_ticks(100);
+    let has_applied =
+        bench.history().iter().any(|it| it.1 == id && matches!(it.2, Outcome::Applied(_)));
+    assert_eq!(answer.is_ok(), has_applied, "known issue A67");
+}
+
 #[test]
 fn a_retirement_catches_an_entity_that_crosses_to_and_fro() {
     for (leg_m, uplink_ms) in [1, 2, 3, 5].into_iter().flat_map(|m| [(m, 1), (m, 60), (m, 160)]) {
