@@ -515,7 +515,7 @@
   slow. It now adds the error of a group's (f+1)th slowest clock, and nothing when at most f are wrong. It also demands, as it did not before,
   that no read is older than an earlier answer to the same client.
   At first it took each clock's worst error ever, which excused too much. Now only faults within 5 s of each other count, and only for reads asked for within 5 s more.
-- **Test.** `a_read_of_now_is_never_older_than_an_answer_that_the_client_has_had`.
+- **Test.** `a_read_of_now_is_never_older_than_an_answer_that_the_client_has_had` and `a_clients_time_is_never_before_an_answer_that_it_has_had`.
 
 ## Commands for circling planes were never answered
 
@@ -577,7 +577,7 @@
 - **Found** by seed 2069317 at `47c725e`, with two pairs of twins at f = 2. The region went on, but often more than 600 ms behind, and its leader was never deposed.
 - **Cause.** The two mates that got no proposal were too few to depose the leader. They learnt of each block only when the others repeated their votes, and until then the quorum needed the liars, who were late.
 - **Fix.** A replica that sees f+1 prevotes for a block, and no proposal, asks its mates for the outline, and the answer brings the proposal too. Such a leader still costs a round trip in each height.
-- **Test.** `a_replica_that_was_not_sent_the_proposal_gets_it_from_those_that_prevote_it`.
+- **Test.** `the_prevotes_of_f_plus_1_mates_make_a_replica_ask_for_a_block_that_nobody_proposed_to_it`. In `a_replica_that_was_not_sent_the_proposal_gets_it_from_those_that_prevote_it` the answers to a probe now bring the proposal too.
 
 ## The simulator misjudged which mempools hold only one list
 

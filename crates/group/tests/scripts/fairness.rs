@@ -75,6 +75,28 @@ fn an_input_that_is_left_out_is_passed_on_and_a_block_that_leaves_it_out_again_i
     }
 }
 
+/// The input comes after all the blocks have been announced, but long before the last one is due.
+#[test]
+fn a_leader_that_announces_its_blocks_early_has_no_excuse_for_what_they_leave_out() {
+    let prevotes_the_last = |input: Option<Message>| {
+        let Follower { mut story, mut chain } = Follower::new();
+        let blocks = [(); 6].map(|_| chain.push(A, idle()));
+        blocks.iter().for_each(|block| story.propose(A, proposal(0, block), block));
+        story.run_ms(5);
+        input.into_iter().for_each(|input| story.say(C, input).unwrap());
+        for block in &blocks {
+            story.run_ticks(1);
+            story.cast(&[A, B, C], precommit(0, block));
+            assert!(story[D].stands_on(block));
+        }
+        story[D].has_signed(prevote(0, &blocks[5]))
+    };
+    assert!(prevotes_the_last(None), "it is refused for being early");
+    for (input, _) in each_input() {
+        assert!(!prevotes_the_last(Some(input.clone())), "{input:?}");
+    }
+}
+
 #[test]
 fn a_leader_that_takes_an_input_once_it_has_been_passed_on_is_not_blamed() {
     for (input, inputs) in each_input() {

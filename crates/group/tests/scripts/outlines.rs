@@ -199,6 +199,14 @@ fn a_replica_that_was_not_sent_the_proposal_gets_it_from_those_that_prevote_it()
 }
 
 #[test]
+fn the_prevotes_of_f_plus_1_mates_make_a_replica_ask_for_a_block_that_nobody_proposed_to_it() {
+    let mut story = Story::solo(D);
+    story.cast(&[B, C], prevote(0, &story.first_block(A)));
+    story.run_ms(10);
+    assert!([B, C].iter().all(|mate| story[D].told(*mate).any(wire::is_want)));
+}
+
+#[test]
 fn a_liars_prevote_alone_makes_nobody_ask_for_a_block() {
     let mut story = Story::solo(D);
     story.cast(&[B], prevote(0, &story.first_block(A)));
