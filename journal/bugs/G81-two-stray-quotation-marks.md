@@ -12,3 +12,5 @@ One mark was enough in a file whose lines end with a carriage return alone. And 
 **Cost.** None. If the second stray mark is the last character of a cell in the same column, the file is correct CSV with one long cell, and no reader can tell.
 
 **Tests.** `an_open_quotation_mark_is_found_whatever_marks_follow_it_and_however_lines_end`.
+
+**Attacked.** A mark that was the whole of its cell still dropped the last row: [G84](G84-a-ditto-mark.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `the_empty_rows_of_a_spreadsheet_are_skipped`.
+
+**Attacked.** 150 random event lists of 300 rows from a CSV writer, with columns that have no name and with marks, commas and line breaks in their cells, were all read whole.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_a_name_that_parquet_holds_as_bytes_is_loaded_as_its_text`.
+
+**Attacked.** Read only. Nothing was found.

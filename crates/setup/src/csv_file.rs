@@ -67,11 +67,11 @@ impl CsvFile {
     fn row(&self, line: usize, written: &[u8], record: ByteRecord) -> Result<CsvRow, FileError> {
         let cells = StringRecord::from_byte_record(record);
         let mut cells = cells.map_err(|_| self.error_at(line, "is not UTF-8 text"))?;
-        cells.trim();
         // The reader lets an open quotation mark run on over the rows below, to the next mark or the end.
         if cells.iter().any(|cell| cell.contains(['\r', '\n']) && !is_quoted(cell, written)) {
             return Err(self.error_at(line, "a quotation mark is not closed"));
         }
+        cells.trim();
         Ok(CsvRow { line, cells })
     }
 }
@@ -84,6 +84,6 @@ fn line_breaks(bytes: &[u8]) -> usize {
 
 /// Whether the row has all of this cell's text, and then a mark that closes it.
 fn is_quoted(cell: &str, written: &[u8]) -> bool {
-    let (written, text) = (String::from_utf8_lossy(written), cell.replace('"', "\"\""));
+    let (written, text) = (String::from_utf8_lossy(written), cell.trim_end().replace('"', "\"\""));
     written.split(&text).skip(1).any(|rest| rest.trim_start().starts_with('"'))
 }

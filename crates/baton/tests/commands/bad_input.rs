@@ -211,6 +211,23 @@ fn an_open_quotation_mark_is_found_whatever_marks_follow_it_and_however_lines_en
 }
 
 #[test]
+fn a_ditto_mark_does_not_swallow_the_last_row() {
+    let shell = with_world("");
+    let write = |first: &str| {
+        let rows = format!("1,5,close 0 fire,{first}\n2,6,close 0 fire,Rain\n");
+        fs::write(shell.path("e.csv"), format!("number,time,command,description\n{rows}")).unwrap();
+    };
+    for first in ["\"", "\" "] {
+        write(first);
+        shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
+    }
+    for first in ["\"\"\"\"", "\"\n\"", "\"\nWind\n\""] {
+        write(first);
+        assert_eq!(shell.json("inject e.csv --report")["rows"][1]["number"], "2");
+    }
+}
+
+#[test]
 fn the_empty_rows_of_a_spreadsheet_are_skipped() {
     let shell = with_world("");
     let list = "number,time,command\n1,5,close 0 fire\n,,\n \n2,6,close 0 fire\n,,\n";

@@ -1,0 +1,13 @@
+# G84. A ditto mark dropped the last row of a CSV file
+
+**State:** fixed
+
+**How it showed.** By attacking [G81](G81-two-stray-quotation-marks.md). The description of an event list's last row but one was `"`. The last row became that description, and no error was given.
+
+**Cause.** Cells were trimmed before they were searched for line breaks. Both breaks of this cell were at its ends, so it looked like one line.
+
+**Fix.** `CsvFile` looks first, and trims afterwards.
+
+**Cost.** A mark that is left open in the last row itself is now refused too, if a line break follows it. No spreadsheet writes that.
+
+**Tests.** `a_ditto_mark_does_not_swallow_the_last_row`.
