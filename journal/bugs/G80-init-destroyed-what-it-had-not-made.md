@@ -9,6 +9,8 @@ And of two runs that began together, one reported success in 3 of 60 tries altho
 
 **Fix.** `Staging` locks the target itself before it looks, and until it is done. The hidden folder has one name, `.unfinished-baton-init`, and only a real folder of that name is swept. Nothing is moved out of it if one of its names has been taken meanwhile.
 
-**Cost.** None. Another program's file that comes in the instant between that check and the renames is still replaced. Where a folder cannot be locked, nothing is swept.
+**Cost.** None. Where a folder cannot be locked, nothing is swept.
 
 **Tests.** `init_deletes_no_folder_that_merely_looks_unfinished`, `init_replaces_no_file_that_came_while_it_was_at_work`.
+
+**Attacked.** `baton init .` works, a folder that holds keys is refused and keeps them, and `init` works when the target's lock is refused. A kill or another program's file during the last renames did harm: [G85](G85-the-last-renames-of-init.md).

@@ -196,6 +196,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G81](G81-two-stray-quotation-marks.md): An open quotation mark still dropped rows if another came below it
 - [G82](G82-empty-rows.md): A spreadsheet's empty row was refused
 - [G83](G83-a-name-in-hex.md): A Parquet load gave entities their names in hex
+- [G84](G84-a-ditto-mark.md): A ditto mark dropped the last row of a CSV file
+- [G85](G85-the-last-renames-of-init.md): The last renames of `baton init` could replace a file, or leave a world without keys
 
 ## Members and the clock
 

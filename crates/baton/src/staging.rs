@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_setup::WorldFolder;
-use tempfile::TempDir;
+use tempfile::{TempDir, TempPath};
 
 use crate::world_path::new_folder;
 
@@ -49,15 +49,26 @@ impl Staging {
 
     /// Moves everything into the target, unless another program has taken one of its names meanwhile.
     pub fn finish(self) -> Result<()> {
-        let made = fs::read_dir(&self.hidden)?.collect::<io::Result<Vec<_>>>()?;
-        let places = Vec::from_iter(made.iter().map(|it| self.target.join(it.file_name())));
-        for place in &places {
+        for entry in fs::read_dir(&self.hidden)? {
+            let place = self.target.join(entry?.file_name());
             let is_free = place.symlink_metadata().is_err();
             ensure!(is_free, "{} already exists, and is left as it is", place.display());
         }
-        made.iter().zip(places).try_for_each(|(entry, place)| fs::rename(entry.path(), place))?;
-        Ok(self.lock.sync_all()?)
+        let moved = move_all(self.hidden.path(), &self.target).and_then(|()| self.lock.sync_all());
+        moved.with_context(|| self.target.display().to_string())
     }
+}
+
+/// It replaces no file. The world file goes after the folders, so that a world that was cut short
+/// cannot be taken for a whole one.
+fn move_all(from: &Path, to: &Path) -> io::Result<()> {
+    let made = fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?;
+    let (folders, files): (Vec<_>, Vec<_>) = made.iter().partition(|it| it.path().is_dir());
+    folders.iter().try_for_each(|it| fs::rename(it.path(), to.join(it.file_name())))?;
+    for file in files {
+        TempPath::try_from_path(file.path())?.persist_noclobber(to.join(file.file_name()))?;
+    }
+    Ok(())
 }
 
 /// Deletes the hidden folder, if there is nothing beside it.
@@ -67,5 +78,29 @@ fn sweep(target: &Path) -> io::Result<()> {
             fs::remove_dir_all(left.path())
         }
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_is_taken_at_the_last_instant_is_left_alone_and_no_world_file_appears() {
+        for taken in ["world.toml", "data/ours", "keys/ours"] {
+            let [from, to] = [(); 2].map(|()| TempDir::new().unwrap());
+            let write = |path: PathBuf, text| {
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, text).unwrap();
+            };
+            for made in ["data/disk", "world.toml", "keys/key"] {
+                write(from.path().join(made), "new");
+            }
+            write(to.path().join(taken), "ours");
+            assert!(move_all(from.path(), to.path()).is_err());
+            let read = |name| fs::read_to_string(to.path().join(name)).unwrap_or_default();
+            assert_eq!(read(taken), "ours");
+            assert_ne!(read("world.toml"), "new");
+        }
     }
 }
