@@ -17,3 +17,4 @@ M83's test demanded that the replica forward the old list, to show that it could
 
 **Attacked.** The first test had come to pass without the fix, because the deposed leader was back within a lap. It now looks at every block, and both tests fail without the fix.
 With lists that expire out of order, a replica that began from a checkpoint vouches for the same later ones as its mates (`a_replica_that_has_skipped_blocks_names_the_same_lists_in_its_checkpoints_as_its_mates`).
+Another reader checked that change. It had dropped the demand that the leader still leads at the end, so the test now makes both. The first two tests and M83's fail if a replica ignores the checkpoint's lists.

@@ -353,3 +353,5 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W40](W40-witness-hurried-a-history.md): The witness took a server that was fetching its history for one that had not rejoined
 - [W41](W41-witness-ignored-cursors.md): The witness passed a gateway that never went on from a cursor
 - [W42](W42-witness-spell-in-an-outage.md): The witness demanded ticks of a world that was rightly interrupted
+- [W43](W43-a-lost-request-counts-as-slow.md): A spell of lost requests turns off the repeats for the next (**open**)
+- [W44](W44-waiting-for-blocks-already-had.md): A replica waits for a silent mate to send blocks that it already has (**open**)

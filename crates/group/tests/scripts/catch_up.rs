@@ -505,3 +505,50 @@ fn a_replica_whose_requests_were_lost_soon_asks_again() {
         assert!(took.iter().all(|ms| *ms < 1_000), "by checkpoint: {by_checkpoint}, {took:?} ms");
     }
 }
+
+/// A repeat comes after four timeouts of 180 ms, and a request to the silent mate may put it off once.
+const TWO_REPEATS_MS: u64 = 1_500;
+
+#[test]
+#[should_panic(expected = "known issue W44")]
+fn a_replica_does_not_wait_for_a_silent_mate_to_send_blocks_that_it_has_since_been_given() {
+    let losses = (12_000..16_000).step_by(500);
+    let took = Vec::from_iter(losses.map(|ms| ms_to_catch_up_after_losses(ms, false)));
+    assert!(took.iter().all(|ms| *ms < TWO_REPEATS_MS), "known issue W44: {took:?} ms");
+}
+
+/// `D` is two answers behind, and `A` is silent. The requests for the first blocks are lost for a while,
+/// and then those for the rest. Returns how long `D` takes to catch up after the second spell.
+fn ms_to_catch_up_after_two_spells_of_losses(first_ms: u64, second_ms: u64) -> u64 {
+    let mut story = Story::group();
+    story.isolate(D);
+    story.run_ticks(60);
+    let lose_fetches_above = |story: &mut Story, height: u32| {
+        story.drop_held();
+        story.isolate(A);
+        story.hold(move |it| matches!(it.message, Message::Fetch { from } if from.0 > height));
+    };
+    lose_fetches_above(&mut story, 0);
+    story.run_ms(first_ms);
+    let stuck_at = story[D].height();
+    lose_fetches_above(&mut story, stuck_at + 1);
+    story.run_until(|story| story[D].height() > stuck_at);
+    story.run_ms(second_ms);
+    assert!(story[D].height() < 60);
+    lose_fetches_above(&mut story, u32::MAX);
+    let mended = story.now;
+    story.run_until(|story| story[D].height() >= 60);
+    (story.now - mended).as_millis() as u64
+}
+
+#[test]
+#[should_panic(expected = "known issue W43")]
+fn a_replica_whose_requests_were_lost_twice_soon_asks_again() {
+    let took_after = |first_ms| {
+        let losses = (500..8_000).step_by(500);
+        Vec::from_iter(losses.map(|ms| ms_to_catch_up_after_two_spells_of_losses(first_ms, ms)))
+    };
+    let (once, twice) = (took_after(0), took_after(4_000));
+    assert!(once.iter().all(|ms| *ms < TWO_REPEATS_MS), "after one spell: {once:?} ms");
+    assert!(twice.iter().all(|ms| *ms < TWO_REPEATS_MS), "known issue W43: {twice:?} ms");
+}
