@@ -16,4 +16,4 @@ A mate ignores a repeat while its answer has yet to leave. While the group goes 
 **Tests.** `a_replica_whose_requests_were_lost_soon_asks_again`.
 
 **Attacked.** On a slow link with a long queue the repeats did bring copies. That was [C34](C34-repeats-on-a-slow-link.md).
-After longer losses than its test plays, a replica can still wait 3 s: see [W44](W44-waiting-for-blocks-already-had.md).
+After longer losses than its test plays, a replica still waited 3 s: see [W44](W44-waiting-for-blocks-already-had.md).

@@ -15,4 +15,4 @@ Copies can still come until f+1 mates have answered once. In the model that cost
 **Tests.** `repeats_do_not_fill_a_slow_link_with_copies`.
 
 **Attacked.** In a model with f = 1 to 3, and liars that are silent, slow or quick to refuse, no wait was endless: a request is still given up and made again, whatever `slowness` says.
-But the time for which a request was lost counts as slowness, so one spell of losses turns the repeats off for the next. That is [W43](W43-a-lost-request-counts-as-slow.md).
+But the time for which a request was lost counted as slowness, so one spell of losses turned the repeats off for the next. That was [W43](W43-a-lost-request-counts-as-slow.md).

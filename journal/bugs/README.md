@@ -91,13 +91,13 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A19](A19-set-aside-is-not-listed.md): Snapshots and exports omitted an entity that was set aside
 - [A20](A20-one-command-in-two-regions.md): One command retired a forgery in one region and the real entity in another
 - [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means (**fixed in part**)
-- [A67](A67-a-rejected-command-reaches-the-other-entity.md): A command that one of two entities with an id has rejected can still apply to the other (**open**)
 - [A22](A22-guests-beyond-both-quotas.md): Guests who have used up their host's spare room keep its vehicles out (**open**)
 - [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**fixed in part**)
 - [A30](A30-a-detour-to-a-halted-region.md): A retirement went to a region that had long been halted, and waited for it
 - [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters
 - [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands
 - [A50](A50-a-retirement-in-a-halted-region.md): A retirement that named a halted region held up the real entity's commands
+- [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list
 - [A60](A60-a-forgerys-retirement-hides-the-real-entity.md): Once a forgery was retired, the real entity was said to be retired
 - [A61](A61-a-watch-loses-the-real-entity.md): A watch lost the real entity when its forgery was retired
 - [A62](A62-a-numbered-retirement-never-applies.md): A retirement that its sender had numbered never applied
@@ -105,9 +105,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A64](A64-a-liars-ticks-hide-the-real-entity.md): One liar's ticks made a retired forgery hide the real entity again
 - [A65](A65-a-stale-watch-loses-the-real-entity.md): A watch still lost the real entity if a region was stale when its forgery came
 - [A66](A66-a-rejected-retirement-applies.md): A `retire` row that was journalled as rejected could still apply
+- [A67](A67-a-rejected-command-reaches-the-other-entity.md): A command that one of two entities with an id has rejected can still apply to the other (**open**)
 - [A68](A68-a-player-acts-on-an-unsynced-line.md): A restarted player sent a row on a line that had never been synced
-- [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list (**open**)
-- [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list
 
 ## Leaders
 
@@ -353,5 +352,5 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W40](W40-witness-hurried-a-history.md): The witness took a server that was fetching its history for one that had not rejoined
 - [W41](W41-witness-ignored-cursors.md): The witness passed a gateway that never went on from a cursor
 - [W42](W42-witness-spell-in-an-outage.md): The witness demanded ticks of a world that was rightly interrupted
-- [W43](W43-a-lost-request-counts-as-slow.md): A spell of lost requests turns off the repeats for the next (**open**)
-- [W44](W44-waiting-for-blocks-already-had.md): A replica waits for a silent mate to send blocks that it already has (**open**)
+- [W43](W43-a-lost-request-counts-as-slow.md): A spell of lost requests turns off the repeats for the next
+- [W44](W44-waiting-for-blocks-already-had.md): A replica waits for a silent mate to send blocks that it already has

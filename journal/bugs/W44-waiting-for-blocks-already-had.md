@@ -1,6 +1,6 @@
 # W44. A replica waits for a silent mate to send blocks that it already has
 
-**State:** open
+**State:** fixed
 
 **How it showed.** By playing the test of [C32](C32-lost-requests-for-blocks.md) with longer losses. After 13.5 s of them the replica took 3.4 s to catch up, while its group waited.
 That test demands less than 1 s, but its losses end at 7.5 s. The fix of C34 makes no difference.
@@ -8,8 +8,8 @@ That test demands less than 1 s, but its losses end at 7.5 s. The fix of C34 mak
 **Cause.** The silent liar had just been asked, and given 16 timeouts, since the others were late too. A repeat then brought the first blocks from the honest mates.
 `Requester::next` asks for nothing while any request is awaited, though this one is for blocks that have come. So the next blocks were asked for only once it was overdue.
 
-**Fix.** None yet. A replica whose group is held up need not wait for a request that another mate has answered. In an experiment that brought the wait down to 1.2 s.
+**Fix.** A prompt answer to a repeat shows that the link is not slow ([W43](W43-a-lost-request-counts-as-slow.md)). So it also ends the extra patience with the mates that were asked for the same.
 
 **Cost.** None.
 
-**Tests.** `a_replica_does_not_wait_for_a_silent_mate_to_send_blocks_that_it_has_since_been_given`, which is expected to fail.
+**Tests.** `a_replica_does_not_wait_for_a_silent_mate_to_send_blocks_that_it_has_since_been_given`.

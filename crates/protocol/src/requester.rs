@@ -105,6 +105,8 @@ pub struct Requester<Q = ()> {
     avoids_copies: bool,
     /// When a request was last sent, or repeated.
     last_sent: Moment,
+    /// An answer that comes before this is taken for a prompt one to the last repeat.
+    prompt_until: Moment,
 }
 
 impl<Q: Copy + PartialEq> Requester<Q> {
@@ -121,7 +123,7 @@ impl<Q: Copy + PartialEq> Requester<Q> {
             failures: 0,
         };
         let sources = sources.into_iter().map(source).collect();
-        Self { sources, avoids_copies: false, last_sent: Moment(0) }
+        Self { sources, avoids_copies: false, last_sent: Moment(0), prompt_until: Moment(0) }
     }
 
     /// For what the sources are nearly sure to have, and may take long to send. Once f of them
@@ -187,8 +189,13 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         if now < self.last_sent + timeout * self.slowness(now, timeout).max(REPEAT_AFTER) {
             return Vec::new();
         }
+        let owed = self.sources.iter().filter_map(|it| Some((it.server, it.owed?.what)));
+        let repeats = Vec::from_iter(owed);
         self.last_sent = now;
-        self.sources.iter().filter_map(|source| Some((source.server, source.owed?.what))).collect()
+        if !repeats.is_empty() {
+            self.prompt_until = now + timeout;
+        }
+        repeats
     }
 
     /// How many timeouts to give a request: one, unless more than f sources have lately been slow,
@@ -253,14 +260,18 @@ impl<Q: Copy + PartialEq> Requester<Q> {
 
     /// A good answer has come. It counts only if this source was asked for this.
     pub fn on_answer(&mut self, now: Moment, from: ServerId, what: Q) {
-        if let Some(source) = self.source(from)
-            && let Some(owed) = source.owed.take_if(|owed| owed.what == what)
-        {
-            let latency = now - owed.first_asked;
-            (source.latency, source.answered, source.failed) = (latency, now, None);
-            if latency > source.slow(now) / 2 {
-                source.slow = (latency, now + latency * SLOW_COUNTS_FOR);
-            }
+        let follows_repeat = now < self.prompt_until;
+        let Some(source) = self.source(from) else { return };
+        let Some(owed) = source.owed.take_if(|owed| owed.what == what) else { return };
+        let latency = now - owed.first_asked;
+        (source.latency, source.answered, source.failed) = (latency, now, None);
+        if follows_repeat {
+            // The first request was lost, and the link is not slow. So those that were asked for
+            // the same have no claim to patience.
+            let others = self.sources.iter_mut().filter_map(|source| source.owed.as_mut());
+            others.filter(|other| other.what == what).for_each(|other| other.timeouts = 1);
+        } else if latency > source.slow(now) / 2 {
+            source.slow = (latency, now + latency * SLOW_COUNTS_FOR);
         }
     }
 

@@ -510,11 +510,10 @@ fn a_replica_whose_requests_were_lost_soon_asks_again() {
 const TWO_REPEATS_MS: u64 = 1_500;
 
 #[test]
-#[should_panic(expected = "known issue W44")]
 fn a_replica_does_not_wait_for_a_silent_mate_to_send_blocks_that_it_has_since_been_given() {
     let losses = (12_000..16_000).step_by(500);
     let took = Vec::from_iter(losses.map(|ms| ms_to_catch_up_after_losses(ms, false)));
-    assert!(took.iter().all(|ms| *ms < TWO_REPEATS_MS), "known issue W44: {took:?} ms");
+    assert!(took.iter().all(|ms| *ms < TWO_REPEATS_MS), "{took:?} ms");
 }
 
 /// `D` is two answers behind, and `A` is silent. The requests for the first blocks are lost for a while,
@@ -542,7 +541,6 @@ fn ms_to_catch_up_after_two_spells_of_losses(first_ms: u64, second_ms: u64) -> u
 }
 
 #[test]
-#[should_panic(expected = "known issue W43")]
 fn a_replica_whose_requests_were_lost_twice_soon_asks_again() {
     let took_after = |first_ms| {
         let losses = (500..8_000).step_by(500);
@@ -550,5 +548,5 @@ fn a_replica_whose_requests_were_lost_twice_soon_asks_again() {
     };
     let (once, twice) = (took_after(0), took_after(4_000));
     assert!(once.iter().all(|ms| *ms < TWO_REPEATS_MS), "after one spell: {once:?} ms");
-    assert!(twice.iter().all(|ms| *ms < TWO_REPEATS_MS), "known issue W43: {twice:?} ms");
+    assert!(twice.iter().all(|ms| *ms < TWO_REPEATS_MS), "after two spells: {twice:?} ms");
 }
