@@ -11,6 +11,9 @@ So round 0 ended before the distant mate's vote could come, and a leader whose r
 **Fix.** In round 0, while a seat other than the leader's has yet to vote, the wait goes by the furthest mate that the leader may need. That leaves out the leader and f-1 others, so a lying leader and its accomplices cannot lengthen it.
 It adds no more than the time for commands, 0.8 s at f = 1, and the two are not added together. From f = 2 on a single distant mate is among those left out, which is what remains of L21.
 
-**Cost.** None in a group of equals. Where an honest mate refuses an honest leader's block and a slow liar stays silent, each of that round's two waits can be up to 0.8 s longer.
+**Cost.** None in a group of equals. Where an honest mate refuses an honest leader's block and a slow liar stays silent, that round can be up to 0.8 s longer.
 
 **Tests.** `a_liar_cannot_end_the_round_before_the_vote_of_a_distant_mate_can_come`.
+
+**Attacked.** A liar that seems distant got the time twice ([L38](L38-waited-for-twice.md)), and could make one honest refusal last for ever ([L37](L37-a-refusal-that-renewed-itself.md)).
+At f = 1, 2 and 3, a silent or late leader whose accomplices seemed 0.7 s away cost no more ticks than without this fix, also beside a distant honest mate.

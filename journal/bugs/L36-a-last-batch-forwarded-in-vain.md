@@ -13,3 +13,6 @@ While new batches keep coming, nothing is repeated, so a full link gets no more 
 **Cost.** One slice in 0.8 s for each stream, from a replica that is refusing the leader's blocks.
 
 **Tests.** `a_batch_that_one_mate_alone_has_is_committed_though_its_forwarded_copies_were_lost`.
+
+**Attacked.** A second reader kept every copy from the leader, with six batches piled up: they go at most once in 0.8 s (`batches_that_stay_out_are_passed_on_again_only_once_a_copy_has_had_its_time`).
+A repeat can be a whole slice of 1.5 MB, but only from a replica that is refusing, and once f+1 do so the term ends. The seeds of L30 still pass.

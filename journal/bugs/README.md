@@ -135,6 +135,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L34](L34-a-refusal-that-no-replica-heard.md): A replica waited for chunks that its mates had refused
 - [L35](L35-a-refusal-outran-a-distant-vote.md): One liar's vote for no block outran a distant mate's vote
 - [L36](L36-a-last-batch-forwarded-in-vain.md): A stream's last batch stayed out if its forwarded copies were lost
+- [L37](L37-a-refusal-that-renewed-itself.md): One replica's refusal renewed itself, and a liar slowed every height for good
+- [L38](L38-waited-for-twice.md): A liar that seemed distant was waited for twice at one height
 
 ## Clients, the gateway and the tools
 

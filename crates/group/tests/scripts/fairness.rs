@@ -164,6 +164,19 @@ fn each_batch_is_passed_on_once_however_many_pile_up_behind_it() {
     }
 }
 
+/// The stream is quiet, and the leader gets none of the copies.
+#[test]
+fn batches_that_stay_out_are_passed_on_again_only_once_a_copy_has_had_its_time() {
+    let mut story = Story::group();
+    story.run_ticks(40);
+    story.hold(|it| matches!(it.message, Message::StreamSlice(_)));
+    let slice = Branch::new(&F1, EAST).grown(A, 6).slice(HOME, 0);
+    story.send(C, D, wire::slice(slice)).unwrap();
+    story.run_ticks(80);
+    let copies = story[D].told(A).filter(|it| matches!(it, Message::StreamSlice(_))).count();
+    assert!((2..=6).contains(&copies), "{copies} copies in four seconds");
+}
+
 /// No neighbour reminds anybody of a batch that holds no release.
 #[test]
 fn a_batch_that_one_mate_alone_has_is_committed_though_its_forwarded_copies_were_lost() {

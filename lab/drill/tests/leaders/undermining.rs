@@ -131,6 +131,62 @@ fn a_liar_cannot_end_the_round_before_the_vote_of_a_distant_mate_can_come() {
     assert_eq!(changes, [[0; 2]; 2]);
 }
 
+/// The last server's frames take this long to the leader and one mate, and its precommits longer still.
+/// The witness gets only its heartbeats and echoes, and those at once.
+fn with_a_liar_that_seems_distant(one_way_ms: u64, precommits_ms: u64) -> Net {
+    let (mut net, liar) = (group(1), ServerId(3));
+    net.run(40 * TICK);
+    for server in [0, 2] {
+        net.testnet.machines[server].further.insert(liar, Duration::from_millis(one_way_ms));
+    }
+    let says: Filter = Box::new(move |_, to, envelope| match &envelope.message {
+        Message::Echo(_) => AT_ONCE,
+        _ if to == ServerId(WITNESS) => None,
+        Message::Vote(it) if it.vote.kind == VoteKind::Prevote => AT_ONCE,
+        _ => Some(Duration::from_millis(precommits_ms)),
+    });
+    meddle(&mut net, liar.0, open(), says);
+    net.run(60 * TICK);
+    net
+}
+
+/// How many ticks the region is behind at worst in so many, while the leader's frames take this long to the
+/// witness. If that is slow the witness refuses its blocks, and they need the liar's votes.
+fn worst_lag(net: &mut Net, ticks: u32, to_witness_ms: u64, has_commands: bool) -> u32 {
+    let witness = &mut net.testnet.machines[usize::from(WITNESS)];
+    witness.further.insert(ServerId(LEADER), Duration::from_millis(to_witness_ms));
+    let lags = (0..ticks).map(|_| {
+        if has_commands {
+            let list = net.sign(3, RegionId(0), net.present().plus(2), padding(1));
+            (0..4).for_each(|server| net.submit(server, &list));
+        }
+        net.run(TICK);
+        net.present().since(net.node(2).status().replicas[0].tick)
+    });
+    lags.max().unwrap()
+}
+
+#[test]
+fn a_liar_that_seems_distant_cannot_keep_a_region_behind_once_a_slow_link_has_mended() {
+    for (one_way_ms, has_commands) in [(300, false), (300, true), (700, false), (700, true)] {
+        let mut net = with_a_liar_that_seems_distant(one_way_ms, 0);
+        worst_lag(&mut net, 120, 150, has_commands);
+        worst_lag(&mut net, 100, 15, has_commands);
+        let lag = worst_lag(&mut net, 200, 15, has_commands);
+        assert!(lag <= 2, "{lag} ticks behind, at {one_way_ms} ms, commands: {has_commands}");
+    }
+}
+
+/// A tick waits for two heights at most. Each takes 0.8 s, and 0.2 s for its steps and a second round. That is
+/// 40 ticks besides the usual lag, where two waits at each height would be 56.
+#[test]
+fn a_liar_that_seems_distant_is_not_waited_for_twice_at_one_height() {
+    for has_commands in [false, true] {
+        let lag = worst_lag(&mut with_a_liar_that_seems_distant(700, 700), 200, 150, has_commands);
+        assert!(lag <= 44, "{lag} ticks behind, commands: {has_commands}");
+    }
+}
+
 /// They vote as they should. But the leader plans for the distant mate, and the others do not allow for that.
 #[test]
 #[should_panic(expected = "known issue L21")]
