@@ -25,8 +25,9 @@ A liar who got the same messages as X can show the same, and they cannot tell th
 - Before a far change, a server refused a rival of a schedule that it had played by for a step, unless it saw f+1 pledges. The expected failure passed, and a lone pledge halted the region for good: `a_lone_pledge_for_a_planned_rival_does_not_halt_the_region`.
 - While the clock ran, steps were counted by blocks alone, so that a group which is ahead did not pledge. A liar can put every group ahead, and nobody could then pause: `a_world_whose_every_region_is_waiting_for_the_clock_can_be_paused`.
 
-One design is left, and was not built. Each receipt would name the step that its signer's region is in, and the stairs would begin there, so that only blocks count. That should close the far change, and end the kept pledges when the group moves on.
-It leaves the pause, makes kept receipts good for as long as a group waits for the clock, and frees the lone pledgers of M27's tests, which would have to be replaced.
+A fourth design was built too. Each receipt named the step that its signer's region was in, and the stairs began there, so that only blocks counted. It passed 400 storms and 220 simulator seeds, and still left four cases.
+Receipts for a far change expired after 120 to 240 ticks, but at a slow speed that is minutes, and the expected failure still failed. The pledges of a group that is ahead could no longer be kept, but its receipts could, which until then had expired by the clock.
+Both cannot be had, since a mate must follow a pledge for as long as it binds, and a liar can always show its own. For that trade it needed a new receipt at every step and changes to seven tests, so it was not kept.
 
 **Cost.** A change needs a group in which 2f+1 servers get it in time, where any 2f+1 agencies' did. An offer carries the receipts of all contacts, and is sent again twice a second and no longer with each new one. Pledges and their log entry have a new form.
 
