@@ -11,7 +11,7 @@ It was the same when a mate that was catching up had asked for the block.
 
 **Cost.** None.
 
-**Tests.** `rot_that_compaction_or_a_mate_meets_is_fetched_again`.
+**Tests.** `rot_that_compaction_or_a_mate_meets_is_fetched_again` and `a_rotted_block_is_missed_as_soon_as_compaction_drops_it`.
 
 **Attacked.** Rot in adjacent blocks was still not fetched again: [S47](S47-rot-side-by-side.md). No way was found for a liar to have a good block dropped.
 Only a block that cannot be read back counts as rotten, and the store's limit on unpacking is far above any block that a liar can have committed.

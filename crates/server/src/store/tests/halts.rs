@@ -216,6 +216,21 @@ fn rot_that_compaction_or_a_mate_meets_is_fetched_again() {
     }
 }
 
+/// Copying its child would show the gap too, but the child may lie in a segment that is not yet overdue.
+#[test]
+fn a_rotted_block_is_missed_as_soon_as_compaction_drops_it() {
+    for height in (25..HALT).map(Height) {
+        let mut rig = halted(300);
+        let extent = rig.store.index.regions[&WEST].blocks[&height];
+        rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
+        let is_dropped = (0..2 * OVERDUE_STEPS).any(|_| {
+            rig.run(1, &[EAST]);
+            rig.store.extent_of(WEST, height).is_none()
+        });
+        assert!(is_dropped && rig.store.lacks_history(WEST), "{height}");
+    }
+}
+
 /// One bad sector holds many blocks, and a reader gives up on this server at the first.
 #[test]
 fn blocks_that_have_rotted_side_by_side_are_all_fetched_again() {
