@@ -3,7 +3,7 @@
 use baton_client::*;
 use baton_protocol::{testing::Fixture, *};
 
-use crate::{fake::*, members::with_outlived_history};
+use crate::{fake::*, members::with_outlived_history, schedules::say};
 
 fn with_history(ticks: u64) -> Bench {
     let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |o| o.prefer = vec![ServerId(0)]);
@@ -279,6 +279,74 @@ fn a_reader_keeps_its_place_while_its_servers_restart_several_times_a_second() {
             }
             let behind = bench.tick().since(Tick(bench.blocks(reader).count() as u32));
             assert!(behind < 49, "{behind} ticks behind, with {catching_up_ms} ms to catch up");
+        }
+    }
+}
+
+/// No new block comes to wake the stream. An idle region's blocks span many ticks.
+#[test]
+fn a_history_is_read_to_its_end_in_a_paused_world_and_across_a_step() {
+    for (is_idle, trip_ms, before_step_ms) in
+        [(false, 1, 9_000), (false, 600, 9_000), (false, 600, 900), (true, 600, 900), (true, 1, 5)]
+    {
+        let mut bench = with_history(0);
+        for _ in 0..60 {
+            bench.group(WEST).is_stalled = is_idle;
+            bench.run_ticks(9);
+            bench.group(WEST).is_stalled = false;
+            bench.run_ticks(1);
+        }
+        let mut schedule = Schedule::clone(bench.fixture.world.first_schedule());
+        let mut change = |bench: &mut Bench, change| {
+            schedule = schedule.changed(change, bench.now().unix_us).unwrap();
+            let schedule = Some(bench.fixture.agree(schedule.clone()));
+            say(bench, 0..4, &ClockState { schedule, interrupted_at: None });
+        };
+        let has_all = |bench: &Bench, reader| {
+            bench.blocks(reader).count() == bench.groups[WEST.index()].blocks.len()
+        };
+        change(&mut bench, ClockChange::Pause);
+        (bench.group(WEST).is_stalled, bench.uplink_ms) = (true, trip_ms);
+        let reader = bench.subscribe(WEST, 1);
+        bench.run_ms(before_step_ms);
+        assert!(before_step_ms < 9_000 || has_all(&bench, reader), "{trip_ms} ms");
+        let ticks = bench.tick().since(Tick(600)) + 1;
+        change(&mut bench, ClockChange::Step(ticks));
+        bench.group(WEST).is_stalled = false;
+        bench.run_ticks(1);
+        bench.group(WEST).is_stalled = true;
+        bench.run_ms(10_000);
+        assert!(has_all(&bench, reader), "{is_idle}, {trip_ms} ms, {before_step_ms} ms");
+    }
+}
+
+/// A liar refuses again and again, so that the turn passes to another, which sends nothing. Only one
+/// replica has the history, and the others have trimmed it or are catching up.
+#[test]
+fn liars_that_refuse_cannot_keep_the_turn_from_the_one_replica_that_has_the_history() {
+    for (trip_ms, keeper) in [1, 600].into_iter().flat_map(|ms| (2..7).map(move |it| (ms, it))) {
+        for is_alone in [true, false] {
+            let mut bench = Bench::new(Fixture::with(1, 1, 2, |_, _| Vec::new(), |_| {}));
+            bench.run_ticks(200);
+            bench.uplink_ms = trip_ms;
+            if !is_alone {
+                subscribe_to_the_present(&mut bench);
+                bench.run_ms(2_000);
+            }
+            for (seat, server) in bench.servers.iter_mut().enumerate().skip(2) {
+                server.oldest = Tick(if seat == keeper { 0 } else { 100 });
+                server.is_catching_up = seat != keeper && seat % 2 == 0;
+            }
+            bench.set(ServerId(1), Conduct::Withhold);
+            let reader = bench.subscribe(WEST, 1);
+            let (topic, why) = (Topic::Blocks, Unavailable::CatchingUp);
+            for _ in 0..400 {
+                bench.inject(ServerId(0), &Response::Unavailable { region: WEST, topic, why });
+                bench.servers[0].is_catching_up = true;
+                bench.run_ms(50);
+            }
+            let read = bench.blocks(reader).count();
+            assert!(read > 200, "{read} blocks from {keeper} at {trip_ms} ms ({is_alone})");
         }
     }
 }
