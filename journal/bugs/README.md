@@ -299,6 +299,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R88](R88-a-region-further-ahead-than-it-keeps.md): A region that is further ahead than it keeps blocks leaves a command's outcome unknown (**open**)
 - [R89](R89-settled-before-delays-had-ended.md): The judge took the clock for settled while delayed frames were still on their way
 - [R90](R90-passed-between-two-refusals.md): Two replicas that refused passed a distant reader to and fro for good
+- [R91](R91-answers-in-step-with-the-repeats.md): A slow link whose answers kept step with the repeats was never known to be slow
 
 ## Found from outside, and what "now" is
 

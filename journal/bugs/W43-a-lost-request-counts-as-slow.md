@@ -14,3 +14,5 @@ Two honest mates answer the same repeat, so more than f seem slow. Repeats are t
 **Cost.** On a link that really is slow, an answer that happens to come just after a repeat is not counted, and the next one is.
 
 **Tests.** `a_replica_whose_requests_were_lost_twice_soon_asks_again`.
+
+**Attacked.** On a steady slow link the next answer was not counted either: see [R91](R91-answers-in-step-with-the-repeats.md).

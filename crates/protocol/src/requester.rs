@@ -11,7 +11,7 @@
 //! When more than f sources are slow, an honest one is, so the cause is probably our own link. Another
 //! copy would then only slow those that are on their way. So we wait longer instead.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use crate::*;
 
@@ -56,6 +56,8 @@ struct Source<Q> {
     /// How long its last slow answer took, and until when that counts. Short answers come quickly on
     /// any link, so they do not displace it.
     slow: (Duration, Moment),
+    /// Whether its last answer came just after a repeat.
+    followed_repeat: bool,
     /// When it last failed, if it has not answered since.
     failed: Option<Moment>,
     failures: u32,
@@ -119,6 +121,7 @@ impl<Q: Copy + PartialEq> Requester<Q> {
             latency: Duration::ZERO,
             answered: Moment(0),
             slow: Default::default(),
+            followed_repeat: false,
             failed: None,
             failures: 0,
         };
@@ -265,13 +268,16 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         let Some(owed) = source.owed.take_if(|owed| owed.what == what) else { return };
         let latency = now - owed.first_asked;
         (source.latency, source.answered, source.failed) = (latency, now, None);
+        // A slow link whose answers keep step with the repeats looks the same, so it is believed once.
+        let was_lost = !mem::replace(&mut source.followed_repeat, follows_repeat) && follows_repeat;
+        if !was_lost && latency > source.slow(now) / 2 {
+            source.slow = (latency, now + latency * SLOW_COUNTS_FOR);
+        }
         if follows_repeat {
-            // The first request was lost, and the link is not slow. So those that were asked for
-            // the same have no claim to patience.
+            // The first request was probably lost. So those that were asked for the same have no
+            // claim to patience.
             let others = self.sources.iter_mut().filter_map(|source| source.owed.as_mut());
             others.filter(|other| other.what == what).for_each(|other| other.timeouts = 1);
-        } else if latency > source.slow(now) / 2 {
-            source.slow = (latency, now + latency * SLOW_COUNTS_FOR);
         }
     }
 

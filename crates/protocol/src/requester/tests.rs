@@ -112,3 +112,19 @@ fn a_source_that_is_slow_takes_turns_with_those_that_have_failed() {
     requester.on_answer(ms(150), ServerId(2), ());
     assert_eq!(unanswered(&mut requester, 150..151), [(150, 0)]);
 }
+
+/// Every answer takes a little longer than the wait before a repeat.
+#[test]
+fn a_slow_link_whose_answers_keep_step_with_the_repeats_is_soon_spared_them() {
+    for took_ms in [410, 450, 490] {
+        let mut requester = requester();
+        let is_repeated = [0, 1, 2, 3, 4].map(|round| {
+            let (began, ended) = (round * took_ms, (round + 1) * took_ms);
+            let asked = [(); 3].map(|()| requester.ask(ms(began), TIMEOUT, ()).unwrap());
+            let repeats = (began..ended).flat_map(|at| requester.repeats(ms(at), TIMEOUT)).count();
+            asked.into_iter().for_each(|source| requester.on_answer(ms(ended), source, ()));
+            repeats > 0
+        });
+        assert_eq!(is_repeated, [true, true, false, false, false], "{took_ms} ms");
+    }
+}
