@@ -18,3 +18,5 @@ The simulator's two gaps are left, so a storm may still cut off a reader that th
 
 **Tests.** Theirs, and `a_reader_keeps_its_place_while_its_servers_restart_several_times_a_second`, which replaces `the_seeds_that_are_not_yet_explained_pass`.
 It is now a test of the client in made-up time, since any change steers the seed. That is in `seeds_that_once_failed_pass`.
+
+**Attacked.** A second reader finds the new test at least as strict. It fails if rests double as they did, and the seed that it replaces must now pass, where it had to fail.

@@ -15,3 +15,4 @@ The commander had no block of that region for 29 s, in a world that keeps 2.5 s.
 
 **Attacked.** A second reader finds the change justified: no client can keep its place over a round trip that is longer than history is kept. But it did not settle seed 3000077015006, which failed again after the next change to the servers: see R70. The other seed passes either way.
 A client that is stuck by its own fault still fails. Another reader found that one which clung to a single delayed replica no longer did, so a client is now spared only if more than f servers are delayed.
+A third finds that rule stricter than the one before. It counts the delayed servers of the whole world, so a client may still be spared if several groups have one each.

@@ -14,3 +14,5 @@ A late "I am catching up" still counts, since it does not depend on the question
 
 **Tests.** `late_answers_to_a_cancelled_fetch_do_not_give_the_next_an_old_checkpoint`.
 In `nobody_waits_for_the_offer_of_a_replica_that_is_down_or_has_refused`, the refusal named tick 0 as the oldest, which no server would answer. It now names one after the tick that is asked for.
+
+**Attacked.** A second reader finds the changed test as strict: it still fails if refusals are not counted. A store names an oldest tick only if that is after the wanted one, so no honest refusal is ignored.

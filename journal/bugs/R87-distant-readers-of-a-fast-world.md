@@ -13,3 +13,5 @@ The reader now loses 120 ticks, or about 310 if its client is so new that it has
 **Cost.** In a fast world, up to 160 blocks are queued on a link before any has come, and a snapshot may wait for a turn of 2,560.
 
 **Tests.** `a_distant_reader_of_a_fast_world_stays_ahead_of_the_trimming`, `a_distant_recorder_that_keeps_pausing_catches_up_with_a_fast_world`, `two_distant_readers_that_take_turns_catch_up_with_a_fast_world`.
+
+**Attacked.** No window stalled in a paused world, across a step or among long blocks, from near or far (`a_history_is_read_to_its_end_in_a_paused_world_and_across_a_step`).

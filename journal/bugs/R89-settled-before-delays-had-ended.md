@@ -12,3 +12,5 @@ The judge gives clients 300 ms to hear of a settled schedule. But frames that we
 **Cost.** None to the system.
 
 **Tests.** `a_client_is_spared_delays_only_while_it_is_in_peril` checks when that is. The seed has since been steered elsewhere.
+
+**Attacked.** A second reader finds the change justified. The healing ends every delay, so the wait is bounded by those of the storm. One delayed client excuses all of them for that long.

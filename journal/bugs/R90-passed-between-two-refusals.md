@@ -13,3 +13,5 @@ R80's turns began only once a replica had been given up as slow.
 **Cost.** None.
 
 **Tests.** `replicas_that_refuse_cannot_pass_a_distant_reader_to_and_fro`.
+
+**Attacked.** At f = 2, a liar that kept refusing and one that sent nothing could not keep the turn from the only replica with the history (`liars_that_refuse_cannot_keep_the_turn_from_the_one_replica_that_has_the_history`).

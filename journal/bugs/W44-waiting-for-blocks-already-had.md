@@ -13,3 +13,5 @@ That test demands less than 1 s, but its losses end at 7.5 s. The fix of C34 mak
 **Cost.** None.
 
 **Tests.** `a_replica_does_not_wait_for_a_silent_mate_to_send_blocks_that_it_has_since_been_given`.
+
+**Attacked.** In a model with f = 1 to 3, a liar that answered at each repeat, to end the patience with the others, did about as much harm at worst as a silent one.
