@@ -15,3 +15,5 @@ The usual reason for a `Retired` is that the row itself has applied. The player 
 
 **Tests.** `a_recall_does_not_end_as_retired_while_an_old_copy_may_still_apply`, `a_recall_ends_as_retired_once_its_other_regions_have_agreed`,
 `a_halted_region_that_had_a_permit_does_not_hide_that_a_retirement_has_applied`.
+
+**Attacked.** By reading only. The player breaks off only on a certified answer to this very command, and otherwise waits for the recall. If an old copy applies after the first `Retired` while a third permitted region is halted, the row's line waits for that region, and is then right.

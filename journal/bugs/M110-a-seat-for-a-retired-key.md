@@ -13,3 +13,5 @@ The clerk's rules still allow it, as they allow a new server with a stranger's k
 **Cost.** None. `draft` never wrote such an amendment.
 
 **Tests.** `no_agency_signs_an_amendment_that_gives_a_retired_key_a_seat`.
+
+**Attacked.** By reading only. The check compares the outcome with the edition that is amended, so no order of clauses hides a return, and `sign` writes nothing before it. `submit` does not check, and need not.

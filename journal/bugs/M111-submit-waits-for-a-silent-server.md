@@ -12,3 +12,5 @@ So it refuses nothing on a short survey. With `--no-wait`, the progress that it 
 **Cost.** A submission that is refused because servers are silent takes up to twice as long. With `--no-wait`, a server that takes over 2 s is listed as not answering, and the groups are then not called whole.
 
 **Tests.** `a_submission_does_not_wait_out_its_timeout_for_a_server_that_it_can_do_without`. Seed 50717 passes with the usual timeout.
+
+**Attacked.** By reading only. A missing report can only make `check_quorums` refuse, and `bill` runs it again, so a short survey allows nothing that a full one would not. If it misses a newer amendment, the clerk enacts nothing for the older edition.

@@ -302,16 +302,12 @@ fn a_step_that_a_leavers_pledge_has_bought_does_not_halt_the_region() {
 }
 
 /// Agency 0 gives its seat abroad to the spare, and then agency 1 gives its own to its other server.
-#[test]
-fn a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region() {
-    let mut council = Council::new();
-    let news = council.with_receipts(council.agreed(Pause, 30_000_000), [5, 4, 6]);
-    show(&mut council, 6, &news);
+fn change_two_seats_abroad(council: &mut Council) {
     council.reseat(0);
-    run_informing(&mut council, 1_000, &[]);
+    run_informing(council, 1_000, &[]);
     assert!(council.node(6).has_open_pledge());
     council.switch_on(SPARE);
-    run_informing(&mut council, 10_000, &[]);
+    run_informing(council, 10_000, &[]);
     let (clause, world) = (
         Clause::Reseat { region: ABROAD, seat: Seat(1), server: ServerId(LIAR) },
         &council.fixture.world,
@@ -320,6 +316,14 @@ fn a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region() {
         council.fixture.bill(Amendment::to(world.edition(), vec![clause]), &[0, 1, 2, 3]);
     bill.closings.fill(council.fixture.certify(Fixture::header(EditionId(1), ABROAD, 200)).into());
     council.submit(&Request::Bill(Arc::new(bill)));
+}
+
+#[test]
+fn a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 30_000_000), [5, 4, 6]);
+    show(&mut council, 6, &news);
+    change_two_seats_abroad(&mut council);
     // By then it is too late for new receipts.
     run_informing(&mut council, 26_000, &[]);
     assert!([4, 5].iter().all(|it| council.node(*it).status().replicas.is_empty()));
@@ -464,6 +468,46 @@ fn a_liars_pledge_for_an_early_step_keeps_no_mate_from_following() {
     council.run_ms(30_000);
     let reached = council.replica(0, HOME).tick;
     assert_eq!(council.last_ticks(), [Some(last_tick(&news))], "it has stopped at tick {reached}");
+}
+
+/// The liars show the last server at home the receipts and a pledge each, while the region is in step `shown_in`.
+/// Its mates hear nothing of that until the region is in the next step, and the liars have fallen silent.
+fn assert_lone_pledge_is_settled(liars_steps: &[u32], shown_in: u64) {
+    let f = liars_steps.len() as u16;
+    let mut council = Council::bearing(f as u8, |_| {});
+    let mut news = kept_pause(&council);
+    let Fixture { world, server_keys, .. } = &council.fixture;
+    for server in (0..=2 * f).map(ServerId) {
+        let receipt = Receipts::by(server, &server_keys[server.index()], world, news.holds);
+        news.receipts.gather(world, (news.holds, &receipt), |_| true).unwrap();
+    }
+    let mut with_pledges = ClockNews { pledges: Pledges::none(HOME), ..news.clone() };
+    for (liar, step) in (LIAR..).map(ServerId).zip(liars_steps) {
+        let key = &server_keys[liar.index()];
+        let one = Pledges::for_step(liar, key, world, (news.holds, HOME), *step);
+        with_pledges.pledges.gather(world, (news.holds, &one), |_| true).unwrap();
+    }
+    run_informing(&mut council, 6_000 * shown_in - 1_000, &[]);
+    // Without their pledges first, so that it keeps those even if they allow it nothing.
+    for news in [&news, &with_pledges] {
+        council.tell(LIAR, 3 * f, HOME, Message::Clock(news.clone()));
+    }
+    run_informing(&mut council, 6_000, &[]);
+    let has_pledged = council.node(3 * f).has_open_pledge();
+    (1..=f).for_each(|liar| council.switch_off(liar));
+    council.run_ms(5_000);
+    let story = format!("{liars_steps:?} in step {shown_in}");
+    assert!(has_pledged || shown_in > 1, "{story}");
+    assert_eq!(council.last_ticks(), [has_pledged.then_some(last_tick(&news))], "{story}");
+    assert!(!council.node(3 * f).has_open_pledge(), "{story}");
+}
+
+#[test]
+fn whichever_steps_the_liars_name_a_lone_pledge_is_followed() {
+    let far = u32::MAX - 1;
+    for steps in [&[0][..], &[1], &[far], &[0, 0], &[0, far], &[2, 3]] {
+        (1..=3).for_each(|shown_in| assert_lone_pledge_is_settled(steps, shown_in));
+    }
 }
 
 /// Servers 2 and 3 have missed a change of speed, and pledge for a rival that a second director drafts.
@@ -641,4 +685,57 @@ fn pledges_of_a_group_that_is_waiting_for_the_clock_cannot_be_kept() {
     show(&mut council, 4, &news);
     council.run_ms(2_000);
     assert!(council.last_ticks() == [None], "known issue M60: it is paused as of four minutes ago");
+}
+
+/// The liar adds its own pledge and these to `news`, and shows it to server 6.
+fn bring_out_abroad(council: &mut Council, news: &ClockNews, liar: u16, kept: [Pledges; 2]) {
+    let mut news = with_pledge(council, news, (liar, ABROAD));
+    for pledges in kept {
+        news.pledges.gather(&council.fixture.world, (news.holds, &pledges), |_| true).unwrap();
+    }
+    council.tell(liar, 6, ABROAD, Message::Clock(news));
+    council.run_ms(2_000);
+}
+
+/// Server 4 lies, and so does the spare that takes its seat. Each buys one honest server's pledge for step 3.
+/// The amendment brings server 6's horizon back to step 2, so it is freed in time to vote past server 7's.
+#[test]
+#[should_panic(expected = "known issue M94")]
+fn a_pledge_whose_horizon_an_amendment_has_brought_back_makes_no_quorum() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 2_000_000), [4, 5, 7]);
+    council.run_ms(8_500);
+    council.tell(4, 6, ABROAD, Message::Clock(with_pledge(&council, &news, (4, ABROAD))));
+    let first = overhear(&mut council, 100, 6);
+    council.reseat(0);
+    run_informing(&mut council, 1_000, &[]);
+    council.switch_on(SPARE);
+    run_informing(&mut council, 3_500, &[]);
+    council.tell(SPARE, 7, ABROAD, Message::Clock(with_pledge(&council, &news, (SPARE, ABROAD))));
+    let second = overhear(&mut council, 10_000, 7);
+    council.run_ms(60_000);
+    assert_eq!(council.last_ticks(), [None]);
+    bring_out_abroad(&mut council, &news, SPARE, [first, second]);
+    let (held, reached) = (council.last_ticks(), council.replica(6, ABROAD).tick);
+    assert!(held == [None], "known issue M94: at tick {reached} it is paused at {held:?}");
+}
+
+/// Agency 1 lies. Server 6 gives up its pledge when two signers of its receipts have lost their seats, and votes
+/// past the horizon of server 7.
+#[test]
+#[should_panic(expected = "known issue M94")]
+fn a_pledge_that_was_given_up_after_two_amendments_makes_no_quorum() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 30_000_000), [5, 4, 6]);
+    let kept = [6, 7].map(|server| {
+        show(&mut council, server, &news);
+        overhear(&mut council, 100, server)
+    });
+    change_two_seats_abroad(&mut council);
+    run_informing(&mut council, 36_000, &[]);
+    council.run_ms(60_000);
+    assert_eq!(council.last_ticks(), [None]);
+    bring_out_abroad(&mut council, &news, LIAR, kept);
+    let (held, reached) = (council.last_ticks(), council.replica(6, ABROAD).tick);
+    assert!(held == [None], "known issue M94: at tick {reached} it is paused at {held:?}");
 }
