@@ -14,4 +14,5 @@ The liar sent it a pledge for step 0, and later fell silent. The region stopped 
 **Tests.** `a_liars_pledge_for_an_early_step_keeps_no_mate_from_following`.
 
 **Attacked.** One and two liars named steps 0, 1, 2, 3 and 2^32-2, in every pair, while the region was in each of its first three steps, and every lone pledge was followed. `whichever_steps_the_liars_name_a_lone_pledge_is_followed` keeps some of those cases.
-150 clock seeds passed. No other halt was found, but a pledge that an amendment has freed still counts: [M94](M94-a-pledge-that-an-amendment-frees.md).
+Both tests fail without the fix. The planted bug undid only half of it and survived, so it has a second edit. 150 clock seeds passed.
+No other halt was found, but a pledge that an amendment has freed still counts: [M94](M94-a-pledge-that-an-amendment-frees.md).
