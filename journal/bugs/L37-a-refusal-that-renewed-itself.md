@@ -11,7 +11,9 @@ To the mate it did not, so it charged [the loan](L3-excuses-add-up.md), which ma
 **Fix.** If a replica has made up its mind to refuse a height, does so, and is overruled, that height is no reason to refuse more. No tick then counts as due before it ended.
 The height is still charged. A lying leader gains next to nothing: f+1 honest replicas did vote for its block, and those refuse together as before.
 
-**Cost.** None in speed. While a leader's link to one mate stays slow, a liar that seems distant can still add 0.8 s to each height, and so keep that leader in its seat.
-The others cannot tell this from a liar that refuses and an honest mate that is distant, where they must wait.
+**Cost.** None. What a liar can do while the link stays slow is [L39](L39-a-slow-leader-kept-in-its-seat.md).
 
 **Tests.** `a_liar_that_seems_distant_cannot_keep_a_region_behind_once_a_slow_link_has_mended`.
+
+**Attacked.** Some thousands of lying leaders delayed their mates in turns, to have each refusal overruled alone. The worst did break the bound, but by just as much without this fix ([L40](L40-mates-kept-waiting-in-turns.md)).
+A censor gains nothing, since a block that leaves an input out is refused whoever was overruled. The test fails without the fix, at 12 ticks.

@@ -11,3 +11,6 @@
 **Cost.** A replica that lacks the leader's block does not wait for a distant mate.
 
 **Tests.** `a_liar_that_seems_distant_is_not_waited_for_twice_at_one_height`.
+
+**Attacked.** The test's limit of 44 ticks follows only in part from `docs/liveness.md`, which gives 32 for two waits and 3 for the usual lag. Eight are an estimate for steps and second rounds, and one is a margin.
+It does tell the bug from its fix: the lag is 42 ticks, and 58 if each wait gets its own 0.8 s.

@@ -24,6 +24,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
 - [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
 - [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
+- [L39](L39-a-slow-leader-kept-in-its-seat.md): A liar that seems distant keeps a slow leader in its seat, and its region behind (**open**)
+- [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it (**open**)
 - [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**)
 - [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine (**fixed in part**)
 - [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**fixed in part**)

@@ -292,7 +292,9 @@ fn seeds_that_once_failed_pass() {
 #[test]
 #[should_panic(expected = "known issue R30")]
 fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
-    for seed in [1_000_000_007_338, 40_021_530, 1_000_000_032_701, 1_000_080_015_037] {
+    for seed in
+        [1_000_000_007_338, 40_021_530, 1_000_000_032_701, 1_000_080_015_037, 1_000_081_017_018]
+    {
         let has_passed = simulate(seed).is_ok_and(|passed| !passed.was_overloaded);
         assert!(has_passed, "known issue R30: seed {seed} fails");
     }

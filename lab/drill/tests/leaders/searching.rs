@@ -105,11 +105,11 @@ impl Plot {
     }
 
     /// For how many ticks the leader led, and in how many of those the region was further behind than is usual.
-    fn play(self) -> (u32, u32) {
+    fn play(self, filter: impl Fn() -> Filter) -> (u32, u32) {
         let mut net = Net::new(Fixture::with(1, 1, self.f, |_, _| Vec::new(), default_quotas), 30);
         net.run(40 * TICK);
         let liars = &[LEADER, ACCOMPLICE][..self.f.into()];
-        liars.iter().for_each(|liar| meddle(&mut net, *liar, open(), self.filter()));
+        liars.iter().for_each(|liar| meddle(&mut net, *liar, open(), filter()));
         let (mut behind, (bytes, every)) = (0, self.lists);
         for tick in 0..TERM_TICKS {
             if tick % every == 0 {
@@ -144,7 +144,7 @@ fn search(start: Plot, steps: u32) {
     let mut dice = ChaCha8Rng::seed_from_u64(0);
     let (mut plot, mut worst) = (start, (start, 0));
     for _ in 0..steps {
-        let (term, behind) = plot.play();
+        let (term, behind) = plot.play(|| plot.filter());
         assert!(behind <= most_ticks_behind(term), "behind in {behind} ticks of {term}: {plot:?}");
         if behind >= worst.1 {
             worst = (plot, behind);
@@ -170,4 +170,37 @@ fn no_delays_let_a_leader_with_an_accomplice_keep_its_region_behind() {
     plot.delays_ms[PRECOMMITS][0] = Some(150);
     (plot.delays_ms[UNASKED], plot.delays_ms[ANSWERS]) = ([Some(150); 2], [Some(100); 2]);
     search(plot, 12);
+}
+
+/// Each of three mates has its own delay for each kind of message, and they trade places at every height.
+fn in_turns(delays_ms: [[Option<u64>; 3]; KINDS]) -> Filter {
+    let mut proposed = Height(0);
+    Box::new(move |_, to, envelope| {
+        let kind = kind_of(&envelope.message)?;
+        let height = match &envelope.message {
+            Message::Vote(signed) => signed.vote.height,
+            _ => proposed,
+        };
+        if kind == PROPOSALS {
+            proposed = height;
+        }
+        delays_ms[kind][(to.index() + height.0 as usize - 1) % 3].map(Duration::from_millis)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue L40")]
+fn a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound() {
+    let plays = [([75, 0, 15], [15, 100, 0]), ([30, 0, 0], [100, 700, 15])].map(
+        |(prevotes, precommits)| {
+            let mut delays_ms = [[Some(0); 3]; KINDS];
+            (delays_ms[PREVOTES], delays_ms[PRECOMMITS]) =
+                (prevotes.map(Some), precommits.map(Some));
+            (delays_ms[PROPOSALS][2], delays_ms[UNASKED]) = (None, [None; 3]);
+            delays_ms[ANSWERS] = [Some(0), Some(15), None];
+            Plot::harmless(1).play(|| in_turns(delays_ms))
+        },
+    );
+    let is_within_bound = plays.iter().all(|(term, behind)| *behind <= most_ticks_behind(*term));
+    assert!(is_within_bound, "known issue L40: ticks led and ticks behind are {plays:?}");
 }

@@ -177,8 +177,20 @@ fn a_liar_that_seems_distant_cannot_keep_a_region_behind_once_a_slow_link_has_me
     }
 }
 
-/// A tick waits for two heights at most. Each takes 0.8 s, and 0.2 s for its steps and a second round. That is
-/// 40 ticks besides the usual lag, where two waits at each height would be 56.
+/// With a liar that votes for no block, or not at all, the leader would be replaced.
+#[test]
+#[should_panic(expected = "known issue L39")]
+fn a_liar_that_seems_distant_cannot_keep_a_slow_leader_in_its_seat_and_its_region_behind() {
+    let mut net = with_a_liar_that_seems_distant(300, 300);
+    // This is twice as long as the loan lasts.
+    worst_lag(&mut net, 200, 150, false);
+    let lag = worst_lag(&mut net, 200, 150, false);
+    assert!(lag <= 3 || leader_changes(&net) > 0, "known issue L39: {lag} ticks behind");
+}
+
+/// A tick waits for two heights at most. Each takes 0.8 s, and about 0.2 s for its two steps and a second round.
+/// That is 40 ticks, and the usual lag is three. One more is a margin, since the 0.2 s is an estimate.
+/// Two waits at each height would be 56.
 #[test]
 fn a_liar_that_seems_distant_is_not_waited_for_twice_at_one_height() {
     for has_commands in [false, true] {
