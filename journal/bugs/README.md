@@ -24,8 +24,6 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
 - [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
 - [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
-- [L39](L39-a-slow-leader-kept-in-its-seat.md): A liar that seems distant keeps a slow leader in its seat, and its region behind (**open**)
-- [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it (**open**)
 - [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**)
 - [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine (**fixed in part**)
 - [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**fixed in part**)
@@ -139,6 +137,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L36](L36-a-last-batch-forwarded-in-vain.md): A stream's last batch stayed out if its forwarded copies were lost
 - [L37](L37-a-refusal-that-renewed-itself.md): One replica's refusal renewed itself, and a liar slowed every height for good
 - [L38](L38-waited-for-twice.md): A liar that seemed distant was waited for twice at one height
+- [L39](L39-a-slow-leader-kept-in-its-seat.md): A liar that seems distant keeps a slow leader in its seat, and its region behind (**open**)
+- [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it (**open**)
 
 ## Clients, the gateway and the tools
 
@@ -360,3 +360,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W42](W42-witness-spell-in-an-outage.md): The witness demanded ticks of a world that was rightly interrupted
 - [W43](W43-a-lost-request-counts-as-slow.md): A spell of lost requests turns off the repeats for the next
 - [W44](W44-waiting-for-blocks-already-had.md): A replica waits for a silent mate to send blocks that it already has
+- [W45](W45-a-test-hurried-a-pause.md): A test took a region for stopped before it had reached the pause
