@@ -24,4 +24,8 @@ In the pair with the busiest host, its p99 handoff was 975 ms before and 5,694 m
 The later fixes, which made the format 6, have not been measured against `b7cb232`. Ten scenarios ran once at `4d56531`, in a debug build on a busy machine. In all of them the audit held, and no command was lost or unanswered.
 `stampede` got only 4 cores, and ended with 307,060 handoffs open. On a quiet machine it then took 8.4 cores, left none open, had a p99 handoff of 139 ms, and missed one bound (57 ms of bystanders' lag, against 50).
 
+The fixes that made the format 7 have not been measured against it either. Ten scenarios ran once at `9ad5c11`, and `stampede` at `a1d8a86`, again in a debug build on a shared machine.
+The audit held in all, and nothing was lost, unanswered or open. Six missed bounds on speed. `stampede` had a p99 handoff of 240 ms, and 69 ms of bystanders' lag.
+An earlier try of `wan` and `split`, while the machine had five times as much work as cores, got under 3 cores of the 8 that `wan` needs. The audit held then too, but more than half of the commands were unanswered at the end.
+
 The figures in [`performance.md`](../docs/performance.md) are from before the fixes, and were not measured again.
