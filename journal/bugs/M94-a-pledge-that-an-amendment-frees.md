@@ -1,23 +1,29 @@
 # M94. A pledge that an amendment had freed still counted
 
-**State:** open
+**State:** fixed in part
 
 **How it showed.** By attacking [M93](M93-a-pledge-for-step-0.md), in made-up time. A liar had kept a group's receipts for a pause. It drew one honest server's pledge just before a seat of that group changed hands,
 and another's for the same step just after. Neither was heard by its mates until the region had passed that step. A minute later the liar added its own pledge, and a world at tick 1,682 was paused at tick 60.
 It also works if a planned change is pledged for, and two signers of its receipts then lose their seats one after the other.
 
-**Cause.** After an amendment `recount_pledges` brings a server's horizon back to where its mates can still follow, or gives the schedule up. That keeps the region from halting, but the signature stays good.
+**Cause.** After an amendment `recount_pledges` brought a server's horizon back to where its mates could still follow, or gave the schedule up. That keeps the region from halting, but the signature stays good.
 So the server votes past a step that it has pledged for, and a quorum for that step no longer holds f+1 honest servers at one horizon.
 
-**What it takes.** Receipts that were kept from a split, a change of that group's seats while the pledge is open, and f+1 honest servers whose news of the clock is lost until the region has passed their step, while their votes get through.
-Any later change of the clock outranks the kept one.
+**Fix, for one seat.** Within the group a leaver's pledge stays a stair until seats change again, so mates can still follow and the horizon stays. A leaver is not one of the f+2 servers at which stairs may end, or a liar with its key could buy any step.
+A horizon also stays if the stairs go through f+1 servers of the present roster, since the mate that follows is one more.
 
-**Not fixed.** No fix has been built, since each of these changes the protocol.
+**Still open.** A server is freed, and its pledge still counts, if the group's seats change twice after the receipts were signed, or if f > 1 and one amendment takes two servers out of stairs that do not reach down to the first step.
+It takes receipts that were kept from a split, and f+1 honest servers whose news of the clock is lost until the region has passed their step, while their votes get through. Any later change of the clock outranks the kept one.
 
-- If the server kept its horizon, the region would halt for good: see `a_step_that_a_leavers_pledge_has_bought_does_not_halt_the_region` and `a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region`.
-- The former roster's pledges could count as stairs, as its receipts do. That should close the first way, but lends retired keys a use, and leaves the second.
-- A pledge could name its roster, and count only with that one. Servers would pledge again after an amendment, if they still may. A lone holder's proof would then need another way to convince its mates.
+**Tried and failed.** Pledges named their roster and counted with no other, and a server signed again after an amendment if it still might. Both attacks then failed, and the older tests of the clock passed.
+But a server that had taken the schedule just before the amendment could convince nobody. It stayed paused alone, and with the liar silent its region stood at tick 616 when 1,216 was due. A client may have been told of that pause, too.
+That is worse, and one seat is enough for it. Any rule that voids a freed pledge has this flaw, since mates cannot tell a lone holder who was not heard from a liar who has waited.
+Nor can the server keep its horizon: all that it has could be made by liars with retired keys, so mates must not follow, and the region would halt.
+What is left is that seats do not change while f+1 honest servers have an open pledge. That has not been built. Mates that have already voted for the block that changes them could not follow such a pledge, so it needs stairs of its own.
 
-**Cost.** None.
+**Cost.** A leaver's key, if liars have it, lets them use kept receipts for one step (120 ticks) longer, until the group's seats change again. No format changes.
 
-**Tests.** Expected to fail: `a_pledge_whose_horizon_an_amendment_has_brought_back_makes_no_quorum`, `a_pledge_that_was_given_up_after_two_amendments_makes_no_quorum`.
+**Tests.** `a_pledge_whose_horizon_an_amendment_has_brought_back_makes_no_quorum` and `stairs_through_a_leaver_are_followed_however_high_they_are` fail without the fix.
+As an expected failure the first demanded that the pause is never taken. Now the two pledges hold the region until mates hear of them, so it also accepts the pause if the region has not passed their step.
+`a_leavers_key_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept` and `a_step_that_was_bought_two_amendments_ago_does_not_halt_the_region` guard the fix's edges.
+`a_lone_holder_is_not_left_apart_by_an_amendment_that_frees_those_who_pledged` is what the failed attempt broke. Expected to fail: `a_pledge_that_was_given_up_after_two_amendments_makes_no_quorum`.

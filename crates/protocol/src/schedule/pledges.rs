@@ -77,14 +77,33 @@ impl Pledges {
     /// They must make stairs: one server's pledge is for that step or a later one, another's for the step
     /// before, and so on, down to the first step or through f+2 servers. So liars cannot take one
     /// honest server far, and a mate that is not among the top f+1 can always add one more stair.
+    /// The pledge of a server that has left the roster is a stair too, but its signer is not one of the f+2.
     pub fn allowed_step(&self, world: &World, roster: &[ServerId]) -> u32 {
+        self.top_of_stairs(roster, world.f() + 2)
+    }
+
+    /// The latest step at whose end a mate can still add a stair.
+    pub fn followed_step(&self, world: &World, roster: &[ServerId]) -> u32 {
+        self.top_of_stairs(roster, world.f() + 1)
+    }
+
+    /// The stairs end at the first step, or once they have gone through this many `members` of the roster.
+    fn top_of_stairs(&self, roster: &[ServerId], mut members: usize) -> u32 {
         // A pledge for an earlier step counts as none, or a liar could lower the stairs.
         let floor = Self::FIRST_STEP - 1;
-        let step = |it: &ServerId| self.last_step(*it).unwrap_or_default().max(floor);
-        let mut steps = Vec::from_iter(roster.iter().map(step).chain([floor]));
-        steps.sort_unstable();
-        let stairs = steps.into_iter().rev().take(world.f() + 2);
-        stairs.zip(0..).map(|(step, below)| step.saturating_add(below)).fold(u32::MAX, u32::min)
+        let signers = BTreeSet::from_iter(self.steps.values().flat_map(Receipts::signers));
+        let stair = |it| (self.last_step(it).unwrap_or_default().max(floor), roster.contains(&it));
+        let mut stairs = Vec::from_iter(signers.into_iter().map(stair).chain([(floor, true)]));
+        stairs.sort_unstable();
+        let mut top = u32::MAX;
+        for ((step, is_member), below) in stairs.into_iter().rev().zip(0..) {
+            top = top.min(step.saturating_add(below));
+            members -= usize::from(is_member);
+            if members == 0 {
+                break;
+            }
+        }
+        top
     }
 
     /// As [`Receipts::gather`]. Pledges for another region are false.

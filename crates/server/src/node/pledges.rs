@@ -165,14 +165,16 @@ impl Node {
         }
     }
 
-    /// Forgets the pledges of servers that have left. If our schedule's are then too few, ours makes up
+    /// Forgets the pledges that no longer count. If our schedule's are then too few, ours makes up
     /// for one, since mates that lack the schedule may need it for a quorum.
     pub(super) fn recount_pledges(&mut self) {
         for mut pledged in Vec::from_iter(self.clock.open_pledges().cloned()) {
             let pledgers = self.pledgers(pledged.pledges.region());
             pledged.pledges.retain(|it| pledgers.contains(&it));
             // We must not hold our region where our mates can no longer follow us.
-            pledged.last_step = pledged.last_step.min(self.allowed_step(&pledged.pledges));
+            let roster = self.world.edition().group(pledged.pledges.region());
+            let followed = pledged.pledges.followed_step(&self.world, roster);
+            pledged.last_step = pledged.last_step.min(followed);
             pledged.step = pledged.step.min(pledged.last_step);
             if self.came_in_time(&pledged.receipts, &pledged.pledges) {
                 self.clock.keep_open(pledged);
@@ -200,10 +202,14 @@ impl Node {
     }
 
     /// The servers whose pledges count for a region. A leaver's do for as long as it may vote.
+    /// Within the group they stay stairs until seats change again, since a horizon may rest on them.
     fn pledgers(&self, region: RegionId) -> BTreeSet<ServerId> {
         let has_seat = |it| self.world.edition().hosted_by(it).next().is_some();
         let servers = self.verifier.open_servers(region);
-        servers.filter(|it| *it == self.me || self.contacts.contains(it) || has_seat(*it)).collect()
+        let servers =
+            servers.filter(|it| *it == self.me || self.contacts.contains(it) || has_seat(*it));
+        let [former, present] = self.recent_rosters(region);
+        servers.chain(former.iter().copied().filter(|_| present.contains(&self.me))).collect()
     }
 
     /// The schedule in force, which ends at the nearest horizon of the region's group.

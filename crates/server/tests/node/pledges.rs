@@ -698,9 +698,8 @@ fn bring_out_abroad(council: &mut Council, news: &ClockNews, liar: u16, kept: [P
 }
 
 /// Server 4 lies, and so does the spare that takes its seat. Each buys one honest server's pledge for step 3.
-/// The amendment brings server 6's horizon back to step 2, so it is freed in time to vote past server 7's.
+/// If the amendment brought server 6's horizon back to step 2, it would be freed in time to vote past server 7's.
 #[test]
-#[should_panic(expected = "known issue M94")]
 fn a_pledge_whose_horizon_an_amendment_has_brought_back_makes_no_quorum() {
     let mut council = Council::new();
     let news = council.with_receipts(council.agreed(Pause, 2_000_000), [4, 5, 7]);
@@ -714,10 +713,10 @@ fn a_pledge_whose_horizon_an_amendment_has_brought_back_makes_no_quorum() {
     council.tell(SPARE, 7, ABROAD, Message::Clock(with_pledge(&council, &news, (SPARE, ABROAD))));
     let second = overhear(&mut council, 10_000, 7);
     council.run_ms(60_000);
-    assert_eq!(council.last_ticks(), [None]);
     bring_out_abroad(&mut council, &news, SPARE, [first, second]);
     let (held, reached) = (council.last_ticks(), council.replica(6, ABROAD).tick);
-    assert!(held == [None], "known issue M94: at tick {reached} it is paused at {held:?}");
+    let is_held_at_step_3 = held == [Some(last_tick(&news))] && reached.0 <= last_tick(&news) + 361;
+    assert!(held == [None] || is_held_at_step_3, "at tick {reached} it is paused at {held:?}");
 }
 
 /// Agency 1 lies. Server 6 gives up its pledge when two signers of its receipts have lost their seats, and votes
@@ -738,4 +737,87 @@ fn a_pledge_that_was_given_up_after_two_amendments_makes_no_quorum() {
     bring_out_abroad(&mut council, &news, LIAR, kept);
     let (held, reached) = (council.last_ticks(), council.replica(6, ABROAD).tick);
     assert!(held == [None], "known issue M94: at tick {reached} it is paused at {held:?}");
+}
+
+/// Server 4 lies. Its pledge buys those of servers 5 and 7 for step 3, and completes them for server 6 alone. So two
+/// agencies can tell a client that they hold the pause. Server 4 is replaced before anyone else has heard of it.
+#[test]
+fn a_lone_holder_is_not_left_apart_by_an_amendment_that_frees_those_who_pledged() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 2_000_000), [4, 5, 7]);
+    council.run_ms(8_500);
+    let mut news = with_pledge(&council, &news, (4, ABROAD));
+    let kept = [5, 7].map(|server| {
+        council.tell(4, server, ABROAD, Message::Clock(news.clone()));
+        overhear(&mut council, 100, server)
+    });
+    for pledges in kept {
+        news.pledges.gather(&council.fixture.world, (news.holds, &pledges), |_| true).unwrap();
+    }
+    council.tell(4, 6, ABROAD, Message::Clock(news.clone()));
+    run_informing(&mut council, 100, &[]);
+    assert_eq!([5, 6, 7].map(|server| council.node(server).schedule().number()), [0, 1, 0]);
+    council.reseat(0);
+    run_informing(&mut council, 1_000, &[]);
+    council.switch_on(SPARE);
+    run_informing(&mut council, 20_000, &[]);
+    [4, SPARE].into_iter().for_each(|server| council.switch_off(server));
+    council.run_ms(30_000);
+    let (reached, due) =
+        (council.replica(7, ABROAD).tick, council.node(7).schedule().tick_at(council.unix_us()));
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))], "at tick {reached} of {due}");
+}
+
+/// Server 4 lies, and so does the spare that takes its seat. Its pledge lets servers 6 and 7 climb in turn, until
+/// their stairs no longer reach down to the first step.
+#[test]
+fn stairs_through_a_leaver_are_followed_however_high_they_are() {
+    for is_restarted in [false, true] {
+        let mut council = Council::new();
+        let news = council.with_receipts(council.agreed(Pause, 2_000_000), [4, 5, 7]);
+        let mut news = with_pledge(&council, &news, (4, ABROAD));
+        council.run_ms(8_500);
+        for (server, ms) in [(6, 6_000), (7, 6_000), (6, 6_000), (7, 100)] {
+            council.tell(4, server, ABROAD, Message::Clock(news.clone()));
+            news.pledges = overhear(&mut council, ms, server);
+        }
+        council.reseat(0);
+        run_informing(&mut council, 1_000, &[]);
+        council.switch_on(SPARE);
+        run_informing(&mut council, 7_000, &[]);
+        if is_restarted {
+            council.switch_off(7);
+            council.switch_on(7);
+        }
+        [4, SPARE].into_iter().for_each(|server| council.switch_off(server));
+        council.run_ms(30_000);
+        assert_eq!(council.last_ticks(), [Some(last_tick(&news))], "restarted: {is_restarted}");
+    }
+}
+
+/// Agency 1 lies, and has come by the key of server 4, which has left.
+#[test]
+fn a_leavers_key_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 2_000_000), [4, 5, 7]);
+    council.reseat(0);
+    council.run_ms(1_000);
+    council.switch_on(SPARE);
+    council.run_ms(30_000);
+    let stolen = with_pledge(&council, &news, (4, ABROAD)).pledges;
+    bring_out_abroad(&mut council, &news, 5, [stolen, Pledges::none(ABROAD)]);
+    assert!(council.last_ticks() == [None] && !council.node(6).has_open_pledge());
+}
+
+/// Agency 0 lies. After the second amendment its leaver's pledge is no stair, though the receipts still convince.
+#[test]
+fn a_step_that_was_bought_two_amendments_ago_does_not_halt_the_region() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 2_000_000), [5, 6, 7]);
+    council.run_ms(8_200);
+    council.tell(4, 6, ABROAD, Message::Clock(with_pledge(&council, &news, (4, ABROAD))));
+    change_two_seats_abroad(&mut council);
+    council.switch_off(SPARE);
+    run_informing(&mut council, 200, &[]);
+    assert!(goes_on_without(&mut council, &[4]));
 }
