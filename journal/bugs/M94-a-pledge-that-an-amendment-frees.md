@@ -27,3 +27,7 @@ What is left is that seats do not change while f+1 honest servers have an open p
 As an expected failure the first demanded that the pause is never taken. Now the two pledges hold the region until mates hear of them, so it also accepts the pause if the region has not passed their step.
 `a_leavers_key_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept` and `a_step_that_was_bought_two_amendments_ago_does_not_halt_the_region` guard the fix's edges.
 `a_lone_holder_is_not_left_apart_by_an_amendment_that_frees_those_who_pledged` is what the failed attempt broke. Expected to fail: `a_pledge_that_was_given_up_after_two_amendments_makes_no_quorum`.
+
+**Attacked.** A second reader found no new halt. `whatever_two_leavers_have_pledged_a_mate_can_add_a_stair_and_then_all_can_follow` tries 2,000 stairs with ties at f = 2, without running servers;
+`stairs_that_lose_a_leaver_to_a_second_amendment_do_not_halt_the_region` and `a_leavers_pledge_neither_stands_in_for_receipts_nor_completes_a_quorum` run them at f = 1. An open handover was otherwise attacked only by reading.
+The changed test is as strict about the promise: the old one forbade a pause that two honest pledges hold the region for, and the new one still forbids any that comes after the region has passed their step.

@@ -12,3 +12,5 @@
 **Cost.** None.
 
 **Tests.** That one.
+
+**Attacked.** A second reader agrees, by reading: a pause promises no block after its tick, not that a region has reached it. The wait only makes sure of what the test took for granted, and every assertion and timeout is unchanged.

@@ -821,3 +821,84 @@ fn a_step_that_was_bought_two_amendments_ago_does_not_halt_the_region() {
     run_informing(&mut council, 200, &[]);
     assert!(goes_on_without(&mut council, &[4]));
 }
+
+/// Seven members and two leavers pledge for steps that often tie.
+#[test]
+fn whatever_two_leavers_have_pledged_a_mate_can_add_a_stair_and_then_all_can_follow() {
+    let Fixture { world, server_keys, .. } = &Council::bearing(2, |_| {}).fixture;
+    let (roster, schedule) =
+        (Vec::from_iter((0..7).map(ServerId)), Hash::of(Domain::SchedulePledge, &0));
+    let former = Vec::from_iter((1..8).map(ServerId));
+    let with = |pledges: &Pledges, server: ServerId, step| {
+        let key = &server_keys[usize::from(server.0)];
+        let one = Pledges::for_step(server, key, world, (schedule, ABROAD), step);
+        let mut pledges = pledges.clone();
+        pledges.gather(world, (schedule, &one), |_| true).unwrap();
+        pledges
+    };
+    for dice in baton_protocol::testing::noise(9 * 2_000).chunks(9) {
+        let mut pledges = Pledges::none(ABROAD);
+        for (server, die) in (0..).map(ServerId).zip(dice) {
+            let steps = [0, 2, 3, 4, 5, 7, 8, 9, u32::MAX];
+            // Two liars among the members may hold every step. More would make the stairs endless.
+            let steps = &steps[..steps.len() - usize::from((2..7).contains(&server.0))];
+            if let Some(step) = steps.get(usize::from(*die) % 13) {
+                pledges = with(&pledges, server, *step);
+            }
+        }
+        let next = pledges.followed_step(world, &roster) + 1;
+        assert!(pledges.allowed_step(world, &former) < next, "one seat frees nobody: {dice:?}");
+        let can_pledge = |pledges: &Pledges, server| {
+            Some(with(pledges, server, next)).filter(|it| it.allowed_step(world, &roster) >= next)
+        };
+        let led = Vec::from_iter(roster.iter().filter_map(|it| can_pledge(&pledges, *it)));
+        assert!(led.len() > world.f(), "only liars might add a stair: {dice:?}");
+        for pledges in led {
+            assert!(roster.iter().all(|it| can_pledge(&pledges, *it).is_some()), "{dice:?}");
+        }
+    }
+}
+
+/// Agency 1 lies, and has come by the key of server 4, which has left.
+#[test]
+fn a_leavers_pledge_neither_stands_in_for_receipts_nor_completes_a_quorum() {
+    let mut council = Council::new();
+    council.reseat(0);
+    council.run_ms(1_000);
+    council.switch_on(SPARE);
+    council.run_ms(10_000);
+    let news = council.with_receipts(council.agreed(Pause, 2_000_000), [4, 5, 7]);
+    let stolen = with_pledge(&council, &news, (4, ABROAD)).pledges;
+    let mut news = with_pledge(&council, &news, (5, ABROAD));
+    news.pledges.gather(&council.fixture.world, (news.holds, &stolen), |_| true).unwrap();
+    run_informing(&mut council, 8_500, &[]);
+    let bare = ClockNews { receipts: Receipts::default(), ..news.clone() };
+    for (news, binds) in [(bare, false), (news, true)] {
+        council.tell(5, 6, ABROAD, Message::Clock(news));
+        run_informing(&mut council, 100, &[]);
+        assert_eq!(council.node(6).has_open_pledge(), binds);
+        assert_eq!(council.last_ticks(), [None]);
+    }
+}
+
+/// Agency 0 lies. Servers 6 and 7 climb on its leaver's pledge, which the second amendment takes away.
+#[test]
+fn stairs_that_lose_a_leaver_to_a_second_amendment_do_not_halt_the_region() {
+    for (climbs, unheard_ms) in (1..=4).flat_map(|it| [(it, 200), (it, 8_000)]) {
+        let mut council = Council::new();
+        let news = council.with_receipts(council.agreed(Pause, 2_000_000), [5, 6, 7]);
+        let mut news = with_pledge(&council, &news, (4, ABROAD));
+        council.run_ms(8_200);
+        for (climb, server) in (1..=climbs).zip([6, 7, 6, 7]) {
+            council.tell(4, server, ABROAD, Message::Clock(news.clone()));
+            news.pledges = overhear(&mut council, if climb < climbs { 6_000 } else { 100 }, server);
+        }
+        change_two_seats_abroad(&mut council);
+        council.switch_off(SPARE);
+        run_informing(&mut council, unheard_ms, &[]);
+        let goes_on = goes_on_without(&mut council, &[4]);
+        let held = council.last_ticks();
+        let is_settled = if goes_on { held.len() == 1 } else { held == [Some(last_tick(&news))] };
+        assert!(is_settled, "{climbs} climbs, unheard for {unheard_ms} ms: {held:?}");
+    }
+}
