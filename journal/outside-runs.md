@@ -177,6 +177,41 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 5e632f5 | witness | 40704 | `--seconds 180` | held, 11 rounds |
 | 5e632f5 | witness | 50718 | `--seconds 180`, with `--only` for 6 kinds of round, mostly new ones | held, 12 rounds |
 | 5e632f5 | outsider | 9705 | `--duration 60` | held |
+| 070a6e7 | witness | 10801 | `--seconds 180` | held, 9 rounds |
+| 070a6e7 | the witness of b7cb232 | 9901 | `--seconds 180` | held, 14 rounds |
+| 070a6e7 | outsider | 9801 | `--duration 60` | held |
+| 070a6e7 | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 6 rounds |
+| 070a6e7 | witness | 50801 | `--seconds 180` | held, 9 rounds |
+| 070a6e7 | witness | 40801 | `--seconds 180` | held, 8 rounds |
+| 070a6e7 | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
+| 070a6e7 | witness | 30801 | `--seconds 180` | held, 9 rounds |
+| 070a6e7 | witness | 20801 | `--seconds 180` | held, 14 rounds |
+| 070a6e7 | outsider | 9802 | `--duration 60` | held |
+| 070a6e7 | witness | 50802 | `--seconds 180` | held, 10 rounds |
+| 070a6e7 | the witness of b7cb232 | 9902 | `--seconds 180` | held, 14 rounds |
+| 070a6e7 | witness | 40802 | `--seconds 180` | held, 10 rounds |
+| 070a6e7 | outsider | 9803 | `--duration 60` | held |
+| 070a6e7 | witness | 50803 | `--seconds 180` | held, 11 rounds |
+| 070a6e7 | witness | 30802 | `--seconds 180` | held, 9 rounds |
+| 4f2c6e6 | the witness of b7cb232 | 9903 | `--seconds 180` | held, 14 rounds |
+| 4f2c6e6 | witness | 10802 | `--seconds 180` | held, 11 rounds |
+| 4f2c6e6 | witness | 20802 | `--seconds 180` | held, 11 rounds |
+| 4f2c6e6 | witness | 50804 | `--seconds 180` | held, 7 rounds |
+| 4f2c6e6 | witness | 40803 | `--seconds 180` | held, 8 rounds |
+| 4f2c6e6 | the witness of b7cb232 | 9904 | `--seconds 180` | held, 15 rounds |
+| f896a42 | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 6 rounds |
+| f896a42 | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
+| f896a42 | the witness of b7cb232 | 7701 | `--seconds 150` | held, 13 rounds |
+| f896a42 | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
+| f896a42 | witness | 50805 | `--seconds 180` | held, 7 rounds |
+| f896a42 | witness | 40804 | `--seconds 180` | held, 9 rounds |
+| f896a42 | the witness of b7cb232 | 9905 | `--seconds 180` | held, 17 rounds |
+| f896a42 | witness | 50806 | `--seconds 180` | **no verdict**: it was killed in round 7, to make room for a newer commit |
+| f896a42 | witness | 30803 | `--seconds 180` | held, 11 rounds |
+| 7eb2a81 | the witness of b7cb232 | 7701 | `--seconds 150` | held, 13 rounds |
+| 7eb2a81 | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
+| 7eb2a81 | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 6 rounds |
+| 7eb2a81 | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
