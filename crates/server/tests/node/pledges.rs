@@ -24,6 +24,16 @@ fn run_informing(council: &mut Council, ms: u64, informed: &[u16]) {
     });
 }
 
+/// What these servers say of the clock is lost. All else gets through.
+fn run_muting(council: &mut Council, ms: u64, muted: &[u16]) {
+    council.testnet.run_altering(Duration::from_millis(ms), |from, _, frame| {
+        if let (true, Ok(mut sent)) = (muted.contains(&from.0), decode::<PeerFrame>(frame)) {
+            sent.envelopes.retain(|it| !matches!(it.message, Message::Clock(_)));
+            *frame = encode(&sent).into();
+        }
+    });
+}
+
 /// A pause in two seconds, with receipts that the liar has kept to itself.
 fn kept_pause(council: &Council) -> ClockNews {
     council.with_receipts(council.agreed(Pause, 2_000_000), [LIAR, 2, 3])
@@ -37,6 +47,20 @@ fn with_pledge(council: &Council, news: &ClockNews, (by, region): (u16, RegionId
     let (key, world) = (&council.fixture.server_keys[usize::from(by)], &council.fixture.world);
     let pledges = Pledges::by(ServerId(by), key, world, (news.holds, region));
     ClockNews { pledges, ..news.clone() }
+}
+
+/// The same, with the pledges of others that this server has `kept`.
+fn completed(
+    council: &Council,
+    news: &ClockNews,
+    by: (u16, RegionId),
+    kept: &[Pledges],
+) -> ClockNews {
+    let mut news = with_pledge(council, news, by);
+    for pledges in kept {
+        news.pledges.gather(&council.fixture.world, (news.holds, pledges), |_| true).unwrap();
+    }
+    news
 }
 
 fn last_tick(news: &ClockNews) -> u32 {
@@ -510,6 +534,13 @@ fn whichever_steps_the_liars_name_a_lone_pledge_is_followed() {
     }
 }
 
+/// The liar adds its own pledge and these to `news`, and shows it to server 0.
+fn bring_out_at_home(council: &mut Council, news: &ClockNews, kept: &[Pledges]) {
+    let news = completed(council, news, (LIAR, HOME), kept);
+    show(council, 0, &news);
+    council.run_ms(2_000);
+}
+
 /// Servers 2 and 3 have missed a change of speed, and pledge for a rival that a second director drafts.
 #[test]
 fn taking_a_lower_rival_frees_no_server_from_its_pledge() {
@@ -517,26 +548,16 @@ fn taking_a_lower_rival_frees_no_server_from_its_pledge() {
     let slower = council.agreed(Speed(baton_protocol::Speed::times(0.9).unwrap()), 200_000);
     council.submit(&Request::Schedule(slower));
     run_informing(&mut council, 30_000, &[4, 5, 6, 7]);
-    let mut news = kept_pause(&council);
+    let news = kept_pause(&council);
     let pledges = [2, 3].map(|server| {
         show(&mut council, server, &news);
         overhear(&mut council, 100, server)
     });
     run_informing(&mut council, 1_000, &[]);
-    council.testnet.run_altering(Duration::from_secs(2), |from, _, frame| {
-        if let (0..4, Ok(mut sent)) = (from.0, decode::<PeerFrame>(frame)) {
-            sent.envelopes.retain(|it| !matches!(it.message, Message::Clock(_)));
-            *frame = encode(&sent).into();
-        }
-    });
+    run_muting(&mut council, 2_000, &[0, 1, 2, 3]);
     council.run_ms(60_000);
     let settled = council.last_ticks();
-    news = with_pledge(&council, &news, (LIAR, HOME));
-    for kept in pledges {
-        news.pledges.gather(&council.fixture.world, (news.holds, &kept), |_| true).unwrap();
-    }
-    show(&mut council, 0, &news);
-    council.run_ms(2_000);
+    bring_out_at_home(&mut council, &news, &pledges);
     assert_eq!(council.last_ticks(), settled, "it was brought out a minute later");
 }
 
@@ -574,10 +595,7 @@ fn a_lone_pledge_for_a_resume_is_settled_as_soon_as_it_is_heard() {
     council.switch_off(LIAR);
     council.run_ms(30_000);
     let settled = council.last_ticks();
-    let mut news = with_pledge(&council, &news, (LIAR, HOME));
-    news.pledges.gather(&council.fixture.world, (news.holds, &pledges), |_| true).unwrap();
-    show(&mut council, 0, &news);
-    council.run_ms(2_000);
+    bring_out_at_home(&mut council, &news, &[pledges]);
     assert_eq!(council.last_ticks(), settled, "it was brought out half a minute after the split");
 }
 
@@ -592,12 +610,7 @@ fn a_lone_pledge_for_a_planned_rival_does_not_halt_the_region() {
     show(&mut council, 2, &news);
     overhear(&mut council, 30_000, 2);
     run_informing(&mut council, 1_000, &[2]);
-    council.testnet.run_altering(Duration::from_secs(2), |from, _, frame| {
-        if let (2, Ok(mut sent)) = (from.0, decode::<PeerFrame>(frame)) {
-            sent.envelopes.retain(|it| !matches!(it.message, Message::Clock(_)));
-            *frame = encode(&sent).into();
-        }
-    });
+    run_muting(&mut council, 2_000, &[2]);
     council.switch_off(LIAR);
     council.run_ms(80_000);
     let due = council.node(0).schedule().tick_at(council.unix_us());
@@ -689,10 +702,7 @@ fn pledges_of_a_group_that_is_waiting_for_the_clock_cannot_be_kept() {
 
 /// The liar adds its own pledge and these to `news`, and shows it to server 6.
 fn bring_out_abroad(council: &mut Council, news: &ClockNews, liar: u16, kept: [Pledges; 2]) {
-    let mut news = with_pledge(council, news, (liar, ABROAD));
-    for pledges in kept {
-        news.pledges.gather(&council.fixture.world, (news.holds, &pledges), |_| true).unwrap();
-    }
+    let news = completed(council, news, (liar, ABROAD), &kept);
     council.tell(liar, 6, ABROAD, Message::Clock(news));
     council.run_ms(2_000);
 }
