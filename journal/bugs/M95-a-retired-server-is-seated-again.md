@@ -1,16 +1,20 @@
 # M95. A server that has lost its last seat may not hear that it has one again
 
-**State:** open
+**State:** fixed
 
-**How it showed.** In long-storm seed 3000084000004, server 1 still held an old schedule 15 s after the healing, though it had a seat. The others had all gone on, and the audit found no breach.
-The seed passes at `6650d505`, where it may simply take another course.
+**How it showed.** In long-storm seed 3000084000004, server 1 still held an old schedule 15 s after the healing, though it had a seat. It had been cut off, and learnt that its only seat
+had passed to another 44 ms after the others had enacted the next amendment. It never learnt of that one. A spare that is given its first seat was just as deaf, unless a client told it.
 
-**Cause.** By the log and by reading. Server 1 had been cut off. It learnt that its only seat had passed to another 44 ms after the others had enacted the next amendment, and it never learnt of that one.
-A server with no seat has no contacts (`choose_contacts`), so it closes its links and nobody can tell it.
+**Cause.** A server with no seat had no contacts (`choose_contacts`), so it closed its links and refused its new mates.
 
-**Fix.** None has been tried. Since [M110](M110-a-seat-for-a-retired-key.md) `baton amend` signs no amendment that seats a retired key, so only one that was signed through the library can do this.
-The likely fix is that the clerk refuses it too. The simulator and `seat_storms.rs` would then have to stop drafting such amendments, which changes their seeds.
+**Fix.** A server with no seat takes every seated server for a contact. Nobody else's contacts change, and a link takes both ends' wish. So a retired key gets no link, as before,
+until an amendment seats it. Its new mates' greeting then tells it of that. Meanwhile it heeds no news of the clock, and penalises nobody for speaking of a region that it does not host.
+The clerk could have refused such amendments instead, as `baton amend` [does](M110-a-seat-for-a-retired-key.md). That would not have helped a spare, and the storms could have tried less.
 
-**Cost.** None.
+**Cost.** A server that runs with no seat dials each seated server with a higher id every two seconds, and is turned away before the handshake, which is not logged.
+So its first link to such a server can come two seconds later than it did. No format changes.
 
-**Tests.** Expected to fail: `a_server_that_has_lost_its_last_seat_hears_that_it_has_one_again`.
+**Tests.** `a_retired_server_has_no_link_until_it_is_seated_again_and_then_hears_of_that` and `a_spare_hears_of_its_first_seat_from_its_new_mates` fail without the fix.
+So does `a_server_that_has_lost_its_last_seat_hears_that_it_has_one_again`, whose seed takes the same course until server 1 loses its seat, and tells it of the next 1 ms later.
+`a_server_with_no_seat_that_is_turned_away_dials_seldom_but_gets_its_link_once_it_is_wanted` runs real sockets.
+The older tests in `changing_seats.rs` relied on a spare being deaf until a client told it. They now cut it off until then, so that they take the same course.

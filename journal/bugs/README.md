@@ -256,7 +256,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M92](M92-lost-on-one-side.md): A change of the clock that had lost on one side of a split was said to have failed
 - [M93](M93-a-pledge-for-step-0.md): A liar's pledge for step 0 halted a region
 - [M94](M94-a-pledge-that-an-amendment-frees.md): A pledge that an amendment had freed still counted (**fixed in part**)
-- [M95](M95-a-retired-server-is-seated-again.md): A server that has lost its last seat may not hear that it has one again (**open**)
+- [M95](M95-a-retired-server-is-seated-again.md): A server that has lost its last seat may not hear that it has one again
 - [M110](M110-a-seat-for-a-retired-key.md): Agencies signed an amendment that gave a retired key a seat
 - [M111](M111-submit-waits-for-a-silent-server.md): A submission waited out its timeout twice for a silent server
 

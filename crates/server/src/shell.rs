@@ -19,7 +19,7 @@ use crate::{
 
 /// A server's state machine, as its shell sees it.
 pub trait Machine {
-    /// The servers to stay connected to. They change only in a world that has been amended.
+    /// The servers to stay connected to, if they want that too. They change only in a world that has been amended.
     fn peers(&self) -> Vec<ServerId>;
 
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet);

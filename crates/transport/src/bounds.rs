@@ -49,6 +49,8 @@ pub const REDIAL: Duration = Duration::from_millis(75);
 /// The wait before dialling again after a wrong key, world, format or host name. Those will not
 /// mend soon, and each try costs real work.
 pub const REDIAL_MISTAKEN: Duration = Duration::from_secs(1);
+/// The same for a server with no seat that has been turned away. It may dial the whole world for weeks.
+pub const REDIAL_SEATLESS: Duration = Duration::from_secs(2);
 
 /// Connections that the kernel keeps for us to accept. We empty a full queue in under a second, so
 /// a dialler that gets into it is answered before its first timeout.

@@ -67,6 +67,16 @@ pub enum Ending {
     Replaced,
 }
 
+impl Ending {
+    /// Whether the other end took the connection and then closed it.
+    pub fn is_hang_up(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == io::ErrorKind::ConnectionReset,
+            ending => matches!(ending, Self::Closed),
+        }
+    }
+}
+
 fn plainly(error: &rustls::Error) -> String {
     match error {
         rustls::Error::NoApplicationProtocol

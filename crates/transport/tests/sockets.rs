@@ -157,6 +157,25 @@ fn a_refused_dial_is_reported_once_and_a_restarted_server_is_found_again() {
     assert_eq!(late.events, [Down(S1), Up(S1)]);
 }
 
+/// Server 0's seat is another's. It asks all the same, and server 1 does not want it at first.
+#[test]
+fn a_server_with_no_seat_that_is_turned_away_dials_seldom_but_gets_its_link_once_it_is_wanted() {
+    let (stage, server) = Stage::listening(1);
+    drop(server);
+    let stage = stage.changed(|charter| {
+        let key = SecretKey::from_seed([200; 32]).public();
+        charter.servers.push(Server { key, address: "127.0.0.1:9".into(), ..charter.servers[0] });
+        charter.regions[0].servers = (1..5).map(ServerId).collect();
+    });
+    let (mut spare, mut server) = (stage.member(&stage.fixture.server_keys[0]), stage.restart(1));
+    let began = now().steady;
+    spare.endpoint.keep_connected(ServerId(1));
+    until(&mut [&mut spare, &mut server], |all| all[0].saw(&Down(S1)));
+    server.endpoint.keep_connected(ServerId(0));
+    until(&mut [&mut spare, &mut server], |all| all[0].saw(&Up(S1)));
+    assert!(now().steady - began >= Duration::from_secs(1), "it dialled again at once");
+}
+
 #[test]
 fn a_new_connection_replaces_the_old() {
     let (stage, _old, mut high) = Stage::linked_servers();

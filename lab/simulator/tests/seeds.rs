@@ -302,9 +302,8 @@ fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
 
 /// A server learns that its last seat has gone just as a later amendment gives it one again.
 #[test]
-#[should_panic(expected = "known issue M95")]
 fn a_server_that_has_lost_its_last_seat_hears_that_it_has_one_again() {
-    assert!(simulate(3_000_084_000_004).is_ok(), "known issue M95");
+    assert!(simulate(3_000_084_000_004).is_ok());
 }
 
 #[test]

@@ -57,6 +57,11 @@ impl Endpoint {
         }
     }
 
+    /// Such a server dials all the others in case one knows of a seat for it, and is mostly turned away.
+    fn is_seatless(&self, party: Party) -> bool {
+        matches!(party, Party::Server(it) if self.world.edition().hosted_by(it).next().is_none())
+    }
+
     pub(super) fn open(
         &mut self,
         mut socket: TcpStream,
@@ -184,24 +189,34 @@ impl Endpoint {
         {
             return self.end(self.links[&Link::Server(server)], ending);
         }
-        if matches!(
-            ending,
+        let is_seatless_caller =
+            matches!(phase, Phase::Stranger { caller: Some(it) } if self.is_seatless(it));
+        let is_remarkable = match ending {
             Ending::Tls(_)
-                | Ending::AnotherFormat(_)
-                | Ending::Oversize(_)
-                | Ending::Crowded
-                | Ending::Hoarding
-                | Ending::NotReading
-                | Ending::TooLongToSend(_)
-                | Ending::Chatter
-                | Ending::WrongClass
-                | Ending::NotAPeer
-        ) {
+            | Ending::AnotherFormat(_)
+            | Ending::Oversize(_)
+            | Ending::Crowded
+            | Ending::Hoarding
+            | Ending::NotReading
+            | Ending::TooLongToSend(_)
+            | Ending::Chatter
+            | Ending::WrongClass => true,
+            Ending::NotAPeer => !is_seatless_caller,
+            _ => false,
+        };
+        if is_remarkable {
             self.complain(format_args!("closed the connection with {address}: {ending}"));
         }
         match phase {
             Phase::Stranger { caller } => self.remove_stranger(caller, token),
-            Phase::Dialled { server, .. } => self.redial(server, &ending),
+            Phase::Dialled { server, .. } => {
+                self.redial(server, &ending);
+                // A leaver that still votes is not turned away, so this does not slow it.
+                if ending.is_hang_up() && self.is_seatless(self.me) {
+                    let attempt = Attempt::At(steady() + bounds::REDIAL_SEATLESS);
+                    self.dials.entry(server).and_modify(|dial| dial.attempt = attempt);
+                }
+            }
             Phase::Up(link) => {
                 self.links.remove(&link);
                 self.events.push(LinkEvent::Down(link));
