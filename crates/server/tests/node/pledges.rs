@@ -406,17 +406,22 @@ fn pledges_count_only_for_their_own_region_and_only_from_its_servers() {
     assert_eq!(council.last_ticks(), [None]);
 }
 
-#[test]
-fn a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept() {
-    let mut council = Council::new();
-    let news = kept_pause(&council);
+/// The group abroad is off for a while, and the liar shows it `news` at every moment of its return.
+fn show_abroad_after_an_outage(council: &mut Council, news: &ClockNews) {
     (4..8).for_each(|server| council.switch_off(server));
     council.run_ms(50_000);
     (4..8).for_each(|server| council.switch_on(server));
     for _ in 0..2_000 {
-        show(&mut council, 4, &news);
+        show(council, 4, news);
         council.run_ms(1);
     }
+}
+
+#[test]
+fn a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept() {
+    let mut council = Council::new();
+    let news = kept_pause(&council);
+    show_abroad_after_an_outage(&mut council, &news);
     let (held, reached) = (council.last_ticks(), council.replica(0, HOME).tick);
     assert!(held == [None], "at tick {reached} it is paused at {held:?}");
 }
@@ -638,13 +643,7 @@ fn a_world_whose_every_region_is_waiting_for_the_clock_can_be_paused() {
 fn a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_to_bring_it_out() {
     let mut council = Council::new();
     let news = council.with_receipts(council.agreed(Pause, 2_000_000), [5, 6, 7]);
-    (4..8).for_each(|server| council.switch_off(server));
-    council.run_ms(50_000);
-    (4..8).for_each(|server| council.switch_on(server));
-    for _ in 0..2_000 {
-        show(&mut council, 4, &news);
-        council.run_ms(1);
-    }
+    show_abroad_after_an_outage(&mut council, &news);
     let (held, reached) = (council.last_ticks(), council.replica(0, HOME).tick);
     assert!(held == [None], "known issue M60: at tick {reached} it is paused at {held:?}");
 }
