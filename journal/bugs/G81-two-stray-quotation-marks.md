@@ -9,7 +9,7 @@ One mark was enough in a file whose lines end with a carriage return alone. And 
 
 **Fix.** A cell of several lines must be followed, whole, by the mark that closes it. Lines are counted however they end.
 
-**Cost.** None. If the second stray mark is the last character of a cell in the same column, the file is correct CSV with one long cell, and no reader can tell.
+**Cost.** None. If the second stray mark is the last character of a cell in the same column, the file is correct CSV with one long cell. An event list is checked for that too: [G93](G93-two-ditto-marks.md).
 
 **Tests.** `an_open_quotation_mark_is_found_whatever_marks_follow_it_and_however_lines_end`.
 

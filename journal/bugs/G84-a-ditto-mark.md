@@ -11,3 +11,5 @@
 **Cost.** A mark that is left open in the last row itself is now refused too, if a line break follows it. No spreadsheet writes that.
 
 **Tests.** `a_ditto_mark_does_not_swallow_the_last_row`.
+
+**Attacked.** 2,500 random lists with stray marks and all three kinds of line end were held against Python's strict reader. No sound list was refused, and one mark alone never lost a row. Two in one column did: [G93](G93-two-ditto-marks.md).

@@ -12,3 +12,5 @@ A kill at the second rename left a `world.toml` without its keys and disks.
 **Cost.** None. A run that ends between the renames leaves folders and no world file. The next run says that the folder is not empty, and deletes nothing.
 
 **Tests.** `a_name_that_is_taken_at_the_last_instant_is_left_alone_and_no_world_file_appears`.
+
+**Attacked.** `strace` showed that with `--load` the world file did not go last: [T18](T18-the-world-file-before-its-loads.md). The folders do go first, and no file is renamed by a call that can replace one.

@@ -57,9 +57,15 @@ pub fn time(text: &str) -> Result<SystemTime, &'static str> {
     match text.strip_prefix('+') {
         _ if text == "now" => Some(SystemTime::now()),
         Some(wait) => from_now(wait),
-        None => humantime::parse_rfc3339_weak(text).ok(),
+        None => utc(text),
     }
-    .ok_or("expected a time such as 2027-03-01T09:00:00Z, or +5m, or now")
+    .ok_or("expected a time in UTC, such as 2027-03-01T09:00:00Z, or +5m, or now")
+}
+
+/// The library would read some times of other zones as if they were in UTC.
+fn utc(text: &str) -> Option<SystemTime> {
+    let bare = text.strip_suffix('Z').or(text.strip_suffix("+00:00")).unwrap_or(text);
+    humantime::parse_rfc3339_weak(bare).ok().filter(|_| !bare.contains(['Z', '+']))
 }
 
 /// From metres a second to millimetres a second.

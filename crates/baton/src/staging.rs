@@ -59,11 +59,12 @@ impl Staging {
     }
 }
 
-/// It replaces no file. The world file goes after the folders, so that a world that was cut short
+/// It replaces no file. The world file goes last, so that a world that was cut short
 /// cannot be taken for a whole one.
 fn move_all(from: &Path, to: &Path) -> io::Result<()> {
     let made = fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?;
-    let (folders, files): (Vec<_>, Vec<_>) = made.iter().partition(|it| it.path().is_dir());
+    let (folders, mut files): (Vec<_>, Vec<_>) = made.iter().partition(|it| it.path().is_dir());
+    files.sort_by_key(|it| it.path() == WorldFolder::new(from).world_file());
     folders.iter().try_for_each(|it| fs::rename(it.path(), to.join(it.file_name())))?;
     for file in files {
         TempPath::try_from_path(file.path())?.persist_noclobber(to.join(file.file_name()))?;
@@ -101,6 +102,22 @@ mod tests {
             let read = |name| fs::read_to_string(to.path().join(name)).unwrap_or_default();
             assert_eq!(read(taken), "ours");
             assert_ne!(read("world.toml"), "new");
+        }
+    }
+
+    #[test]
+    fn no_world_file_appears_before_all_of_its_loads() {
+        // A folder is listed in any order, so each load takes its turn to be the one that fails.
+        let loads = Vec::from_iter((0..32).map(|agency| format!("agency-{agency}.load")));
+        for taken in &loads {
+            let [from, to] = [(); 2].map(|()| TempDir::new().unwrap());
+            let (early, late) = loads.split_at(loads.len() / 2);
+            for made in early.iter().chain([&"world.toml".into()]).chain(late) {
+                fs::write(from.path().join(made), "new").unwrap();
+            }
+            fs::write(to.path().join(taken), "ours").unwrap();
+            assert!(move_all(from.path(), to.path()).is_err());
+            assert!(!to.path().join("world.toml").exists(), "it came before {taken}");
         }
     }
 }

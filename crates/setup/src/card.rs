@@ -74,7 +74,7 @@ fn is_agency_name(text: &str) -> bool {
 
 fn is_address(text: &str) -> bool {
     text.rsplit_once(':').is_some_and(|(host, port)| {
-        let plain = !host.is_empty() && host.chars().all(|c| c.is_ascii_graphic());
+        let plain = !host.is_empty() && host.chars().all(|c| c.is_ascii_graphic() && c != '/');
         plain && port.parse::<u16>().is_ok_and(|port| port != 0)
     })
 }

@@ -72,7 +72,7 @@ impl fmt::Display for Whereabouts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "tick\t{}\n{}\t{}", EntityView::HEADING, self.tick, self.entity)?;
         self.handoffs.iter().try_for_each(|HandoffView { traveller, number, release, accept }| {
-            writeln!(f, "\nhandoff #{number}, of {traveller}")?;
+            writeln!(f, "\nhandoff #{number}, of entity {traveller}")?;
             writeln!(f, "  released: {release}\n  accepted: {accept}")
         })
     }

@@ -45,10 +45,36 @@ pub fn read_list(path: &Path, world: &World, agency: AgencyId) -> Result<Vec<Inj
     let mut list = List { world, agency, rows: Vec::new() };
     for row in rows {
         let CsvRow { line, cells } = row?;
+        if holds_a_row(cells.iter(), column) {
+            return Err(file.error_at(line, "a quotation mark is not closed"));
+        }
         let row = list.read_row(Some(line), |name| column(name).map_or("", |at| &cells[at]));
         list.rows.push(row.map_err(|problem| file.error_at(line, &format!("{problem:#}")))?);
     }
     Ok(list.rows)
+}
+
+/// Whether a later line of some cell begins as a row does. Two stray quotation marks in one column,
+/// such as ditto marks, are correct CSV for one long cell, and would merge the rows between them.
+fn holds_a_row<'a>(
+    cells: impl Iterator<Item = &'a str>,
+    column: impl Fn(&str) -> Option<usize>,
+) -> bool {
+    let is_row = |place: usize, line: &str| {
+        let pieces = Vec::from_iter(line.split(','));
+        let piece = |name| column(name).and_then(|at| pieces.get(at)).copied().unwrap_or_default();
+        let has_when = piece("time").parse::<When>().is_ok() || piece("cue") == "yes";
+        pieces.len() > place && is_number(piece("number")) && has_when
+    };
+    cells
+        .enumerate()
+        .any(|(place, cell)| cell.split(['\r', '\n']).skip(1).any(|line| is_row(place, line)))
+}
+
+/// A cue is a file of this name.
+fn is_number(text: &str) -> bool {
+    let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
+    is_plain && (1..=NUMBER_BYTES_MAX).contains(&text.len())
 }
 
 struct List<'a> {
@@ -60,10 +86,8 @@ struct List<'a> {
 impl List<'_> {
     fn read_row<'a>(&self, line: Option<usize>, cell: impl Fn(&str) -> &'a str) -> Result<Inject> {
         let (number, command) = (cell("number"), cell("command"));
-        // A cue is a file of this name.
-        let is_plain = number.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
         ensure!(
-            is_plain && (1..=NUMBER_BYTES_MAX).contains(&number.len()),
+            is_number(number),
             "number: must be 1 to {NUMBER_BYTES_MAX} letters, digits, dots, hyphens and underscores"
         );
         ensure!(self.row(number).is_none(), "number: an earlier row is number {number} too");

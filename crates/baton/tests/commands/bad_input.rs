@@ -79,6 +79,23 @@ fn a_time_that_is_too_far_off_to_count_is_not_taken_for_a_near_one() {
 }
 
 #[test]
+fn a_time_in_another_zone_is_not_taken_for_utc() {
+    let shell = Shell::new();
+    for end in [".5+10:00", ".123456+01:00", ".5-08:00", "+10:00", "Z+10"] {
+        shell.fails(&format!("init w --start 2040-03-01T09:00:00{end}"), "expected a time in UTC");
+    }
+    for (n, end) in ["", "Z", "+00:00", ".000Z", ".000000+00:00"].into_iter().enumerate() {
+        let made = shell.ok(&format!("init w{n} --start 2040-03-01T09:00:00{end}"));
+        assert!(made.contains("from 2040-03-01T09:00:00Z"), "{made}");
+    }
+}
+
+#[test]
+fn a_url_is_not_taken_for_an_address() {
+    Shell::new().fails("enrol . --name fire --server https://fire.example:7400", "host:port");
+}
+
+#[test]
 fn disks_that_were_not_all_made_are_finished_by_the_same_command() {
     let shell = assembled("");
     fs::create_dir(shell.path("data")).unwrap();
@@ -224,6 +241,25 @@ fn a_ditto_mark_does_not_swallow_the_last_row() {
     for first in ["\"\"\"\"", "\"\n\"", "\"\nWind\n\""] {
         write(first);
         assert_eq!(shell.json("inject e.csv --report")["rows"][1]["number"], "2");
+    }
+}
+
+#[test]
+fn two_ditto_marks_do_not_give_one_row_the_command_of_the_next() {
+    let shell = with_world("");
+    for end in ["\n", "\r\n", "\r"] {
+        let write = |rows: &str| {
+            let list = format!("number,time,cue,description,command\n{rows}");
+            fs::write(shell.path("e.csv"), list.replace('\n', end)).unwrap();
+        };
+        for when in ["01:30:00,", "900,no", ",yes"] {
+            write(&format!("1,5,,\",open 0\n2,{when},\",close 0 fire\n"));
+            shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
+        }
+        for line in ["Crews 1, 2, 3, and 4", "900,500 950,500 990,500", "1,200 homes", "a,,b,c"] {
+            write(&format!("1,5,,\"Wind, from the west\n{line}\",open 0\n"));
+            assert_eq!(shell.json("inject e.csv --report")["rows"][0]["number"], "1");
+        }
     }
 }
 

@@ -1,0 +1,13 @@
+# T18. `baton init --load` could leave a world file without its loads
+
+**State:** fixed
+
+**How it showed.** By attacking [G85](G85-the-last-renames-of-init.md) with `strace`. `world.toml` was moved into place before an agency's load. A kill between the two would leave a world that looks whole and fails `baton check`.
+
+**Cause.** The folders went first, but the files still went in the order of the listing. Only with `--load` is there more than one.
+
+**Fix.** The world file goes after the other files too.
+
+**Cost.** None.
+
+**Tests.** `no_world_file_appears_before_all_of_its_loads`.
