@@ -99,6 +99,10 @@ def test_each_command_in_bulk_gets_its_own_answer(world, gateway):
         ({"spawn": {"kind": "person", "at": {"x_m": 2500, "y_m": 40}}}, 400, "2000 by 2000 m"),
         ({"drive": {"id": 0, "plan": {"goto": HERE}}}, 400, "drive.speed_mps"),
         ({"retire": {}}, 400, "retire.id"),
+        ({"retire": {"id": 0, "hops": 0}}, 400, "retire.region: give all of"),
+        ({"invite": {"id": 0, "agency": "navy"}}, 400, "invite.agency: there is no"),
+        ({"steer": {"id": 0}}, 400, "steer.heading_deg: it is missing"),
+        ({"drive": {"id": 0, "speed_mps": 1, "plan": {"coast": {}}}}, 400, "coast.heading_deg"),
         ({"retire": {"id": 999_999}}, 404, "no such entity"),
     ],
 )

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_an_infinite_number_in_parquet_is_not_taken_for_an_empty_cell`, `test_parquet_that_is_compressed_in_another_way_is_told_what_to_use`.
+
+**Attacked.** Some thirty files from DuckDB were loaded, with both infinities, floats, decimals, huge integers, dates, infinite timestamps, lists and other compressions. Each was read rightly, or refused with its reason.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `test_a_number_that_the_wire_cannot_hold_is_invalid`.
+
+**Attacked.** Seventy bad calls were tried. A number too large for a float, a tuple for an area, and text for a speed, a step or a time still raised Python's own errors, and now raise `InvalidError`.
+Worse, `None` was taken for zero: [G95](G95-a-missing-value-was-zero.md).

@@ -201,6 +201,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G83](G83-a-name-in-hex.md): A Parquet load gave entities their names in hex
 - [G84](G84-a-ditto-mark.md): A ditto mark dropped the last row of a CSV file
 - [G85](G85-the-last-renames-of-init.md): The last renames of `baton init` could replace a file, or leave a world without keys
+- [G93](G93-two-ditto-marks.md): Two ditto marks gave one row of an event list the command of the next
+- [G94](G94-a-token-with-its-line-break.md): Python refused a token as it is read from its file
+- [G95](G95-a-missing-value-was-zero.md): A missing heading was taken for north, and a missing id for entity 0
 
 ## Members and the clock
 
@@ -344,6 +347,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T15](T15-enrol-again.md): Enrolling again left new keys with no card
 - [T16](T16-unknown-exit-codes.md): An amendment or a row that may have applied was reported as failed
 - [T17](T17-export-at-the-edge.md): A GeoJSON export with an entity at the world's edge could not be loaded again
+- [T18](T18-the-world-file-before-its-loads.md): `baton init --load` could leave a world file without its loads
+- [T19](T19-a-time-zone-was-dropped.md): A time in another zone was taken for UTC
+- [T20](T20-a-url-for-an-address.md): A URL was accepted as a server's address
 
 ## Found by the outside checkers, or in them
 

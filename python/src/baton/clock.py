@@ -61,26 +61,26 @@ class Clock:
             return _decode(line.call(lambda auth: line.stub.GetTime(request, metadata=auth)))
 
     def start(self, *, speed: float | None = None, at: datetime | None = None) -> Time:
-        return self._change(wire.ClockChange(change=wire.CHANGE_START, speed=speed), at)
+        return self._change(_at_speed(wire.CHANGE_START, speed), at)
 
     def pause(self, *, at: datetime | None = None) -> Time:
         return self._change(wire.ClockChange(change=wire.CHANGE_PAUSE), at)
 
     def resume(self, *, speed: float | None = None, at: datetime | None = None) -> Time:
         """Goes on from where the world stopped, after a pause or an outage."""
-        return self._change(wire.ClockChange(change=wire.CHANGE_RESUME, speed=speed), at)
+        return self._change(_at_speed(wire.CHANGE_RESUME, speed), at)
 
     def step(self, ticks: int = 1) -> Time:
         """Plays some ticks of a paused world. Many may still be playing when it returns."""
-        if not 0 < ticks < 1 << 32:
-            raise InvalidError(f"ticks: give 1 or more, not {ticks}")
         with encoding("ticks"):
+            if not 0 < ticks < 1 << 32:
+                raise InvalidError(f"ticks: give 1 or more, not {ticks}")
             change = wire.ClockChange(change=wire.CHANGE_STEP, ticks=ticks)
         return self._change(change, None)
 
     def set_speed(self, speed: float, *, at: datetime | None = None) -> Time:
         """From 0.1 to `World.speed_max` times real time."""
-        return self._change(wire.ClockChange(change=wire.CHANGE_SPEED, speed=speed), at)
+        return self._change(_at_speed(wire.CHANGE_SPEED, speed), at)
 
     def catch_up(self) -> Time:
         """After an outage, plays every tick that was missed, as fast as the servers can."""
@@ -88,8 +88,8 @@ class Clock:
 
     def _change(self, change: wire.ClockChange, at: datetime | None) -> Time:
         if at is not None:
-            if at.tzinfo is None or at < EPOCH:
-                raise InvalidError("at: give a time to come, with its time zone")
+            if not isinstance(at, datetime) or at.tzinfo is None or at < EPOCH:
+                raise InvalidError("at: give a datetime to come, with its time zone")
             change.at_unix_ms = (at - EPOCH) // MILLISECOND
         line = self._line
         # Asked first, so that a gateway which was never reached is not taken for one that died.
@@ -104,6 +104,11 @@ class Clock:
                 f"the gateway at {line.address} gave no answer, so the clock may have changed, "
                 f"or may yet: {error.details()}"
             ) from None
+
+
+def _at_speed(change: wire.Change.ValueType, speed: float | None) -> wire.ClockChange:
+    with encoding("speed"):
+        return wire.ClockChange(change=change, speed=speed)
 
 
 def _decode(time: wire.Time) -> Time:

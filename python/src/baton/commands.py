@@ -163,7 +163,7 @@ def encode_batches(commands: Iterable[Command]) -> Iterator[wire.Commands]:
     for command in commands:
         try:
             encoded = _encode(command)
-        except (TypeError, ValueError) as error:
+        except (TypeError, ValueError, OverflowError) as error:
             raise InvalidError(f"{type(command).__name__}: {error}") from None
         # The gateway would end the call unread, and leave the fate of all the others unknown.
         if encoded.ByteSize() > BATCH_BYTES:

@@ -94,5 +94,5 @@ def encoding(what: str) -> Iterator[None]:
         yield
     except InvalidError:
         raise
-    except (TypeError, ValueError) as error:
+    except (TypeError, ValueError, OverflowError) as error:
         raise InvalidError(f"{what}: {error}") from None

@@ -42,5 +42,7 @@ def encode_place(place: Place) -> wire.Place:
 
 
 def encode_area(area: Area) -> wire.Area:
+    if not isinstance(area, Area):
+        raise InvalidError(f"{area!r} is not an area: write Area(south_west, north_east)")
     corners = encode_place(area.south_west), encode_place(area.north_east)
     return wire.Area(south_west=corners[0], north_east=corners[1])

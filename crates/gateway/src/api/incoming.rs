@@ -46,14 +46,14 @@ fn retire(world: &World, retire: &api::Retire) -> Result<Action> {
         (Some(number), Some(tick), Some(hops)) => {
             Ok(Action::RetireSeen { region: region(world, "region", number)?, tick, hops })
         }
-        _ => Err(Error::invalid("give all of region, tick and hops, or none")),
+        _ => Err(Error::invalid("region: give all of region, tick and hops, or none")),
     }
 }
 
 fn invite(world: &World, name: &str) -> Result<Action> {
     let agency = world.edition().agency_named(name);
     if agency.is_none() && !name.is_empty() {
-        return Err(Error::invalid(format!("there is no agency named {name:?}")).under("agency"));
+        return Err(Error::invalid(format!("agency: there is no agency named {name:?}")));
     }
     Ok(Action::Invite(agency))
 }
@@ -124,7 +124,8 @@ fn speed(mps: f64, plan: &Plan) -> Result<u32> {
     Ok(speed)
 }
 
-fn heading(degrees: f64) -> Result<Velocity> {
+fn heading(degrees: Option<f64>) -> Result<Velocity> {
+    let degrees = required("heading_deg", degrees)?;
     within("heading_deg", degrees, -360.0, 360.0, "degrees").map(baton_setup::heading)
 }
 
