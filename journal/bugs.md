@@ -1,5 +1,7 @@
 # Bugs: how each was found, and its cause
 
+These bugs were found before `b7cb232`, and each entry describes the code of its time. Later ones have [a file each](bugs/README.md). [What is open](#open) is at the end.
+
 ## Signatures were never charged to a sender's budget
 
 - **Found** when an attack that should have spent a budget did not. In a drill before the fix, one
@@ -261,6 +263,7 @@
   fetched an old block, and showed it a stamp from that.
 - **Fix.** Serials leap only past a life that was itself ahead of the clock. A clock that was fast can still bring this about.
 - **Test.** `a_blank_disk_answers_for_a_life_that_was_shown_its_rollback`.
+
 ## The simulator blamed a client for noticing a fork
 
 - **Found** by seed 1025032, in which f+1 colluders fork a region.
@@ -585,44 +588,6 @@
 - **Cause.** The test. It gives a backlog more time if the mempool holds one list, and took that to mean 4,096 bytes or less. This one had 4,173, which is also less than any list takes.
 - **Fix.** It compares the mempool with what each list of the backlog takes.
 
-## Open
-
-Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected to fail, and a line in [the README](../README.md#known-issues).
-
-### Seeds that still fail
-
-This table is from `526e2e1` and the fixes just after it, and has not been kept up. [R30](bugs/R30-links-below-the-least.md) says what is left of R9 and L9.
-Of its last three rows, 3000000001900 and 10062000189 now pass. So does 1000000031835 ([L32](bugs/L32-a-long-wait-in-a-group-of-ten.md)), and 1000000007338 is R30.
-
-The 72 seeds that earlier sweeps had left failing, and eight later ones, were run again at `526e2e1`. 45 pass, which may only mean that they take another course. The other 35 failed.
-None reports a breach of the audit. The 29 of [R9](bugs/R9-replica-stays-behind.md), L9 and R13 were run again after those fixes, and the ones that pass have been taken out. The large sweeps have not been repeated.
-
-| what failed | bug | seeds |
-| --- | --- | --- |
-| a link of 2 to 2.7 MB/s is full: a replica stays behind, or in the last two seeds is deposed | [R30](bugs/R30-links-below-the-least.md) | 40015332, 40074967, 40136331, 10001102352, 1000000032701, 1000000032912, 7007673, 40021530 |
-| the same, but they pass or fail with small changes | R30 | 7125247, 40022809, 10000014955, 10001037784, 1000000030581 |
-| a client is told `Trimmed` | [R16](bugs/R16-one-block-proves-nothing.md) | 3000000001900 |
-| the leader's own link has a backlog of 0.5 to 1.5 s, so its echoes come too late | L9 | 10062000189, 1000000007338 |
-| a town's command waits 2.4 s, where the judge allows 2 | [a limit](../docs/limits.md#as-a-leader-or-a-clients-replica) | 1000000031835 |
-
-In 1000000031835, at f = 3, a lying leader names commands and sends forgeries of them to three mates, who refuse its block at once. The other six are sent nothing, and cannot be shown the forgery.
-They wait the 2.3 s that an honest leader may need to send long lists to nine mates, and then replace it.
-
-Four seeds in which an honest leader was deposed had causes of their own: 40097433 ([C12](bugs/C12-a-short-list-behind-long-ones.md), [C17](bugs/C17-room-filled-by-a-proposer.md)), 40105748 ([C13](bugs/C13-blame-without-a-probe.md)),
-10001026271 ([C15](bugs/C15-an-outline-that-was-asked-for.md)), and in part 10062000189 ([C14](bugs/C14-loan-on-a-fast-clock.md)).
-
-Two that pass had ended the observer's stream with `Trimmed` at `11ed405`: 3000000000133 by [R17](bugs/R17-stalls-earn-patience.md), and 3000000001528 by R16.
-
-### Tests and judges that are less strict than they were, or than they should be
-
-- A leader that withholds its echoes may leave an input out of 16 blocks and not 3 (`fairness.rs`), though no longer again and again ([L4](bugs/L4-no-echo.md)). The 3 were wrong: with them an honest leader on a sound link is deposed as a censor
-  when its mates forward three long lists at once, as `an_honest_leader_is_no_censor_while_long_lists_are_forwarded_to_it_over_a_sound_link` shows. Until the last list has come, no mate can tell it from a liar.
-- The figures in `measured.rs` are no worse than at `801818b` again. Among overloaded mates a liar could be 340 ms late, because proposing ahead gave it a head start, and slow probes excused the queues that heartbeats had already measured.
-  They now excuse one delay less, and it can be 270 and 590 ms late, where it was 270 and 740. [C23](bugs/C23-a-slow-leader-among-overloaded-mates.md) and later fixes brought that to 60 and 140. The lag under commands given only to a distant leader is 157 ms. It was 275 at `801818b`, and 147 for a while in between.
-- The simulator widens a link that an attack has filled, to tell a small link from a halt. Such a seed does not pass.
-- In a storm the roamer's `TimedOut` is excused at any time, though it must be given a snapshot of the whole world at the end. Its `Trimmed` is held only against the newest tick of any region.
-- The drill always lengthens `outage_s`, so no drill meets the rule for long outages.
-
 ## A mate's probes filled the sender with echoes
 
 - **Found** by reading, as were the next four. None of them was measured.
@@ -668,3 +633,30 @@ Two that pass had ended the observer's stream with `Trimmed` at `11ed405`: 30000
 - **The test was changed.** A write must be synced by its own thread before any other call, as before, or by another thread before the next write.
   A second test makes the disk slow. For a slow disk strace can no longer show that no vote leaves early, so that rests on `slow_disks.rs` and the simulator.
   Someone else checked the change. Their remarks that remain: neither test asserts which of the two ways was taken.
+
+## Open
+
+Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected to fail, and a line in [the README](../README.md#known-issues).
+
+### Seeds that still fail
+
+Seventeen seeds that earlier sweeps had left failing, or nearly so, were run again at `f53ebba1`. Ten pass, which may only mean that they take another course.
+The other seven are put down to [R30](bugs/R30-links-below-the-least.md): an attack fills a link that is smaller than its world needs. None reports a breach of the audit.
+
+| what happens | seeds |
+| --- | --- |
+| the world recovers only once the link is made larger | 40074967, 40136331, 1000000032701 |
+| a replica stays behind | 10001102352 |
+| an honest leader is deposed | 7007673, 40021530 |
+| a town's car waits at a border | 1000000007338 |
+| they pass | 7125247, 40015332, 40022809, 10000014955, 10001037784, 10062000189, 1000000030581, 1000000031835, 1000000032912, 3000000001900 |
+
+### Tests and judges that are less strict than they were, or than they should be
+
+- A leader that withholds its echoes may leave an input out of 16 blocks and not 3 (`fairness.rs`), though no longer again and again ([L4](bugs/L4-no-echo.md)). The 3 were wrong: with them an honest leader on a sound link is deposed as a censor
+  when its mates forward three long lists at once, as `an_honest_leader_is_no_censor_while_long_lists_are_forwarded_to_it_over_a_sound_link` shows. Until the last list has come, no mate can tell it from a liar.
+- The figures in `measured.rs` are no worse than at `801818b` again. Among overloaded mates a liar could be 340 ms late, because proposing ahead gave it a head start, and slow probes excused the queues that heartbeats had already measured.
+  They now excuse one delay less, and it can be 270 and 590 ms late, where it was 270 and 740. [C23](bugs/C23-a-slow-leader-among-overloaded-mates.md) and later fixes brought that to 60 and 140. The lag under commands given only to a distant leader is 157 ms. It was 275 at `801818b`, and 147 for a while in between.
+- The simulator widens a link that an attack has filled, to tell a small link from a halt. Such a seed does not pass.
+- In a storm the roamer's `TimedOut` is excused at any time, though it must be given a snapshot of the whole world at the end. Its `Trimmed` is held only against the newest tick of any region.
+- The drill always lengthens `outage_s`, so no drill meets the rule for long outages.

@@ -44,7 +44,7 @@ The worst honest server in those three runs of `siege.toml`, whose bounds are 40
 4.6 to 5.1 cores to 5.5 to 5.7, and its p99 handoff from 56.8 to 57.0 ms to 58.1 to 58.2. Memory fell from 3.0 to 2.7 GB, and the network from
 147 to 142 MB/s. About 0.3 cores of the rise is [signatures](signatures.md). The rest has not been traced.
 
-## The first round's figures
+## The earliest figures
 
 | | entities | servers | handoffs a second | p99 handoff | cores | commit |
 | --- | --- | --- | --- | --- | --- | --- |
