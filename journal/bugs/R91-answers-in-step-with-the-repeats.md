@@ -13,3 +13,6 @@ At one speed, blocks took 2.9 times as long as with no repeats, where it had bee
 A link still takes one answer longer than then to be known as slow. In the model, that adds up to a tenth on average in groups of seven and ten, and up to four fifths at the worst speed.
 
 **Tests.** `a_slow_link_whose_answers_keep_step_with_the_repeats_is_soon_spared_them`.
+
+**Attacked.** A second reader tried every steady speed from 1 to 16 timeouts, with f = 1 to 3 and liars that are silent or answer just after each repeat. No request is repeated after the second round (`a_slow_link_is_soon_spared_the_repeats_whatever_its_speed_and_the_liars_do`).
+If such long answers alternate strictly with short ones, and each comes just after a repeat, each is still repeated. That was left: it costs only bytes, and it looks just like the spells of losses that W43 is about.

@@ -128,3 +128,36 @@ fn a_slow_link_whose_answers_keep_step_with_the_repeats_is_soon_spared_them() {
         assert_eq!(is_repeated, [true, true, false, false, false], "{took_ms} ms");
     }
 }
+
+/// In which of twelve rounds requests are repeated. Honest answers take `took_ms`. The first f
+/// sources are liars, which answer just after a repeat or not at all.
+fn repeated_rounds(f: u16, liars_answer: bool, took_ms: u64) -> Vec<u64> {
+    let (mut requester, mut now) = (Requester::new((0..3 * f).map(ServerId)), 0);
+    let is_repeated = |round: &u64| {
+        requester.review(ms(now), TIMEOUT, |_| true);
+        while requester.ask(ms(now), TIMEOUT, *round).is_some() {}
+        let (span, mut is_repeated) = (now..now + took_ms, false);
+        now = span.end;
+        for at in span.step_by(10) {
+            for (source, what) in requester.repeats(ms(at), TIMEOUT) {
+                is_repeated |= source.0 >= f;
+                if liars_answer && source.0 < f {
+                    requester.on_answer(ms(at), source, what);
+                }
+            }
+        }
+        (f..3 * f).for_each(|source| requester.on_answer(ms(now), ServerId(source), *round));
+        is_repeated
+    };
+    (0..12).filter(is_repeated).collect()
+}
+
+#[test]
+fn a_slow_link_is_soon_spared_the_repeats_whatever_its_speed_and_the_liars_do() {
+    for (f, liars_answer) in (1..=3).flat_map(|f| [(f, false), (f, true)]) {
+        for took_ms in (100..=1_600).step_by(10) {
+            let rounds = repeated_rounds(f, liars_answer, took_ms);
+            assert!(rounds.iter().all(|round| *round < 2), "f = {f}, {took_ms} ms: {rounds:?}");
+        }
+    }
+}
