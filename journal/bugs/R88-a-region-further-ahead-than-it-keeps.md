@@ -1,16 +1,22 @@
 # R88. A region that is further ahead than it keeps blocks leaves a command's outcome unknown
 
-**State:** open
+**State:** fixed in part
 
-**How it showed.** In seed 3000000000077, on one build, the commander was told that a region keeps nothing from before some tick. That was first put down to the rests that it gives replicas.
-But its log shows that it was not reading the region when those ticks went. The region had run to tick 186, past a pause at 105, and kept 35 ticks. After the resume, a new command was aimed at tick 111.
+**How it showed.** In seed 3000000000077, on one build, the commander was told that a region keeps nothing from before some tick.
+The region had run to tick 186, past a pause at 105, and kept 35 ticks. After the resume, a new command was aimed at tick 111.
 
-**Cause.** A client reads a region from the tick at which its list is aimed, by the clock. If those blocks are gone, it cannot tell that they were made before it sent the list. So it says, truly, that the outcome is unknown.
-Later commands are aimed at ticks that are kept. With the default `keep_ticks`, a group must have run two minutes past a pause.
+**Cause.** A client reads a region from the tick at which its list is aimed, by the clock. If those blocks are gone, it cannot tell that they were made before it sent the list, and it gave the command up.
+With the default `keep_ticks`, a group must have run two minutes past a pause.
 
-**Fix.** None. The client's clock proves nothing, since it may have missed a change of speed. Only word from before the list was signed could tell the two cases apart, so the client would have to ask every region how far it is before each first command to it.
-That round trip would delay ordinary commands in every world, to improve a rare answer that is not wrong.
+**Fix.** The region's dedup counters know what the blocks would have said. So the command is sent again, once, and its answer is passed on (`commands/trimmed.rs`).
+Only `Replayed`, `Retired` and `Expired` may hide a success in the gap, and those end it as unknown, as does giving it up. That also helps a client that was cut off before its list arrived.
 
-**Cost.** None.
+**What is left.** A retirement is not sent again, since it could go on to a forged entity with the same id. A client that has not lately heard from the region reads it first, and is spared.
+A command that has expired in the region stays unknown, for the counters have forgotten it by then. Only asking the region before each first command would settle both, and that round trip would delay ordinary commands.
 
-**Tests.** `a_command_is_answered_by_a_region_that_is_further_ahead_than_it_keeps_blocks` is expected to fail.
+**Cost.** None to ordinary commands. After a gap, a command that did apply is told as unknown one round trip later, and one that did not now takes effect, within its validity.
+
+**Tests.** `a_command_is_answered_by_a_region_that_is_further_ahead_than_it_keeps_blocks` was expected to fail, and passes. The four of `client/tests/session/trimmed.rs` are new.
+`a_retirement_is_answered_by_a_region_that_is_further_ahead_than_it_keeps_blocks` is expected to fail.
+Two tests had servers that called ticks gone and then sent no block at all, and they now wait for the second copy's answer. So `an_answer_that_was_trimmed_away_is_reported_as_unknown` shows the kept blocks,
+and `history_that_is_gone_in_one_region_leaves_the_commands_for_another_alone` has two gaps. Their assertions are as they were.

@@ -303,10 +303,12 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R85](R85-a-pause-that-never-began.md): A command was refused for a pause that never began
 - [R86](R86-late-offers.md): A cancelled fetch's late answers gave the next an old checkpoint
 - [R87](R87-distant-readers-of-a-fast-world.md): A distant reader of a fast world lost its place, or never caught up
-- [R88](R88-a-region-further-ahead-than-it-keeps.md): A region that is further ahead than it keeps blocks leaves a command's outcome unknown (**open**)
+- [R88](R88-a-region-further-ahead-than-it-keeps.md): A region that is further ahead than it keeps blocks leaves a command's outcome unknown (**fixed in part**)
 - [R89](R89-settled-before-delays-had-ended.md): The judge took the clock for settled while delayed frames were still on their way
 - [R90](R90-passed-between-two-refusals.md): Two replicas that refused passed a distant reader to and fro for good
 - [R91](R91-answers-in-step-with-the-repeats.md): A slow link whose answers kept step with the repeats was never known to be slow
+- [R100](R100-a-reader-that-believes-in-a-pause.md): A reader that took the world for paused stayed with a replica that sent nothing
+- [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
 
 ## Found from outside, and what "now" is
 

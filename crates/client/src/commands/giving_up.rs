@@ -41,9 +41,11 @@ impl Commander {
         match unread {
             Some((region, last)) => self.watches.remind(region, last, id),
             None => {
+                let unsent = News::Unsent(id, Error::NotFound(entity));
+                let last_word = copies.gap.map_or(unsent, |gap| gap.unknown(id));
                 self.withdraw(id, Tick(0));
                 self.undated.retain(|undated| undated.id != id);
-                updates.push(now, News::Unsent(id, Error::NotFound(entity)));
+                updates.push(now, last_word);
             }
         }
     }

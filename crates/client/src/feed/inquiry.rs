@@ -89,6 +89,11 @@ impl Inquiry {
         self.last_turn.is_some()
     }
 
+    /// Whether any replica has said that it has this tick.
+    pub fn is_claimed(&self, tick: Tick) -> bool {
+        self.witnesses.values().any(|witness| witness.reached >= Some(tick))
+    }
+
     /// Whether an honest replica has lately been too slow.
     pub fn blames_link(&self, f: usize) -> bool {
         self.changes.len() > f

@@ -4,6 +4,9 @@
 //!
 //! A race costs copies. So there is one only while the stream is close to the clock, where no backlog
 //! can be sent twice, and within a budget. At other times an [`Inquiry`] says when to change replicas.
+//!
+//! A block may exist though it is not due, if the group has missed a pause or we have missed a resume.
+//! So a stream that is quiet inquires now and then, whatever the clock says.
 
 use std::time::Duration;
 
@@ -20,8 +23,8 @@ use crate::{
     present::RollCall,
     servers::Servers,
     tuning::{
-        CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, RACE_BACKLOG, RACE_BLOCKS, RACE_REACH,
-        RENEWAL, UNCERTAINTY_MAX,
+        CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, QUIET, RACE_BACKLOG, RACE_BLOCKS,
+        RACE_REACH, RENEWAL, ROLL_CALL_AGAIN, UNCERTAINTY_MAX,
     },
 };
 
@@ -63,6 +66,8 @@ pub(super) struct Subscription {
     /// catch up.
     grace: Moment,
     chosen_at: Moment,
+    /// When to inquire, even if the next block is not due by then.
+    quiet_until: Moment,
     mode: Mode,
     inquiry: Inquiry,
 }
@@ -85,6 +90,7 @@ impl Subscription {
             budget: HedgeBudget::default(),
             grace: Moment(0),
             chosen_at: Moment(0),
+            quiet_until: Moment(0),
             mode: Mode::Relying,
             inquiry: Inquiry::default(),
         }
@@ -212,7 +218,7 @@ impl Subscription {
         }
         self.budget.on_block(block.content_bytes(), self.requests.len().saturating_sub(1), gap);
         self.position = Position::after(header);
-        self.last = Some((block, now.steady));
+        (self.last, self.quiet_until) = (Some((block, now.steady)), now.steady + QUIET);
         self.inquiry.on_block(from);
         let is_punctual = now.steady < self.due_by(now, schedule);
         if is_punctual {
@@ -321,9 +327,14 @@ impl Subscription {
             self.enlist(now, wanted, servers, &allowed);
         } else if !may_hedge && now.steady >= due_by {
             self.inquire(now, roll_call, servers, &allowed);
+        } else if (self.quiet_until..due_by).contains(&now.steady) {
+            self.inquire(now, roll_call, servers, &allowed);
+            let is_claimed = self.position.next.is_some_and(|next| self.inquiry.is_claimed(next));
+            self.quiet_until = now.steady + if is_claimed { ROLL_CALL_AGAIN } else { QUIET };
         }
         let was_inquiring = !may_hedge && self.inquiry.wake() > now.steady;
-        due_by.max(if was_inquiring { self.inquiry.wake() } else { self.grace })
+        let late = due_by.max(if was_inquiring { self.inquiry.wake() } else { self.grace });
+        if now.steady < due_by { late.min(self.quiet_until) } else { late }
     }
 
     /// Sends the requests that have not gone yet.
@@ -394,7 +405,7 @@ impl Subscription {
         servers: &mut Servers,
         allowed: &impl Fn(ServerId) -> bool,
     ) {
-        self.grace = now.steady + self.lag.patience();
+        (self.grace, self.quiet_until) = (now.steady + self.lag.patience(), now.steady + QUIET);
         let has_backlog = self.behind(now, servers.schedule()) > RACE_BACKLOG;
         let urgent = !self.may_race || self.has_advanced() || !self.requests.is_empty();
         while self.requests.len() < wanted

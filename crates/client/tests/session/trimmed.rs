@@ -1,0 +1,109 @@
+//! A command whose answer may be in blocks that are gone is sent again, and the last word on it is true.
+
+use baton_client::*;
+use baton_protocol::*;
+
+use crate::{
+    commands::{TRUCK, parked, set, spawn},
+    fake::*,
+};
+
+impl Bench {
+    /// The servers delete the blocks before `oldest`, and show the region's others.
+    pub fn trim_to(&mut self, region: RegionId, oldest: Tick) {
+        let group = self.group(region);
+        (group.is_hidden, group.drops_commands) = (false, false);
+        self.servers.iter_mut().for_each(|server| server.oldest = oldest);
+    }
+
+    /// The one thing that the client has said of a command, or `None` if that is that it does not know.
+    fn told_of(&self, id: CommandId) -> Option<Result<(), Rejection>> {
+        let said = self.updates.iter().filter_map(|update| match &update.news {
+            News::Answer(answer) if answer.id == id => Some(Some(answer.result.map(drop))),
+            News::Unknown(of, Error::Trimmed { .. }) if *of == id => Some(None),
+            _ => None,
+        });
+        let [only] = Vec::from_iter(said)[..] else { panic!("{id:?}: {:?}", self.updates) };
+        only
+    }
+
+    fn times_applied(&self, id: CommandId) -> usize {
+        let history = self.history().into_iter();
+        history.filter(|(_, of, it)| *of == id && matches!(it, Outcome::Applied(_))).count()
+    }
+}
+
+/// The west takes or drops the first copies unseen. After `ticks` it keeps only its last five.
+fn after_a_gap(
+    mut bench: Bench,
+    orders: &[Order],
+    is_dropped: bool,
+    ticks: u64,
+) -> (Bench, Vec<CommandId>) {
+    bench.run_ticks(3);
+    (bench.group(WEST).is_hidden, bench.group(WEST).drops_commands) = (true, is_dropped);
+    let ids = Vec::from_iter(orders.iter().map(|order| bench.send(order.clone()).id));
+    bench.run_ticks(ticks);
+    bench.trim_to(WEST, bench.tick().minus(5));
+    (bench, ids)
+}
+
+fn orders() -> [Order; 5] {
+    let close = Order::Close { region: WEST, kinds: Kinds::default() };
+    [set(TRUCK), spawn(at(20), 0), Order::Entity(TRUCK, Action::Alight), close, set(TRUCK)]
+}
+
+#[test]
+fn commands_that_no_deleted_block_took_get_their_true_answers_in_order() {
+    for ticks in [20, 200] {
+        let (mut bench, ids) = after_a_gap(parked(), &orders(), true, ticks);
+        bench.finish();
+        let (told, ok) = (Vec::from_iter(ids.iter().map(|id| bench.told_of(*id))), Some(Ok(())));
+        assert_eq!(told, [ok, ok, Some(Err(Rejection::Impossible)), ok, ok], "{ticks}");
+    }
+}
+
+#[test]
+fn a_command_that_a_deleted_block_applied_is_neither_applied_again_nor_told_as_failed() {
+    let seen = Action::RetireSeen { region: WEST, tick: Tick(1), hops: 0 };
+    let endings = [None, Some(Action::Retire), Some(seen)];
+    for (ticks, validity_ticks) in [(20, 1_000), (200, 1_000), (200, 100)] {
+        for (ending, speed_mps) in endings.iter().flat_map(|it| [(it, 0), (it, 50)]) {
+            let fixture = row(2, vec![vehicle(50, speed_mps, Plan::Goto(at(150)))], |_| {});
+            let bench = Bench::with(fixture, |options| options.validity_ticks = validity_ticks);
+            let ending = ending.clone().map(|action| Order::Entity(TRUCK, action));
+            let orders = Vec::from_iter(orders().into_iter().chain(ending));
+            let (mut bench, ids) = after_a_gap(bench, &orders, false, ticks);
+            bench.finish();
+            bench.run_ticks(200);
+            for id in ids {
+                let fate = (bench.told_of(id), bench.times_applied(id));
+                let is_true = matches!(fate, (None, 0 | 1) | (Some(Ok(())), 1) | (Some(Err(_)), 0));
+                assert!(is_true, "{fate:?} of {id:?}, in {orders:?} after {ticks} ticks");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_command_that_is_given_up_after_a_gap_is_not_told_as_unsent() {
+    let (mut bench, ids) = after_a_gap(parked(), &[set(TRUCK)], false, 200);
+    bench.group(WEST).drops_commands = true;
+    let before = bench.copies_sent();
+    bench.run_until(|bench| bench.copies_sent() > before);
+    bench.ask(|session, now| session.give_up_on(now, TRUCK));
+    bench.finish();
+    assert_eq!((bench.told_of(ids[0]), bench.times_applied(ids[0])), (None, 1));
+}
+
+#[test]
+fn a_second_gap_ends_a_command() {
+    let (mut bench, ids) = after_a_gap(parked(), &[set(TRUCK)], true, 200);
+    bench.group(WEST).is_hidden = true;
+    bench.run_ticks(200);
+    assert!(bench.updates.is_empty());
+    bench.trim_to(WEST, bench.tick().minus(5));
+    bench.group(WEST).is_hidden = true;
+    bench.finish();
+    assert_eq!(bench.told_of(ids[0]), None);
+}
