@@ -67,6 +67,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S45](S45-a-start-looked-like-a-flood.md): A server took its first few connections for a flood
 - [S46](S46-a-syn-that-ends-a-handshake.md): A stranger could pass the filter of knocks, and so have every member left out
 - [S47](S47-rot-side-by-side.md): Blocks that had rotted side by side were not fetched again
+- [S48](S48-compaction-beside-rot.md): Compaction dropped rotted blocks, and the server said that it lacked none
 
 ## Hostile agencies and colluders
 

@@ -13,3 +13,6 @@ Rot in a region's newest block still waits for a child, and then for the next re
 **Cost.** A read that meets rot also reads the rotted blocks after it. Whoever asked pays for that.
 
 **Tests.** `blocks_that_have_rotted_side_by_side_are_all_fetched_again`.
+
+**Attacked.** Compaction still looked only at the next block: [S48](S48-compaction-beside-rot.md). With up to 40 bad sectors in a row, compaction and a power cut, every block came back and stayed
+(`whatever_sectors_go_bad_the_blocks_that_readers_miss_come_back_and_stay`). The first test fails if a fetched block's parent is not read.

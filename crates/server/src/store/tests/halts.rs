@@ -254,6 +254,58 @@ fn blocks_that_have_rotted_side_by_side_are_all_fetched_again() {
     }
 }
 
+/// Gives the server each block that it asks for, as a mate would.
+fn backfill(rig: &mut Rig) {
+    for _ in 0..HALT {
+        let Some(Gap::Below(below)) = rig.store.gap(WEST) else { break };
+        assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, below.0).parent));
+        let commit = rig.commit_of(WEST, below.0 - 1);
+        rig.store.append_past(CertifiedBlock { commit, changes: noise(300).into() });
+    }
+}
+
+/// The last of them may lie in a segment that is not yet overdue.
+#[test]
+fn rotted_blocks_are_all_fetched_again_as_soon_as_compaction_drops_the_first() {
+    for (first, count) in (25..HALT).flat_map(|first| [2, 3, 10].map(|count| (first, count))) {
+        let mut rig = halted(300);
+        for height in first..HALT.min(first + count) {
+            let extent = rig.store.index.regions[&WEST].blocks[&Height(height)];
+            rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
+        }
+        let is_dropped = (0..2 * OVERDUE_STEPS).any(|_| {
+            rig.run(1, &[EAST]);
+            rig.store.extent_of(WEST, Height(first)).is_none()
+        });
+        assert!(is_dropped && rig.store.lacks_history(WEST), "{count} from {first}");
+        backfill(&mut rig);
+        rig.assert_west_is_whole();
+    }
+}
+
+/// A sector takes the heads and certificates of its flushes with it, and other regions' blocks.
+#[test]
+fn whatever_sectors_go_bad_the_blocks_that_readers_miss_come_back_and_stay() {
+    for dice in noise(4 * 200).chunks(4) {
+        let mut rig = halted(300);
+        let [height, sectors, steps, restarts] = [0, 1, 2, 3].map(|n| u32::from(dice[n]));
+        let extent = rig.store.index.regions[&WEST].blocks[&Height(25 + height % 8)];
+        let (name, start) = (segment_name(extent.place.segment), extent.place.offset / 512 * 512);
+        let end = (start + 512 * u64::from(1 + sectors % 40)).min(SEGMENT);
+        (start..end).for_each(|offset| rig.rot(&name, offset as usize));
+        rig.run(steps % 30, &[EAST]);
+        let missed = (25..HALT).find(|it| rig.store.block(WEST, Height(*it)).is_none());
+        assert!(missed.is_some() && rig.store.lacks_history(WEST), "{dice:?}");
+        if restarts % 2 == 0 {
+            rig = rig.after_power_loss();
+        }
+        backfill(&mut rig);
+        rig.run(2 * OVERDUE_STEPS, &[EAST]);
+        let restarted = rig.after_power_loss();
+        assert!(restarted.blocks(WEST).ends_with(&Vec::from_iter(25..=HALT)), "{dice:?}");
+    }
+}
+
 #[test]
 fn a_block_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
     let mut rig = halted(300);
