@@ -22,3 +22,4 @@ on a link that is 80 or 90% full and queues without limit, a stream was up to 11
 **Attacked.** With f = 1 and 2, up to eight regions on one link, and the history of an outlived roster (`a_reader_on_a_slow_link_gets_through_the_history_of_an_outlived_roster`), no stream fell behind for good.
 But on a link that is 64 to 84% full and queues without limit, one that has been behind can stay 1 to 7 s behind for minutes, and barring races for the end of a backlog did not help ([R60](R60-a-stream-stays-behind.md)). On such a link an outlived roster's history hardly moves ([R61](R61-outlived-history-on-a-long-queue.md)), since one request queues all of it; with 64 blocks in flight it is read at a third to a half of the link's rate.
 Seed 3000000000096 recovers slowly for another reason: its director draws other pauses, 482 commands pile up in place of 89, and their budget answers 8 a second as before. Over 90 other long storms the p90 of recovery was 10.6 s at `3c8ded8` and 11.7 s now, and over the 80 around that seed 5.0 s and 16.7 s.
+Since a backlog comes a window at a time, the second test passes even if replicas race for a stream that is far behind. That planted bug now names `what_a_region_makes_up_after_a_long_stall_is_sent_once`, which catches it.
