@@ -24,3 +24,4 @@ also be accepted and heard. `a_flood_from_where_two_agencies_have_proven_keys_do
 
 **Attacked.** A stranger could pass the filter, which is [S46](S46-a-syn-that-ends-a-handshake.md). The tests of the filter failed for a user to whom the kernel refuses it: they now say that they are skipped,
 except in CI. A second reader found them as strict as those that they replace. Whoever has copied a knock from the wire can have that agency left out, as `knock.rs` allows.
+So did a third for `floods/main.rs`: the flood and the limits are the same, and CI fails where others skip.

@@ -17,3 +17,5 @@ A forged one needs a leaver among them. Until it has heard of the amendment, the
 
 **Attacked.** By reading, and by planting the bug. Every accuser's seal is checked and no seat counts twice, so a forged proof cannot be padded, and a new key is a new server.
 Convictions decide only whom a replica waits for, so replicas need not drop one at the same moment. A liar is rid of a true one only by an amendment, and not of one for equivocation.
+A third reader showed that only the first proof against a liar is kept, so its lapse also forgets a second that would have stood. That costs what any lapse does: the group keeps up, and the liar's next false block convicts it again,
+also after a restart (`a_lapsed_proof_does_not_keep_the_next_from_convicting_for_good`). It was left so, since a liar could multiply proofs that were kept by region or by accusers, and every segment and status repeats them.

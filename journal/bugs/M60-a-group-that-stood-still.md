@@ -41,3 +41,5 @@ Expected to fail: `a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_t
 A second reader ran 450 more storms, in which liars also pledge for single steps and seats change five times as often, and found nothing. Honest changes go through with f servers dead in every group: `with_f_servers_dead_in_every_group_distant_ones_take_each_change_at_the_highest_speed`.
 A pledge is on disk before it leaves: `no_power_cut_takes_back_a_pledge_that_a_mate_has_heard_of`. The changed tests are as strict as before. Two planted bugs survived, so one has a second edit, and `another_groups_pledges_bind_no_server_that_lacks_the_receipts` one more assertion.
 The proof stands if a pause that has stopped the connected regions may not be taken back. Otherwise a change could wait for every group's pledges, and the clock could not be changed while one group is down.
+A third reader agrees on `council.rs`, whose world is the same at f = 1, and on `pledges.rs`. Three tests there have receipts of the group's own servers, without which nobody would now pledge and they would test nothing.
+One of them retires two signers by two amendments, in the same 37 s. The refitted planted bugs of the clock are the same bugs, and each was seen to be caught.

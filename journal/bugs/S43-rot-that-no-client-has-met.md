@@ -16,3 +16,4 @@ It was the same when a mate that was catching up had asked for the block.
 **Attacked.** Rot in adjacent blocks was still not fetched again: [S47](S47-rot-side-by-side.md). No way was found for a liar to have a good block dropped.
 Only a block that cannot be read back counts as rotten, and the store's limit on unpacking is far above any block that a liar can have committed.
 What a mate then sends is asked for by the hash in the block's child, and a block that can be read keeps its inputs.
+The store's tests now share their short runs (`Rig::after_short_run`). A second reader found the two that changed to have the same steps, times and assertions.

@@ -13,3 +13,6 @@ just when all the server's peers dial it.
 **Cost.** None.
 
 **Tests.** `a_payer_has_its_whole_burst_just_after_the_start`.
+
+**Attacked.** A second reader compared the balance with a plain bucket under 10,000 random charges from the first microsecond on, and they agree (`a_payers_balance_is_that_of_a_bucket_that_began_full`).
+Both tests fail without the fix.

@@ -13,3 +13,5 @@ So soon no member would be heard, for as long as the stranger kept the queue fro
 **Cost.** None.
 
 **Tests.** `a_stranger_cannot_finish_its_handshake_with_a_packet_that_is_also_a_syn`.
+
+**Attacked.** A second reader sent that packet with all 128 sets of flags that do not reset the connection, and none came through. The test now does so too, and fails without the fix.

@@ -172,6 +172,23 @@ mod tests {
         assert!(limits.is_low(Payer::Listener, now));
     }
 
+    /// Charges of any size at any time, from the first microsecond on, against a plain bucket.
+    #[test]
+    fn a_payers_balance_is_that_of_a_bucket_that_began_full() {
+        let (payer, share) = (Payer::Listener, &bounds::LISTENER);
+        for dice in baton_protocol::testing::noise(100 * 200).chunks(200) {
+            let (mut limits, mut now, mut spent) = (RateLimits::default(), Moment(0), 0_u64);
+            for [wait, size] in dice.as_chunks().0.iter().map(|it| it.map(u64::from)) {
+                let (wait_us, cost) = (wait * wait, size * size / 1_000 * bounds::price::ACCEPT);
+                now = Moment(now.0 + wait_us);
+                spent = spent.saturating_sub(wait_us * share.per_mille) + cost;
+                limits.charge(payer, now, cost);
+                let balance = share.burst.saturating_sub(spent);
+                assert!(limits.balance(payer, now).abs_diff(balance) < 100, "at {now:?}");
+            }
+        }
+    }
+
     #[test]
     fn one_payers_debt_is_not_anothers() {
         let mut limits = RateLimits::default();

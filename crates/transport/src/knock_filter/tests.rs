@@ -172,15 +172,15 @@ fn a_flood_with_a_members_knock_does_not_keep_another_out() {
     assert_a_peer_gets_in([PEER].into_iter(), &knock(HOSTILE));
 }
 
-/// The packet with which a dialler may answer this SYN-ACK by sending its SYN again, with an ACK and
-/// two bytes. Linux takes that for the end of the handshake.
-fn syn_with_ack(packet: &[u8]) -> Vec<u8> {
+/// The packet with which a dialler may answer this SYN-ACK by sending its SYN again, with these flags and
+/// two bytes. With an ACK, Linux takes that for the end of the handshake.
+fn syn_again(packet: &[u8], flags: u8) -> Vec<u8> {
     let (addresses, theirs) = (&packet[12..20], &packet[20..]);
     let number = |at, plus| {
         u32::from_be_bytes(*theirs[at..].first_chunk().unwrap()).wrapping_add_signed(plus)
     };
     let ports = [theirs[2], theirs[3], theirs[0], theirs[1]];
-    let (length_flags_and_window, checksum_and_pointer) = ([0x50, 0x12, 4, 0], [0; 4]);
+    let (length_flags_and_window, checksum_and_pointer) = ([0x50, flags, 4, 0], [0; 4]);
     let (sequence, ack) = (number(8, -1).to_be_bytes(), number(4, 1).to_be_bytes());
     let mut ours = [ports, sequence, ack, length_flags_and_window, checksum_and_pointer].concat();
     ours.extend(b"hi");
@@ -209,8 +209,10 @@ fn a_stranger_cannot_finish_its_handshake_with_a_packet_that_is_also_a_syn() {
     while packet[16..20] != [127, 2, 0, 1] || packet[20..22] != to.port().to_be_bytes() {
         raw.read_exact(&mut packet).unwrap();
     }
-    let gets_in = |door: &Door, patience| {
-        raw.send_to(&syn_with_ack(&packet), &SocketAddr::from((PEER, 0)).into()).unwrap();
+    let gets_in = |door: &Door, all_flags: &[u8], patience| {
+        for flags in all_flags {
+            raw.send_to(&syn_again(&packet, *flags), &SocketAddr::from((PEER, 0)).into()).unwrap();
+        }
         let began = Instant::now();
         while began.elapsed() < patience {
             thread::sleep(Duration::from_millis(1));
@@ -220,9 +222,12 @@ fn a_stranger_cannot_finish_its_handshake_with_a_packet_that_is_also_a_syn() {
         }
         false
     };
-    assert!(!gets_in(&door, SHORT), "it has come through the filter");
+    let (reset, syn_and_ack) = (0x04, 0x12);
+    let others = Vec::from_iter((0..=u8::MAX).filter(|flags| flags & reset == 0));
+    assert!(!gets_in(&door, &[syn_and_ack], SHORT), "it has come through the filter");
+    assert!(!gets_in(&door, &others, SHORT), "it has come through with other flags");
     door.filter.note_queue_empty(&door.listener);
-    assert!(gets_in(&door, LONG));
+    assert!(gets_in(&door, &[syn_and_ack], LONG));
 }
 
 /// Each time that the queue fills, the honest member has one chance in three.
