@@ -332,6 +332,10 @@ fn change_two_seats_abroad(council: &mut Council) {
     assert!(council.node(6).has_open_pledge());
     council.switch_on(SPARE);
     run_informing(council, 10_000, &[]);
+    change_a_second_seat_abroad(council);
+}
+
+fn change_a_second_seat_abroad(council: &mut Council) {
     let (clause, world) = (
         Clause::Reseat { region: ABROAD, seat: Seat(1), server: ServerId(LIAR) },
         &council.fixture.world,
@@ -910,4 +914,24 @@ fn stairs_that_lose_a_leaver_to_a_second_amendment_do_not_halt_the_region() {
         let is_settled = if goes_on { held.len() == 1 } else { held == [Some(last_tick(&news))] };
         assert!(is_settled, "{climbs} climbs, unheard for {unheard_ms} ms: {held:?}");
     }
+}
+
+/// Agency 1 lies. It draws server 6's pledge, and its server falls silent just before that seat is to pass. So the
+/// change needs server 6's vote, and the others are ready to give theirs by the time they hear of the pledge.
+#[test]
+fn a_lone_pledge_does_not_keep_seats_from_changing_a_second_time() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 6_000_000), [5, 4, 6]);
+    council.reseat(0);
+    council.switch_on(SPARE);
+    council.run_ms(10_000);
+    council.tell(5, 6, ABROAD, Message::Clock(news));
+    council.switch_off(5);
+    change_a_second_seat_abroad(&mut council);
+    run_informing(&mut council, 10, &[]);
+    assert!(council.node(6).has_open_pledge());
+    run_informing(&mut council, 2_000, &[]);
+    let goes_on = goes_on_without(&mut council, &[4]);
+    let ReplicaStatus { edition, tick, .. } = council.replica(7, ABROAD);
+    assert!(goes_on && edition == EditionId(2), "it stands at tick {tick}, in edition {edition}");
 }
