@@ -13,7 +13,7 @@ Twelve of the 25 seeds passed with every variant that was tried, and 17 pass now
 With one copy but no limit the test's replica was 23 ticks behind, and with a limit of 1 MB a second 53, since mates forward what a leader holds back.
 
 **Cost.** A liar that asks for all of an honest agency's lists, and withholds its votes, slows it to that rate, or to what mates forward if that is more: 0.5 MB a second for each leader, where the default quotas allow 1.5, and 0.3 at f = 2.
-A leader cannot tell that from an agency that keeps its lists from an honest mate. A lying leader can keep one mate up to 0.8 s behind while the group does not need it.
+A leader cannot tell that from an agency that keeps its lists from an honest mate. A lying leader can keep one mate up to 0.8 s behind while the group does not need it, but [not for good](R92-held-back-lists-keep-a-mate-behind.md).
 A mate that never answers a fetch of long blocks wastes up to 4 s, once. No format changes. Links below the least size are [R30](R30-links-below-the-least.md).
 
 **Tests.** `a_replica_keeps_up_though_long_lists_fill_its_link`, `a_long_list_that_must_be_asked_for_crosses_the_link_once`, `a_server_that_is_behind_in_many_regions_fetches_each_long_block_once`,
