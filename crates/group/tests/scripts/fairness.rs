@@ -97,6 +97,43 @@ fn a_leader_that_announces_its_blocks_early_has_no_excuse_for_what_they_leave_ou
     }
 }
 
+/// `A` has proposed two blocks by a schedule that then loses to a slower one. `D` passes the input on when
+/// it sees the first, and by then the second was built.
+#[test]
+fn a_block_that_was_built_by_a_faster_rival_schedule_is_not_blamed_for_what_came_after_it() {
+    for (input, _) in each_input() {
+        let Follower { mut story, mut chain } = Follower::new();
+        story.say(C, input.clone()).unwrap();
+        let blocks = [(); 2].map(|_| chain.push(A, idle()));
+        story.lead(&blocks[0], 0);
+        story.propose(A, proposal(0, &blocks[1]), &blocks[1]);
+        assert_eq!(story[D].took(Path::InputForwarded), 1);
+        let slow = ClockChange::Speed(Speed::times(0.1).unwrap());
+        let (now, at_us) = (story.now, story.clocks().unix_us);
+        let schedule = Arc::new(F1.world.first_schedule().changed(slow, at_us).unwrap());
+        story[D].peers.note_new_schedule(now, true);
+        story[D].call(now, |replica, _| replica.follow(schedule, now));
+        story.cast(&[A, B, C], precommit(0, &blocks[0]));
+        story.run_ms(600);
+        assert!(story[D].has_signed(prevote(0, &blocks[1])), "{input:?}");
+    }
+}
+
+#[test]
+fn a_censor_is_refused_though_the_clock_is_changed_at_every_block() {
+    for (input, _) in each_input() {
+        let mut follower = Follower::new();
+        follower.story.say(C, input.clone()).unwrap();
+        let prevotes = [(); 3].map(|_| {
+            follower.story.run_ms(45);
+            let now = follower.story.now;
+            follower.story[D].peers.note_new_schedule(now, true);
+            follower.prevotes(A, idle())
+        });
+        assert!(!prevotes[2], "{input:?}");
+    }
+}
+
 #[test]
 fn a_leader_that_takes_an_input_once_it_has_been_passed_on_is_not_blamed() {
     for (input, inputs) in each_input() {
