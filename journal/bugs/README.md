@@ -310,6 +310,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R91](R91-answers-in-step-with-the-repeats.md): A slow link whose answers kept step with the repeats was never known to be slow
 - [R100](R100-a-reader-that-believes-in-a-pause.md): A reader that took the world for paused stayed with a replica that sent nothing
 - [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
+- [R92](R92-held-back-lists-keep-a-mate-behind.md): A leader that held back its long lists kept one mate behind for good
+- [R93](R93-a-rival-schedule-made-a-censor.md): A block that was built by a faster rival schedule was taken for censorship
+- [R94](R94-moved-just-in-time.md): A world that moved again just in time was interrupted
 
 ## Found from outside, and what "now" is
 

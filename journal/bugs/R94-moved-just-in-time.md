@@ -1,0 +1,14 @@
+# R94. A world that moved again just in time was interrupted
+
+**State:** fixed
+
+**How it showed.** In seed 3000085004019 a catch-up came into force with a second of its `outage_s` left. Regions committed hundreds of ticks in that second, and then two servers stopped their clocks.
+A client was told that the clock had been set back.
+
+**Cause.** A server notes each further block that it locks, and looks for an outage at each heartbeat. It went by the time of that review, so it threw away the locks of up to 193 ms before the limit.
+
+**Fix.** A lock counts if it was made before the limit, whenever it is reviewed (`Outage::review`). One that is made after the limit still does not.
+
+**Cost.** None.
+
+**Tests.** `a_world_that_moves_again_just_in_time_is_not_interrupted_by_the_next_review`, and the seed.
