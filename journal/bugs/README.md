@@ -313,6 +313,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R92](R92-held-back-lists-keep-a-mate-behind.md): A leader that held back its long lists kept one mate behind for good
 - [R93](R93-a-rival-schedule-made-a-censor.md): A block that was built by a faster rival schedule was taken for censorship
 - [R94](R94-moved-just-in-time.md): A world that moved again just in time was interrupted
+- [R95](R95-a-backlog-outlasted-its-commands.md): The judge demanded commands of a backlog that outlasted them
 
 ## Found from outside, and what "now" is
 

@@ -25,9 +25,12 @@ struct Known {
 
 pub struct Traffic {
     stage: Arc<Stage>,
-    /// Whether its commands stay valid for longer than any run. If so, a good command can never
-    /// expire, and the audit may demand that it is applied.
+    /// Whether its commands stay valid for longer than any storm. If so, the audit may demand that a
+    /// good one is applied.
     is_steady: bool,
+    /// Until when each agency's budget may be busy with what was unanswered at the healing. Only a
+    /// command that expires before that may do so.
+    pub backlogs_end: BTreeMap<AgencyId, Tick>,
     dice: Dice,
     /// The entities that the world began with (the founders), which nobody retires, and then those
     /// that this client spawned.
@@ -50,8 +53,19 @@ impl Traffic {
                 kind: entity.kind,
             })
             .collect();
-        let (founders, unanswered, town_sent) = (entities.len(), BTreeMap::new(), VecDeque::new());
-        Self { stage, is_steady, dice, entities, founders, unanswered, town_sent, applied: None }
+        let (founders, (backlogs_end, unanswered, town_sent, applied)) =
+            (entities.len(), Default::default());
+        Self {
+            stage,
+            is_steady,
+            backlogs_end,
+            dice,
+            entities,
+            founders,
+            unanswered,
+            town_sent,
+            applied,
+        }
     }
 
     /// One command, or a run of them for one entity, whose order must be kept.
@@ -242,8 +256,19 @@ impl Traffic {
         }
     }
 
-    pub fn on_answer(&mut self, answer: &Answer) {
+    /// Whether the command's last valid tick passed while its agency's backlog was still allowed to last.
+    fn has_expired_in_backlog(&self, answer: &Answer) -> bool {
+        let end = self.backlogs_end.get(&answer.id.agency).map(|end| answer.tick.min(*end));
+        let last = self.unanswered.get(&answer.id).map(|(issued, _)| issued.command.valid_until);
+        answer.result == Err(Rejection::Expired)
+            && last.zip(end).is_some_and(|(last, end)| last < end)
+    }
+
+    pub fn on_answer(&mut self, answer: &Answer, auditor: &mut Auditor) {
         tracing::debug!(id = ?answer.id, result = ?answer.result, tick = %answer.tick);
+        if self.has_expired_in_backlog(answer) {
+            return self.on_given_up(answer.id, auditor);
+        }
         let (Some((issued, _)), Ok(entity)) = (self.unanswered.remove(&answer.id), answer.result)
         else {
             return;

@@ -1,0 +1,15 @@
+# R95. The judge demanded commands of a backlog that outlasted them
+
+**State:** fixed
+
+**How it showed.** In seed 3000085008001 the audit found a good command rejected as `Expired`, five minutes after the healing.
+
+**Cause.** The system was not at fault. An agency with a budget of 1,500 bytes a second had some 1,900 commands waiting after a long storm. They were answered at four to eight a second, which is what that budget
+pays for in two regions, and so within the time that the judge allows. But a command is valid for five minutes, and the last 166 had waited for longer. The simulator took it that no run lasts so long.
+
+**Fix.** `Expired` is a right answer to a good command if its last valid tick has passed, and lies within the time that was fixed at the healing for its agency's budget. Every other rejection is a breach as before,
+and so is an expiry in any run whose backlog is given less time than its commands have.
+
+**Cost.** None to the system.
+
+**Tests.** The seed, in `seeds_that_once_failed_pass`.
