@@ -66,6 +66,8 @@ fn a_leader_that_holds_commands_back_for_long_is_replaced() {
     assert!(worst.iter().all(|worst| *worst < Some(5)), "it held them for {worst:?} ticks");
 }
 
+/// This liar falls before the first command is sent, since its blocks run ahead of the clock and so are late
+/// for their first ticks. `censoring.rs` has one that is punctual.
 #[test]
 fn a_leader_that_takes_none_of_an_agencys_commands_is_replaced() {
     let answered = [1, 2, 3].map(|f| waits(f, 50, 16, 4).map(|waits| waits.len()));
