@@ -1,16 +1,20 @@
 # L40. A leader that keeps its mates waiting in turns is not charged for it
 
-**State:** open
+**State:** fixed
 
 **How it showed.** In a group of four, a lying leader hid each block and its commands from one mate, a different one at each height, and delayed its votes to the other two.
-It led for all the 25 s of the test, with its region up to 1.9 s behind throughout. [The bound](../../docs/liveness.md#judging-leaders) allows it 8 s at most. It is the same without the fix of [L37](L37-a-refusal-that-renewed-itself.md).
+It led for all the 25 s of the test, with its region up to 1.9 s behind throughout. [The bound](../../docs/liveness.md#judging-leaders) allows it 8 s at most.
 
-**Cause.** `review_outcome` charges the loan only at a replica that is voting at that height, and the mate that was left out commits it without voting. So the longest waits are never charged.
-And a replica that has been left out and is a second behind blames nobody for the next half second, which the leader can bring about at each mate in turn.
+**Cause.** A replica charged the loan only if it was voting at that height, and not in the half second after it had been a second behind. Both rules were there so that one which lags
+for reasons of its own would not charge an honest leader. But a leader could bring either about at each mate in turn, and so the longest waits were never charged.
 
-**Fix.** Tried: charge the loan whether the replica was voting or not, by dropping `self.voting.is_none()` from `review_outcome`. The test's two leaders then fall after 4.8 and 6.9 s, the second still 0.7 s beyond the bound.
-It is not kept, since a replica that lags for reasons of its own would then charge an honest leader, and no long sweep of the simulator has shown that to be harmless.
+**Fix.** Both rules are gone from the loan. In their place a replica tells its own lag from the group's (`group/src/consensus/progress.rs`). It charges a height until it commits it, but for no more than a step
+after it has learned that the height is decided, from a commit or from f+1 mates' votes at later heights. A height that was decided before it got there is not charged at all.
+The test's two leaders now fall after 4.7 s. A search for worse ones then found [L41](L41-refusals-in-turns.md).
+With that fixed too, none of 3,000 leaders broke the bound, going by the first honest replica to commit. The drills go by f+1 of them, which is stricter, and by that a finely tuned leader still got 0.5 s more than they allow.
+It lets each mate commit first in turn, a moment before the others, so each loan fills a little more slowly. It falls all the same.
 
-**Cost.** The region goes on committing, but late.
+**Cost.** None in format or protocol, and none that the simulator shows. Over 1,500 seeds of all six kinds it counted 49,925 changes of leader, and 50,273 before.
 
-**Tests.** `a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound` is expected to fail.
+**Tests.** `a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound`, and for an honest leader `a_mate_that_has_lagged_for_reasons_of_its_own_has_not_used_up_an_honest_leaders_loan`.
+The second fails if a replica simply charges every height until it commits it.

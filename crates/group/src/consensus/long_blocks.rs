@@ -31,9 +31,8 @@ impl Consensus {
 
     /// Notes a mate's own vote for a block. The vote set cannot tell of it, since that drops the votes
     /// beyond a quorum. It is not verified, because a liar could as well have asked for nothing.
-    pub(super) fn note_voter(&mut self, turn: &Turn, from: ServerId, signed: &SignedVote) {
-        let is_own = turn.me.role_of(from).and_then(Role::seat) == Some(signed.seat);
-        if is_own && signed.vote.value.is_some() {
+    pub(super) fn note_voter(&mut self, signed: &SignedVote) {
+        if signed.vote.value.is_some() {
             let height = self.voted_at.entry(signed.seat).or_default();
             *height = signed.vote.height.max(*height);
         }

@@ -65,7 +65,7 @@ struct Plot {
     victims: (u16, u16),
     /// The liars delay nothing in one of so many seconds, to let their debts fade.
     rest_every_s: u64,
-    /// A liar gives the leader alone a list of so many bytes, once in so many ticks.
+    /// A liar gives the leader alone a list of so many bytes, if any, once in so many ticks.
     lists: (usize, u32),
 }
 
@@ -112,7 +112,7 @@ impl Plot {
         liars.iter().for_each(|liar| meddle(&mut net, *liar, open(), filter()));
         let (mut behind, (bytes, every)) = (0, self.lists);
         for tick in 0..TERM_TICKS {
-            if tick % every == 0 {
+            if bytes > 0 && tick % every == 0 {
                 let list =
                     net.sign(liars[liars.len() - 1], REGION, net.present().next(), padding(bytes));
                 net.submit(LEADER, &list);
@@ -172,8 +172,9 @@ fn no_delays_let_a_leader_with_an_accomplice_keep_its_region_behind() {
     search(plot, 12);
 }
 
-/// Each of three mates has its own delay for each kind of message, and they trade places at every height.
-fn in_turns(delays_ms: [[Option<u64>; 3]; KINDS]) -> Filter {
+/// Each of three mates has its own delay for each kind of message. The heights take these delays one after
+/// the other, and then the mates trade places.
+fn in_turns<const HEIGHTS: usize>(delays_ms: [[[Option<u64>; 3]; KINDS]; HEIGHTS]) -> Filter {
     let mut proposed = Height(0);
     Box::new(move |_, to, envelope| {
         let kind = kind_of(&envelope.message)?;
@@ -184,12 +185,12 @@ fn in_turns(delays_ms: [[Option<u64>; 3]; KINDS]) -> Filter {
         if kind == PROPOSALS {
             proposed = height;
         }
-        delays_ms[kind][(to.index() + height.0 as usize - 1) % 3].map(Duration::from_millis)
+        let (turn, step) = (height.0 as usize / HEIGHTS, height.0 as usize % HEIGHTS);
+        delays_ms[step][kind][(to.index() + turn - 1) % 3].map(Duration::from_millis)
     })
 }
 
 #[test]
-#[should_panic(expected = "known issue L40")]
 fn a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound() {
     let plays = [([75, 0, 15], [15, 100, 0]), ([30, 0, 0], [100, 700, 15])].map(
         |(prevotes, precommits)| {
@@ -198,9 +199,22 @@ fn a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound()
                 (prevotes.map(Some), precommits.map(Some));
             (delays_ms[PROPOSALS][2], delays_ms[UNASKED]) = (None, [None; 3]);
             delays_ms[ANSWERS] = [Some(0), Some(15), None];
-            Plot::harmless(1).play(|| in_turns(delays_ms))
+            Plot::harmless(1).play(|| in_turns([delays_ms]))
         },
     );
     let is_within_bound = plays.iter().all(|(term, behind)| *behind <= most_ticks_behind(*term));
-    assert!(is_within_bound, "known issue L40: ticks led and ticks behind are {plays:?}");
+    assert!(is_within_bound, "ticks led and ticks behind are {plays:?}");
+}
+
+/// Every mate's loan is soon used up, but each refuses at other heights, and is overruled.
+#[test]
+fn a_leader_that_has_its_mates_refuse_in_turns_is_replaced_within_the_bound() {
+    let delays_ms = [
+        [[0, 0, 150], [30, 50, 13], [75, 52, 150], [0; 3], [75, 31, 30], [0; 3]],
+        [[7, 0, 725], [0, 0, 14], [52, 158, 146], [0; 3], [0, 0, 45], [0; 3]],
+    ];
+    let delays_ms = delays_ms.map(|height| height.map(|kind| kind.map(Some)));
+    let plot = Plot { lists: (0, 1), ..Plot::harmless(1) };
+    let (term, behind) = plot.play(|| in_turns(delays_ms));
+    assert!(behind <= most_ticks_behind(term), "behind in {behind} ticks of {term}");
 }

@@ -68,6 +68,37 @@ fn many_short_lists_that_only_an_honest_leader_was_given_do_not_depose_it() {
     assert_eq!([1, 2].map(|f| changes_under_lists(f, 3, 12_000)), [0; 2]);
 }
 
+/// For 20 s a mate gets no block but by fetching it, and that takes this long. Then the liar stops voting,
+/// and gives the leader alone a long list, which holds one height up.
+fn changes_after_a_mate_lagged(fetch_ms: u64) -> u64 {
+    let mut net = group(1);
+    net.run(40 * TICK);
+    let mended = net.testnet.now + 400 * TICK;
+    let needed = mended + 30 * TICK;
+    let hears: Filter = Box::new(move |now, _, envelope| match &envelope.message {
+        _ if now >= mended => AT_ONCE,
+        Message::Outline(_) | Message::Block { .. } => None,
+        Message::Fetched { .. } => Some(Duration::from_millis(fetch_ms)),
+        _ => AT_ONCE,
+    });
+    let says: Filter = Box::new(move |now, _, envelope| {
+        AT_ONCE.filter(|_| now < needed || !matches!(envelope.message, Message::Vote(_)))
+    });
+    meddle(&mut net, 2, hears, open());
+    meddle(&mut net, 3, open(), says);
+    meddle(&mut net, LEADER, open(), link(2_100));
+    net.run(440 * TICK);
+    let list = net.sign(3, RegionId(0), net.present().next(), padding(250_000));
+    net.submit(LEADER, &list);
+    net.run(100 * TICK);
+    leader_changes(&net)
+}
+
+#[test]
+fn a_mate_that_has_lagged_for_reasons_of_its_own_has_not_used_up_an_honest_leaders_loan() {
+    assert_eq!([50, 150, 300, 700].map(changes_after_a_mate_lagged), [0; 4]);
+}
+
 /// One server is 160 ms from the others, which are this far from each other.
 fn with_a_distant_mate(f: u8, round_trip_ms: u64) -> Net {
     let mut net =
@@ -177,6 +208,26 @@ fn a_liar_that_seems_distant_cannot_keep_a_region_behind_once_a_slow_link_has_me
     }
 }
 
+/// The liar keeps telling the witness alone that it refuses too, which counts for 20 s.
+#[test]
+fn a_liar_that_pretends_to_refuse_cannot_keep_a_region_behind_once_a_slow_link_has_mended() {
+    let mut net = with_a_liar_that_seems_distant(300, 0);
+    let mut lag_in = |seconds, to_witness_ms| {
+        let lags = (0..seconds).map(|_| {
+            let (edition, region, kind) = (EditionId::FIRST, RegionId(0), VoteKind::Prevote);
+            let nil =
+                Vote { edition, region, height: Height(1), round: Round(0), kind, value: None };
+            let refusal = Message::Vote(net.fixture.sign(Seat(3), nil));
+            say(&mut net, ServerId(3), WITNESS, refusal);
+            worst_lag(&mut net, 20, to_witness_ms, false)
+        });
+        lags.max().unwrap()
+    };
+    assert!(lag_in(10, 150) > 10, "the slow link does no harm");
+    lag_in(20, 15);
+    assert!(lag_in(30, 15) <= 2, "the region is still behind");
+}
+
 /// With a liar that votes for no block, or not at all, the leader would be replaced.
 #[test]
 #[should_panic(expected = "known issue L39")]
@@ -246,7 +297,10 @@ fn changes_when_misled(mut net: Net, delays_ms: [Option<u64>; 3], claims_ms: [u3
 }
 
 fn claim(net: &mut Net, from: ServerId, to: u16, ms: u32) {
-    let message = Message::RoundTrip { micros: ms.saturating_mul(1_000) };
+    say(net, from, to, Message::RoundTrip { micros: ms.saturating_mul(1_000) });
+}
+
+fn say(net: &mut Net, from: ServerId, to: u16, message: Message) {
     let envelopes = vec![Envelope { region: RegionId(0), message }];
     let frame = encode(&PeerFrame { heartbeat: None, envelopes }).into();
     net.testnet.deliver(ServerId(to), LinkEvent::Frame(Link::Server(from), frame));
