@@ -207,6 +207,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G93](G93-two-ditto-marks.md): Two ditto marks gave one row of an event list the command of the next
 - [G94](G94-a-token-with-its-line-break.md): Python refused a token as it is read from its file
 - [G95](G95-a-missing-value-was-zero.md): A missing heading was taken for north, and a missing id for entity 0
+- [G96](G96-refused-while-links-come-back.md): Just after an outage, a command was told `unavailable` without waiting for its servers
 
 ## Members and the clock
 
