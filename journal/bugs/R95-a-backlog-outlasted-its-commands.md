@@ -12,4 +12,4 @@ and so is an expiry in any run whose backlog is given less time than its command
 
 **Cost.** None to the system.
 
-**Tests.** The seed, in `seeds_that_once_failed_pass`.
+**Tests.** With this change alone the seed passed, with the same 166 expiries. It is in `seeds_that_once_failed_pass`, but other fixes have since shortened its backlog.
