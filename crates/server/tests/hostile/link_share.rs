@@ -101,15 +101,18 @@ fn a_request_for_a_chunk_waits_for_the_share_and_is_answered_once() {
 #[test]
 fn new_blocks_do_not_count_even_when_a_subscriber_gets_them_late() {
     // Each subscriber takes 4 MB a second.
-    for (count, ticks_held_up) in [(30, 0), (10, 20)] {
+    for (count, ticks_held_up, joins_at) in [(30, 0, 0), (10, 20, 0), (10, 0, 20)] {
         let mut group = heavy_world();
         let subscribers = Vec::from_iter((1..=count).map(client));
         let subscribe = Request::Subscribe { region: REGION, from: Some(Tick(12)) };
-        subscribers.iter().for_each(|link| group.request(*link, VICTIM, &subscribe));
         let mut served = BTreeSet::new();
         for tick in 0..60 {
+            // Those that join late begin behind, as after a fail-over.
+            if tick == joins_at {
+                subscribers.iter().for_each(|link| group.request(*link, VICTIM, &subscribe));
+            }
             command_heavily(&mut group);
-            // These use up the agency's time, so that its subscribers fall behind.
+            // These use up the agency's time for requests.
             for _ in 0..if tick < ticks_held_up { 4_000 } else { 0 } {
                 group.request(client(0), VICTIM, &Request::Unsubscribe { region: REGION });
             }
