@@ -13,4 +13,4 @@ A power cut before its next write would then take the line away. The row would b
 
 **Tests.** `a_player_sends_nothing_on_a_line_of_an_earlier_run_until_that_is_synced`, which has strace fail every sync.
 
-**Attacked.** By reading only. The sync comes after the lock and the cut of a torn line, and before any line is acted on. Not tried: a kernel that marks a page clean when writing it fails would let the next run's sync succeed, though the line is not on the disk.
+**Attacked.** By reading only. The sync comes after the lock and the cut of a torn line, and before any line is acted on. But after a sync that has failed, a second one proves nothing: [A69](A69-a-failed-sync-plays-a-row-twice.md). Since then the player writes the journal anew, and syncs that.

@@ -16,6 +16,9 @@ use baton_setup::WorldFolder;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "journal.jsonl";
+const NEXT_FILE: &str = "journal.next";
+/// The journal cannot be its own lock, since each player replaces it.
+const LOCK_FILE: &str = "lock";
 
 /// How a row has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,11 +120,29 @@ fn whole_lines(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// Puts the journal's whole lines in a new file, which takes its name once they are on the disk.
+///
+/// The last player may have died before its sync, or that may have failed. Linux then keeps the line in
+/// its cache and takes it for written, so another sync of the same file would prove nothing.
+fn write_anew(folder: &Path) -> Result<File> {
+    let (path, next) = (folder.join(FILE), folder.join(NEXT_FILE));
+    let lines = whole_lines(&path)?;
+    let write = || {
+        let mut file = File::create(&next)?;
+        fs::metadata(&path).iter().try_for_each(|old| file.set_permissions(old.permissions()))?;
+        file.write_all(&lines)?;
+        file.sync_data()?;
+        fs::rename(&next, &path).map(|()| file)
+    };
+    write().with_context(|| next.display().to_string())
+}
+
 /// The journal, open for writing. Only one process can have it.
 pub struct Journal {
     world: Hash,
     folder: PathBuf,
     file: File,
+    _lock: File,
     history: History,
 }
 
@@ -132,19 +153,16 @@ impl Journal {
         folder: &Path,
         skipped: impl IntoIterator<Item = (String, Fate)>,
     ) -> Result<Self> {
-        let path = folder.join(FILE);
         fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
-        let file = File::options().create(true).append(true).open(&path)?;
-        ensure!(file.try_lock().is_ok(), "another `baton inject` is playing for this agency");
-        file.set_len(whole_lines(&path)?.len() as u64)?;
-        // A player that was killed may have left its last line unsynced, and we are about to act on it.
-        file.sync_data().with_context(|| path.display().to_string())?;
+        let _lock = File::create(folder.join(LOCK_FILE))?;
+        ensure!(_lock.try_lock().is_ok(), "another `baton inject` is playing for this agency");
+        let file = write_anew(folder)?;
         // A journal that a power cut could take away would be of no use.
         for made in folder.canonicalize()?.ancestors().take(3) {
             File::open(made)?.sync_all()?;
         }
         let history = History::read(world, folder)?;
-        let mut journal = Self { world: world.id(), folder: folder.into(), file, history };
+        let mut journal = Self { world: world.id(), folder: folder.into(), file, _lock, history };
         if journal.history.client.is_none() {
             skipped.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
             journal.write(Line::Begun { world: world.id(), client: ClientId(rand::random()) })?;
