@@ -18,4 +18,4 @@ Under the default quotas, arrivals can go on bringing a thousand such counters a
 `a_guests_dedup_counters_do_not_keep_its_hosts_vehicle_out`, `a_refusal_for_dedup_counters_needs_earlier_arrivals_that_could_have_brought_them`.
 
 **Attacked.** By reading, a crowd that at most two clients command is charged nothing, and never refused. Colluders next door can keep the second bucket empty, which holds up entities that three or more clients command on that region's other borders too,
-as filling the agency's quota would. The audit's first bound on the bucket was soon of no use: [A31](A31-a-refusal-that-the-audit-cannot-check.md). In a test, a crowd from three sides all gets in, at the pace of the refill (`a_crowd_with_many_dedup_counters_gets_in_whole_and_no_faster_than_the_quota_refills`). That is rounded up to one record a tick, so a quota far below 12,000 bounds only the burst.
+as filling the agency's quota would. The audit's first bound on the bucket was soon of no use: [A31](A31-a-refusal-that-the-audit-cannot-check.md). In a test, a crowd from three sides all gets in, at the pace of the refill (`a_crowd_with_many_dedup_counters_gets_in_whole_and_no_faster_than_the_quota_refills`). That refill was too fast for a small quota: [A70](A70-records-refill-too-fast.md).

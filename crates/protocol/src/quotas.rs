@@ -100,9 +100,13 @@ impl Quotas {
         }
     }
 
-    /// What each of the two buckets of records gains in a tick.
-    pub fn records_per_tick(&self) -> i64 {
-        self.records_max.div_ceil(COMMAND_LIFETIME_TICKS_MAX).into()
+    /// What each of the two buckets of records gains in this tick. The gains of any
+    /// [`COMMAND_LIFETIME_TICKS_MAX`] ticks in a row add up to exactly `records_max`.
+    pub fn records_gained_in(&self, tick: Tick) -> i64 {
+        let period = i64::from(COMMAND_LIFETIME_TICKS_MAX);
+        let (gained_by, phase) =
+            (|ticks| i64::from(self.records_max) * ticks / period, i64::from(tick.0) % period);
+        gained_by(phase + 1) - gained_by(phase)
     }
 
     pub fn command_burst(&self) -> i64 {

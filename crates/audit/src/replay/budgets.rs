@@ -117,8 +117,8 @@ impl Replay {
                 bucket.left_in_tick = quotas.motion_peak(for_motion);
             }
             let records = &mut budget.arriving_records;
-            *records =
-                records.saturating_add(quotas.records_per_tick()).min(quotas.records_max.into());
+            let gain = quotas.records_gained_in(self.now);
+            *records = records.saturating_add(gain).min(quotas.records_max.into());
         }
     }
 

@@ -56,7 +56,7 @@ impl Run {
 
     /// Many clients command each entity, and few of their dedup counters may arrive at a time.
     pub fn play_with_many_clients(end: Tick, seed: u64) -> Self {
-        let mut run = Self::new(seed, 2, 2, 2);
+        let mut run = Self::new(seed, 2, 2, 60);
         run.client.aliases = 40;
         run.finish(end)
     }

@@ -21,7 +21,7 @@ impl Execution<'_> {
                 }
                 bytes
             });
-            self.state.accounts.refill(agency, quotas, holding, tick_hz, lent);
+            self.state.accounts.refill(agency, quotas, holding, (self.now, tick_hz), lent);
         }
     }
 
