@@ -13,3 +13,7 @@ A liar still has its way if only f honest replicas of the region answer, which i
 **Cost.** None.
 
 **Tests.** `a_liar_cannot_pass_an_entity_off_as_retired_by_the_ticks_that_it_gives`, and for the other way round `a_liar_cannot_pass_a_retired_entity_off_as_live_by_the_ticks_that_it_gives`.
+
+**Attacked.** A test tries 350 searches: the liar gives ticks from 0 to the largest, at every place among two or three honest answers, for a live entity and for a retired one. None is turned
+(`no_ticks_and_no_order_let_a_liar_turn_a_search_that_two_honest_replicas_answer`). By reading, a liar can still lower the tick of the sighting that is passed on, which at worst makes a retirement wait for its region's next block.
+Only a live entity counts as a rival, so one that is frozen at a border is hidden by its forgery's retirement until it arrives. That takes no liar, and is part of A21.

@@ -72,6 +72,25 @@ fn a_liar_cannot_pass_an_entity_off_as_retired_by_the_ticks_that_it_gives() {
     }
 }
 
+/// Each honest replica is up to three ticks behind, and the liar speaks at any point among them.
+#[test]
+fn no_ticks_and_no_order_let_a_liar_turn_a_search_that_two_honest_replicas_answer() {
+    let retired = Sighting { region: MIDDLE, presence: Presence::Retired, ..HERE };
+    let at =
+        |live, gone| saw(&[Sighting { tick: live, ..HERE }, Sighting { tick: gone, ..retired }]);
+    let ticks = [0, 79, 90, 101, u32::MAX].map(Tick);
+    for (live, gone) in ticks.into_iter().flat_map(|live| ticks.map(|gone| (live, gone))) {
+        for (seen, truth) in [(90, HERE.presence), (70, Presence::Retired)] {
+            for (honest, turn) in [(2, 0), (2, 1), (2, 2), (3, 0), (3, 1), (3, 2), (3, 3)] {
+                let say = |by: u16| (by, at(Tick(seen - u32::from(by)), Tick(87 + u32::from(by))));
+                let mut answers = Vec::from_iter((1..=honest).map(say));
+                answers.insert(turn, (0, at(live, gone)));
+                assert_eq!(search(&answers).map(|it| it.presence), Ok(truth), "{answers:?}");
+            }
+        }
+    }
+}
+
 /// One replica of the west is far behind, and a liar agrees with it.
 #[test]
 fn a_liar_cannot_pass_a_retired_entity_off_as_live_by_the_ticks_that_it_gives() {
