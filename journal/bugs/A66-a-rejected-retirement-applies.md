@@ -9,7 +9,7 @@ The recall ended as `Retired`, and the old copy then retired the real entity, ag
 
 **Fix.** A recall of `Session::send_by_permit` ends as `Retired` only once every permitted region has answered, and gives the latest such answer. So the player reads the blocks far enough, and no copy is left.
 The usual reason for a `Retired` is that the row itself has applied. The player therefore looks in the blocks while the recall waits, and a halted region does not hide that news.
-`Session::send_again` does not know where its copies went, and still ends at the first `Retired`: see [A67](A67-a-rejected-command-reaches-the-other-entity.md). The player writes no line that needs it for a `retire`.
+`Session::send_again` does not know where its copies went, so after a `Retired` it waits only for the regions that run: see [A67](A67-a-rejected-command-reaches-the-other-entity.md). The player writes no line that needs it for a `retire`.
 
 **Cost.** None. Before it could journal a rejection, the player had to read every permitted region anyway.
 

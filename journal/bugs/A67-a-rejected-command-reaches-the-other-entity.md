@@ -1,18 +1,26 @@
 # A67. A command that one of two entities with an id has rejected can still apply to the other
 
-**State:** open
+**State:** fixed in part
 
 **How it showed.** By attacking [A63](A63-a-halted-region-holds-up-a-recall.md), in made-up time. A `Set` went to the real entity's region, whose leader sat on it, and then to where a forgery had been retired.
-The client reported `Retired`, and the first copy applied afterwards. It takes more than f colluders to make the forgery, and a command that has gone to both regions.
+The client reported `Retired`, and the first copy applied afterwards. A forgery's other rejections did the same. So did a lying leader that proposed an answered list again once the real entity had come. It takes more than f colluders to make the forgery.
 
-**Cause.** A client takes an entity's answer for the only one. After a `Retired` it reads the other regions that had a copy only up to that answer's tick (`review` in `client/src/commands.rs`).
-By reading, the same goes for a forgery's other answers, so one command could also apply to both. Only a retirement goes to one region at a time, and only `Session::send_again` reports one too early ([A66](A66-a-rejected-retirement-applies.md)).
+**Cause.** A client took an entity's answer for the only one, and a region played a list as often as a block held it. Dedup counters guard against neither, since each entity has its own.
 
-**What was tried.** After a `Retired`, the client read each other region until its copy had expired. That passed the test below and all the session's others.
-But in an honest world, a command for a retired entity that had left its first region then took 101 ticks instead of 3. With a short timeout or few ticks a second it would end as `unknown`,
-against promise 16 and with no fault at all. It also did nothing for the other answers, so it was taken out.
+**Fix.** A region notes each list that it has played, and plays none twice (`region/src/tick/commands.rs`). So a copy that has had any answer is harmless.
+The client holds back every rejection until the other regions have answered their copies, or those have expired (`client/src/commands/unanswered.rs`). It does not wait for a region that it has not read to within 20 ticks of the present.
+In the same way, `Session::send_again` ends a recall as `Retired` only once every running region has answered.
 
-**What is left to try.** Waiting only for the copies that have had no answer would cost honest users little. It would not stop a lying leader from including an answered copy again.
-A whole fix needs regions to void the copies of every command that misses its entity, at a record each, and would end chases in several regions at once.
+Waiting for every copy to expire was tried first. An honest command for a retired entity then took 101 ticks instead of 3. Recalling the copies would take a round trip and a record for each, which a note for each list does not.
 
-**Tests.** Expected to fail: `a_command_that_is_answered_retired_does_not_apply_to_the_other_entity_afterwards`.
+**What is left.** A command that was sent to both entities can apply to both. And it can be rejected by one and apply to the other, if that one's region is halted or more than 20 ticks behind.
+A halted region that has a second entity looks like one that the only entity has left. So the only fix is to wait for it, before a command goes elsewhere and before a rejection is reported.
+Then one halted region would hold up the commands of entities in sound ones, against promises 16 and 29, with no colluder at all.
+
+**Cost.** A rejection of a command that went to several regions waits for their answers: a tick or two as a rule, about 20 ticks if one has just halted, and at most 100. Nothing else waits, and no record is taken.
+Checkpoints have one more entry in `answered` for each list of the last 100 ticks. Their layout is the same, but a block that repeats a list now has other events, so all servers must be of one version.
+
+**Tests.** `a_command_that_is_answered_retired_does_not_apply_to_the_other_entity_afterwards`, `a_command_that_a_forgery_rejects_waits_for_the_real_entity_and_makes_progress_meanwhile`,
+`a_list_that_has_been_answered_is_not_played_again_for_another_entity_with_that_id`, `a_recall_from_every_region_does_not_end_as_retired_while_a_running_one_has_yet_to_answer`,
+`a_rejection_waits_for_a_copy_that_is_always_lost_only_until_that_expires`, `an_honest_rejection_waits_no_longer_than_the_other_region_takes_to_answer`, `an_honest_rejection_waits_only_a_second_for_a_region_that_has_halted`.
+Expected to fail: `a_command_that_a_forgery_has_rejected_does_not_apply_in_a_region_that_was_halted`, `a_command_that_goes_to_two_entities_with_one_id_applies_to_one`.

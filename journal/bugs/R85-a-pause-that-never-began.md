@@ -17,4 +17,4 @@ The judge also takes the clock to have stood when more than f honest servers of 
 **Tests.** `a_pause_that_was_still_to_come_when_the_servers_spoke_refuses_no_command`, `an_outranked_pause_excuses_a_refusal_only_if_it_stops_every_group`.
 
 **Attacked.** A paused world still refuses within three round trips and 110 ms, with a silent server and wrong clocks (`a_command_in_a_world_that_has_just_paused_is_refused_within_a_few_round_trips`).
-A second reader finds the judge sound: it counts only honest servers that are up, and excuses the same 3 s as after any pause. But a client that refused without asking the groups passed 200 clock seeds under the old judge and the new, so only the tests of the client guard that.
+A second reader finds the judge sound: it counts only honest servers that are up, and excuses the same 3 s as after any pause. But a client that refused without asking the groups passed 200 clock seeds under the old judge and the new, so only the tests of the client guard that. The planted bug "a client refuses a command as paused without asking the groups" shows that they do.

@@ -106,8 +106,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A64](A64-a-liars-ticks-hide-the-real-entity.md): One liar's ticks made a retired forgery hide the real entity again
 - [A65](A65-a-stale-watch-loses-the-real-entity.md): A watch still lost the real entity if a region was stale when its forgery came
 - [A66](A66-a-rejected-retirement-applies.md): A `retire` row that was journalled as rejected could still apply
-- [A67](A67-a-rejected-command-reaches-the-other-entity.md): A command that one of two entities with an id has rejected can still apply to the other (**open**)
+- [A67](A67-a-rejected-command-reaches-the-other-entity.md): A command that one of two entities with an id has rejected can still apply to the other (**fixed in part**)
 - [A68](A68-a-player-acts-on-an-unsynced-line.md): A restarted player sent a row on a line that had never been synced
+- [A69](A69-a-failed-sync-plays-a-row-twice.md): After a failed sync of the journal, one row was played twice and another lost
+- [A70](A70-records-refill-too-fast.md): A small `records_max` refilled many times as fast as it says
 
 ## Leaders
 

@@ -18,8 +18,8 @@ pub struct Checkpoint {
     pub claims: Vec<((AgencyId, Claimant), u64)>,
     /// In order of neighbour. A border on which nothing has happened may be left out.
     pub borders: Vec<BorderState>,
-    /// Commands for this region alone that have had a final answer, and retirements that have
-    /// missed, in order of id. Each has the tick at which it is forgotten.
+    /// Commands for this region alone that have had a final answer, retirements that have missed,
+    /// and lists that have been played, in order of id. Each has the tick at which it is forgotten.
     pub answered: Vec<(CommandId, Tick)>,
     /// Entities retired here lately, in order, each with the tick at which it is forgotten.
     pub retired: Vec<(EntityId, Tick)>,

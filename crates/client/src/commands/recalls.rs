@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::*;
 
+use super::watch::RegionWatches;
 use crate::{Answer, Error, News, Receipt, tuning::PROBE_TICKS};
 
 struct Recall {
@@ -27,7 +28,7 @@ struct Recall {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Await {
     /// The sender does not know where its copies went, and any halted region would hide the news.
-    First,
+    Running,
     All,
 }
 
@@ -88,6 +89,16 @@ impl Recalls {
         self.0.values_mut().for_each(|recall| _ = recall.asked.remove(&region));
     }
 
+    /// Ends the recalls that have met `Retired`, if all the regions that they still await have halted.
+    pub fn take_stranded(&mut self, present: Tick, watches: &RegionWatches) -> Vec<Answer> {
+        let is_stranded = |_: &_, Recall { unheard, retired, awaits, .. }: &mut Recall| {
+            *awaits == Await::Running
+                && retired.as_ref().is_some_and(|it| it.tick.plus(PROBE_TICKS) < present)
+                && !unheard.keys().any(|region| watches.keeps_up(*region, present))
+        };
+        self.0.extract_if(.., is_stranded).filter_map(|(_, recall)| recall.retired).collect()
+    }
+
     /// Takes an answer to a recall or to an old copy, and gives the last word if that settles it.
     pub fn on_answer(
         &mut self,
@@ -95,11 +106,11 @@ impl Recalls {
         tick: Tick,
         block: &Receipt,
     ) -> Option<News> {
-        let Recall { unheard, retired, awaits, .. } = self.0.get_mut(&id)?;
+        let Recall { unheard, retired, .. } = self.0.get_mut(&id)?;
         let answer = |result| Answer { id, result, tick, block: block.clone() };
         let last_word = match outcome {
             Outcome::Applied(entity) => News::Answer(answer(Ok(entity))),
-            Outcome::Rejected(why @ Rejection::Retired) if *awaits == Await::All => {
+            Outcome::Rejected(why @ Rejection::Retired) => {
                 unheard.remove(&block.region());
                 *retired = retired.take().filter(|it| it.tick > tick).or(Some(answer(Err(why))));
                 News::Answer(retired.take_if(|_| unheard.is_empty())?)

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use baton_protocol::*;
 
 use super::window::Window;
-use crate::feed::{Feeds, Owner};
+use crate::{
+    feed::{Feeds, Owner},
+    tuning::PROBE_TICKS,
+};
 
 #[derive(Default)]
 struct RegionWatch {
@@ -30,6 +33,11 @@ impl RegionWatches {
 
     pub fn played(&self, region: RegionId) -> Tick {
         self.0.get(&region).map_or(Tick(0), |watch| watch.played)
+    }
+
+    /// Whether the region has been read about as far as this tick. If not, it may have halted.
+    pub fn keeps_up(&self, region: RegionId, present: Tick) -> bool {
+        self.seen(region).plus(PROBE_TICKS) >= present
     }
 
     /// [`RegionWatches::seen`], if the region is subscribed to.

@@ -9,13 +9,17 @@ use crate::{
 };
 
 const RETIRE: Order = Order::Entity(TRUCK, Action::Retire);
-const RETIRE_FORGERY: Order =
+pub const RETIRE_FORGERY: Order =
     Order::Entity(TRUCK, Action::RetireSeen { region: EAST, tick: Tick(5), hops: 8 });
 
 /// Has the middle region release to `to` a vehicle that it has made up, with the truck's id.
 fn forge(bench: &mut Bench, to: RegionId) {
+    forge_for(bench, to, US);
+}
+
+pub fn forge_for(bench: &mut Bench, to: RegionId, agency: AgencyId) {
     let x_m = if to == WEST { 90 } else { 250 };
-    let entity = Entity { id: TRUCK, hops: 7, ..vehicle(x_m, 0, Plan::Stop) };
+    let entity = Entity { id: TRUCK, hops: 7, agency, ..vehicle(x_m, 0, Plan::Stop) };
     let release =
         Release { traveller: Resident { entity, dedup_counters: Vec::new() }, riders: Vec::new() };
     let batch = Batch { tick: bench.tick(), releases: vec![release], ..Batch::default() };
@@ -23,7 +27,7 @@ fn forge(bench: &mut Bench, to: RegionId) {
 }
 
 /// The truck is in the west, and a forgery of it in the east.
-fn with_two_trucks() -> Bench {
+pub fn with_two_trucks() -> Bench {
     let mut bench = Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
     forge(&mut bench, EAST);
     bench.run_ticks(10);
@@ -222,8 +226,7 @@ fn a_recall_waits_for_the_regions_that_were_permitted_and_for_no_other() {
 }
 
 /// The west has an old copy for a later tick and loses the recall. Another client retires the forgery.
-#[test]
-fn a_recall_does_not_end_as_retired_while_an_old_copy_may_still_apply() {
+fn recall_beside_an_old_copy(recall: fn(&mut Session, Now, Issued) -> Result<(), Error>) {
     let mut bench = with_two_trucks();
     let issued = old_retirement(&bench);
     for (region, client, order, wait) in [(WEST, 4, RETIRE, 30), (EAST, 5, RETIRE_FORGERY, 2)] {
@@ -234,10 +237,20 @@ fn a_recall_does_not_end_as_retired_while_an_old_copy_may_still_apply() {
     }
     bench.group(WEST).drops_commands = true;
     bench.run_until(|bench| retirements(bench) > 0);
-    bench.ask(|session, now| session.send_by_permit(now, issued.clone(), &[WEST, EAST])).unwrap();
+    bench.ask(|session, now| recall(session, now, issued.clone())).unwrap();
     bench.run_ticks(40);
     assert_eq!(retirements(&bench), 2);
     assert_eq!(bench.answer_to(issued.id), Ok(Some(TRUCK)));
+}
+
+#[test]
+fn a_recall_does_not_end_as_retired_while_an_old_copy_may_still_apply() {
+    recall_beside_an_old_copy(|session, now, it| session.send_by_permit(now, it, &[WEST, EAST]));
+}
+
+#[test]
+fn a_recall_from_every_region_does_not_end_as_retired_while_a_running_one_has_yet_to_answer() {
+    recall_beside_an_old_copy(Session::send_again);
 }
 
 #[test]
@@ -258,25 +271,6 @@ fn a_recall_ends_as_retired_once_its_other_regions_have_agreed() {
         bench.group(late).is_stalled = false;
         assert_eq!(bench.answer_to(id), Err(Rejection::Retired));
     }
-}
-
-/// A command goes to the west, whose leader sits on it, and then to the forgery's tombstone.
-#[test]
-#[should_panic(expected = "known issue A67")]
-fn a_command_that_is_answered_retired_does_not_apply_to_the_other_entity_afterwards() {
-    let mut bench = with_two_trucks();
-    let id = bench.send(RETIRE_FORGERY).id;
-    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
-    bench.group(WEST).holds_lists_ms = 2_000;
-    let id = bench.send(set(TRUCK)).id;
-    bench.run_ticks(5);
-    let now = bench.tick();
-    bench.ask(|session, _| session.hint(TRUCK, EAST, now)).unwrap();
-    let answer = bench.answer_to(id);
-    bench.run_ticks(100);
-    let has_applied =
-        bench.history().iter().any(|it| it.1 == id && matches!(it.2, Outcome::Applied(_)));
-    assert_eq!(answer.is_ok(), has_applied, "known issue A67");
 }
 
 #[test]

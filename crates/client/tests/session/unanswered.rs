@@ -1,0 +1,118 @@
+//! One region rejects a command while another has yet to answer its copy.
+
+use baton_protocol::*;
+
+use crate::{
+    colluders::{RETIRE_FORGERY, forge_for, with_two_trucks},
+    commands::{TRUCK, parked, set},
+    fake::*,
+};
+
+/// The truck is in the west. The east has a forgery of it, in another agency's name.
+fn with_their_forgery() -> Bench {
+    let mut bench = parked();
+    forge_for(&mut bench, EAST, THEM);
+    bench.run_ticks(10);
+    bench
+}
+
+/// Sends a command to the west, and soon afterwards to the east.
+fn send_to_both(bench: &mut Bench) -> CommandId {
+    let id = bench.send(set(TRUCK)).id;
+    bench.run_ticks(5);
+    let now = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, EAST, now)).unwrap();
+    id
+}
+
+fn send_to_both_in_a_halt(bench: &mut Bench) -> CommandId {
+    bench.group(WEST).is_stalled = true;
+    let id = send_to_both(bench);
+    bench.run_ticks(50);
+    bench.group(WEST).is_stalled = false;
+    id
+}
+
+fn times_applied(bench: &Bench, id: CommandId) -> usize {
+    bench.history().iter().filter(|it| it.1 == id && matches!(it.2, Outcome::Applied(_))).count()
+}
+
+/// A command goes to the west, whose leader sits on it, and then to the forgery's tombstone.
+#[test]
+fn a_command_that_is_answered_retired_does_not_apply_to_the_other_entity_afterwards() {
+    let mut bench = with_two_trucks();
+    let id = bench.send(RETIRE_FORGERY).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+    bench.group(WEST).holds_lists_ms = 2_000;
+    let id = send_to_both(&mut bench);
+    let answer = bench.answer_to(id);
+    bench.run_ticks(100);
+    assert_eq!(answer.is_ok(), times_applied(&bench, id) > 0);
+}
+
+/// A gateway gives a command up as unknown if it makes no progress for a second.
+#[test]
+fn a_command_that_a_forgery_rejects_waits_for_the_real_entity_and_makes_progress_meanwhile() {
+    let mut bench = with_their_forgery();
+    bench.group(WEST).holds_lists_ms = 2_000;
+    let id = send_to_both(&mut bench);
+    bench.run_ticks(30);
+    assert_eq!(bench.history()[0].2, Outcome::Rejected(Rejection::WrongAgency));
+    let progress = bench.ask(|session, _| session.progress(id)).expect("it is unanswered");
+    assert!(bench.tick().since(progress) <= 1);
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+}
+
+#[test]
+fn a_rejection_waits_for_a_copy_that_is_always_lost_only_until_that_expires() {
+    let mut bench = with_their_forgery();
+    bench.group(WEST).drops_commands = true;
+    let id = send_to_both(&mut bench);
+    assert!(bench.finish() <= COMMANDS_LIFETIME_TICKS);
+    assert_eq!(bench.answer_to(id), Err(Rejection::WrongAgency));
+}
+
+/// The only truck has left the west for the middle, where it cannot do as it is told. Gives how many
+/// ticks it takes to say so, if the client hears of the move just after it has sent to the west.
+fn ticks_to_reject(fault: fn(&mut Group)) -> u32 {
+    let mut bench = Bench::new(row(3, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {}));
+    bench.run_ticks(60);
+    fault(bench.group(WEST));
+    let id = bench.send(Order::Entity(TRUCK, Action::Alight)).id;
+    bench.run_ticks(1);
+    let now = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, MIDDLE, now)).unwrap();
+    let ticks = bench.finish();
+    assert_eq!(bench.answer_to(id), Err(Rejection::Impossible));
+    ticks
+}
+
+#[test]
+fn an_honest_rejection_waits_no_longer_than_the_other_region_takes_to_answer() {
+    assert!(ticks_to_reject(|_| {}) <= 2);
+    assert!(ticks_to_reject(|west| west.holds_lists_ms = 10 * TICK_MS) <= 12);
+}
+
+#[test]
+fn an_honest_rejection_waits_only_a_second_for_a_region_that_has_halted() {
+    assert!(ticks_to_reject(|west| west.is_stalled = true) <= 22);
+}
+
+#[test]
+#[should_panic(expected = "known issue A67")]
+fn a_command_that_a_forgery_has_rejected_does_not_apply_in_a_region_that_was_halted() {
+    let mut bench = with_their_forgery();
+    let id = send_to_both_in_a_halt(&mut bench);
+    let answer = bench.answer_to(id);
+    bench.run_ticks(100);
+    assert_eq!(answer.is_ok(), times_applied(&bench, id) > 0, "known issue A67");
+}
+
+#[test]
+#[should_panic(expected = "known issue A67")]
+fn a_command_that_goes_to_two_entities_with_one_id_applies_to_one() {
+    let mut bench = with_two_trucks();
+    let id = send_to_both_in_a_halt(&mut bench);
+    bench.run_ticks(100);
+    assert!(times_applied(&bench, id) <= 1, "known issue A67");
+}
