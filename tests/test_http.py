@@ -101,6 +101,7 @@ def test_each_command_in_bulk_gets_its_own_answer(world, gateway):
         ({"retire": {}}, 400, "retire.id"),
         ({"retire": {"id": 0, "hops": 0}}, 400, "retire.region: give all of"),
         ({"invite": {"id": 0, "agency": "navy"}}, 400, "invite.agency: there is no"),
+        ({"set": {"id": 0}}, 400, "set.attributes: it is missing"),
         ({"steer": {"id": 0}}, 400, "steer.heading_deg: it is missing"),
         ({"drive": {"id": 0, "speed_mps": 1, "plan": {"coast": {}}}}, 400, "coast.heading_deg"),
         ({"retire": {"id": 999_999}}, 404, "no such entity"),

@@ -27,6 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         for field in &message.field {
             let enumeration = field.type_name().trim_start_matches(".baton.v1.");
             let codec = match (field.r#type(), field.label()) {
+                (Type::Bytes, _) if field.proto3_optional() => "optional_hex".to_owned(),
                 (Type::Bytes, _) => "hex".to_owned(),
                 (Type::Enum, Label::Repeated) => format!("words::Many::<{enumeration}>"),
                 (Type::Enum, _) => format!("words::One::<{enumeration}>"),

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_python_takes_a_token_as_it_is_read_from_its_file`.
+
+**Attacked.** Read for a token that is empty or only a line break. That is taken as no token, as an empty one was before.

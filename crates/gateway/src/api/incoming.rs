@@ -23,7 +23,8 @@ pub fn order(world: &World, command: api::Command) -> Result<Order> {
             ("steer", heading(it.heading_deg).and_then(|to| on(it.id, Action::Steer(to))))
         }
         Some(Api::Set(it)) => {
-            ("set", attributes(&it.attributes).and_then(|new| on(it.id, Action::Set(new))))
+            let new = required("attributes", it.attributes).and_then(|bytes| attributes(&bytes));
+            ("set", new.and_then(|new| on(it.id, Action::Set(new))))
         }
         Some(Api::Retire(it)) => {
             ("retire", retire(world, &it).and_then(|action| on(it.id, action)))
@@ -134,7 +135,7 @@ fn attributes(bytes: &[u8]) -> Result<Attributes> {
     Ok(bytes.into())
 }
 
-fn entity(field: &str, id: Option<u64>) -> Result<EntityId> {
+pub fn entity(field: &str, id: Option<u64>) -> Result<EntityId> {
     required(field, id).map(EntityId)
 }
 
