@@ -6,8 +6,10 @@
 
 **Cause.** Two marks in one column are correct CSV for a cell of several lines.
 
-**Fix.** An event list is refused if a later line of a cell begins as a row does: it has a number, and a time or a cue, in their columns.
+**Fix.** A row is refused if two of its lines could each be a row. [G104](G104-ditto-marks-in-other-columns.md) has the rule.
 
-**Cost.** A description that quotes a whole row on a line of its own is refused. Rows can still merge if the marks are in a column to the left of the number or the time.
+**Cost.** A description that quotes a whole row on a line of its own may be refused.
 
 **Tests.** `two_ditto_marks_do_not_give_one_row_the_command_of_the_next`.
+
+**Attacked.** The first rule missed marks in the last column and to the left of the time, and refused a note with a line of numbers: G104.

@@ -209,6 +209,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G93](G93-two-ditto-marks.md): Two ditto marks gave one row of an event list the command of the next
 - [G94](G94-a-token-with-its-line-break.md): Python refused a token as it is read from its file
 - [G95](G95-a-missing-value-was-zero.md): A missing heading was taken for north, and a missing id for entity 0
+- [G104](G104-ditto-marks-in-other-columns.md): Two ditto marks still merged rows in most columns, and a sound note was refused
+- [G105](G105-a-misspelt-cue-column.md): Rows played by themselves if their cue column was misspelt
+- [G106](G106-missing-attributes-erased-them.md): A `set` with no attributes erased them, and a `Find` with no id gave entity 0
 - [G96](G96-refused-while-links-come-back.md): Just after an outage, a command was told `unavailable` without waiting for its servers
 
 ## Members and the clock

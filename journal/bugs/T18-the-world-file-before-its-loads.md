@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `no_world_file_appears_before_all_of_its_loads`.
+
+**Attacked.** Read with the rest of the move into place. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_time_in_another_zone_is_not_taken_for_utc`.
+
+**Attacked.** The forms of Python's `isoformat()` and `str()` in UTC, with and without a fraction or a zone, are accepted and give the same moment.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_url_is_not_taken_for_an_address`.
+
+**Attacked.** The test fails without the fix. IPv6 addresses, with a zone too, are accepted, and the test now says so.

@@ -27,7 +27,7 @@ pub fn cut_short_note(unread_bytes: u64) -> String {
 pub struct RecordingPath {
     /// The recording
     pub folder: PathBuf,
-    /// Your own copy of the world file [default: the one in the recording]
+    /// Your own copy of the world file [default: the one in the recording, and not $BATON_WORLD]
     #[arg(long, short, value_name = "PATH")]
     world: Option<PathBuf>,
 }

@@ -9,6 +9,9 @@ use csv::{ByteRecord, ReaderBuilder, StringRecord};
 
 use crate::FileError;
 
+const BREAKS: [char; 2] = ['\r', '\n'];
+const UNCLOSED: &str = "a quotation mark is not closed";
+
 pub struct CsvFile {
     path: PathBuf,
     bytes: Vec<u8>,
@@ -18,6 +21,8 @@ pub struct CsvRow {
     /// The line on which it begins.
     pub line: usize,
     pub cells: StringRecord,
+    /// For each cell of several lines, the rows that there would be were it not quoted.
+    unquoted: Vec<Vec<StringRecord>>,
 }
 
 impl CsvFile {
@@ -41,6 +46,20 @@ impl CsvFile {
             }
         };
         Ok((names, rows.map(move |row| row.and_then(check))))
+    }
+
+    /// Refuses a row if more than one of its lines could be a row by itself. Two stray quotation marks
+    /// in one column, such as ditto marks, are correct CSV for one long cell, and merge the rows.
+    pub fn check_is_one(
+        &self,
+        row: &CsvRow,
+        is_row: impl Fn(&StringRecord) -> bool,
+    ) -> Result<(), FileError> {
+        let is_whole_row = |line: &&StringRecord| line.len() == row.cells.len() && is_row(line);
+        if row.unquoted.iter().any(|lines| lines.iter().filter(is_whole_row).count() > 1) {
+            return Err(self.error_at(row.line, UNCLOSED));
+        }
+        Ok(())
     }
 
     pub fn error_at(&self, line: usize, problem: &str) -> FileError {
@@ -68,12 +87,25 @@ impl CsvFile {
         let cells = StringRecord::from_byte_record(record);
         let mut cells = cells.map_err(|_| self.error_at(line, "is not UTF-8 text"))?;
         // The reader lets an open quotation mark run on over the rows below, to the next mark or the end.
-        if cells.iter().any(|cell| cell.contains(['\r', '\n']) && !is_quoted(cell, written)) {
-            return Err(self.error_at(line, "a quotation mark is not closed"));
+        if cells.iter().any(|cell| cell.contains(BREAKS) && !is_quoted(cell, written)) {
+            return Err(self.error_at(line, UNCLOSED));
         }
+        let long = (0..cells.len()).filter(|place| cells[*place].contains(BREAKS));
+        let unquoted = long.map(|place| unquote(&cells, place)).collect();
         cells.trim();
-        Ok(CsvRow { line, cells })
+        Ok(CsvRow { line, cells, unquoted })
     }
+}
+
+/// The rows that these cells would make, if the commas and line breaks in one of them counted.
+fn unquote(cells: &StringRecord, place: usize) -> Vec<StringRecord> {
+    let cells = Vec::from_iter(cells);
+    let mut lines =
+        Vec::from_iter(cells[place].split(BREAKS).map(|it| Vec::from_iter(it.split(','))));
+    let last = lines.len() - 1;
+    lines[0] = [&cells[..place], &lines[0]].concat();
+    lines[last].extend(&cells[place + 1..]);
+    lines.iter().map(|line| line.iter().map(|cell| cell.trim()).collect()).collect()
 }
 
 /// A line may end with either character, or with both.

@@ -25,7 +25,9 @@ pub fn read_population(path: &Path, projection: &Projection) -> Result<Vec<Settl
     };
     let people = column("people");
 
-    let settlement = |CsvRow { line, cells: row }| {
+    let settlement = |row: CsvRow| {
+        file.check_is_one(&row, |it| [east, north].iter().all(|n| it[*n].parse::<f64>().is_ok()))?;
+        let CsvRow { line, cells: row, .. } = row;
         let wrong = |key: &str, problem: &str| FileError {
             key: Some(key.to_owned()),
             ..file.error_at(line, problem)

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_protocol::*;
 use baton_setup::{CsvFile, CsvRow, FileError};
-use clap::Parser;
+use clap::{Parser, Subcommand};
 
 use crate::{order::Verb, parse::When};
 
@@ -44,9 +44,14 @@ pub fn read_list(path: &Path, world: &World, agency: AgencyId) -> Result<Vec<Inj
     }
     let mut list = List { world, agency, rows: Vec::new() };
     for row in rows {
-        let CsvRow { line, cells } = row?;
-        if holds_a_row(cells.iter(), column) {
-            return Err(file.error_at(line, "a quotation mark is not closed"));
+        let row = row?;
+        file.check_is_one(&row, |line| is_row(|name| column(name).map_or("", |at| &line[at])))?;
+        let CsvRow { line, cells, .. } = row;
+        let stray_cue =
+            names.iter().zip(&cells).find(|(name, cell)| is_like_cue(name) && is_yes(cell));
+        if let (None, Some((name, _))) = (column("cue"), stray_cue) {
+            let advice = "if this row is to wait, name the column cue. If not, add a column cue";
+            return Err(file.error_at(line, &format!("{name}: {advice}")));
         }
         let row = list.read_row(Some(line), |name| column(name).map_or("", |at| &cells[at]));
         list.rows.push(row.map_err(|problem| file.error_at(line, &format!("{problem:#}")))?);
@@ -54,21 +59,25 @@ pub fn read_list(path: &Path, world: &World, agency: AgencyId) -> Result<Vec<Inj
     Ok(list.rows)
 }
 
-/// Whether a later line of some cell begins as a row does. Two stray quotation marks in one column,
-/// such as ditto marks, are correct CSV for one long cell, and would merge the rows between them.
-fn holds_a_row<'a>(
-    cells: impl Iterator<Item = &'a str>,
-    column: impl Fn(&str) -> Option<usize>,
-) -> bool {
-    let is_row = |place: usize, line: &str| {
-        let pieces = Vec::from_iter(line.split(','));
-        let piece = |name| column(name).and_then(|at| pieces.get(at)).copied().unwrap_or_default();
-        let has_when = piece("time").parse::<When>().is_ok() || piece("cue") == "yes";
-        pieces.len() > place && is_number(piece("number")) && has_when
-    };
-    cells
-        .enumerate()
-        .any(|(place, cell)| cell.split(['\r', '\n']).skip(1).any(|line| is_row(place, line)))
+/// Whether a line has a number, a time or a cue, and a verb, each in its column.
+fn is_row<'a>(cell: impl Fn(&str) -> &'a str) -> bool {
+    let has_when = cell("time").parse::<When>().is_ok() || is_yes(cell("cue"));
+    let verb = cell("command").split_whitespace().next();
+    is_number(cell("number")) && has_when && verb.is_some_and(Verb::has_subcommand)
+}
+
+/// Other columns are ignored. Were the cue's among them, its rows would play by themselves.
+fn is_like_cue(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    let words = Vec::from_iter(name.split(|c: char| !c.is_ascii_alphabetic()));
+    let letters = words.concat();
+    words.iter().any(|word| ["cue", "cues", "cued"].contains(word))
+        || ["oncue", "queue"].contains(&&*letters)
+        || strsim::osa_distance(&letters, "cue") <= 1
+}
+
+fn is_yes(text: &str) -> bool {
+    ["yes", "y", "true", "x"].iter().any(|yes| text.eq_ignore_ascii_case(yes))
 }
 
 /// A cue is a file of this name.

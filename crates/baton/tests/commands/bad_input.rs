@@ -93,6 +93,7 @@ fn a_time_in_another_zone_is_not_taken_for_utc() {
 #[test]
 fn a_url_is_not_taken_for_an_address() {
     Shell::new().fails("enrol . --name fire --server https://fire.example:7400", "host:port");
+    Shell::new().ok("enrol . --name fire --server [2001:db8::1]:7400 --server [fe80::1%2]:7400");
 }
 
 #[test]
@@ -260,6 +261,70 @@ fn two_ditto_marks_do_not_give_one_row_the_command_of_the_next() {
             write(&format!("1,5,,\"Wind, from the west\n{line}\",open 0\n"));
             assert_eq!(shell.json("inject e.csv --report")["rows"][0]["number"], "1");
         }
+    }
+}
+
+#[test]
+fn two_ditto_marks_are_found_in_whichever_column_they_are() {
+    let shell = with_world("");
+    for (place, end) in (0..=4).flat_map(|place| ["\n", "\r\n", "\r"].map(|end| (place, end))) {
+        // A quoted cell between the marks would end the long one, and be refused for that.
+        let command = if place < 4 { "\"close 0 fire\n\"" } else { "close 0 fire" };
+        let write = |[first, second]: [&str; 2]| {
+            let rows = [
+                (["number", "time", "cue", "command"], "note"),
+                (["1", "5", "", "open 0"], first),
+                (["2", " 6", "Yes", command], second),
+            ];
+            let line = |(cells, note): ([&str; 4], &str)| {
+                [&cells[..place], &[note], &cells[place..]].concat().join(",") + "\n"
+            };
+            fs::write(shell.path("e.csv"), rows.map(line).concat().replace('\n', end)).unwrap();
+        };
+        for notes in [["\"", "\""], ["\"Wind", "2\""]] {
+            write(notes);
+            shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
+        }
+        write(["\"Engines\n12,14,15,16,17\nand more\"", "\"Water:\n1,200,000,000\""]);
+        assert_eq!(shell.json("inject e.csv --report")["rows"][1]["number"], "2");
+    }
+}
+
+#[test]
+fn a_note_with_a_line_of_numbers_is_not_taken_for_a_row() {
+    let shell = with_world("");
+    let list = "number,time,command,description\n1,5,open 0,\"Engines\n12,14,15,16\"\n";
+    fs::write(shell.path("e.csv"), list).unwrap();
+    assert_eq!(shell.json("inject e.csv --report")["rows"][0]["number"], "1");
+}
+
+#[test]
+fn two_ditto_marks_do_not_drop_a_settlement() {
+    let shell = Shell::new();
+    let write = |text| fs::write(shell.path("p.csv"), text).unwrap();
+    for text in ["town,x_m,y_m\n\",1,2\n\",3,4\n", "x_m,y_m,town\n1,2,\"\n3,4,\"\n"] {
+        write(text);
+        shell.fails("init w --population-file p.csv", "p.csv:2: a quotation mark is not closed");
+    }
+    write("x_m,y_m,town\n1,2,\"Bell\n1,200\nnorth, east, west\"\n");
+    shell.ok("init w --population-file p.csv");
+}
+
+#[test]
+fn a_misspelt_cue_column_does_not_let_its_rows_play_by_themselves() {
+    let shell = with_world("");
+    let write = |names: &str, cells: &str| {
+        let list = format!("number,time,command,{names}\n1,5,open 0,{cells}\n");
+        fs::write(shell.path("e.csv"), list).unwrap();
+    };
+    for name in ["ceu", "Cues", "que", "queue", "cue?", "On cue", "on_cue", "OnCue", "cued by us"] {
+        write(name, "Yes");
+        shell.fails("inject e.csv --report", &format!("e.csv:2: {name}: if this row is to wait"));
+    }
+    let others = [("rescue", "yes"), ("road cut", "yes"), ("due", "09:00"), ("cues,cue", "yes,")];
+    for (names, cells) in others {
+        write(names, cells);
+        assert_eq!(shell.json("inject e.csv --report")["rows"][0]["number"], "1");
     }
 }
 

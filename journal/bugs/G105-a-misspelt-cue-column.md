@@ -1,0 +1,13 @@
+# G105. Rows played by themselves if their cue column was misspelt
+
+**State:** fixed
+
+**How it showed.** An event list named its column `cues`. The list passed its check, and each row that had a time was to be played then, with no controller's word.
+
+**Cause.** `cue` is optional, and other columns are ignored, since a real list has many of its own.
+
+**Fix.** A list with no `cue` is refused if a column with a name like it says yes. Such a name is one slip of the keys away, or has the word in it, as `on cue` does. `rescue` does not.
+
+**Cost.** A list whose own column `due` or `cut` says yes needs an empty `cue` column too, and the message says so. A column with quite another name, such as `hold`, is still ignored.
+
+**Tests.** `a_misspelt_cue_column_does_not_let_its_rows_play_by_themselves`.
