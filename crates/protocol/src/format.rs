@@ -4,7 +4,7 @@ use crate::Format;
 
 /// The format that this build reads and writes. Raise it whenever a message, a header, a log
 /// record or a recording changes its bytes or their meaning.
-pub const FORMAT: Format = Format(7);
+pub const FORMAT: Format = Format(8);
 
 /// A world file, a link, a disk or a recording names a format that is not ours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
