@@ -28,4 +28,20 @@ The fixes that made the format 7 have not been measured against it either. Ten s
 The audit held in all, and nothing was lost, unanswered or open. Six missed bounds on speed. `stampede` had a p99 handoff of 240 ms, and 69 ms of bystanders' lag.
 An earlier try of `wan` and `split`, while the machine had five times as much work as cores, got under 3 cores of the 8 that `wan` needs. The audit held then too, but more than half of the commands were unanswered at the end.
 
+## Formats 5 to 7 together
+
+`b7cb232` and `f53ebba` each ran three times, in turn, on a 32-core machine with nothing else on it, without link-time optimisation. The host was busy during the first pair, so these are the other two.
+
+| | `b7cb232` | `f53ebba` |
+| --- | --- | --- |
+| `blackout`: cores | 1.52, 1.56 | 1.61, 1.60 |
+| memory, MB | 421, 417 | 451, 447 |
+| p99 handoff, through the outage, ms | 4,442, 4,407 | 4,903, 4,606 |
+| a killed or paused leader is replaced within, ms | 92, 98 | 96, 94 |
+| `stampede`: p99 handoff, ms | 513, 219 | 709, 247 |
+| its lying leaders are replaced within, ms | 713, 418 | 723, 269 |
+| CPU seconds for those two, `small` and `wan`, with the load and the audit | 1,111, 1,082 | 1,184, 1,175 |
+
+In those runs of the two, nothing was lost, unanswered or open. On the busy host, `stampede` ended with 131,887 handoffs open at `b7cb232`, and with none at `f53ebba`, which had more of the CPU.
+
 The figures in [`performance.md`](../docs/performance.md) are from before the fixes, and were not measured again.
