@@ -209,10 +209,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G93](G93-two-ditto-marks.md): Two ditto marks gave one row of an event list the command of the next
 - [G94](G94-a-token-with-its-line-break.md): Python refused a token as it is read from its file
 - [G95](G95-a-missing-value-was-zero.md): A missing heading was taken for north, and a missing id for entity 0
+- [G96](G96-refused-while-links-come-back.md): Just after an outage, a command was told `unavailable` without waiting for its servers
 - [G104](G104-ditto-marks-in-other-columns.md): Two ditto marks still merged rows in most columns, and a sound note was refused
 - [G105](G105-a-misspelt-cue-column.md): Rows played by themselves if their cue column was misspelt
 - [G106](G106-missing-attributes-erased-them.md): A `set` with no attributes erased them, and a `Find` with no id gave entity 0
-- [G96](G96-refused-while-links-come-back.md): Just after an outage, a command was told `unavailable` without waiting for its servers
+- [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back
 
 ## Members and the clock
 
@@ -316,12 +317,12 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R89](R89-settled-before-delays-had-ended.md): The judge took the clock for settled while delayed frames were still on their way
 - [R90](R90-passed-between-two-refusals.md): Two replicas that refused passed a distant reader to and fro for good
 - [R91](R91-answers-in-step-with-the-repeats.md): A slow link whose answers kept step with the repeats was never known to be slow
-- [R100](R100-a-reader-that-believes-in-a-pause.md): A reader that took the world for paused stayed with a replica that sent nothing
-- [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
 - [R92](R92-held-back-lists-keep-a-mate-behind.md): A leader that held back its long lists kept one mate behind for good
 - [R93](R93-a-rival-schedule-made-a-censor.md): A block that was built by a faster rival schedule was taken for censorship
 - [R94](R94-moved-just-in-time.md): A world that moved again just in time was interrupted
 - [R95](R95-a-backlog-outlasted-its-commands.md): The judge demanded commands of a backlog that outlasted them
+- [R100](R100-a-reader-that-believes-in-a-pause.md): A reader that took the world for paused stayed with a replica that sent nothing
+- [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
 
 ## Found from outside, and what "now" is
 

@@ -49,7 +49,10 @@ pub enum Error {
     /// The command was not sent. The regions that are listed may be running.
     #[error("the clock seems to stand still, but too few servers of {} confirm it", named(.0))]
     MayBeRunning(Vec<RegionId>),
-    #[error("the world's clock was set back to before the command was sent")]
+    /// A client that is cut off with a few servers cannot tell that from an outage of the whole world.
+    #[error(
+        "the servers within reach have stopped or set back the clock since the command was sent"
+    )]
     ClockSetBack,
     #[error("the retirement has been recalled, and never takes effect: issue a new one")]
     Recalled,

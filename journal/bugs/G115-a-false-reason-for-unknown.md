@@ -1,0 +1,14 @@
+# G115. A gateway that was cut off said that the clock had been set back
+
+**State:** fixed
+
+**How it showed.** In the witness's seed 50935, a gateway was split off with three servers while half of the regions went on. After `outage_s` it ended its open commands as `unknown`, which was true.
+But it gave as the reason that the world's clock had been set back, and nobody had done that.
+
+**Cause.** A client gives up its open commands whenever its present falls back. That also happens when the servers that it can reach report an outage, and those may be only its side of a split.
+
+**Fix.** The reason now says what the client knows: the servers within reach have stopped or set back the clock. [The gateway's guide](../../docs/gateway.md) names this case.
+
+**Cost.** None.
+
+**Tests.** `a_command_that_was_dated_in_time_that_is_given_up_does_not_wait_for_it` now checks the words too.
