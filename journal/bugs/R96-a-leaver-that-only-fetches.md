@@ -1,0 +1,15 @@
+# R96. A leaver with an empty disk never heard that it could go
+
+**State:** fixed
+
+**How it showed.** In seed 2000086002054 a server was still catching up in a region 15 s after its seat there had passed to another. The region itself was sound.
+
+**Cause.** The server lost its disk while the seat was changing hands. It asked for its mates' heads, had two replies from before the change ended, and so asked no more.
+The first commit of the new roster is sent to a leaver once, and it missed that. From then on it only fetched, and mates answered nothing of a leaver's but a request for their head.
+So it kept a replica with no state, and reported it as stalled, until a restart.
+
+**Fix.** A leaver's fetch is answered with the head too, which shows it that its roster is closed (`State::on_message`).
+
+**Cost.** None. A leaver could already ask for the head as often as its share allows.
+
+**Tests.** `a_leaver_that_has_missed_the_end_of_the_change_is_shown_it_when_it_fetches`, and the seed.
