@@ -8,15 +8,17 @@ The region had run to tick 186, past a pause at 105, and kept 35 ticks. After th
 **Cause.** A client reads a region from the tick at which its list is aimed, by the clock. If those blocks are gone, it cannot tell that they were made before it sent the list, and it gave the command up.
 With the default `keep_ticks`, a group must have run two minutes past a pause.
 
-**Fix.** The region's dedup counters know what the blocks would have said. So the command is sent again, once, and its answer is passed on (`commands/trimmed.rs`).
+**Fix.** The region's dedup counters know what the blocks would have said. So the command is sent again while it is valid, and its answer is passed on (`commands/trimmed.rs`).
 Only `Replayed`, `Retired` and `Expired` may hide a success in the gap, and those end it as unknown, as does giving it up. That also helps a client that was cut off before its list arrived.
+A retirement is not sent again, since it could go on to a forged entity with the same id. But it already waited for a sign of life from its region.
+And now a region that was ahead of the clock when the client last heard of it is read before it is sent any command, so there is no gap (`RegionWatches::note_lead`). Seed 3000086001940 showed the need for that.
 
-**What is left.** A retirement is not sent again, since it could go on to a forged entity with the same id. A client that has not lately heard from the region reads it first, and is spared.
-A command that has expired in the region stays unknown, for the counters have forgotten it by then. Only asking the region before each first command would settle both, and that round trip would delay ordinary commands.
+**What is left.** A client that has no word of the region's lead still has a gap. Its command stays unknown if it has expired there, if its entity has been retired, or if it is a retirement and the last word was from the very ticks of the pause.
+Only asking the region before each first command would settle those, and that round trip would delay ordinary commands.
 
-**Cost.** None to ordinary commands. After a gap, a command that did apply is told as unknown one round trip later, and one that did not now takes effect, within its validity.
+**Cost.** None to ordinary commands. After a gap, a command that did apply is told as unknown one round trip later, and one that did not now takes effect, within its validity. The first command for a region that is ahead of the clock waits for one of its blocks, or for 20 ticks.
 
-**Tests.** `a_command_is_answered_by_a_region_that_is_further_ahead_than_it_keeps_blocks` was expected to fail, and passes. The four of `client/tests/session/trimmed.rs` are new.
-`a_retirement_is_answered_by_a_region_that_is_further_ahead_than_it_keeps_blocks` is expected to fail.
+**Tests.** `a_command_is_answered_by_a_region_that_is_further_ahead_than_it_keeps_blocks` was expected to fail, and passes. `a_retirement_is_answered_by_a_region_that_is_further_ahead_than_it_keeps_blocks` and the four of `client/tests/session/trimmed.rs` are new.
+`a_command_that_had_expired_in_a_region_far_ahead_when_it_was_signed_is_told_so` is expected to fail.
 Two tests had servers that called ticks gone and then sent no block at all, and they now wait for the second copy's answer. So `an_answer_that_was_trimmed_away_is_reported_as_unknown` shows the kept blocks,
-and `history_that_is_gone_in_one_region_leaves_the_commands_for_another_alone` has two gaps. Their assertions are as they were.
+and `history_that_is_gone_in_one_region_leaves_the_commands_for_another_alone` lets its lost command expire. Their assertions are as they were, and the second has one more.

@@ -15,7 +15,7 @@ use crate::{Error, News, update::Updates};
 pub(super) struct Gap {
     pub region: RegionId,
     /// The first tick after them.
-    oldest: Tick,
+    pub oldest: Tick,
 }
 
 impl Gap {

@@ -7,7 +7,7 @@ use baton_protocol::*;
 use super::window::Window;
 use crate::{
     feed::{Feeds, Owner},
-    tuning::PROBE_TICKS,
+    tuning::{OUT_OF_SIGHT_TICKS, PROBE_TICKS, SIGN_OF_LIFE_TICKS},
 };
 
 #[derive(Default)]
@@ -16,6 +16,9 @@ struct RegionWatch {
     seen: Tick,
     /// The newest tick that the region is known to have played. `seen` may only go by the clock.
     played: Tick,
+    /// It was ahead of the clock and has not been read since, so nothing says how far it is by now.
+    /// It may as well have stalled, so its next block is awaited only until this tick is due.
+    out_of_sight_until: Option<Tick>,
     /// While the region is subscribed to, the tick at which to stop.
     until: Option<Tick>,
     reminders: Vec<(Tick, CommandId)>,
@@ -38,6 +41,20 @@ impl RegionWatches {
     /// Whether the region has been read about as far as this tick. If not, it may have halted.
     pub fn keeps_up(&self, region: RegionId, present: Tick) -> bool {
         self.seen(region).plus(PROBE_TICKS) >= present
+    }
+
+    pub fn is_out_of_sight(&self, region: RegionId) -> bool {
+        self.0.get(&region).is_some_and(|watch| watch.out_of_sight_until.is_some())
+    }
+
+    /// Notes if a region that is not subscribed to is ahead of the clock, by its own blocks or by the
+    /// tick at which an entity was `sighted` there.
+    pub fn note_lead(&mut self, region: RegionId, sighted: Tick, due: Tick) {
+        let watch = self.0.entry(region).or_default();
+        watch.out_of_sight_until.take_if(|until| *until < due);
+        if watch.until.is_none() && sighted.max(watch.played) > due.plus(SIGN_OF_LIFE_TICKS) {
+            watch.out_of_sight_until = Some(due.plus(OUT_OF_SIGHT_TICKS));
+        }
     }
 
     /// [`RegionWatches::seen`], if the region is subscribed to.
@@ -93,6 +110,7 @@ impl RegionWatches {
     pub fn on_block(&mut self, header: &Header) -> Vec<CommandId> {
         let watch = self.0.entry(header.region).or_default();
         (watch.seen, watch.played) = (header.last_tick, header.last_tick);
+        watch.out_of_sight_until = None;
         let due = watch.reminders.extract_if(.., |(tick, _)| *tick <= header.last_tick);
         due.map(|(_, id)| id).collect()
     }

@@ -97,13 +97,15 @@ fn a_command_that_is_given_up_after_a_gap_is_not_told_as_unsent() {
 }
 
 #[test]
-fn a_second_gap_ends_a_command() {
-    let (mut bench, ids) = after_a_gap(parked(), &[set(TRUCK)], true, 200);
-    bench.group(WEST).is_hidden = true;
-    bench.run_ticks(200);
-    assert!(bench.updates.is_empty());
-    bench.trim_to(WEST, bench.tick().minus(5));
-    bench.group(WEST).is_hidden = true;
-    bench.finish();
-    assert_eq!(bench.told_of(ids[0]), None);
+fn a_command_outlasts_any_gaps_but_one_that_ends_after_it_has_expired() {
+    for (validity_ticks, told) in [(1_000, Some(Ok(()))), (300, None)] {
+        let bench = Bench::with(parked().fixture, |it| it.validity_ticks = validity_ticks);
+        let (mut bench, ids) = after_a_gap(bench, &[set(TRUCK)], true, 200);
+        (bench.group(WEST).is_hidden, bench.group(WEST).drops_commands) = (true, true);
+        bench.run_ticks(200);
+        assert!(bench.updates.is_empty());
+        bench.trim_to(WEST, bench.tick().minus(5));
+        bench.finish();
+        assert_eq!(bench.told_of(ids[0]), told);
+    }
 }
