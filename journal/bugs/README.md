@@ -385,3 +385,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W43](W43-a-lost-request-counts-as-slow.md): A spell of lost requests turns off the repeats for the next
 - [W44](W44-waiting-for-blocks-already-had.md): A replica waits for a silent mate to send blocks that it already has
 - [W45](W45-a-test-hurried-a-pause.md): A test took a region for stopped before it had reached the pause
+- [W46](W46-witness-excused-unknowns.md): The witness passed any unknown outcome in a round with faults

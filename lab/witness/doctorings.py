@@ -153,6 +153,27 @@ def call_a_live_entity_retired(record):
     return 15
 
 
+def _unknown_while_the_others_stall(record, code):
+    """A command for a new vehicle, long after any pause. Only its region ticks, once a second."""
+    tick, vehicle = [it for it in _events(record, "spawned") if it[1]["kind"] == "vehicle"][-1]
+    for it in record["tick"]:
+        it["at"] = 10_000 + it["tick"] - tick["tick"] if it["region"] == tick["region"] else 20_000
+    told = {"outcome": "unknown", "code": code, "message": "", "sent": 10_000.2, "at": 10_000.4}
+    record["command"].append(_lone_set(record)[0] | {"entity": vehicle["id"], "mark": None} | told)
+
+
+def leave_a_command_unknown_in_a_region_that_runs(record):
+    _unknown_while_the_others_stall(record, "unknown")
+    return 16
+
+
+def hang_up_on_a_command_in_a_stall(record):
+    _unknown_while_the_others_stall(record, "lost")
+    for it in record["tick"]:
+        it["at"] = 0
+    return 16
+
+
 def call_a_world_whole_without_a_server(record):
     status = next(it for it in record["status"] if it["code"] == 0)
     status["away"] = {"name": "server-0", "how": "kill", "seconds": 1}
@@ -464,6 +485,8 @@ DOCTORINGS = [
     apply_a_command_that_failed,
     apply_commands_out_of_order,
     call_a_live_entity_retired,
+    leave_a_command_unknown_in_a_region_that_runs,
+    hang_up_on_a_command_in_a_stall,
     call_a_world_whole_without_a_server,
     drop_an_owner_from_a_custody,
     retire_a_live_entity_in_a_custody,

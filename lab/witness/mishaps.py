@@ -82,6 +82,7 @@ def direct_through_a_gateway(stage, rng):
     await_health(stage)
     director, countersigner = stage.world.gateways
     if "--countersign" not in countersigner.line:
+        stage.record.add("fault", what="kill", name=countersigner.name)
         countersigner.kill()
         countersigner.line += f" --countersign {director.agency}"
         countersigner.start()

@@ -354,6 +354,7 @@ def replace_mates_in_an_absence(stage, rng):
     absent, *leavers = rng.sample(group, 3)
     stage.record.add("fault", what="long absence", name=absent.name)
     absent.kill()
+    stage.record.add("fault", what="freeze", name=stage.world.gateways[0].name)
     stage.world.gateways[0].freeze()
     for leaver in leavers:
         begin_to_replace(stage, leaver)

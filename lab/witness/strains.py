@@ -57,9 +57,10 @@ def _any_error(rng):
     return rng.choice(ERRORS_S) * rng.choice([-1, 1])
 
 
-def _restart_some(rng, processes):
+def _restart_some(stage, rng, processes):
     """So that a clock is wrong from the start, as well as stepped."""
     for process in (it for it in processes if rng.random() < 0.4):
+        stage.record.add("fault", what="kill", name=process.name)
         with process.lock:
             process.kill()
             process.start()
@@ -68,7 +69,7 @@ def _restart_some(rng, processes):
 def wrong_clocks_on_f_servers(stage, rng):
     servers = rng.sample(stage.world.servers, stage.world.shape.f)
     with _wrong_clocks(stage, {it.party: _any_error(rng) for it in servers}):
-        _restart_some(rng, servers)
+        _restart_some(stage, rng, servers)
         with spell(stage, "wrong clocks on f servers"):
             pass
 
@@ -89,7 +90,7 @@ def wrong_clocks_on_clients(stage, rng):
     parties = [it.party for it in world.gateways] + [world.command_line_party]
     errors_s = {it: _any_error(rng) for it in parties}
     with _wrong_clocks(stage, errors_s):
-        _restart_some(rng, world.gateways)
+        _restart_some(stage, rng, world.gateways)
         stage.calm.wait()
         stage.settle()
         seen_s = stage.status(party=world.command_line_party).value.get("clock_error_s")

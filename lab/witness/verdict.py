@@ -4,7 +4,14 @@ docs/promise-list.md.
 
 from collections import Counter, defaultdict
 
-from . import check_commands, check_errands, check_operating, check_reads, check_strains
+from . import (
+    check_commands,
+    check_errands,
+    check_operating,
+    check_reads,
+    check_strains,
+    check_unknowns,
+)
 from .history import History
 
 KINDS_OF_EVERY_RUN = [
@@ -27,6 +34,7 @@ def judge(record):
         history = History(record, complain)
         _check_end(record, history, complain)
         check_commands.check(record, history, complain)
+        check_unknowns.check(record, history, complain)
         check_reads.check(record, history, complain)
         check_operating.check(record, history, complain)
         check_strains.check(record, history, complain)
