@@ -212,10 +212,57 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 7eb2a81 | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
 | 7eb2a81 | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 6 rounds |
 | 7eb2a81 | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
+| f53ebba | outsider | 9851 | `--duration 60` | held |
+| f53ebba | the witness of b7cb232 | 9951 | `--seconds 180` | held, 15 rounds |
+| f53ebba | witness | 10901 | `--seconds 180` | held, 14 rounds |
+| f53ebba | witness | 50901 | `--seconds 180` | held, 9 rounds |
+| f53ebba | witness | 40901 | `--seconds 180` | held, 11 rounds |
+| f53ebba | the witness of b7cb232 | 9952 | `--seconds 180` | held, 12 rounds |
+| f53ebba | witness | 30901 | `--seconds 180` | held, 9 rounds |
+| f53ebba | witness | 20901 | `--seconds 180` | held, 13 rounds |
+| f53ebba | witness | 50935 | `--seconds 180` | held, 8 rounds |
+| f53ebba | witness | 51001 | `--seconds 180` | held, 7 rounds |
+| f53ebba | witness | 50935 | `--seconds 180` | held, 8 rounds, [traced below](#the-unknown-outcomes-of-seed-50935) |
+| f53ebba | outsider | 11101 | `--duration 60` | held |
+| f53ebba | the witness of b7cb232 | 11201 | `--seconds 180` | held, 13 rounds |
+| f53ebba | witness | 41001 | `--seconds 180` | held, 10 rounds |
+| f53ebba | witness | 31001 | `--seconds 180` | held, 10 rounds |
+| f53ebba | witness | 51002 | `--seconds 180` | held, 8 rounds |
+| f53ebba | witness | 21001 | `--seconds 180` | held, 10 rounds |
+| f53ebba | outsider | 11102 | `--duration 60` | held |
+| f53ebba | witness | 11001 | `--seconds 180` | held, 8 rounds |
+| f53ebba | the witness of b7cb232 | 11202 | `--seconds 180` | held, 13 rounds |
+| f53ebba | witness | 51003 | `--seconds 180 --only starve --only flood_with_commands --only flood_with_callers --only change_speed` | held, 8 rounds |
+| f53ebba | witness | 50935 | `--seconds 180` | held, 8 rounds, with the check of [W46](bugs/W46-witness-excused-unknowns.md) |
+| f53ebba | witness | 51004 | `--seconds 180` | held, 10 rounds |
+| f53ebba | witness | 51005 | `--seconds 180` | held, 10 rounds |
+| f53ebba | witness | 51006 | `--seconds 180` | held, 11 rounds |
+| f53ebba | witness | 41002 | `--seconds 180` | held, 10 rounds |
+| f53ebba | witness | 51007 | `--seconds 180` | held, 9 rounds |
+| f53ebba | witness | 31002 | `--seconds 180` | held, 9 rounds |
+| f53ebba | outsider | 11103 | `--duration 60` | held |
+| f53ebba | witness | 51008 | `--seconds 180` | held, 13 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
 With the recall that replaced that wait, the same run holds every promise.
+
+## The unknown outcomes of seed 50935
+
+On `f53ebba` this seed held with 3,107 commands whose outcome was unknown. A second run had 3,130, and each was traced in its record:
+
+| commands | why |
+| --- | --- |
+| 3,000 | One batch of a flood. Two servers of its group were killed a tenth of a second after it was sent, and its regions stood still for 29 s. Afterwards each command applied, once, and before the next batch. |
+| 12 | Other users' commands in the same halt. |
+| 104 | Their gateway was killed, or was not back yet. The Python package also says `unknown` when it cannot connect. |
+| 10 | A split left their regions, or ones that their entities were crossing to, without a quorum. |
+| 4 | Their gateway was cut off with one server, while their regions ran. |
+
+The witness had not asked any of this, which is [W46](bugs/W46-witness-excused-unknowns.md). On `f53ebba`, its runs from seed 31001 on in the table have the new check.
+
+Two things were not as the documents said then. A gateway that is cut off gives `unknown` for a region that runs, which promise 16 does not list, though it could only hang instead.
+And one that was split off with a minority for longer than `outage_s` gave its open commands up before their timeout, saying that the clock had been set back. It only seemed so on that side.
 
 ## A run that a suspended machine spoilt
 
