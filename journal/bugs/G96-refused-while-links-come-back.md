@@ -13,3 +13,6 @@ Each link is dialled again at its own moment, so they always are for a while.
 **Cost.** While the clock stands still and a group is out of reach, a server whose link comes and goes can delay that `unavailable` by two seconds. One that stays silent always could.
 
 **Tests.** `a_command_waits_for_the_other_links_while_servers_are_coming_back`.
+
+**Attacked.** A server whose link came and went twenty times a second held up a refusal for two seconds and no longer (`a_server_whose_link_comes_and_goes_holds_up_a_refusal_for_two_seconds_at_most`).
+By reading, the deadline counts from the command's own issue, only a link with a server's key counts as come back, and which error is given depends on the servers' word as before.

@@ -18,3 +18,7 @@ So its first link to such a server can come two seconds later than it did. No fo
 So does `a_server_that_has_lost_its_last_seat_hears_that_it_has_one_again`, whose seed takes the same course until server 1 loses its seat, and tells it of the next 1 ms later.
 `a_server_with_no_seat_that_is_turned_away_dials_seldom_but_gets_its_link_once_it_is_wanted` runs real sockets.
 The older tests in `changing_seats.rs` relied on a spare being deaf until a client told it. They now cut it off until then, so that they take the same course.
+
+**Attacked.** One agency's servers could keep an honest offer of the amendment waiting: [M116](M116-one-agencys-offers-fill-the-line.md). A spare that has run for longer than `outage_s`, and missed a schedule, takes its seat and that schedule.
+By reading, a retired key that a spare takes for seated can tell it only of amendments, which is within [M36](M36-reader-without-amendments.md), and a spare that knows none of its new contacts still needs a client.
+The changed tests in `changing_seats.rs` and `pledges.rs` have the same steps, times and assertions as before.

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     sync::Arc,
     time::Duration,
 };
@@ -31,13 +32,14 @@ impl Editions {
 }
 
 /// Those who say that they have a newer edition than ours. That may be a lie, so f+1 are asked at a
-/// time. Each party has one place in the line, however many links it has.
+/// time. Each party has one place in the line, however many links it has, and no two parties of one
+/// agency are asked together.
 #[derive(Default)]
 pub struct Offers {
     line: VecDeque<Link>,
     /// The newest edition that each party has said that it has.
     said: BTreeMap<Party, EditionId>,
-    asked: usize,
+    asked: Vec<Party>,
     until: Moment,
 }
 
@@ -61,7 +63,7 @@ impl Offers {
             }
             Editions::Here(enacted) if enacted.bill.amendment.amends == ours => {
                 verifier.learn(enacted)?;
-                self.asked = 0;
+                self.asked.clear();
             }
             Editions::Have(_) | Editions::Here(_) => {}
         }
@@ -84,14 +86,24 @@ impl Offers {
 
     /// Whom to ask now, and for what.
     pub fn next(&mut self, world: &World, now: Moment) -> Option<(Link, Editions)> {
-        while self.line.front().is_some_and(|link| !self.is_ahead(world, link.party())) {
-            self.line.pop_front();
-        }
+        let mut line = mem::take(&mut self.line);
+        line.retain(|link| self.is_ahead(world, link.party()));
+        self.line = line;
         if now >= self.until {
-            self.asked = 0;
+            self.asked.clear();
         }
-        let link = self.line.pop_front_if(|_| self.asked <= world.f())?;
-        (self.asked, self.until) = (self.asked + 1, now + PATIENCE);
+        if self.asked.len() > world.f() {
+            return None;
+        }
+        let agency_of = |party| match party {
+            Party::Server(server) => world.edition().agency_of(server),
+            Party::Agency(agency) => agency,
+        };
+        let are_siblings = |a, b| a != b && agency_of(a) == agency_of(b);
+        let is_free = |link: &Link| !self.asked.iter().any(|it| are_siblings(*it, link.party()));
+        let link = self.line.remove(self.line.iter().position(is_free)?)?;
+        self.asked.push(link.party());
+        self.until = now + PATIENCE;
         Some((link, Editions::Want(world.edition().id().next())))
     }
 

@@ -211,7 +211,8 @@ impl Endpoint {
             Phase::Stranger { caller } => self.remove_stranger(caller, token),
             Phase::Dialled { server, .. } => {
                 self.redial(server, &ending);
-                // A leaver that still votes is not turned away, so this does not slow it.
+                // A leaver that still votes is not turned away. It waits so long only if a mate dies in
+                // the handshake, or is down behind a proxy.
                 if ending.is_hang_up() && self.is_seatless(self.me) {
                     let attempt = Attempt::At(steady() + bounds::REDIAL_SEATLESS);
                     self.dials.entry(server).and_modify(|dial| dial.attempt = attempt);
