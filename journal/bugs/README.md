@@ -272,6 +272,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M95](M95-a-retired-server-is-seated-again.md): A server that has lost its last seat may not hear that it has one again
 - [M110](M110-a-seat-for-a-retired-key.md): Agencies signed an amendment that gave a retired key a seat
 - [M111](M111-submit-waits-for-a-silent-server.md): A submission waited out its timeout twice for a silent server
+- [M116](M116-one-agencys-offers-fill-the-line.md): An agency with many servers kept a server with no seat from hearing of one
+- [M117](M117-history-lost-between-rejoining-and-health.md): Disks that are replaced as soon as each has rejoined lose the recent ticks (**open**)
+- [M118](M118-a-liar-gives-blocks-slowly.md): A liar that gave blocks slowly was the only mate that was asked
+- [M119](M119-a-liar-gives-its-offer-slowly.md): A liar's slow checkpoint held up the offers of honest mates
 
 ## Recovery
 

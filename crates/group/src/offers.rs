@@ -1,9 +1,9 @@
 //! The checkpoints that mates offer to a replica which cannot get the newest.
 //!
 //! Mates whose disks are slow write each checkpoint late, or leave it out, so the newest may never
-//! be on any disk. Each therefore says which it has written last. The offers are tried one at a
-//! time, in the order in which their senders came. So a liar's is tried at most once before an
-//! honest mate's, and it lasts only for as long as chunks keep coming.
+//! be on any disk. Each therefore says which it has written last. The offers are tried in the
+//! order in which their senders came. A liar can send its own slowly, so the next is tried beside it,
+//! until f+1 mates' are under way or more than f mates serve one.
 
 use std::{collections::VecDeque, iter, sync::Arc};
 
@@ -18,7 +18,14 @@ pub(crate) type Downloaded = (Option<Arc<Commit>>, Vec<u8>);
 pub(crate) struct Offers {
     /// The newest of each mate's, as the commit that vouches for the checkpoint.
     waiting: VecDeque<(ServerId, Arc<Commit>)>,
-    taken: Option<(Download, Arc<Commit>)>,
+    /// At most one of each mate's.
+    taken: Vec<Taken>,
+}
+
+struct Taken {
+    mate: ServerId,
+    download: Download,
+    proof: Arc<Commit>,
 }
 
 impl Offers {
@@ -32,25 +39,30 @@ impl Offers {
 
     pub fn retain(&mut self, is_of_use: impl Fn(&Header) -> bool) {
         self.waiting.retain(|(_, proof)| is_of_use(&proof.header));
-        self.taken.take_if(|(_, proof)| !is_of_use(&proof.header));
+        self.taken.retain(|it| is_of_use(&it.proof.header));
     }
 
-    /// The download to go on with. It is the next offer's once nobody serves the last.
-    pub fn download(&mut self, me: &Member) -> Option<&mut Download> {
-        let is_unserved = self.taken.as_ref().is_none_or(|(download, _)| download.is_starved(0));
-        if is_unserved && let Some((mate, proof)) = self.waiting.pop_front() {
-            let id = proof.header.checkpoint;
-            if self.taken.as_ref().is_none_or(|(download, _)| download.id() != id) {
-                let others = me.audience().into_iter().filter(|other| *other != mate);
-                let download = Download::new(me.region, id, iter::once(mate).chain(others));
-                self.taken = Some((download, proof));
-            }
+    /// Begins with the next offer, if all those under way may be served by liars alone.
+    pub fn take_next(&mut self, me: &Member) {
+        let f = me.world.f();
+        let is_served = |it: &Taken| !it.download.is_starved(0);
+        let served = || self.taken.iter().filter(|it| is_served(it));
+        if served().count() > f || served().any(|it| !it.download.is_starved(f)) {
+            return;
         }
-        self.taken()
+        let next = self.waiting.iter().position(|(mate, _)| served().all(|it| it.mate != *mate));
+        let Some((mate, proof)) = next.and_then(|next| self.waiting.remove(next)) else { return };
+        let id = proof.header.checkpoint;
+        if self.taken.iter().all(|it| it.download.id() != id) {
+            let others = me.audience().into_iter().filter(|other| *other != mate);
+            let download = Download::new(me.region, id, iter::once(mate).chain(others));
+            self.taken.retain(is_served);
+            self.taken.push(Taken { mate, download, proof });
+        }
     }
 
-    pub fn taken(&mut self) -> Option<&mut Download> {
-        self.taken.as_mut().map(|(download, _)| download)
+    pub fn taken(&mut self) -> impl Iterator<Item = &mut Download> {
+        self.taken.iter_mut().map(|it| &mut it.download)
     }
 
     /// Returns the checkpoint once it is whole. The other offers keep their turns.
@@ -60,11 +72,9 @@ impl Offers {
         from: ServerId,
         chunk: &Chunk,
     ) -> Result<Option<Downloaded>, FalseChunk> {
-        let Some((download, proof)) = &mut self.taken else { return Ok(None) };
-        let whole = download.on_chunk(now, from, chunk)?.map(|bytes| (Some(proof.clone()), bytes));
-        if whole.is_some() {
-            self.taken = None;
-        }
-        Ok(whole)
+        let is_for = |it: &Taken| it.download.id().height == chunk.request.height;
+        let Some(index) = self.taken.iter().position(is_for) else { return Ok(None) };
+        let whole = self.taken[index].download.on_chunk(now, from, chunk)?;
+        Ok(whole.map(|bytes| (Some(self.taken.remove(index).proof), bytes)))
     }
 }

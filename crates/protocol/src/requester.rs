@@ -313,6 +313,15 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         }
     }
 
+    /// Gives every source a try again. One that has failed is otherwise not asked while another answers
+    /// in time, however slowly.
+    pub fn forgive(&mut self, now: Moment, timeout: Duration) {
+        for source in &mut self.sources {
+            source.owed.take_if(|owed| now >= owed.lost_at(timeout));
+            (source.latency, source.failed) = (Duration::ZERO, None);
+        }
+    }
+
     fn source(&mut self, server: ServerId) -> Option<&mut Source<Q>> {
         self.sources.iter_mut().find(|source| source.server == server)
     }
