@@ -21,4 +21,5 @@ The older tests in `changing_seats.rs` relied on a spare being deaf until a clie
 
 **Attacked.** One agency's servers could keep an honest offer of the amendment waiting: [M116](M116-one-agencys-offers-fill-the-line.md). A spare that has run for longer than `outage_s`, and missed a schedule, takes its seat and that schedule.
 By reading, a retired key that a spare takes for seated can tell it only of amendments, which is within [M36](M36-reader-without-amendments.md), and a spare that knows none of its new contacts still needs a client.
+On real processes such a spare was given two seats by `baton amend`, lost its disk and that amendment with it, and was healthy 3 s after its restart with no client to tell it.
 The changed tests in `changing_seats.rs` and `pledges.rs` have the same steps, times and assertions as before.
