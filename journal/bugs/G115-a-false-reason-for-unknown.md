@@ -1,6 +1,6 @@
 # G115. A gateway that was cut off said that the clock had been set back
 
-**State:** fixed
+**State:** fixed in part
 
 **How it showed.** In the witness's seed 50935, a gateway was split off with three servers while half of the regions went on. After `outage_s` it ended its open commands as `unknown`, which was true.
 But it gave as the reason that the world's clock had been set back, and nobody had done that.
@@ -9,6 +9,10 @@ But it gave as the reason that the world's clock had been set back, and nobody h
 
 **Fix.** The reason now says what the client knows: the servers within reach have stopped or set back the clock. [The gateway's guide](../../docs/gateway.md) names this case.
 
+**What is left, and why it cannot be closed.** Promise 16 allows `unknown` only where the region has stalled, and this one ran. But a gateway that cannot reach a region gets the same bytes whether that runs or not,
+and whether the command got there or not. Any other outcome may be false (promise 14), and waiting for the split to heal is a hang (promise 32). So a command ends as `unknown` at its timeout.
+It ends so sooner if the servers within reach report an outage, because after a real one it would hold up every later command until its ticks had been played.
+
 **Cost.** None.
 
-**Tests.** `a_command_that_was_dated_in_time_that_is_given_up_does_not_wait_for_it` now checks the words too.
+**Tests.** `a_command_that_was_dated_in_time_that_is_given_up_does_not_wait_for_it` now checks the words too. Expected to fail: `a_client_that_is_cut_off_has_no_unknown_outcome_in_a_region_that_runs`.

@@ -213,7 +213,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G104](G104-ditto-marks-in-other-columns.md): Two ditto marks still merged rows in most columns, and a sound note was refused
 - [G105](G105-a-misspelt-cue-column.md): Rows played by themselves if their cue column was misspelt
 - [G106](G106-missing-attributes-erased-them.md): A `set` with no attributes erased them, and a `Find` with no id gave entity 0
-- [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back
+- [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back (**fixed in part**)
 
 ## Members and the clock
 
@@ -325,9 +325,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R93](R93-a-rival-schedule-made-a-censor.md): A block that was built by a faster rival schedule was taken for censorship
 - [R94](R94-moved-just-in-time.md): A world that moved again just in time was interrupted
 - [R95](R95-a-backlog-outlasted-its-commands.md): The judge demanded commands of a backlog that outlasted them
+- [R96](R96-a-leaver-that-only-fetches.md): A leaver with an empty disk never heard that it could go
 - [R100](R100-a-reader-that-believes-in-a-pause.md): A reader that took the world for paused stayed with a replica that sent nothing
 - [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
-- [R96](R96-a-leaver-that-only-fetches.md): A leaver with an empty disk never heard that it could go
 
 ## Found from outside, and what "now" is
 
