@@ -9,6 +9,9 @@ Compaction dropped the first two, and the server called itself healthy until tha
 
 **Fix.** Both now go on to the first sound block (`Store::warn_of_lost_block`).
 
-**Cost.** For each rotted block that it drops, compaction reads the rotted ones after it.
+**Cost.** Compaction reads the rotted blocks that follow one which it drops.
 
 **Tests.** `rotted_blocks_are_all_fetched_again_as_soon_as_compaction_drops_the_first`.
+
+**Attacked.** That cost grew with the square of their number, and rot that reached the newest block still went unnoticed: [S49](S49-a-row-of-rot-dropped-one-by-one.md).
+After a power cut at any write of such a compaction, the server misses the blocks and gets them all back (`a_power_loss_at_any_moment_of_a_compaction_beside_rot_hides_no_missing_block`).

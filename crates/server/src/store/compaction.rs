@@ -46,14 +46,13 @@ impl Store {
     ) -> io::Result<bool> {
         let blocks = self.index.regions[&region].blocks.iter();
         let here = blocks.filter(|(_, extent)| extent.place.segment == from);
-        for (height, extent) in Vec::from_iter(here.map(|(height, extent)| (*height, *extent))) {
+        for height in Vec::from_iter(here.map(|(height, _)| *height)) {
             if *bytes_left == 0 {
                 break;
             }
+            let Some(extent) = self.extent_of(region, height) else { continue };
             let Some((logged, events)) = self.read_logged(extent)? else {
-                tracing::warn!(%region, %height, "a block in the log has rotted, and is dropped");
-                self.warn_of_lost_block(region, height);
-                self.index.regions.entry(region).and_modify(|it| _ = it.blocks.remove(&height));
+                self.drop_rotted(region, height)?;
                 continue;
             };
             let events = self.read_events(from, events)?;
@@ -66,6 +65,17 @@ impl Store {
             *bytes_left = bytes_left.saturating_sub(copied + READ_OVERHEAD_BYTES);
         }
         Ok(*bytes_left > 0)
+    }
+
+    /// Drops a rotted block together with the rotted ones that follow it, in whatever segment. So the row
+    /// is read once, and if it ends in the newest block, the next commit finds its parent missing.
+    fn drop_rotted(&mut self, region: RegionId, height: Height) -> io::Result<()> {
+        let last = self.warn_of_lost_block(region, height)?;
+        tracing::warn!(%region, %height, %last, "a block in the log has rotted, and is dropped");
+        if let Some(stored) = self.index.regions.get_mut(&region) {
+            stored.blocks.extract_if(height..=last, |_, _| true).for_each(drop);
+        }
+        Ok(())
     }
 
     pub(super) fn copy_block(

@@ -41,6 +41,11 @@ impl Rig {
         }
     }
 
+    fn rot_block(&self, height: u32) {
+        let place = self.store.extent_of(WEST, Height(height)).unwrap().place;
+        self.rot(&segment_name(place.segment), place.offset as usize + 8);
+    }
+
     /// Whether the last start found West's votes as they were after this round.
     fn stands_after(&self, round: u32) -> bool {
         let rounds = BTreeSet::from([lock_round(round), round.saturating_sub(1), round]);
@@ -280,6 +285,71 @@ fn rotted_blocks_are_all_fetched_again_as_soon_as_compaction_drops_the_first() {
         assert!(is_dropped && rig.store.lacks_history(WEST), "{count} from {first}");
         backfill(&mut rig);
         rig.assert_west_is_whole();
+    }
+}
+
+/// Votes wait for the flush that compacts, and a real segment holds thousands of blocks.
+#[test]
+fn compaction_does_not_read_a_row_of_rotted_blocks_again_for_each_of_them() {
+    const ROW: u32 = 400;
+    let mut rig = halted(300);
+    // These all go into one flush, and so into one segment.
+    for height in HALT + 1..=HALT + ROW + 1 {
+        let tick = Tick(HALT * STEP_TICKS + height - HALT);
+        let (height, last) = (Height(height), rig.header(WEST, HALT));
+        let header = Hashed::new(Header { height, first_tick: tick, last_tick: tick, ..*last });
+        let commit = Arc::new(Commit { header, certificate: certificate(0) });
+        let decided = Decided { commit, inputs: Inputs::default() };
+        rig.store.append(WEST, &LogRecord::Commit { decided, changes: noise(10).into() });
+    }
+    rig.flush();
+    let row = HALT + 1..=HALT + ROW;
+    row.clone().for_each(|height| rig.rot_block(height));
+    let before = rig.store.reads();
+    rig.run(2 * OVERDUE_STEPS, &[EAST]);
+    let reads = (rig.store.reads() - before) / crate::tuning::READ_OVERHEAD_BYTES;
+    assert!(row.into_iter().all(|height| rig.store.extent_of(WEST, Height(height)).is_none()));
+    assert!(matches!(rig.store.gap(WEST), Some(Gap::Below(it)) if it == Height(HALT + ROW + 1)));
+    assert!(reads < 4 * ROW as usize, "{reads} reads");
+}
+
+#[test]
+fn a_power_loss_at_any_moment_of_a_compaction_beside_rot_hides_no_missing_block() {
+    for row in [26..=27, 29..=31, 27..=HALT - 1] {
+        let mut rig = halted(300);
+        row.clone().for_each(|height| rig.rot_block(height));
+        rig.disk.take_crashes();
+        for step in 0..2 * OVERDUE_STEPS {
+            rig.run(1, &[EAST]);
+            for disk in rig.disk.take_crashes() {
+                let mut restarted = rig.on(disk);
+                assert!(restarted.store.lacks_history(WEST), "{row:?}, step {step}");
+                backfill(&mut restarted);
+                let blocks = restarted.blocks(WEST);
+                assert!(
+                    blocks.ends_with(&Vec::from_iter(25..=HALT)),
+                    "{row:?}, {step}: {blocks:?}"
+                );
+            }
+        }
+        assert!(rig.store.extent_of(WEST, Height(*row.end())).is_none());
+    }
+}
+
+/// No child can tell their hashes until the region goes on.
+#[test]
+fn newest_blocks_that_compaction_has_dropped_are_fetched_again_when_the_halt_ends() {
+    for first in 25..=HALT {
+        let mut rig = halted(300);
+        (first..=HALT).for_each(|height| rig.rot_block(height));
+        let is_dropped = (0..2 * OVERDUE_STEPS).any(|_| {
+            rig.run(1, &[EAST]);
+            rig.store.extent_of(WEST, Height(first)).is_none()
+        });
+        rig.run(1, &[WEST, EAST]);
+        assert!(is_dropped && rig.store.lacks_history(WEST), "from {first}");
+        backfill(&mut rig);
+        assert!(rig.blocks(WEST).ends_with(&Vec::from_iter(25..=HALT + 1)), "from {first}");
     }
 }
 
