@@ -9,7 +9,7 @@ From then on the region stayed 1.4 s behind, though the link had mended. Before 
 To the mate it did not, so it charged [the loan](L3-excuses-add-up.md), which made it refuse the next blocks, and so on.
 
 **Fix.** If a replica has made up its mind to refuse a height, does so, and is overruled, that height is no reason to refuse more. No tick then counts as due before it ended.
-The height is still charged. Since [L41](L41-refusals-in-turns.md) this holds only for a replica that is alone in refusing.
+The height is still charged, unless it was refused for the loan ([L50](L50-a-refusal-renewed-by-long-lists.md)). Since [L41](L41-refusals-in-turns.md) this holds only for a replica that is alone in refusing.
 
 **Cost.** None. What a liar can do while the link stays slow is [L39](L39-a-slow-leader-kept-in-its-seat.md).
 

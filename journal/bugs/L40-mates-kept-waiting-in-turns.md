@@ -18,3 +18,7 @@ It lets each mate commit first in turn, a moment before the others, so each loan
 
 **Tests.** `a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound`, and for an honest leader `a_mate_that_has_lagged_for_reasons_of_its_own_has_not_used_up_an_honest_leaders_loan`.
 The second fails if a replica simply charges every height until it commits it.
+
+**Attacked.** A second reader searched 1,800 leaders that also left each mate out for up to 16 heights, answered no fetch, or claimed the highest height, and none broke the bound.
+A mate that was cut off or held up for up to half of the time, again and again, charged an honest leader nothing. One that got nothing but echoes used its loan up, as it did before this fix.
+The changed tests are as strict: the delays and the bound are the same, and the first lost only its mark.

@@ -14,3 +14,5 @@ A first design tried a fetch after 0.25 s without such evidence, and backed off 
 
 **Tests.** `a_leader_that_holds_back_its_long_lists_keeps_a_mate_waiting_in_full_only_once`, `a_mate_that_is_slow_to_answer_a_fetch_costs_one_long_wait`,
 and for full links `a_replica_whose_fetches_are_slow_too_waits_in_full_for_every_block`. In the seed the first long wait comes as before, and the next is cut short.
+
+**Attacked.** At f = 1 and 2, liars gave an honest leader long lists and voted always or by turns, while its link or a mate's carried between 0.6 and 2.1 MB a second. The fix deposed no leader.

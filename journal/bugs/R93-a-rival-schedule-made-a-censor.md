@@ -13,3 +13,5 @@ for leaving out what had come after it was built. A liar withheld its vote, and 
 **Cost.** A censor that announces its blocks early can leave an input out for one or two more of them at a change of the clock. No format changes.
 
 **Tests.** `a_block_that_was_built_by_a_faster_rival_schedule_is_not_blamed_for_what_came_after_it`, `a_censor_is_refused_though_the_clock_is_changed_at_every_block`, and the seed.
+
+**Attacked.** A censor that announces six blocks at once is refused even if the clock changes at each (`a_censor_that_announces_its_blocks_early_is_refused_though_the_clock_keeps_changing`).

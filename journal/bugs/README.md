@@ -68,6 +68,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S46](S46-a-syn-that-ends-a-handshake.md): A stranger could pass the filter of knocks, and so have every member left out
 - [S47](S47-rot-side-by-side.md): Blocks that had rotted side by side were not fetched again
 - [S48](S48-compaction-beside-rot.md): Compaction dropped rotted blocks, and the server said that it lacked none
+- [S49](S49-a-row-of-rot-dropped-one-by-one.md): Compaction dropped a row of rotted blocks one by one
 
 ## Hostile agencies and colluders
 
@@ -144,6 +145,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it
 - [L41](L41-refusals-in-turns.md): A leader had its mates refuse in turns, and each was overruled
 - [L42](L42-a-censor-that-fell-for-lateness.md): The drill of a censor passed without the check for censorship
+- [L50](L50-a-refusal-renewed-by-long-lists.md): A liar renewed an honest replica's refusal for good, with long lists
 
 ## Clients, the gateway and the tools
 

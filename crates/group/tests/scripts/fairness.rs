@@ -135,6 +135,25 @@ fn a_censor_is_refused_though_the_clock_is_changed_at_every_block() {
 }
 
 #[test]
+fn a_censor_that_announces_its_blocks_early_is_refused_though_the_clock_keeps_changing() {
+    for (input, _) in each_input() {
+        let Follower { mut story, mut chain } = Follower::new();
+        let blocks = [(); 6].map(|_| chain.push(A, idle()));
+        blocks.iter().for_each(|block| story.propose(A, proposal(0, block), block));
+        story.run_ms(5);
+        story.say(C, input.clone()).unwrap();
+        for block in &blocks {
+            let now = story.now;
+            story[D].peers.note_new_schedule(now, true);
+            story.run_ticks(1);
+            story.cast(&[A, B, C], precommit(0, block));
+        }
+        let prevotes = blocks.each_ref().map(|block| story[D].has_signed(prevote(0, block)));
+        assert!(prevotes[0] && !prevotes[5], "{input:?}: {prevotes:?}");
+    }
+}
+
+#[test]
 fn a_leader_that_takes_an_input_once_it_has_been_passed_on_is_not_blamed() {
     for (input, inputs) in each_input() {
         let mut follower = Follower::new();

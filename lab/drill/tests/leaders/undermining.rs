@@ -208,17 +208,20 @@ fn a_liar_that_seems_distant_cannot_keep_a_region_behind_once_a_slow_link_has_me
     }
 }
 
-/// The liar keeps telling the witness alone that it refuses too, which counts for 20 s.
+/// The liar tells the witness alone that it refuses too, which counts for 20 s.
+fn pretend_to_refuse(net: &mut Net) {
+    let (edition, region, kind) = (EditionId::FIRST, RegionId(0), VoteKind::Prevote);
+    let nil = Vote { edition, region, height: Height(1), round: Round(0), kind, value: None };
+    let refusal = Message::Vote(net.fixture.sign(Seat(3), nil));
+    say(net, ServerId(3), WITNESS, refusal);
+}
+
 #[test]
 fn a_liar_that_pretends_to_refuse_cannot_keep_a_region_behind_once_a_slow_link_has_mended() {
     let mut net = with_a_liar_that_seems_distant(300, 0);
     let mut lag_in = |seconds, to_witness_ms| {
         let lags = (0..seconds).map(|_| {
-            let (edition, region, kind) = (EditionId::FIRST, RegionId(0), VoteKind::Prevote);
-            let nil =
-                Vote { edition, region, height: Height(1), round: Round(0), kind, value: None };
-            let refusal = Message::Vote(net.fixture.sign(Seat(3), nil));
-            say(&mut net, ServerId(3), WITNESS, refusal);
+            pretend_to_refuse(&mut net);
             worst_lag(&mut net, 20, to_witness_ms, false)
         });
         lags.max().unwrap()
@@ -226,6 +229,36 @@ fn a_liar_that_pretends_to_refuse_cannot_keep_a_region_behind_once_a_slow_link_h
     assert!(lag_in(10, 150) > 10, "the slow link does no harm");
     lag_in(20, 15);
     assert!(lag_in(30, 15) <= 2, "the region is still behind");
+}
+
+/// The link is slow for 10 s. The liar gives the leader alone a long list once a second, if the region is no
+/// more than so many ticks behind. Returns the worst lag from 25 s to 50 s after the link has mended.
+fn lag_under_lists_and_pretence(lag_for_a_list: u32) -> u32 {
+    let mut net = with_a_liar_that_seems_distant(300, 0);
+    meddle(&mut net, LEADER, open(), link(2_100));
+    let (mut lags, mut next_list) = (Vec::new(), 0);
+    for tick in 0..1_200 {
+        let lag = worst_lag(&mut net, 1, if tick < 200 { 150 } else { 15 }, false);
+        lags.push(lag);
+        if tick % 20 == 0 {
+            pretend_to_refuse(&mut net);
+        }
+        if tick >= next_list && lag <= lag_for_a_list {
+            let list = net.sign(3, RegionId(0), net.present().next(), padding(250_000));
+            net.submit(LEADER, &list);
+            next_list = tick + 20;
+        }
+    }
+    assert!(lags[..200].iter().any(|lag| *lag > 10), "the slow link does no harm");
+    assert_eq!(leader_changes(&net), 0);
+    lags.drain(700..).max().unwrap()
+}
+
+/// A list by itself holds the region up by six ticks.
+#[test]
+fn a_liar_cannot_renew_a_refusal_with_long_lists_once_a_slow_link_has_mended() {
+    let lags = [u32::MAX, 2].map(lag_under_lists_and_pretence);
+    assert!(lags.iter().all(|lag| *lag <= 7), "the region is still {lags:?} ticks behind");
 }
 
 /// With a liar that votes for no block, or not at all, the leader would be replaced.
