@@ -13,3 +13,6 @@ Since the journal is replaced, the lock that keeps out a second player is now on
 **Cost.** The journal is written once more at each start, and needs room for a second copy meanwhile.
 
 **Tests.** `a_row_whose_sync_had_failed_is_not_played_twice_after_a_power_cut`. The failure is real. The power cut is staged, by cutting the file whose sync failed back to before that line.
+
+**Attacked.** Starts were killed or given a full disk at the sync, the rename and the folder's sync, and one found rubbish in `journal.next`. No line was lost (`a_start_that_is_cut_short_loses_nothing_of_the_journal`).
+Reading the player also found [A71](A71-a-replaced-client-runs-on.md).

@@ -111,6 +111,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A68](A68-a-player-acts-on-an-unsynced-line.md): A restarted player sent a row on a line that had never been synced
 - [A69](A69-a-failed-sync-plays-a-row-twice.md): After a failed sync of the journal, one row was played twice and another lost
 - [A70](A70-records-refill-too-fast.md): A small `records_max` refilled many times as fast as it says
+- [A71](A71-a-replaced-client-runs-on.md): After the clock was set back, the player's old client could run on for good
 
 ## Leaders
 
