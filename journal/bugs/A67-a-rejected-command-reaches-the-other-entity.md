@@ -24,3 +24,8 @@ Checkpoints have one more entry in `answered` for each list of the last 100 tick
 `a_list_that_has_been_answered_is_not_played_again_for_another_entity_with_that_id`, `a_recall_from_every_region_does_not_end_as_retired_while_a_running_one_has_yet_to_answer`,
 `a_rejection_waits_for_a_copy_that_is_always_lost_only_until_that_expires`, `an_honest_rejection_waits_no_longer_than_the_other_region_takes_to_answer`, `an_honest_rejection_waits_only_a_second_for_a_region_that_has_halted`.
 Expected to fail: `a_command_that_a_forgery_has_rejected_does_not_apply_in_a_region_that_was_halted`, `a_command_that_goes_to_two_entities_with_one_id_applies_to_one`.
+
+**Attacked.** A held rejection met a halt, a pause, a set-back schedule, a stepped clock and deleted blocks, and each time got one true last word (`a_rejection_that_is_held_back_gets_one_last_word_whatever_happens_meanwhile`). If a pause begins while it is held, it may wait for the resume.
+A note can meet only the numbers of its own client, and no client aims a list at a tick whose answers it would not read, so an identical list loses nothing.
+What is left also covers a client that is itself behind or has had a gap: `a_command_that_a_forgery_rejects_has_not_applied_in_a_region_that_the_client_cannot_read` is expected to fail.
+The notes had hidden an error of one tick from `a_retirement_that_did_not_find_its_entity_is_void_when_one_with_that_id_comes`, which now also plays another list of the same tick.

@@ -15,3 +15,6 @@ So it could take more than its stated share of a server's memory, against promis
 `entities_that_were_refused_for_their_dedup_counters_get_in_as_the_quota_refills` runs to tick 300, and wants refusals up to the first refill and none after it.
 `a_guests_dedup_counters_do_not_keep_its_hosts_vehicle_out` is given records in the source, so that the same counters are made.
 `refusals_for_dedup_counters_pass_from_genesis_and_from_any_checkpoint` has a quota of 60 for one of 2, which no longer refills within its run, and still wants 100 refusals.
+
+**Attacked.** A second reader checked the four changed tests. The region's three are as strict as before. The audit's no longer meets a full bucket that refills, so an audit that forgot the cap passed it.
+`a_bucket_of_records_that_is_full_gains_nothing` now catches that, and `a_refusal_for_dedup_counters_is_false_from_the_very_tick_that_refills_the_bucket` a refill that is missing or a tick out.

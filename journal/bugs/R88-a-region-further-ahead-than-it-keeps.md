@@ -22,3 +22,6 @@ Only asking the region before each first command would settle those, and that ro
 `a_command_that_had_expired_in_a_region_far_ahead_when_it_was_signed_is_told_so` is expected to fail.
 Two tests had servers that called ticks gone and then sent no block at all, and they now wait for the second copy's answer. So `an_answer_that_was_trimmed_away_is_reported_as_unknown` shows the kept blocks,
 and `history_that_is_gone_in_one_region_leaves_the_commands_for_another_alone` lets its lost command expire. Their assertions are as they were, and the second has one more.
+
+**Attacked.** Of 8,000 commands of several kinds under random sleeps, lost lists, hidden blocks and gaps, none applied twice or was told falsely (`under_random_faults_and_gaps_each_command_gets_one_true_last_word` keeps 12 of the 200 runs).
+Every other rejection either comes after the check for a replay, or would have met the first copy too. That holds for one entity: a second copy that goes to a forgery is part of [A67](A67-a-rejected-command-reaches-the-other-entity.md).

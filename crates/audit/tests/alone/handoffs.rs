@@ -229,6 +229,27 @@ fn a_refusal_for_dedup_counters_needs_an_empty_bucket_and_a_member_who_has_recor
     refused_for_records(62, 62, 0).breaks(&[unexplained]);
 }
 
+/// A bucket of 62 records gains its first at tick 193.
+#[test]
+fn a_refusal_for_dedup_counters_is_false_from_the_very_tick_that_refills_the_bucket() {
+    let refused_at = |tick| {
+        let mut story = refused_for_records(62, 62, 1).until(200);
+        let refusal = story.events.get_mut(&(EAST, 7)).unwrap().pop();
+        story.at(EAST, tick, refusal)
+    };
+    refused_at(192).passes();
+    refused_at(193).breaks(&[(UnexplainedRefusal, "call for Accept")]);
+}
+
+#[test]
+fn a_bucket_of_records_that_is_full_gains_nothing() {
+    let mut story = refused_for_records(62, 62, 1).until(200);
+    let mut verdicts = story.events.remove(&(EAST, 7)).unwrap();
+    let late = changed(&party(), |party| party[0].motion = party[0].motion.delayed(190));
+    verdicts[0] = arrival(&late, 0);
+    story.at(EAST, 195, verdicts).passes();
+}
+
 #[test]
 fn a_destination_cannot_empty_its_bucket_with_records_that_never_came() {
     refused_for_records(63, 63, 1).breaks(&[(AlteredInTransit, "its records")]);

@@ -109,3 +109,54 @@ fn a_command_outlasts_any_gaps_but_one_that_ends_after_it_has_expired() {
         assert_eq!(bench.told_of(ids[0]), told);
     }
 }
+
+/// The truck crosses to and fro, while regions halt, hide their blocks, lose lists and delete history.
+#[test]
+fn under_random_faults_and_gaps_each_command_gets_one_true_last_word() {
+    let mut words = [0; 3];
+    for seed in 0..12 {
+        let mut dice = testing::noise(4_000 * (seed + 1)).into_iter().skip(4_000 * seed);
+        let mut roll = |sides: u8| dice.next().unwrap() % sides;
+        let fixture = row(3, vec![vehicle(90, 50, Plan::Stop)], |_| {});
+        let validity_ticks = [60, 200, 1_000][seed % 3];
+        let mut bench = Bench::with(fixture, |options| options.validity_ticks = validity_ticks);
+        let mut ids = Vec::new();
+        bench.run_ticks(3);
+        for step in 0..40 {
+            let region = RegionId(roll(2).into());
+            match roll(12) {
+                0 => bench.group(region).is_hidden = true,
+                1 => bench.group(region).drops_commands ^= true,
+                2 => bench.group(region).holds_lists_ms = 500 * u64::from(roll(4)),
+                3 => bench.sleep_ms(1_000 * u64::from(roll(8))),
+                4 | 5 => bench.trim_to(region, bench.tick().minus(3)),
+                _ => {}
+            }
+            let plan = Plan::Goto(at(90 + 20 * i32::from(roll(2))));
+            let order = match roll(9) {
+                0..5 => orders()[usize::from(roll(5))].clone(),
+                5 if step > 30 => Order::Entity(TRUCK, Action::Retire),
+                _ => Order::Entity(TRUCK, Action::Drive { plan, speed: 50_000 }),
+            };
+            ids.push(bench.send(order).id);
+            bench.run_ticks(roll(16).into());
+        }
+        for group in &mut bench.groups {
+            (group.is_hidden, group.drops_commands) = (false, false);
+        }
+        bench.finish();
+        bench.run_ticks(120);
+        let history = bench.history();
+        for id in ids {
+            let applied =
+                history.iter().filter(|it| it.1 == id && matches!(it.2, Outcome::Applied(_)));
+            match (bench.told_of(id), applied.count()) {
+                (Some(Ok(())), 1) => words[0] += 1,
+                (Some(Err(_)), 0) => words[1] += 1,
+                (None, 0 | 1) => words[2] += 1,
+                fate => panic!("seed {seed}: {fate:?} of {id:?}"),
+            }
+        }
+    }
+    assert!(words.iter().all(|count| *count >= 10), "{words:?} applied, rejected and unknown");
+}

@@ -1,11 +1,13 @@
 //! One region rejects a command while another has yet to answer its copy.
 
+use baton_client::News;
 use baton_protocol::*;
 
 use crate::{
     colluders::{RETIRE_FORGERY, forge_for, with_two_trucks},
     commands::{TRUCK, parked, set},
     fake::*,
+    schedules::{paused, say},
 };
 
 /// The truck is in the west. The east has a forgery of it, in another agency's name.
@@ -98,6 +100,53 @@ fn an_honest_rejection_waits_only_a_second_for_a_region_that_has_halted() {
     assert!(ticks_to_reject(|west| west.is_stalled = true) <= 22);
 }
 
+fn stall_all(bench: &mut Bench, is_stalled: bool) {
+    bench.groups.iter_mut().for_each(|group| group.is_stalled = is_stalled);
+}
+
+/// The world stands still in this state for ten seconds, and is then resumed where it stopped.
+fn stand_still(bench: &mut Bench, state: ClockState) {
+    say(bench, 0..4, &state);
+    stall_all(bench, true);
+    bench.run_ms(10_000);
+    let resume = state.draft(&bench.fixture.world, ClockChange::Resume(None), bench.now().unix_us);
+    let schedule = Some(bench.fixture.agree(resume.unwrap()));
+    say(bench, 0..4, &ClockState { schedule, interrupted_at: None });
+    stall_all(bench, false);
+}
+
+#[test]
+fn a_rejection_that_is_held_back_gets_one_last_word_whatever_happens_meanwhile() {
+    let mishaps: [fn(&mut Bench); 5] = [
+        |bench| stall_all(bench, true),
+        |bench| stand_still(bench, paused(bench, 0)),
+        |bench| stand_still(bench, ClockState { schedule: None, interrupted_at: Some(Tick(1)) }),
+        |bench| {
+            bench.sleep_ms(10_000);
+            bench.trim_to(WEST, bench.tick().minus(5));
+        },
+        |bench| bench.clock_error_ms = -60_000,
+    ];
+    for (case, mishap) in mishaps.into_iter().enumerate() {
+        let mut bench = with_their_forgery();
+        bench.run_ticks(200);
+        bench.group(WEST).drops_commands = true;
+        let id = send_to_both(&mut bench);
+        bench.run_ticks(5);
+        assert_eq!((bench.history().len(), bench.answers().count()), (1, 0), "it is held back");
+        mishap(&mut bench);
+        bench.finish();
+        bench.run_ticks(100);
+        let last_words = Vec::from_iter(bench.updates.iter().filter_map(|it| match &it.news {
+            News::Answer(answer) => Some(Some(answer.result.is_ok())),
+            News::Unknown(..) => Some(None),
+            _ => None,
+        }));
+        let truth = Some(times_applied(&bench, id) > 0);
+        assert!(last_words == [truth] || last_words == [None], "case {case}: {last_words:?}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue A67")]
 fn a_command_that_a_forgery_has_rejected_does_not_apply_in_a_region_that_was_halted() {
@@ -115,4 +164,14 @@ fn a_command_that_goes_to_two_entities_with_one_id_applies_to_one() {
     let id = send_to_both_in_a_halt(&mut bench);
     bench.run_ticks(100);
     assert!(times_applied(&bench, id) <= 1, "known issue A67");
+}
+
+/// The west applies it, but the client is not shown that.
+#[test]
+#[should_panic(expected = "known issue A67")]
+fn a_command_that_a_forgery_rejects_has_not_applied_in_a_region_that_the_client_cannot_read() {
+    let mut bench = with_their_forgery();
+    bench.group(WEST).is_hidden = true;
+    let id = send_to_both(&mut bench);
+    assert_eq!(bench.answer_to(id).is_ok(), times_applied(&bench, id) > 0, "known issue A67");
 }
