@@ -331,6 +331,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R96](R96-a-leaver-that-only-fetches.md): A leaver with an empty disk never heard that it could go
 - [R100](R100-a-reader-that-believes-in-a-pause.md): A reader that took the world for paused stayed with a replica that sent nothing
 - [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
+- [R96](R96-a-leaver-that-only-fetches.md): A leaver with an empty disk never heard that it could go
+- [R110](R110-a-chase-that-rested.md): A command that chased an entity rested for up to 15 ticks between tries
 
 ## Found from outside, and what "now" is
 
