@@ -13,3 +13,5 @@ So it kept a replica with no state, and reported it as stalled, until a restart.
 **Cost.** None. A leaver could already ask for the head as often as its share allows.
 
 **Tests.** `a_leaver_that_has_missed_the_end_of_the_change_is_shown_it_when_it_fetches`, and the seed.
+
+**Attacked.** A second reader traced the seed to the same cause independently. `a_leaver_with_an_empty_disk_that_missed_the_end_of_the_change_gives_up_its_replica` plays all of it, with the leaver retired and then seated again, and fails without the fix.
