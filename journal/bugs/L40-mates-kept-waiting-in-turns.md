@@ -22,3 +22,7 @@ The second fails if a replica simply charges every height until it commits it.
 **Attacked.** A second reader searched 1,800 leaders that also left each mate out for up to 16 heights, answered no fetch, or claimed the highest height, and none broke the bound.
 A mate that was cut off or held up for up to half of the time, again and again, charged an honest leader nothing. One that got nothing but echoes used its loan up, as it did before this fix.
 The changed tests are as strict: the delays and the bound are the same, and the first lost only its mark.
+
+A third reader ran the search above again. Under its worst leader at least two of three mates were behind in 136 ticks of 184, where the bound allows 125. Singly they were behind in 87, 89 and 155, and all at once in 38.
+Going by the first replica alone said less than the bound had been taken to say, so `docs/liveness.md` now states what a client may see too. The leader is replaced, which is all that promise 61 asks.
+`a_leader_that_lets_its_mates_commit_first_in_turns_falls_before_most_are_behind_for_twice_the_bound` plays that leader.

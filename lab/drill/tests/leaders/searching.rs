@@ -173,8 +173,11 @@ fn no_delays_let_a_leader_with_an_accomplice_keep_its_region_behind() {
 }
 
 /// Each of three mates has its own delay for each kind of message. The heights take these delays one after
-/// the other, and then the mates trade places.
-fn in_turns<const HEIGHTS: usize>(delays_ms: [[[Option<u64>; 3]; KINDS]; HEIGHTS]) -> Filter {
+/// the other, and then the first so many `mates` trade places.
+fn in_turns<const HEIGHTS: usize>(
+    mates: usize,
+    delays_ms: [[[Option<u64>; 3]; KINDS]; HEIGHTS],
+) -> Filter {
     let mut proposed = Height(0);
     Box::new(move |_, to, envelope| {
         let kind = kind_of(&envelope.message)?;
@@ -186,7 +189,9 @@ fn in_turns<const HEIGHTS: usize>(delays_ms: [[[Option<u64>; 3]; KINDS]; HEIGHTS
             proposed = height;
         }
         let (turn, step) = (height.0 as usize / HEIGHTS, height.0 as usize % HEIGHTS);
-        delays_ms[step][kind][(to.index() + turn - 1) % 3].map(Duration::from_millis)
+        let mate = to.index() - 1;
+        let place = if mate < mates { (mate + turn) % mates } else { mate };
+        delays_ms[step][kind][place].map(Duration::from_millis)
     })
 }
 
@@ -199,7 +204,7 @@ fn a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound()
                 (prevotes.map(Some), precommits.map(Some));
             (delays_ms[PROPOSALS][2], delays_ms[UNASKED]) = (None, [None; 3]);
             delays_ms[ANSWERS] = [Some(0), Some(15), None];
-            Plot::harmless(1).play(|| in_turns([delays_ms]))
+            Plot::harmless(1).play(|| in_turns(3, [delays_ms]))
         },
     );
     let is_within_bound = plays.iter().all(|(term, behind)| *behind <= most_ticks_behind(*term));
@@ -215,6 +220,24 @@ fn a_leader_that_has_its_mates_refuse_in_turns_is_replaced_within_the_bound() {
     ];
     let delays_ms = delays_ms.map(|height| height.map(|kind| kind.map(Some)));
     let plot = Plot { lists: (0, 1), ..Plot::harmless(1) };
-    let (term, behind) = plot.play(|| in_turns(delays_ms));
+    let (term, behind) = plot.play(|| in_turns(3, delays_ms));
     assert!(behind <= most_ticks_behind(term), "behind in {behind} ticks of {term}");
+}
+
+/// One mate is kept behind most of the time, and the other two in turns. Each of those is within the bound,
+/// but two of the three are behind for longer.
+#[test]
+fn a_leader_that_lets_its_mates_commit_first_in_turns_falls_before_most_are_behind_for_twice_the_bound()
+ {
+    let mut delays_ms = [
+        [[9, 12, 0], [15, 9, 15], [71, 0, 35], [0; 3], [15, 0, 0], [0; 3]],
+        [[23, 19, 0], [0; 3], [16, 50, 50], [0; 3], [0; 3], [0; 3]],
+    ]
+    .map(|height| height.map(|kind| kind.map(Some)));
+    (delays_ms[0][PROPOSALS][2], delays_ms[0][ANSWERS][2]) = (None, None);
+    delays_ms.iter_mut().for_each(|height| height[UNASKED] = [None; 3]);
+    let (term, behind) = Plot::harmless(1).play(|| in_turns(2, delays_ms));
+    println!("behind in {behind} ticks of {term}");
+    assert!(term < TERM_TICKS, "it still leads");
+    assert!(behind <= 2 * most_ticks_behind(term), "behind in {behind} ticks of {term}");
 }
