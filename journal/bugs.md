@@ -640,16 +640,36 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 
 ### Seeds that still fail
 
-Seventeen seeds that earlier sweeps had left failing, or nearly so, were run again at `f53ebba1`. Ten pass, which may only mean that they take another course.
-The other seven are put down to [R30](bugs/R30-links-below-the-least.md): an attack fills a link that is smaller than its world needs. None reports a breach of the audit.
+The 72 seeds that this section named at `b7cb232` were run again, with twelve that have failed since. Eighteen of the 84 still fail, or need a larger link. None reports a breach of the audit.
+All eighteen are [R30](bugs/R30-links-below-the-least.md). In each, an attacker hoards, bloats or frames, and an honest server's link is smaller than [a world needs](../docs/sizing.md#the-link).
+Each passes with `--demanded-links`, which gives the links that are too small exactly the demanded size, and draws everything else as before.
 
-| what happens | seeds |
-| --- | --- |
-| the world recovers only once the link is made larger | 40074967, 40136331, 1000000032701 |
-| a replica stays behind | 10001102352 |
-| an honest leader is deposed | 7007673, 40021530 |
-| a town's car waits at a border | 1000000007338 |
-| they pass | 7125247, 40015332, 40022809, 10000014955, 10001037784, 10062000189, 1000000030581, 1000000031835, 1000000032912, 3000000001900 |
+| seed | what happens | the small link, MB/s | demanded |
+| --- | --- | --- | --- |
+| 40012829 | it recovers only once the link is made larger | 2.5 | 6.25 |
+| 40074967 | the same | 2.1 | 6.25 |
+| 40136331 | the same | 2.3 | 6.25 |
+| 1000000000434 | the same | 2.4 | 6.25 |
+| 1000086005001 | the same | 2.7 | 6.25 |
+| 1000080005007 | the same | 2.1 | 12.5 |
+| 1000085014017 | the same | 2.4 and 2.9 | 12.5 |
+| 1000000032701 | a replica stays behind | 2.2, for it and another server | 6.25 |
+| 1000000030581 | the same | 2.3 | 12.5 |
+| 2000000128934 | the same | 3.2 | 18.75 |
+| 7007673 | an honest leader is deposed | 2.1, its own | 6.25 |
+| 40021530 | the same | 2.0, for it and another server | 6.25 |
+| 10001026271 | the same | 2.3, for it and another server | 6.25 |
+| 40165286 | the same | 3.0, a mate's | 6.25 |
+| 1000081017018 | the same | 3.7, a mate's | 6.25 |
+| 1000000000279 | a town's command waits 2.5 s | 2.2 and 2.7, each for two servers | 6.25 |
+| 1000000007338 | a town's car waits at a border | 3.3, for two servers | 6.25 |
+| 1000080015037 | a read times out | 2.2 to 5.6, each for two servers | 6.25 |
+
+A replica stays behind, where the others get a larger link, if first copies fill less than three quarters of its link. In those three they fill 63 to 73%.
+Which seeds with such links fail shifts with every change. 10001102352 and 1000085010012, which lately failed, now pass on theirs, and that is no fix.
+
+The other 66 pass, but a seed takes another course after any change, so that alone proves little. Where a seed's cause was found and fixed, the bug's file names a test that does not depend on a seed.
+1000000032879 was the last whose wait had no known cause, and is [R110](bugs/R110-a-chase-that-rested.md). The outside check's seed 3001 was [G20](bugs/G20-lone-replica.md), and [has passed since](outside-runs.md).
 
 ### Tests and judges that are less strict than they were, or than they should be
 

@@ -2,7 +2,7 @@
 
 **State:** open
 
-**How it showed.** It is what is left of the 25 seeds of [R9](R9-replica-stays-behind.md) and L9. The full link carries 2 to 3.3 MB/s in each seed that still fails, often for two servers,
+**How it showed.** It is what is left of the 25 seeds of [R9](R9-replica-stays-behind.md) and L9. The full link carries 2 to 3.7 MB/s in [each seed that still fails](../bugs.md#seeds-that-still-fail), often for two servers,
 where `docs/sizing.md` demands 6.25 for each of the f faults. In the test a server on 20 Mbit/s falls 10 s behind, and on 50 it keeps up.
 
 **Cause.** The bytes to each server were counted by kind. Two kinds of needless copy have been removed ([L30](L30-batches-forwarded-again-and-again.md), [L31](L31-forwards-to-a-mate-that-is-behind.md)). What is left:
@@ -20,4 +20,5 @@ A leader could slow an agency whenever a mate is behind, but any liar can say th
 
 **Cost.** While a replica is behind, its groups bear one fault less.
 
-**Tests.** `an_agency_and_its_server_cannot_fill_a_sound_link` and `worlds_outlast_attacks_on_links_that_are_smaller_than_they_need` are expected to fail. `a_full_link_is_not_widened_if_it_is_as_large_as_its_world_must_have` tests the simulator.
+**Tests.** `an_agency_and_its_server_cannot_fill_a_sound_link` and `worlds_outlast_attacks_on_links_that_are_smaller_than_they_need` are expected to fail.
+`worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have` shows that the links are the cause. `a_full_link_is_not_widened_if_it_is_as_large_as_its_world_must_have` tests the simulator.

@@ -27,6 +27,7 @@ pub use council::FIRST_COUNCIL_SEED;
 pub use director::FIRST_CLOCK_SEED;
 pub use faults::{FIRST_LONG_SEED, FIRST_STALLED_SEED, Plot};
 pub use judge::Failure;
+pub use links::LinkSizes;
 pub use simulation::{Passed, plot_of, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;

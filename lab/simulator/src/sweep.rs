@@ -12,7 +12,7 @@ use std::{
 
 use baton_protocol::Hash;
 
-use crate::{Failure, Passed, Tally, simulate};
+use crate::{Failure, LinkSizes, Passed, Tally, simulate};
 
 /// When no seed has ended for this long, those that are running never will.
 const HUNG: Duration = Duration::from_secs(300);
@@ -61,6 +61,7 @@ fn report_panics() {
 /// Runs the seeds, `jobs` at a time, and tells `on_failure` of each failure as it comes.
 pub fn sweep(
     seeds: impl IntoIterator<Item = u64>,
+    sizes: LinkSizes,
     jobs: NonZeroUsize,
     mut on_failure: impl FnMut(u64, &Failure),
 ) -> Summary {
@@ -77,9 +78,8 @@ pub fn sweep(
             running.push(seed);
             thread::spawn(move || {
                 RUNNING.with(|running| running.set((seed, reports.clone())).ok());
-                reports
-                    .send((seed, tracing::dispatcher::with_default(&logs, || simulate(seed))))
-                    .ok();
+                let result = tracing::dispatcher::with_default(&logs, || simulate(seed, sizes));
+                reports.send((seed, result)).ok();
             });
         }
         let Some(&oldest) = running.first() else { return summary };
@@ -97,7 +97,7 @@ pub fn sweep(
 }
 
 impl Summary {
-    /// Whether every seed passed, on the links that it drew.
+    /// Whether every seed passed, with no link made larger on the way.
     pub fn has_passed(&self) -> bool {
         self.failures.is_empty() && self.overloaded.is_empty()
     }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
     FIRST_CLOCK_SEED, FIRST_COUNCIL_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
+    LinkSizes::{self, AsDemanded, AsDrawn},
     Plot, Summary, plot_of, simulate, sweep,
 };
 
@@ -168,6 +169,7 @@ const ONCE_FAILED: &[u64] = &[
     10_084_014_018,
     10_084_017_192,
     1_000_000_031_835,
+    1_000_000_032_879,
     1_000_075_000_045,
     1_000_076_008_038,
     1_000_077_010_030,
@@ -197,7 +199,11 @@ const COUNCIL_SEEDS: usize = 60;
 const LONG_SEEDS: usize = 30;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
-    let summary = sweep(seeds, thread::available_parallelism().unwrap(), |seed, failure| {
+    pass_on(AsDrawn, seeds)
+}
+
+fn pass_on(sizes: LinkSizes, seeds: impl IntoIterator<Item = u64>) -> Summary {
+    let summary = sweep(seeds, sizes, thread::available_parallelism().unwrap(), |seed, failure| {
         eprintln!("{failure}\n  replay it: baton-lab simulate --seed {seed}");
     });
     assert!(summary.failures.is_empty(), "these seeds failed: {:?}", summary.failures.keys());
@@ -297,26 +303,32 @@ fn seeds_that_once_failed_pass() {
 }
 
 /// In each, an attack fills a link that is about half as large as its world needs, or less.
+const ON_SMALL_LINKS: [u64; 5] =
+    [1_000_000_007_338, 40_021_530, 1_000_000_032_701, 1_000_080_015_037, 1_000_081_017_018];
+
 #[test]
 #[should_panic(expected = "known issue R30")]
 fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
-    for seed in
-        [1_000_000_007_338, 40_021_530, 1_000_000_032_701, 1_000_080_015_037, 1_000_081_017_018]
-    {
-        let has_passed = simulate(seed).is_ok_and(|passed| !passed.was_overloaded);
+    for seed in ON_SMALL_LINKS {
+        let has_passed = simulate(seed, AsDrawn).is_ok_and(|passed| !passed.was_overloaded);
         assert!(has_passed, "known issue R30: seed {seed} fails");
     }
+}
+
+#[test]
+fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
+    pass_on(AsDemanded, ON_SMALL_LINKS);
 }
 
 /// A server learns that its last seat has gone just as a later amendment gives it one again.
 #[test]
 fn a_server_that_has_lost_its_last_seat_hears_that_it_has_one_again() {
-    assert!(simulate(3_000_084_000_004).is_ok());
+    assert!(simulate(3_000_084_000_004, AsDrawn).is_ok());
 }
 
 #[test]
 fn a_seed_replays_exactly_and_no_other_does() {
-    let runs = || Vec::from_iter((0..6).map(|seed| simulate(seed).unwrap()));
+    let runs = || Vec::from_iter((0..6).map(|seed| simulate(seed, AsDrawn).unwrap()));
     let (first, second) = (runs(), thread::spawn(runs).join().unwrap());
     assert_eq!(first, second);
     assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));

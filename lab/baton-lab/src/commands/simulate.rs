@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, num::NonZeroUsize, ops::Range, process::Ex
 
 use anyhow::Result;
 use baton_protocol::Hash;
-use baton_simulator::{Failure, sweep};
+use baton_simulator::{Failure, LinkSizes, sweep};
 use serde::Serialize;
 use tracing::subscriber::{NoSubscriber, with_default};
 
@@ -28,6 +28,9 @@ pub struct Simulate {
     /// How many seeds to run at once [default: one for each core]
     #[arg(long, short)]
     jobs: Option<NonZeroUsize>,
+    /// Give no agency a smaller link than a world must have, to see if that is why a seed fails
+    #[arg(long)]
+    demanded_links: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -54,9 +57,12 @@ impl Simulate {
         let complain = |seed, failure: &Failure| {
             eprintln!("FAILED: {failure}\n  replay it: baton-lab simulate --seed {seed}");
         };
+        let sizes = if self.demanded_links { LinkSizes::AsDemanded } else { LinkSizes::AsDrawn };
         let summary = match self.seeds {
-            Some(seeds) => with_default(NoSubscriber::new(), || sweep(seeds, jobs, complain)),
-            None => sweep(self.seed, jobs, complain),
+            Some(seeds) => {
+                with_default(NoSubscriber::new(), || sweep(seeds, sizes, jobs, complain))
+            }
+            None => sweep(self.seed, sizes, jobs, complain),
         };
         let has_passed = summary.has_passed();
         self.output.show(&Simulated {
