@@ -10,6 +10,7 @@ use baton_audit::{Auditor, Entry, Flaw, Intent};
 use baton_client::{Answer, Error, Issued, Session};
 use baton_protocol::*;
 
+use super::expiries::Expiries;
 use crate::{
     dice::Dice,
     stage::{self, COMMANDING_AGENCIES, Stage},
@@ -28,9 +29,7 @@ pub struct Traffic {
     /// Whether its commands stay valid for longer than any storm. If so, the audit may demand that a
     /// good one is applied.
     is_steady: bool,
-    /// Until when each agency's budget may be busy with what was unanswered at the healing. Only a
-    /// command that expires before that may do so.
-    pub backlogs_end: BTreeMap<AgencyId, Tick>,
+    pub expiries: Expiries,
     dice: Dice,
     /// The entities that the world began with (the founders), which nobody retires, and then those
     /// that this client spawned.
@@ -53,18 +52,18 @@ impl Traffic {
                 kind: entity.kind,
             })
             .collect();
-        let (founders, (backlogs_end, unanswered, town_sent, applied)) =
-            (entities.len(), Default::default());
+        let (founders, unanswered, town_sent) = (entities.len(), BTreeMap::new(), VecDeque::new());
+        let expiries = Expiries::new(stage.world.tick_hz());
         Self {
             stage,
             is_steady,
-            backlogs_end,
+            expiries,
             dice,
             entities,
             founders,
             unanswered,
             town_sent,
-            applied,
+            applied: None,
         }
     }
 
@@ -256,17 +255,14 @@ impl Traffic {
         }
     }
 
-    /// Whether the command's last valid tick passed while its agency's backlog was still allowed to last.
-    fn has_expired_in_backlog(&self, answer: &Answer) -> bool {
-        let end = self.backlogs_end.get(&answer.id.agency).map(|end| answer.tick.min(*end));
-        let last = self.unanswered.get(&answer.id).map(|(issued, _)| issued.command.valid_until);
-        answer.result == Err(Rejection::Expired)
-            && last.zip(end).is_some_and(|(last, end)| last < end)
-    }
-
     pub fn on_answer(&mut self, answer: &Answer, auditor: &mut Auditor) {
         tracing::debug!(id = ?answer.id, result = ?answer.result, tick = %answer.tick);
-        if self.has_expired_in_backlog(answer) {
+        let (agency, tick) = (answer.id.agency, answer.tick);
+        if answer.result != Err(Rejection::Expired) {
+            self.expiries.note_served(agency, tick);
+        } else if let Some((issued, _)) = self.unanswered.get(&answer.id)
+            && self.expiries.excuses(agency, &issued.command, tick)
+        {
             return self.on_given_up(answer.id, auditor);
         }
         let (Some((issued, _)), Ok(entity)) = (self.unanswered.remove(&answer.id), answer.result)
