@@ -23,7 +23,7 @@ pub fn read_population(path: &Path, projection: &Projection) -> Result<Vec<Settl
         let problem = "the first line must name the columns x_m and y_m, or lon and lat";
         return Err(file.error_at(1, problem));
     };
-    let people = column("people");
+    let people = names.iter().position(|name| name.eq_ignore_ascii_case("people"));
 
     let settlement = |row: CsvRow| {
         file.check_is_one(&row, |it| [east, north].iter().all(|n| it[*n].parse::<f64>().is_ok()))?;

@@ -121,6 +121,7 @@ fn a_population_is_read_in_metres_or_degrees() {
     let settlement = |x, y, people| Settlement { at: Point { x, y }, people };
     assert_eq!(read("name,y_m,x_m\nhut, 2.5,1\n").unwrap(), [settlement(1_000, 2_500, 1)]);
     assert_eq!(read("lon,lat,people\n150,-33.5,9\n").unwrap(), [settlement(0, 0, 9)]);
+    assert_eq!(read("x_m,y_m,People\n0,0,9\n").unwrap(), [settlement(0, 0, 9)]);
     let error = read("x_m,y_m\n1,2\n3,four\n").unwrap_err();
     assert_eq!((error.line, error.key.as_deref()), (Some(3), Some("y_m")));
     assert!(read("lon,lat\n149,-33\n").unwrap_err().problem.contains("origin"));

@@ -42,6 +42,13 @@ pub fn read_list(path: &Path, world: &World, agency: AgencyId) -> Result<Vec<Inj
         let problem = "the first line must name the columns number, time and command";
         return Err(file.error_at(1, problem));
     }
+    let is_repeated = |name| names.iter().filter(|it| it.eq_ignore_ascii_case(name)).count() > 1;
+    if let Some(name) = ["number", "time", "cue", "command"].into_iter().find(|it| is_repeated(it))
+    {
+        return Err(
+            file.error_at(1, &format!("two columns are named {name}: rename or delete one"))
+        );
+    }
     let mut list = List { world, agency, rows: Vec::new() };
     for row in rows {
         let row = row?;

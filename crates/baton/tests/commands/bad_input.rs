@@ -329,6 +329,22 @@ fn a_misspelt_cue_column_does_not_let_its_rows_play_by_themselves() {
 }
 
 #[test]
+fn a_second_column_of_one_name_is_not_passed_over() {
+    let shell = with_world("");
+    let write = |name: &str, cell: &str| {
+        let list = format!("number,time,cue,command,note,{name}\n1,5,,open 0,,{cell}\n");
+        fs::write(shell.path("e.csv"), list).unwrap();
+    };
+    for (name, cell) in [("Cue", "yes"), ("time", "500"), ("command", "open 1"), ("number", "2")] {
+        write(name, cell);
+        let problem = format!("e.csv:1: two columns are named {}", name.to_lowercase());
+        shell.fails("inject e.csv --report", &problem);
+    }
+    write("note", "ours");
+    assert_eq!(shell.json("inject e.csv --report")["rows"][0]["number"], "1");
+}
+
+#[test]
 fn the_empty_rows_of_a_spreadsheet_are_skipped() {
     let shell = with_world("");
     let list = "number,time,command\n1,5,close 0 fire\n,,\n \n2,6,close 0 fire\n,,\n";
