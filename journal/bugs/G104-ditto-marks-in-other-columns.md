@@ -15,3 +15,6 @@ with a number, a time or a cue, and a verb in an event list, and with both coord
 **Tests.** `two_ditto_marks_are_found_in_whichever_column_they_are`, `a_note_with_a_line_of_numbers_is_not_taken_for_a_row`, `two_ditto_marks_do_not_drop_a_settlement`.
 
 1,500 random lists, with their columns in any order, notes of several lines and ditto marks, were each either read whole or refused, and none without a stray mark was refused.
+
+**Attacked.** The guides' event lists, inch marks, commands and radio logs of several lines, and 20,000 real places with addresses of three lines were all read, and the evacuation example ran.
+Only a cell whose own lines are rows, such as a list of three coordinates on each line in a file of three columns, was refused, as the cost says.

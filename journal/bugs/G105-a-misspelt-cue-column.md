@@ -11,3 +11,6 @@
 **Cost.** A list whose own column `due` or `cut` says yes needs an empty `cue` column too, and the message says so. A column with quite another name, such as `hold`, is still ignored.
 
 **Tests.** `a_misspelt_cue_column_does_not_let_its_rows_play_by_themselves`.
+
+**Attacked.** Columns such as `done` and `use` pass, and `due`, `cut` or `Sue` with a tick in them are refused with advice that works. A column that is named twice was passed over ([G116](G116-a-column-named-twice.md)).
+A misspelt column that says yes in another way, such as `1`, is still ignored.

@@ -11,3 +11,5 @@
 **Cost.** A gRPC client must generate its code again, or it can neither erase attributes nor find entity 0. The servers' formats are as they were.
 
 **Tests.** `test_attributes_that_are_missing_do_not_erase_those_that_are_there`, `test_a_bad_command_says_what_to_change`, `test_a_failure_has_its_status_code`.
+
+**Attacked.** On a real gateway, entity 0 was found over HTTP, which the map uses, and from Python, also by a NumPy integer. Empty attributes erased, as text, bytes and JSON. `null`, `None`, `False` and `0.0` were refused.

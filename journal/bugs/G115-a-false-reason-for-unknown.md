@@ -16,3 +16,5 @@ It ends so sooner if the servers within reach report an outage, because after a 
 **Cost.** None.
 
 **Tests.** `a_command_that_was_dated_in_time_that_is_given_up_does_not_wait_for_it` now checks the words too. Expected to fail: `a_client_that_is_cut_off_has_no_unknown_outcome_in_a_region_that_runs`.
+
+**Attacked.** By reading only. The error has one source, and the words are true both of a split and of a clock that was set back. The gateway and the player go by its kind, and not by its words.

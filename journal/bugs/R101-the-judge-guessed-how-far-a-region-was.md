@@ -15,3 +15,6 @@ The observer and the commander may never be told so, as before.
 
 **Tests.** The seed is in `seeds_that_once_failed_pass`. With this change alone it passes, on the same course.
 With servers that keep 20 ticks too few, the old judge failed 4 of the first 40 long storms, and the new one fails those and a fifth.
+
+**Attacked.** The old judge was wrong: the promise is the last `keep_ticks` of each region, and says nothing of the clock or of what clients have seen. The new one is stricter.
+With servers that keep 20 ticks too few, both failed the same 7 of 30 long storms. With 10 too few, the old one failed 1 of 40, and the new one that and two more. Neither notices 4 too few in those 40.

@@ -16,3 +16,4 @@ A first design tried a fetch after 0.25 s without such evidence, and backed off 
 and for full links `a_replica_whose_fetches_are_slow_too_waits_in_full_for_every_block`. In the seed the first long wait comes as before, and the next is cut short.
 
 **Attacked.** At f = 1 and 2, liars gave an honest leader long lists and voted always or by turns, while its link or a mate's carried between 0.6 and 2.1 MB a second. The fix deposed no leader.
+With the shortcut never opening, two of the three tests fail. With it always open, all three do.

@@ -12,3 +12,6 @@ A client was told that the clock had been set back.
 **Cost.** None.
 
 **Tests.** `a_world_that_moves_again_just_in_time_is_not_interrupted_by_the_next_review`, and the seed.
+
+**Attacked.** A liar that keeps a vote back gains no more than before: a lock puts an outage off from when it was made, however late it is reviewed, and the same ticks locked again count for nothing
+(`a_lock_that_is_reviewed_late_puts_an_outage_off_only_from_when_it_was_made`). The simulator's judge takes one commit for movement, where a server that has just started needs two locks. That errs on the strict side, and was left.

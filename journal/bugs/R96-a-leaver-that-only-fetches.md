@@ -15,3 +15,5 @@ So it kept a replica with no state, and reported it as stalled, until a restart.
 **Tests.** `a_leaver_that_has_missed_the_end_of_the_change_is_shown_it_when_it_fetches`, and the seed.
 
 **Attacked.** A second reader traced the seed to the same cause independently. `a_leaver_with_an_empty_disk_that_missed_the_end_of_the_change_gives_up_its_replica` plays all of it, with the leaver retired and then seated again, and fails without the fix.
+A leaver that sent 2,100 fetches in 100 frames got at most one head for each frame and no block, and the region kept its pace (`a_leaver_that_floods_a_mate_with_fetches_gets_a_head_for_each_frame_and_no_block`).
+The answer is charged to its agency's share for history, and a key with no seat left is not a contact at all.
