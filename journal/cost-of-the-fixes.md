@@ -1,8 +1,43 @@
 # What the fixes cost
 
-Each [bug's file](bugs/README.md) says what its fix costs in availability, formats and round trips. This entry measures them together, as `b7cb232` against `7d3de7b`.
+Each [bug's file](bugs/README.md) says what its fix costs in availability, formats and round trips. This entry measures them together, against `b7cb232`.
+**In all they cost up to an eighth more CPU and a tenth more memory, and handoffs are about as fast.**
 
-Three scenarios ran three times on each commit, in turn, on one 32-core machine. The builds had no link-time optimisation.
+## All of them
+
+`b7cb232` and `10fd463` each ran three times, in turn, on a 32-core machine with nothing else on it, without link-time optimisation. `wan` was cut to 20 s. These are medians, with the range in brackets.
+The few fixes after `10fd463` have not been measured.
+
+| | cores | memory, MB | network, MB/s | disk, MB/s | p99 handoff, ms |
+| --- | --- | --- | --- | --- | --- |
+| `small`, before | 1.27 (1.22 to 1.29) | 339 | 3.7 | 4.3 | 5.8 (5.5 to 5.9) |
+| after | 1.29 (1.24 to 1.31) | 376 | 3.7 | 4.3 | 5.4 (5.3 to 5.4) |
+| `wan`, before | 9.2 (9.0 to 9.3) | 2,141 | 33 | 29 | 84 (82 to 85) |
+| after | 9.6 (9.4 to 10.1) | 2,361 | 33 | 29 | 81 (80 to 126) |
+| `stampede`, before | 9.5 (9.4 to 9.7) | 3,044 | 48 | 46 | 369 (233 to 504) |
+| after | 10.7 (10.1 to 10.9) | 3,331 | 48 | 47 | 223 (173 to 233) |
+
+In all 18 runs the audit held, and nothing was lost, unanswered or left open. The lead changed equally often on both commits.
+
+## Under faults, up to format 7
+
+`b7cb232` and `f53ebba` each ran three times, in turn, on a 32-core machine with nothing else on it, without link-time optimisation. The host was busy during the first pair, so these are the other two.
+
+| | `b7cb232` | `f53ebba` |
+| --- | --- | --- |
+| `blackout`: cores | 1.52, 1.56 | 1.61, 1.60 |
+| memory, MB | 421, 417 | 451, 447 |
+| p99 handoff, through the outage, ms | 4,442, 4,407 | 4,903, 4,606 |
+| a killed or paused leader is replaced within, ms | 92, 98 | 96, 94 |
+| `stampede`: p99 handoff, ms | 513, 219 | 709, 247 |
+| its lying leaders are replaced within, ms | 713, 418 | 723, 269 |
+| CPU seconds for those two, `small` and `wan`, with the load and the audit | 1,111, 1,082 | 1,184, 1,175 |
+
+In those runs of the two, nothing was lost, unanswered or open. On the busy host, `stampede` ended with 131,887 handoffs open at `b7cb232`, and with none at `f53ebba`, which had more of the CPU.
+
+## Earlier measurements
+
+The first fixes were measured as `b7cb232` against `7d3de7b`. Three scenarios ran three times on each commit, in turn, on one 32-core machine. The builds had no link-time optimisation.
 The machine's host was busy during some runs, so only the first pair, when it was quiet, compares well.
 
 | the quiet pair | cores | memory, MB | network, MB/s | disk, MB/s | p99 handoff, ms |
@@ -21,27 +56,11 @@ In the pair with the busiest host, its p99 handoff was 975 ms before and 5,694 m
 
 `evacuation`, cut to 30 s, ran three times each at `b7cb232` and `fc0e41c`. The medians were 7.4 and 7.8 cores, 2,148 and 2,216 MB, and a p99 handoff of 10.5 and 11.2 ms. No leader changed.
 
-The later fixes, which made the format 6, have not been measured against `b7cb232`. Ten scenarios ran once at `4d56531`, in a debug build on a busy machine. In all of them the audit held, and no command was lost or unanswered.
+After the fixes that made the format 6, ten scenarios ran once at `4d56531`, in a debug build on a busy machine. In all of them the audit held, and no command was lost or unanswered.
 `stampede` got only 4 cores, and ended with 307,060 handoffs open. On a quiet machine it then took 8.4 cores, left none open, had a p99 handoff of 139 ms, and missed one bound (57 ms of bystanders' lag, against 50).
 
-The fixes that made the format 7 have not been measured against it either. Ten scenarios ran once at `9ad5c11`, and `stampede` at `a1d8a86`, again in a debug build on a shared machine.
+After those that made it 7, ten ran once at `9ad5c11`, and `stampede` at `a1d8a86`, again in a debug build on a shared machine.
 The audit held in all, and nothing was lost, unanswered or open. Six missed bounds on speed. `stampede` had a p99 handoff of 240 ms, and 69 ms of bystanders' lag.
 An earlier try of `wan` and `split`, while the machine had five times as much work as cores, got under 3 cores of the 8 that `wan` needs. The audit held then too, but more than half of the commands were unanswered at the end.
-
-## Formats 5 to 7 together
-
-`b7cb232` and `f53ebba` each ran three times, in turn, on a 32-core machine with nothing else on it, without link-time optimisation. The host was busy during the first pair, so these are the other two.
-
-| | `b7cb232` | `f53ebba` |
-| --- | --- | --- |
-| `blackout`: cores | 1.52, 1.56 | 1.61, 1.60 |
-| memory, MB | 421, 417 | 451, 447 |
-| p99 handoff, through the outage, ms | 4,442, 4,407 | 4,903, 4,606 |
-| a killed or paused leader is replaced within, ms | 92, 98 | 96, 94 |
-| `stampede`: p99 handoff, ms | 513, 219 | 709, 247 |
-| its lying leaders are replaced within, ms | 713, 418 | 723, 269 |
-| CPU seconds for those two, `small` and `wan`, with the load and the audit | 1,111, 1,082 | 1,184, 1,175 |
-
-In those runs of the two, nothing was lost, unanswered or open. On the busy host, `stampede` ended with 131,887 handoffs open at `b7cb232`, and with none at `f53ebba`, which had more of the CPU.
 
 The figures in [`performance.md`](../docs/performance.md) are from before the fixes, and were not measured again.

@@ -217,7 +217,6 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G105](G105-a-misspelt-cue-column.md): Rows played by themselves if their cue column was misspelt
 - [G106](G106-missing-attributes-erased-them.md): A `set` with no attributes erased them, and a `Find` with no id gave entity 0
 - [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back (**fixed in part**)
-- [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back
 - [G116](G116-a-column-named-twice.md): The second of two columns of one name was passed over
 
 ## Members and the clock
@@ -333,9 +332,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R96](R96-a-leaver-that-only-fetches.md): A leaver with an empty disk never heard that it could go
 - [R100](R100-a-reader-that-believes-in-a-pause.md): A reader that took the world for paused stayed with a replica that sent nothing
 - [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
-- [R120](R120-the-judge-excused-too-many-expiries.md): The judge excused expiries that no backlog had caused
-- [R96](R96-a-leaver-that-only-fetches.md): A leaver with an empty disk never heard that it could go
 - [R110](R110-a-chase-that-rested.md): A command that chased an entity rested for up to 15 ticks between tries
+- [R120](R120-the-judge-excused-too-many-expiries.md): The judge excused expiries that no backlog had caused
 
 ## Found from outside, and what "now" is
 
