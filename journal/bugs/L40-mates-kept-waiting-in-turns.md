@@ -1,6 +1,6 @@
 # L40. A leader that keeps its mates waiting in turns is not charged for it
 
-**State:** fixed
+**State:** fixed in part
 
 **How it showed.** In a group of four, a lying leader hid each block and its commands from one mate, a different one at each height, and delayed its votes to the other two.
 It led for all the 25 s of the test, with its region up to 1.9 s behind throughout. [The bound](../../docs/liveness.md#judging-leaders) allows it 8 s at most.
@@ -26,3 +26,4 @@ The changed tests are as strict: the delays and the bound are the same, and the 
 A third reader ran the search above again. Under its worst leader at least two of three mates were behind in 136 ticks of 184, where the bound allows 125. Singly they were behind in 87, 89 and 155, and all at once in 38.
 Going by the first replica alone said less than the bound had been taken to say, so `docs/liveness.md` now states what a client may see too. The leader is replaced, which is all that promise 61 asks.
 `a_leader_that_lets_its_mates_commit_first_in_turns_falls_before_most_are_behind_for_twice_the_bound` plays that leader.
+No fix for that rest has been tried. Expected to fail: `a_leader_that_lets_its_mates_commit_first_in_turns_keeps_most_within_the_bound`.

@@ -143,7 +143,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L37](L37-a-refusal-that-renewed-itself.md): One replica's refusal renewed itself, and a liar slowed every height for good
 - [L38](L38-waited-for-twice.md): A liar that seemed distant was waited for twice at one height
 - [L39](L39-a-slow-leader-kept-in-its-seat.md): A liar that seems distant keeps a slow leader in its seat, and its region behind (**open**)
-- [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it
+- [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it (**fixed in part**)
 - [L41](L41-refusals-in-turns.md): A leader had its mates refuse in turns, and each was overruled
 - [L42](L42-a-censor-that-fell-for-lateness.md): The drill of a censor passed without the check for censorship
 - [L50](L50-a-refusal-renewed-by-long-lists.md): A liar renewed an honest replica's refusal for good, with long lists

@@ -226,9 +226,7 @@ fn a_leader_that_has_its_mates_refuse_in_turns_is_replaced_within_the_bound() {
 
 /// One mate is kept behind most of the time, and the other two in turns. Each of those is within the bound,
 /// but two of the three are behind for longer.
-#[test]
-fn a_leader_that_lets_its_mates_commit_first_in_turns_falls_before_most_are_behind_for_twice_the_bound()
- {
+fn let_mates_commit_first_in_turns() -> (u32, u32) {
     let mut delays_ms = [
         [[9, 12, 0], [15, 9, 15], [71, 0, 35], [0; 3], [15, 0, 0], [0; 3]],
         [[23, 19, 0], [0; 3], [16, 50, 50], [0; 3], [0; 3], [0; 3]],
@@ -236,7 +234,21 @@ fn a_leader_that_lets_its_mates_commit_first_in_turns_falls_before_most_are_behi
     .map(|height| height.map(|kind| kind.map(Some)));
     (delays_ms[0][PROPOSALS][2], delays_ms[0][ANSWERS][2]) = (None, None);
     delays_ms.iter_mut().for_each(|height| height[UNASKED] = [None; 3]);
-    let (term, behind) = Plot::harmless(1).play(|| in_turns(2, delays_ms));
+    Plot::harmless(1).play(|| in_turns(2, delays_ms))
+}
+
+#[test]
+#[should_panic(expected = "known issue L40")]
+fn a_leader_that_lets_its_mates_commit_first_in_turns_keeps_most_within_the_bound() {
+    let (term, behind) = let_mates_commit_first_in_turns();
+    let most = most_ticks_behind(term);
+    assert!(behind <= most, "known issue L40: behind in {behind} ticks of {term}");
+}
+
+#[test]
+fn a_leader_that_lets_its_mates_commit_first_in_turns_falls_before_most_are_behind_for_twice_the_bound()
+ {
+    let (term, behind) = let_mates_commit_first_in_turns();
     println!("behind in {behind} ticks of {term}");
     assert!(term < TERM_TICKS, "it still leads");
     assert!(behind <= 2 * most_ticks_behind(term), "behind in {behind} ticks of {term}");
