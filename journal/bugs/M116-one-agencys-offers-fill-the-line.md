@@ -12,3 +12,6 @@ At two servers in each half second, that is 15 s for each amendment that it lack
 **Cost.** If the only other party that has the amendment is of the same agency as a silent one, it is asked half a second later.
 
 **Tests.** `an_agency_with_many_servers_does_not_keep_an_honest_offer_waiting`, which fails without the fix.
+
+**Attacked.** By reading. An offer that is passed over keeps its place, and the first in line is asked each time that the wait ends, so none is left out. At f = 0 nothing has changed.
+Only contacts get into the line, so each has a known agency. The one older test that the change touched had a helper moved, and asserts what it did.

@@ -10,8 +10,8 @@ no fault to spare meanwhile.
 newer one was vouched for. Such mates write each checkpoint several intervals late, or leave it out.
 
 **Fix.** A mate that has neither the blocks nor the newest checkpoint offers the last that it has written, with its proof. While the newest
-is starved, the replica tries the offers one at a time, in the order in which their senders came (`group/src/offers.rs`). The newest is still asked for
-meanwhile, so a liar's offer delays only other offers, and only while it sends true chunks (see [M119](M119-a-liar-gives-its-offer-slowly.md)). An offer must be of the newest's edition, so retired keys cannot make one.
+is starved, the replica tries the offers in the order in which their senders came (`group/src/offers.rs`). The newest is still asked for
+meanwhile, and a liar's slow offer does not hold up the others (see [M119](M119-a-liar-gives-its-offer-slowly.md)). An offer must be of the newest's edition, so retired keys cannot make one.
 
 **Cost.** A new message, `Offer`. A replica may hold parts of two checkpoints at once.
 

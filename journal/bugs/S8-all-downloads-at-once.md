@@ -14,4 +14,4 @@ at most f mates still serve does not count, so liars cannot hold the others up w
 
 **Tests.** `a_new_disk_gets_every_region_though_together_they_take_longer_than_a_checkpoint_is_kept`.
 
-**Attacked.** By reading only: a starved download stops counting, and nothing was found.
+**Attacked.** By reading only: a starved download stops counting, and nothing was found. Offered checkpoints took no turns, and now count while any mate serves them: [M122](M122-all-offers-at-once.md).

@@ -128,7 +128,12 @@ impl Download {
     /// Whether the sources that still answer are so few that all may be liars. The others have
     /// probably deleted this checkpoint, so the caller should look for a newer one meanwhile.
     pub fn is_starved(&self, f: usize) -> bool {
-        self.requester.sound_sources() <= f
+        self.sound_sources().count() <= f
+    }
+
+    /// See [`Requester::sound_sources`].
+    pub fn sound_sources(&self) -> impl Iterator<Item = ServerId> {
+        self.requester.sound_sources()
     }
 }
 

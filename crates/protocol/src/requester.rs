@@ -256,9 +256,9 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         self.sources.iter().any(|source| source.server == server && source.owed.is_some())
     }
 
-    /// How many sources can be reached, and have not failed since they last answered.
-    pub fn sound_sources(&self) -> usize {
-        self.sources.iter().filter(|it| it.reachable && it.failed.is_none()).count()
+    /// The sources that can be reached, and have not failed since they last answered.
+    pub fn sound_sources(&self) -> impl Iterator<Item = ServerId> {
+        self.sources.iter().filter(|it| it.reachable && it.failed.is_none()).map(|it| it.server)
     }
 
     /// A good answer has come. It counts only if this source was asked for this.

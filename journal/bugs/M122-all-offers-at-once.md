@@ -1,0 +1,16 @@
+# M122. A new disk fetched every region's offered checkpoint at once, and finished none
+
+**State:** fixed
+
+**How it showed.** In made-up time, while measuring [M119](M119-a-liar-gives-its-offer-slowly.md). All mates' disks were too slow for the checkpoints, and a new disk had 16 regions of 2 MiB on a link of 50 Mbit/s.
+After 40 s it had been sent 300 MiB, and voted in none. It was the same without M119's fix.
+
+**Cause.** [S8](S8-all-downloads-at-once.md) makes regions take turns, but counted only the newest checkpoint. One that was [offered](S20-no-mate-writes-the-newest-checkpoint.md) did not count, so they shared the link, and each was deleted before it was whole.
+
+**Fix.** A region's largest offer counts too, while any mate serves it. It may have only one honest source, so more cannot be asked for.
+A region never waits for its own, and so it goes on hearing honest offers beside a liar's.
+
+**Cost.** While a liar gives an offer slowly, other regions' downloads may wait, until the region has an honest mate's checkpoint. If its honest mates are all down, that is for as long as the liar takes.
+On an unlimited link, 32 regions of 8 MiB voted within 20 s, where they had within 16.
+
+**Tests.** `a_new_disk_on_a_thin_link_gets_every_region_from_the_offers_of_slow_disks`, which fails without the fix. With it the disk votes in all 16 after 27 s.
