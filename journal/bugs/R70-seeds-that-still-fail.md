@@ -20,3 +20,7 @@ The simulator's two gaps are left, so a storm may still cut off a reader that th
 It is now a test of the client in made-up time, since any change steers the seed. That is in `seeds_that_once_failed_pass`.
 
 **Attacked.** A second reader finds the new test at least as strict. It fails if rests double as they did, and the seed that it replaces must now pass, where it had to fail.
+
+The seed failed once more on a later build, with the observer told of tick 761, and was traced frame by frame. The cause was the simulator's second gap, and not [R88](R88-a-region-further-ahead-than-it-keeps.md): no command was involved.
+For 27 s the observer asked each of the four replicas for its next block, 143 times in all, over links that were delayed for longer than they lasted. It was 29 ticks behind at the healing, so not in peril, and its last requests were still 0.6 s from arriving.
+By then the group had caught up with the clock and trimmed that block. The client could have done nothing else, and any change to the servers may steer the seed there again.

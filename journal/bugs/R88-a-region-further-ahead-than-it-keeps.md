@@ -25,3 +25,6 @@ and `history_that_is_gone_in_one_region_leaves_the_commands_for_another_alone` l
 
 **Attacked.** Of 8,000 commands of several kinds under random sleeps, lost lists, hidden blocks and gaps, none applied twice or was told falsely (`under_random_faults_and_gaps_each_command_gets_one_true_last_word` keeps 12 of the 200 runs).
 Every other rejection either comes after the check for a replay, or would have met the first copy too. That holds for one entity: a second copy that goes to a forgery is part of [A67](A67-a-rejected-command-reaches-the-other-entity.md).
+A second reader finds the two changed tests as strict. The first still demands one `Unknown` and nothing else. It only shows the kept blocks earlier, as real servers do, so a client that sent the command again and told `Replayed` as a failure would fail it.
+In the second, the other region's commands must now outlast the gap both when valid and when expired, and the shorter validity only makes the lost one end.
+The fake servers now also end an open subscription whose next block is trimmed, as real ones do, which hides nothing from a test.

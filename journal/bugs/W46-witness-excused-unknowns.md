@@ -17,3 +17,7 @@ Three rounds killed or froze a process without recording a fault, and now record
 **Cost.** An older record with one of those three rounds may draw a complaint if it is judged again.
 
 **Tests.** The self-test's `leave_a_command_unknown_in_a_region_that_runs` and `hang_up_on_a_command_in_a_stall`. Both are missed without the new check.
+
+**Attacked.** A second reader finds it stricter than before: the old check stays, and only the new one reads the added faults, which a round records where it really kills or freezes a process.
+It cannot fail the self-test on a busy machine, since that demands only that a doctoring draws a new complaint. Both doctorings were caught with each of a record's 36 vehicles as the last.
+By reading, a whole run on a starved machine can still draw a false complaint, if a gateway gets no processor for a timeout, or a region crawls far behind the clock with no gap of 5 s. The record shows neither as a cause.
