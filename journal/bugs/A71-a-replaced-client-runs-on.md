@@ -12,3 +12,5 @@ A `retire` row that left just after the set-back, before the player had heard of
 **Cost.** None.
 
 **Tests.** `a_retirement_without_a_permit_does_not_keep_a_replaced_client_running`. It stages the news of the set-back, since the real window is a few milliseconds.
+
+**Attacked.** By reading: a replaced client's `Stopped` goes to a channel that the player has already dropped, so it cannot end a row as unknown, and the present client always outlives its rows' waits.

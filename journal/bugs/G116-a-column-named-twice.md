@@ -12,3 +12,5 @@ A second `time` or `command` was ignored in the same way. And in a population fi
 **Cost.** A list with a second `Time` column of its own must rename it, and the message says so.
 
 **Tests.** `a_second_column_of_one_name_is_not_passed_over`, `a_population_is_read_in_metres_or_degrees`.
+
+**Attacked.** Both tests fail without the fix: the list with a second `Cue` passes its check, and the settlement of nine counts as one.

@@ -16,3 +16,7 @@ so that a height which it merely missed does not prolong the 20 s.
 
 **Tests.** `a_liar_cannot_renew_a_refusal_with_long_lists_once_a_slow_link_has_mended`. It fails without either half of the fix.
 A search found 324 variants of L41's leader that break the bound if no refusal is seconded. With this fix each falls within it.
+
+**Attacked.** Some 700 variants of L40's and L41's leaders, with f-1 accomplices at f = 1, 2 and 3, were each played while a mate restarted, a mate was held up, or the world paused. None broke the bound, though one came within a tick of it
+(`no_restart_or_pause_lets_a_leader_whose_mates_refuse_in_turns_break_the_bound` keeps two). At f = 3 nearly all fell within a second, so that says little. A charter cannot have f = 0.
+With f liars that pretend to refuse and give long lists, and with a pause or a restart, no honest leader was deposed at any of those sizes, and the lasting lag ended about 20 s after the link had mended.

@@ -10,6 +10,10 @@ The choice was the remainder of a single multiplication, and those come in runs:
 **Fix.** The number is mixed twice, and chooses one turn in each three ticks (`Queue::may_try`). So a try waits for four ticks at most.
 Such an entity is still caught by chance, with every other try, and no bound holds for every command.
 
-**Cost.** None. There are as many turns as before.
+**Cost.** There are as many turns as before, but more of them are used: a chase of a frozen entity sent 490 copies in a minute, where it had sent 370.
 
 **Tests.** `a_chase_never_rests_for_long`, which saw 18 ticks between two tries without the fix. The seed is in `seeds_that_once_failed_pass`.
+
+**Attacked.** An entity that is frozen in both regions during a chase is tried for as long as that lasts, at about ten copies a second, and not once a second as other frozen ones are. That was so before, and every command applied afterwards
+(`a_chase_does_not_flood_the_regions_of_an_entity_that_has_frozen`). With the least budget, the agency's other commands then waited 0.6 s behind one such entity, and up to 5 s behind forty. With 16,000 bytes a second they waited 0.4 s at most.
+A command for an entity that does not exist was sent only twice, in spite of twenty false hints.

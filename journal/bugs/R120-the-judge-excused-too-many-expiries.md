@@ -14,3 +14,6 @@ The same five seeds fail again, and R95's passes.
 In any other run it fails, since the command is unanswered when the time is up.
 
 **Tests.** `a_good_command_may_expire_only_after_its_whole_life_in_a_backlog_that_still_moves`, and the planted bug "a client dates its commands for six seconds".
+
+**Attacked.** By reading, the judge is at least as strict as R95's everywhere: it excuses an expiry only if R95's condition and two more hold, and it draws no dice, so every run is the same.
+Against the judge before R95, it excuses only an `Expired` after the command's full five minutes, in a backlog that is still allowed and still moves. That is R95's case, together with the starved command that the cost above admits.

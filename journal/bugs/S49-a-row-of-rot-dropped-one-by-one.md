@@ -12,3 +12,6 @@ A real segment holds thousands of blocks. And if the row ended in a halted regio
 **Cost.** None.
 
 **Tests.** `compaction_does_not_read_a_row_of_rotted_blocks_again_for_each_of_them`, `newest_blocks_that_compaction_has_dropped_are_fetched_again_when_the_halt_ends`.
+
+**Attacked.** Under 100 random patterns of rot, compaction kept every sound block, also across a power cut (`whichever_blocks_rot_compaction_drops_no_other`).
+A row that ends at a file which cannot be read stops the server and loses nothing (`a_row_of_rot_that_ends_at_a_file_that_cannot_be_read_stops_the_server_and_is_not_dropped`).

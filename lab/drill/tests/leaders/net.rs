@@ -28,6 +28,7 @@ pub struct Distant {
     pub further: BTreeMap<ServerId, Duration>,
     /// It does not run before then, and then reads its links one after the other.
     pub paused_until: Moment,
+    disk: Arc<MemoryDisk>,
     in_flight: BTreeMap<Moment, Vec<(ServerId, LinkEvent)>>,
 }
 
@@ -93,11 +94,11 @@ impl Net {
         let testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
-            let node = testing::start(&fixture, server, disk, Moment(0)).unwrap();
+            let node = testing::start(&fixture, server, disk.clone(), Moment(0)).unwrap();
             let (host, one_way) =
                 (Host::Honest(Box::new(node)), Duration::from_micros(500 * round_trip_ms));
             let (further, paused_until, in_flight) = Default::default();
-            Distant { host, one_way, further, paused_until, in_flight }
+            Distant { host, one_way, further, paused_until, disk, in_flight }
         });
         Self { fixture, testnet, numbers: 0 }
     }
@@ -131,6 +132,33 @@ impl Net {
         machine.obey(&[order]);
         server.host = Host::Other(Box::new(machine));
         self.testnet.machines.insert(liar, server);
+    }
+
+    /// The server starts again at once, and knows only what its disk holds.
+    pub fn restart(&mut self, server: u16) {
+        let (now, machine) = (self.testnet.now, &mut self.testnet.machines[usize::from(server)]);
+        let node = testing::start(&self.fixture, ServerId(server), machine.disk.clone(), now);
+        machine.host = Host::Honest(Box::new(node.unwrap()));
+    }
+
+    /// The world stands still for a second. Two seconds pass in all.
+    pub fn pause_world(&mut self) {
+        for change in [ClockChange::Pause, ClockChange::Resume(None)] {
+            let (node, now_us) = (self.node(1), self.unix_us());
+            let draft = node.clock().draft(node.world(), change, now_us + 500_000).unwrap();
+            let request = Request::Schedule(self.fixture.agree(draft.drafted_at(now_us)));
+            (0..self.testnet.machines.len() as u16).for_each(|to| self.request(0, to, &request));
+            self.run(20 * TICK);
+        }
+    }
+
+    /// The tick that is due. Unlike `present`, it allows for pauses.
+    pub fn due(&self) -> Tick {
+        self.node(1).clock().in_force(&self.fixture.world).tick_at(self.unix_us())
+    }
+
+    fn unix_us(&self) -> i64 {
+        testing::at(&self.fixture.world, self.testnet.now).unix_us
     }
 
     pub fn present(&self) -> Tick {

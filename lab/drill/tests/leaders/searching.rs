@@ -211,14 +211,19 @@ fn a_leader_that_keeps_its_mates_waiting_in_turns_is_replaced_within_the_bound()
     assert!(is_within_bound, "ticks led and ticks behind are {plays:?}");
 }
 
+/// Two of the delays must be chosen to suit the size of the group.
+fn refusals_in_turns(proposal_ms: u64, prevote_ms: u64) -> [[[Option<u64>; 3]; KINDS]; 2] {
+    let delays_ms = [
+        [[0, 0, 150], [30, 50, 13], [75, 52, 150], [0; 3], [75, 31, 30], [0; 3]],
+        [[7, 0, proposal_ms], [0, prevote_ms, 14], [52, 158, 146], [0; 3], [0, 0, 45], [0; 3]],
+    ];
+    delays_ms.map(|height| height.map(|kind| kind.map(Some)))
+}
+
 /// Every mate's loan is soon used up, but each refuses at other heights, and is overruled.
 #[test]
 fn a_leader_that_has_its_mates_refuse_in_turns_is_replaced_within_the_bound() {
-    let delays_ms = [
-        [[0, 0, 150], [30, 50, 13], [75, 52, 150], [0; 3], [75, 31, 30], [0; 3]],
-        [[7, 0, 725], [0, 0, 14], [52, 158, 146], [0; 3], [0, 0, 45], [0; 3]],
-    ];
-    let delays_ms = delays_ms.map(|height| height.map(|kind| kind.map(Some)));
+    let delays_ms = refusals_in_turns(725, 0);
     let plot = Plot { lists: (0, 1), ..Plot::harmless(1) };
     let (term, behind) = plot.play(|| in_turns(3, delays_ms));
     assert!(behind <= most_ticks_behind(term), "behind in {behind} ticks of {term}");
@@ -252,4 +257,70 @@ fn a_leader_that_lets_its_mates_commit_first_in_turns_falls_before_most_are_behi
     println!("behind in {behind} ticks of {term}");
     assert!(term < TERM_TICKS, "it still leads");
     assert!(behind <= 2 * most_ticks_behind(term), "behind in {behind} ticks of {term}");
+}
+
+/// What befalls the group in the third second of each ten.
+#[derive(Clone, Copy, Debug)]
+enum Upset {
+    Nothing,
+    AMateRestarts,
+    AMateIsHeldUp,
+    TheWorldPauses,
+}
+
+impl Upset {
+    const ALL: [Self; 4] =
+        [Self::Nothing, Self::AMateRestarts, Self::AMateIsHeldUp, Self::TheWorldPauses];
+
+    fn befall(self, net: &mut Net, mate: u16) {
+        match self {
+            Self::Nothing => {}
+            Self::AMateRestarts => net.restart(mate),
+            Self::AMateIsHeldUp => {
+                net.testnet.machines[usize::from(mate)].paused_until = net.testnet.now + 10 * TICK
+            }
+            Self::TheWorldPauses => net.pause_world(),
+        }
+    }
+}
+
+/// The leader and the last f-1 servers delay their messages to a third of the mates each, in turns.
+/// Returns for how many ticks the leader led, and in how many of those the region was behind.
+fn play_upset(f: u8, upset: Upset, delays_ms: [[[Option<u64>; 3]; KINDS]; 2]) -> (u32, u32) {
+    let mut net = Net::new(Fixture::with(1, 1, f, |_, _| Vec::new(), default_quotas), 30);
+    net.run(40 * TICK);
+    let f = u16::from(f);
+    for liar in [LEADER].into_iter().chain(2 * f + 2..=3 * f) {
+        let mut thirds = in_turns(3, delays_ms);
+        let says: Filter =
+            Box::new(move |now, to, it| thirds(now, ServerId(1 + (to.0 + 2) % 3), it));
+        meddle(&mut net, liar, open(), says);
+    }
+    let mut behind = 0;
+    for tick in 0..TERM_TICKS {
+        if tick % 200 == 50 {
+            upset.befall(&mut net, 1 + tick as u16 / 200);
+        }
+        net.run(TICK);
+        let mut all =
+            Vec::from_iter((1..=2 * f + 1).map(|it| net.node(it).status().replicas.remove(0)));
+        if all.iter().any(|replica| replica.leader_changes > 0) {
+            return (tick, behind);
+        }
+        all.sort_by_key(|replica| replica.tick);
+        behind += u32::from(net.due().since(all[usize::from(f)].tick) > USUAL_TICKS);
+    }
+    (TERM_TICKS, behind)
+}
+
+#[test]
+fn no_restart_or_pause_lets_a_leader_whose_mates_refuse_in_turns_break_the_bound() {
+    for (f, proposal_ms, prevote_ms) in [(1, 725, 0), (2, 0, 15)] {
+        let delays_ms = refusals_in_turns(proposal_ms, prevote_ms);
+        for upset in Upset::ALL {
+            let (term, behind) = play_upset(f, upset, delays_ms);
+            assert!(behind > 0, "f = {f}, {upset:?}: the delays do no harm");
+            assert!(behind <= most_ticks_behind(term), "f = {f}, {upset:?}: {behind} of {term}");
+        }
+    }
 }

@@ -403,3 +403,36 @@ fn a_prevote_that_was_cast_ahead_outlives_its_segment_and_so_does_the_lock() {
         assert!(is_parent_committed || records.contains(&rig.lock(WEST, HALT + 1, 0)));
     }
 }
+
+#[test]
+fn whichever_blocks_rot_compaction_drops_no_other() {
+    for dice in noise(2 * 100).chunks(2) {
+        let mut rig = halted(300);
+        let rotted = u16::from_le_bytes([dice[0], dice[1]]);
+        let is_rotted = |height: &u32| rotted >> (height - 25) & 1 == 1;
+        (25..=HALT).filter(is_rotted).for_each(|height| rig.rot_block(height));
+        rig.run(2 * OVERDUE_STEPS, &[EAST]);
+        for rig in [rig.after_power_loss(), rig] {
+            for height in 25..=HALT {
+                let is_kept = rig.store.decided(WEST, Height(height)).is_some();
+                assert_eq!(is_kept, !is_rotted(&height), "block {height} of {rotted:016b}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_row_of_rot_that_ends_at_a_file_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
+    let mut rig = halted(300);
+    let segment_of = |height| rig.store.extent_of(WEST, Height(height)).unwrap().place.segment;
+    let unreadable = segment_of(HALT);
+    let row = Vec::from_iter((25..HALT).filter(|height| segment_of(*height) < unreadable));
+    assert!(!row.is_empty());
+    row.iter().for_each(|height| rig.rot_block(*height));
+    rig.run(8, &[EAST]);
+    rig.disk.cache.files().remove(&segment_name(unreadable));
+    rig.store.age(rig.now + OVERDUE_STEPS * STEP);
+    assert!(rig.store.flush(rig.store.sequence() + 1).is_err());
+    assert!((25..=HALT).all(|height| rig.store.extent_of(WEST, Height(height)).is_some()));
+    assert!(rig.after_power_loss().store.decided(WEST, Height(HALT)).is_some());
+}
