@@ -13,3 +13,5 @@ A download with no such mate of its own gives way to the next offer. The oldest 
 **Cost.** None.
 
 **Tests.** `a_liar_that_serves_an_honest_mates_deleted_offer_does_not_hold_up_the_next`, which fails without the fix. With it the disk votes after 1.5 s.
+
+**Attacked.** By reading only, and nothing was found. At most f+1 downloads are kept, and a liar that refuses one loses only that place.

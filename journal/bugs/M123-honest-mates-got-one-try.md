@@ -12,3 +12,5 @@ So a liar keeps its place for a time that depends on how long the honest mates w
 **Cost.** A mate that never answers wastes one request's wait on each of those tries.
 
 **Tests.** `honest_mates_whose_first_answers_are_lost_are_asked_again_beside_a_slow_liar`, which fails without the fix. It shares its steps with M118's test, whose faults and limit are as they were.
+
+**Attacked.** By reading only, and nothing was found. A liar can neither put off a fresh try nor bring one on, and the doubling cannot overflow in any real time.
