@@ -11,4 +11,7 @@ The disk voted 19 s after the honest mates were back, though their disks were so
 
 **Cost.** Such a region may begin beside the download of a later one, and share the link with it.
 
-**Tests.** `two_regions_that_a_liar_serves_slowly_do_not_wait_for_each_other`, which fails without the fix. With it the disk votes after 3.6 s. Nobody else has attacked this fix.
+**Tests.** `two_regions_that_a_liar_serves_slowly_do_not_wait_for_each_other`, which fails without the fix. With it the disk votes after 3.6 s.
+
+**Attacked.** By reading only. Regions with an offer wait in the order of their ids, so no ring can form. One without an offer still waits for all, and so for a liar's slow offer, until that region has an honest checkpoint.
+M122's test now shares its link with M127's, and has the same rate, limit and demand.

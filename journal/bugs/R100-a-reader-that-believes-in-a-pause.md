@@ -15,3 +15,5 @@ That also has the stream ask again if every replica has refused it during a paus
 **Cost.** In a paused world, a reader asks each of its servers two small questions a second, and at most ten for many regions or if a liar claims to be ahead. A running world sends it twenty blocks in that time.
 
 **Tests.** `a_reader_that_takes_the_world_for_paused_still_finds_the_replicas_that_have_more` and `a_reader_of_a_paused_world_asks_little`. The seed is in `seeds_that_once_failed_pass`.
+
+**Attacked.** By reading only. Each inquiry puts the next one off, so a paused client cannot spin, and a liar's false claim only brings it to the stated pace.
