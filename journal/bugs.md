@@ -640,8 +640,8 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 
 ### Seeds that still fail
 
-The 72 seeds that this section named at `b7cb232` were run again, with twelve that have failed since. Eighteen of the 84 still fail, or need a larger link. None reports a breach of the audit.
-All eighteen are [R30](bugs/R30-links-below-the-least.md). In each, an attacker hoards, bloats or frames, and an honest server's link is smaller than [a world needs](../docs/sizing.md#the-link).
+The 72 seeds that this section named at `b7cb232` were run again, with fourteen that have failed since. Twenty of the 86 still fail, or need a larger link. None reports a breach of the audit.
+All twenty are [R30](bugs/R30-links-below-the-least.md). In each, an attacker hoards, bloats or frames, and an honest server's link is smaller than [a world needs](../docs/sizing.md#the-link).
 Each passes with `--demanded-links`, which gives the links that are too small exactly the demanded size, and draws everything else as before.
 
 | seed | what happens | the small link, MB/s | demanded |
@@ -661,7 +661,9 @@ Each passes with `--demanded-links`, which gives the links that are too small ex
 | 10001026271 | the same | 2.3, for it and another server | 6.25 |
 | 40165286 | the same | 3.0, a mate's | 6.25 |
 | 1000081017018 | the same | 3.7, a mate's | 6.25 |
+| 88000290 | the same | 2.0, a mate's | 6.25 |
 | 1000000000279 | a town's command waits 2.5 s | 2.2 and 2.7, each for two servers | 6.25 |
+| 1000088004019 | a town's command waits 3.8 s | 2.3 | 6.25 |
 | 1000000007338 | a town's car waits at a border | 3.3, for two servers | 6.25 |
 | 1000080015037 | a read times out | 2.2 to 5.6, each for two servers | 6.25 |
 

@@ -13,6 +13,9 @@ where `docs/sizing.md` demands 6.25 for each of the f faults. In the test a serv
   The town's command waits because that region needs it once the liar has been killed. The seed passes with 6.25 MB/s, and also if no batch is forwarded.
 - In 1000081017018 a server on 3.7 MB/s is behind when the liar is killed, so its region has no quorum for 0.3 s. The two other followers then hold a refusal against the honest leader, and it is deposed.
   That refusal is not for lateness or censorship. It is probably the one that follows a block committed after round 0. The seed passes if every link carries 6.25 MB/s, and also with 5, 7 and 8.
+- In 1000088004019 a server on 2.3 MB/s falls behind in all four of its regions. Once the liar has been killed they need its vote, and one stands still for over 3 s.
+- In 88000290 a server on 2 MB/s is behind in the same way when the liar is killed. It finds the honest leader's next block 224 ms late, and with one server gone its refusal alone ends the round.
+  No replica uses up a loan in that run, so the fixes of [L40](L40-mates-kept-waiting-in-turns.md) and L50 are not the cause.
 
 **Fix.** None that costs honest agencies little. Cutting the rate of forwarding to two fifths left six seeds failing and not eight, and would let a censoring leader slow an honest agency by as much.
 Giving a long batch two or three times as long before it is forwarded left 1000000007338 failing, and gives a censor that time too.

@@ -339,6 +339,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R101](R101-the-judge-guessed-how-far-a-region-was.md): The judge guessed how far a region had got
 - [R110](R110-a-chase-that-rested.md): A command that chased an entity rested for up to 15 ticks between tries
 - [R120](R120-the-judge-excused-too-many-expiries.md): The judge excused expiries that no backlog had caused
+- [R134](R134-a-snapshot-waited-for-a-trailing-stream.md): A snapshot waited for a stream that trailed another
 
 ## Found from outside, and what "now" is
 

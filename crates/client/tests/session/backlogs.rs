@@ -350,3 +350,27 @@ fn liars_that_refuse_cannot_keep_the_turn_from_the_one_replica_that_has_the_hist
         }
     }
 }
+
+/// The second stream's replica is more than a tick further away than the first's, so that stream never
+/// catches up. It gets its blocks only as fast as they are made.
+#[test]
+fn a_snapshot_does_not_wait_for_a_stream_that_trails_another() {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    bench.subscribe(WEST, 1);
+    bench.run_ticks(100);
+    let near = bench.sources(WEST);
+    for server in bench.servers.iter_mut().filter(|server| !near.contains(&server.id)) {
+        server.conduct = Conduct::Slow(TICK_MS + 20);
+    }
+    let trailing = bench.subscribe(WEST, 90);
+    bench.run_ticks(10);
+    assert_eq!(bench.sources(WEST).len(), 2, "the streams have merged");
+
+    let ticket = bench.ask(|session, now| session.snapshot(now, &[WEST], None, TIMEOUT)).unwrap();
+    let news = bench.wait_for(ticket);
+    assert!(matches!(news, News::Snapshot(..)), "{news:?}");
+
+    bench.run_ticks(20);
+    let (newest, _) = bench.blocks(trailing).last().unwrap();
+    assert!(bench.tick().since(newest.header().last_tick) <= 2, "the stream was left behind");
+}
