@@ -321,6 +321,17 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
     pass_on(AsDemanded, ON_SMALL_LINKS);
 }
 
+/// An entity lives in a forked region and next door, where a command applies that the first rejects.
+#[test]
+#[should_panic(expected = "known issue R135")]
+fn a_command_that_only_a_forked_region_rejected_is_not_taken_for_lost() {
+    if let Err(failure) = simulate(10_089_011_151, AsDrawn) {
+        let why = failure.to_string();
+        assert!(!why.contains("P3 LostCommand"), "known issue R135: {why}");
+        panic!("{why}");
+    }
+}
+
 /// A server learns that its last seat has gone just as a later amendment gives it one again.
 #[test]
 fn a_server_that_has_lost_its_last_seat_hears_that_it_has_one_again() {
