@@ -640,8 +640,8 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 
 ### Seeds that still fail
 
-The 72 seeds that this section named at `b7cb232` were run again, with fourteen that have failed since. Twenty of the 86 still fail, or need a larger link. None reports a breach of the audit.
-All twenty are [R30](bugs/R30-links-below-the-least.md). In each, an attacker hoards, bloats or frames, and an honest server's link is smaller than [a world needs](../docs/sizing.md#the-link).
+The 72 seeds that this section named at `b7cb232` were run again, with fifteen that have failed since. Twenty-one of the 87 still fail, or need a larger link. None reports a breach of the audit.
+All twenty-one are [R30](bugs/R30-links-below-the-least.md). In each, an attacker hoards, bloats or frames, and an honest server's link is smaller than [a world needs](../docs/sizing.md#the-link).
 Each passes with `--demanded-links`, which gives the links that are too small exactly the demanded size, and draws everything else as before.
 
 | seed | what happens | the small link, MB/s | demanded |
@@ -651,6 +651,7 @@ Each passes with `--demanded-links`, which gives the links that are too small ex
 | 40136331 | the same | 2.3 | 6.25 |
 | 1000000000434 | the same | 2.4 | 6.25 |
 | 1000086005001 | the same | 2.7 | 6.25 |
+| 1000089014039 | the same | 2.0 | 6.25 |
 | 1000080005007 | the same | 2.1 | 12.5 |
 | 1000085014017 | the same | 2.4 and 2.9 | 12.5 |
 | 1000000032701 | a replica stays behind | 2.2, for it and another server | 6.25 |
