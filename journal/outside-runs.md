@@ -3,6 +3,9 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
+The latest check had 43 runs, 10 on `1daee7c` and 33 on `fef1098`: 20 of the witness, 18 of the witness of `b7cb232` and 5 of the outsider. The machine often had two to four times as much work as cores.
+42 held, and [one](#the-report-of-seed-12202) met a known error of the older witness. The client's fix of [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md) came after `fef1098`, and none of these runs had it.
+
 **Attacked.** A second reader tried the witness on records of runs that broke off. One that is cut short gives 2, though if the cut is within a line, nothing in it is checked.
 That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md).
 
@@ -242,6 +245,49 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | f53ebba | witness | 31002 | `--seconds 180` | held, 9 rounds |
 | f53ebba | outsider | 11103 | `--duration 60` | held |
 | f53ebba | witness | 51008 | `--seconds 180` | held, 13 rounds |
+| 1daee7c | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 6 rounds |
+| 1daee7c | the witness of b7cb232 | 7701 | `--seconds 150` | held, 12 rounds |
+| 1daee7c | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
+| 1daee7c | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
+| 1daee7c | witness | 52001 | `--seconds 180` | held, 8 rounds |
+| 1daee7c | witness | 42001 | `--seconds 180` | held, 8 rounds |
+| 1daee7c | outsider | 12101 | `--duration 60` | held |
+| 1daee7c | witness | 32001 | `--seconds 180` | held, 9 rounds |
+| 1daee7c | witness | 22001 | `--seconds 180` | held, 12 rounds |
+| 1daee7c | the witness of b7cb232 | 12201 | `--seconds 180` | held, 16 rounds |
+| fef1098 | witness | 12001 | `--seconds 180` | held, 13 rounds |
+| fef1098 | witness | 52002 | `--seconds 180` | held, 9 rounds |
+| fef1098 | the witness of b7cb232 | 12202 | `--seconds 180` | **reported 33 broken**, which is that witness's error ([W40](bugs/W40-witness-hurried-a-history.md)), and nothing else in 11 rounds. See [below](#the-report-of-seed-12202) |
+| fef1098 | outsider | 12102 | `--duration 60` | held |
+| fef1098 | witness | 52003 | `--seconds 180` | held, 12 rounds |
+| fef1098 | witness | 42002 | `--seconds 180` | held, 12 rounds |
+| fef1098 | the witness of b7cb232 | 12203 | `--seconds 180` | held, 13 rounds |
+| fef1098 | witness | 32002 | `--seconds 180` | held, 10 rounds |
+| fef1098 | witness | 52004 | `--seconds 180` | held, 7 rounds |
+| fef1098 | the witness of b7cb232 | 12204 | `--seconds 180` | held, 10 rounds |
+| fef1098 | witness | 22002 | `--seconds 180` | held, 11 rounds |
+| fef1098 | outsider | 12103 | `--duration 60` | held |
+| fef1098 | witness | 12002 | `--seconds 180` | held, 11 rounds |
+| fef1098 | the witness of b7cb232 | 12205 | `--seconds 180` | held, 14 rounds |
+| fef1098 | witness | 52005 | `--seconds 180` | held, 8 rounds |
+| fef1098 | the witness of b7cb232 | 12206 | `--seconds 180` | held, 10 rounds |
+| fef1098 | witness | 42003 | `--seconds 180` | held, 9 rounds |
+| fef1098 | witness | 52006 | `--seconds 180` | held, 10 rounds |
+| fef1098 | witness | 32003 | `--seconds 180` | held, 7 rounds |
+| fef1098 | the witness of b7cb232 | 12207 | `--seconds 180` | held, 13 rounds |
+| fef1098 | witness | 52007 | `--seconds 180` | held, 7 rounds |
+| fef1098 | witness | 22003 | `--seconds 180` | held, 13 rounds |
+| fef1098 | the witness of b7cb232 | 12208 | `--seconds 180` | held, 11 rounds |
+| fef1098 | witness | 12003 | `--seconds 180` | held, 11 rounds |
+| fef1098 | witness | 52008 | `--seconds 180` | held, 9 rounds |
+| fef1098 | the witness of b7cb232 | 12209 | `--seconds 180` | held, 11 rounds |
+| fef1098 | the witness of b7cb232 | 12210 | `--seconds 180` | held, 14 rounds |
+| fef1098 | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 5 rounds |
+| fef1098 | outsider | 12104 | `--duration 60` | held |
+| fef1098 | outsider | 12105 | `--duration 60` | held |
+| fef1098 | the witness of b7cb232 | 7701 | `--seconds 150` | held, 12 rounds |
+| fef1098 | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
+| fef1098 | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -263,6 +309,13 @@ The witness had not asked any of this, which is [W46](bugs/W46-witness-excused-u
 
 Two things were not as the documents said then. A gateway that is cut off gives `unknown` for a region that runs, which promise 16 does not list, though it could only hang instead.
 And one that was split off with a minority for longer than `outage_s` gave its open commands up before their timeout, saying that the clock had been set back. It only seemed so on that side.
+
+## The report of seed 12202
+
+A server got an empty disk in a pause. 8 s after `step 20` its `/healthz` said "fetching its history" of all its four regions, and the witness of `b7cb232` wants `ok` by then.
+A server says that only of a replica that has caught up and votes, so it had rejoined, as promise 33 asks. It had some 4,400 blocks to fetch, on a machine with three times as much work as cores.
+
+Every server was `ok` 11.2 s after the step, where the present witness allows 20 s. The world had been resumed 0.9 s earlier, so the record does not show whether the history was whole before that. The seed was not run again.
 
 ## A run that a suspended machine spoilt
 
