@@ -278,12 +278,12 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M111](M111-submit-waits-for-a-silent-server.md): A submission waited out its timeout twice for a silent server
 - [M116](M116-one-agencys-offers-fill-the-line.md): An agency with many servers kept a server with no seat from hearing of one
 - [M117](M117-history-lost-between-rejoining-and-health.md): Disks that are replaced as soon as each has rejoined lose the recent ticks (**open**)
-- [M127](M127-a-checkpoint-too-large-for-the-link.md): A checkpoint that is deleted before the link can carry it is never fetched (**open**)
 - [M118](M118-a-liar-gives-blocks-slowly.md): A liar that gave blocks slowly was the only mate that was asked
 - [M119](M119-a-liar-gives-its-offer-slowly.md): A liar's slow checkpoint held up the offers of honest mates
 - [M121](M121-a-liar-serves-an-honest-offer.md): A liar that served an honest mate's deleted offer held up the next
 - [M122](M122-all-offers-at-once.md): A new disk fetched every region's offered checkpoint at once, and finished none
 - [M123](M123-honest-mates-got-one-try.md): One lost answer from each honest mate left a slow liar as the only one that was asked
+- [M127](M127-a-checkpoint-too-large-for-the-link.md): A checkpoint that is deleted before the link can carry it is never fetched (**open**)
 - [M128](M128-two-regions-wait-for-each-other.md): Two regions that a liar served slowly waited for each other
 
 ## Recovery
@@ -403,3 +403,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W44](W44-waiting-for-blocks-already-had.md): A replica waits for a silent mate to send blocks that it already has
 - [W45](W45-a-test-hurried-a-pause.md): A test took a region for stopped before it had reached the pause
 - [W46](W46-witness-excused-unknowns.md): The witness passed any unknown outcome in a round with faults
+- [W47](W47-a-meter-that-began-before-the-throttle.md): A drill's meter began before the fault that it was to measure

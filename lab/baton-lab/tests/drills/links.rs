@@ -40,7 +40,7 @@ fn a_throttle_holds_its_agencies_to_its_rate_and_the_world_recovers() {
     }
     let report = Drill::new(&(fault(0, 4, "throttle", "'all'") + "mbit_s = 0.05\n"), &[]).pass(&[]);
     assert!(report.figure("links.dropped") > 0.0);
-    // The meter starts a moment before the throttle does, and stops a moment before it ends.
+    // The meter starts a moment after the throttle does, and stops a moment before it ends.
     assert!(report.figure("cost.busiest_agency_mbit_s") < 0.1);
     assert_eq!(report.figure("faults.0.regions_hit"), 4.0);
     assert!(report.figure("faults.0.heal_ms") > 0.0);

@@ -48,13 +48,14 @@ impl<'a> Director<'a> {
     /// Does what is due, and returns the cues that it took.
     pub fn play(&mut self, leader_of: impl Fn(RegionId) -> ServerId) -> Result<Vec<Cue>> {
         let (timed, due_by_us) = (self.stage.timed(), now_us());
-        if self.phase == Phase::WarmUp && due_by_us >= timed.start_us {
+        let begins = self.phase == Phase::WarmUp && due_by_us >= timed.start_us;
+        // A share that restarts after the timed part has nothing left to meter.
+        let is_metered = begins && due_by_us < timed.end_us;
+        if begins {
             self.phase = Phase::Timed;
-            // A share that restarts after the timed part has nothing left to meter.
-            if let Some(fleet) = self.fleet.as_mut().filter(|_| due_by_us < timed.end_us) {
-                fleet.keep_old_disks();
-                fleet.start_meter(due_by_us);
-            }
+        }
+        if let Some(fleet) = self.fleet.as_mut().filter(|_| is_metered) {
+            fleet.keep_old_disks();
         }
         if self.phase == Phase::Timed && due_by_us >= timed.end_us {
             self.phase = Phase::Drain;
@@ -62,6 +63,19 @@ impl<'a> Director<'a> {
                 (self.cost, self.links) = fleet.stop_meter(due_by_us)?;
             }
         }
+        let cues = self.take_cues(due_by_us, leader_of)?;
+        // Only now, or a busy machine would meter the time before a fault that is on from the start.
+        if let Some(fleet) = self.fleet.as_mut().filter(|_| is_metered) {
+            fleet.start_meter(now_us());
+        }
+        Ok(cues)
+    }
+
+    fn take_cues(
+        &mut self,
+        due_by_us: i64,
+        leader_of: impl Fn(RegionId) -> ServerId,
+    ) -> Result<Vec<Cue>> {
         let until_turn_us = self.schedule.next_due_us().map_or(i64::MAX, |at| at - due_by_us);
         if until_turn_us > 0 {
             // A look takes some milliseconds, so it gives way to a cue that is near, for a while.
