@@ -13,4 +13,8 @@ and kept the subscription on which [readers that are behind take turns](R82-new-
 **Cost.** A reader that has almost caught up may give way a little sooner. None in format or protocol.
 A trailing stream still stays on its own replica, so that region's blocks come twice, and the stream is as late as that replica is. It falls behind during another reader's turn, as it did before.
 
-**Tests.** `a_snapshot_does_not_wait_for_a_stream_that_trails_another`, which times out without the fix. The seed is among those that once failed. No second reader has attacked the fix.
+**Tests.** `a_snapshot_does_not_wait_for_a_stream_that_trails_another`, which times out without the fix. The seed is among those that once failed.
+
+**Attacked.** A second reader looked, by reading only, for two readers that take the turn from each other so often that neither advances, and found none. A turn begins behind the head and the new rule ends it only beyond where the head then was,
+so it brings over 16 ticks however long the round trip is. The rule does not fire while a pause keeps the head still, and a reader with a far backlog still gets its 256 blocks.
+The wait that is left is counted in ticks, so it is longer on a slow clock: 8 s at 20 ticks a second and a tenth of real time.

@@ -13,3 +13,6 @@ With the drill held up there by hand, the figure grew with the wait: 0.016 with 
 **Cost.** None. Only the lab changed, and the test's limit, timing and workload are the same.
 
 **Tests.** That test. No lasting one holds the drill up at just that point.
+
+**Attacked.** A second reader went through the tests that use the meter's figures, by reading only, and found none less strict. Rates are divided by the time that was really metered, and a throttle that leaks, or whose cue is set too late, still shows.
+A report now leaves out the time that the first cues take, and its peak of memory leaves out a server while that is down from the start.
