@@ -3,8 +3,10 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 43 runs, 10 on `1daee7c` and 33 on `fef1098`: 20 of the witness, 18 of the witness of `b7cb232` and 5 of the outsider. The machine often had two to four times as much work as cores.
-42 held, and [one](#the-report-of-seed-12202) met a known error of the older witness. The client's fix of [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md) came after `fef1098`, and none of these runs had it.
+The latest check had 10 runs on `e06f546`, which has the last fix, [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md): 6 of the witness, 2 of the witness of `b7cb232` and 2 of the outsider. All held.
+
+The check before it had 43 runs, 10 on `1daee7c` and 33 on `fef1098`: 20 of the witness, 18 of the witness of `b7cb232` and 5 of the outsider. The machine often had two to four times as much work as cores.
+42 held, and [one](#the-report-of-seed-12202) met a known error of the older witness.
 
 **Attacked.** A second reader tried the witness on records of runs that broke off. One that is cut short gives 2, though if the cut is within a line, nothing in it is checked.
 That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md).
@@ -288,6 +290,16 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | fef1098 | the witness of b7cb232 | 7701 | `--seconds 150` | held, 12 rounds |
 | fef1098 | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
 | fef1098 | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
+| e06f546 | witness | 33001 | `--seconds 180` | held, 9 rounds |
+| e06f546 | witness | 23001 | `--seconds 180` | held, 11 rounds |
+| e06f546 | witness | 13001 | `--seconds 180` | held, 12 rounds |
+| e06f546 | witness | 43001 | `--seconds 180` | held, 8 rounds |
+| e06f546 | witness | 53001 | `--seconds 180` | held, 10 rounds |
+| e06f546 | the witness of b7cb232 | 13201 | `--seconds 180` | held, 11 rounds |
+| e06f546 | the witness of b7cb232 | 13202 | `--seconds 180` | held, 12 rounds |
+| e06f546 | outsider | 13101 | `--duration 60` | held |
+| e06f546 | outsider | 13102 | `--duration 60` | held |
+| e06f546 | witness | 53002 | `--seconds 180` | held, 11 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
