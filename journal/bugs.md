@@ -638,6 +638,19 @@ These bugs were found before `b7cb232`, and each entry describes the code of its
 
 Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected to fail, and a line in [the README](../README.md#known-issues).
 
+### The latest sweeps
+
+New seeds of all six kinds were run while the last fixes were made. Thirteen of 84,300 did not pass, and each has a known cause, with a file in [`bugs/`](bugs/README.md).
+
+| commit | seeds | did not pass |
+| --- | --- | --- |
+| `f53ebba` | 23,000 | R94 and R95, since fixed, and two of R30 |
+| `07fab18` | 10,600 | R96, since fixed, and one of R30 |
+| `10fd463` | 20,000 | two of R30 (1000087006006 and 1000087012003) |
+| `1daee7c` | 5,000 | two of R30 |
+| `fef1098` | 19,800 | R134, since fixed, R135, and one of R30 |
+| `e06f546` | 5,900 | none |
+
 ### Seeds that still fail
 
 The 72 seeds that this section named at `b7cb232` were run again, with fifteen that have failed since. Twenty-one of the 87 still fail, or need a larger link. None reports a breach of the audit.
@@ -683,5 +696,5 @@ The other 66 pass, but a seed takes another course after any change, so that alo
 - The figures in `measured.rs` are no worse than at `801818b` again. Among overloaded mates a liar could be 340 ms late, because proposing ahead gave it a head start, and slow probes excused the queues that heartbeats had already measured.
   They now excuse one delay less, and it can be 270 and 590 ms late, where it was 270 and 740. [C23](bugs/C23-a-slow-leader-among-overloaded-mates.md) and later fixes brought that to 60 and 140. The lag under commands given only to a distant leader is 157 ms. It was 275 at `801818b`, and 147 for a while in between.
 - The simulator widens a link that an attack has filled, to tell a small link from a halt. Such a seed does not pass.
-- In a storm the roamer's `TimedOut` is excused at any time, though it must be given a snapshot of the whole world at the end. Its `Trimmed` is held only against the newest tick of any region.
+- In a storm the roamer's `TimedOut` is excused at any time, though it must be given a snapshot of the whole world at the end.
 - The drill always lengthens `outage_s`, so no drill meets the rule for long outages.
