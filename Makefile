@@ -15,6 +15,9 @@ web/node_modules/.package-lock.json: web/package-lock.json
 	@command -v npm >/dev/null || { echo "Node is not installed: the map needs 20.19 or later"; exit 1; }
 	cd web && npm ci --loglevel=error
 
+# With `CI=true`, a test that lacks a tool or a right fails, so that it cannot be skipped unnoticed.
+# That gain was not measured. It is off so that a contributor can test without every tool. Turn it
+# on wherever a pass decides what is merged, as .ci/run does. No journal entry discusses it.
 test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings

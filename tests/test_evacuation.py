@@ -61,6 +61,9 @@ def test_the_made_up_town_is_all_accounted_for_through_lies_and_a_split(tmp_path
 
 
 def test_a_real_town_is_all_accounted_for_through_lies_and_a_split(tmp_path):
+    # `BATON_TOWN` adds a trial on real roads and residents: Lithgow has 10,000. What it finds
+    # beyond the made-up town was not measured. It is off because the town's files are not in this
+    # repository. Set it if you have them. See journal/lithgow.md.
     if not (town := os.environ.get("BATON_TOWN")):
         pytest.skip("BATON_TOWN does not name a folder with a town's MATSim files and fire")
     drill(tmp_path, town)

@@ -11,6 +11,9 @@ export default defineConfig({
   build: {
     chunkSizeWarningLimit: 4000,
     assetsInlineLimit: Number.POSITIVE_INFINITY,
+    // Splitting would shorten the first load, by how much was not measured. It is off for the
+    // reason above. Turn it on only if the map is always served over TLS. No journal entry
+    // discusses it, but journal/bugs/G35-impostors-answers.md describes the impostor.
     rolldownOptions: { output: { codeSplitting: false } },
   },
   worker: { format: "es" },

@@ -193,6 +193,9 @@ def main():
     every_crate = sorted(file.stem for file in (ROOT / "lab" / "mutants").glob("*.toml"))
     parser.add_argument("crates", nargs="*", default=every_crate)
     parser.add_argument("--files", type=str.split, default=[])
+    # This saves building and testing the mutants that an earlier run caught. The time saved was not
+    # measured. It is off because it misses a test that has since become weaker. Turn it on while
+    # you add tests for the survivors. See journal/mutants.md.
     parser.add_argument("--iterate", action="store_true")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()

@@ -40,6 +40,10 @@ pub struct Blueprint {
     /// After an outage of everything that is longer than this, the world waits to be resumed
     #[arg(long, default_value_t = Limits::default().outage_s, value_name = "SECONDS")]
     outage: u32,
+    // More patches may spread a hot spot that nobody expected, but that gain was not measured. They
+    // are off because of their cost: two a server took 12% more traffic than one, and four took 26%
+    // more, and 11% more CPU. Try them if you cannot tell where the crowds will be. See
+    // journal/placement.md.
     /// More, smaller patches spread a hot spot over more servers [default: as few as are even]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     patches_per_server: Option<u16>,
@@ -55,6 +59,10 @@ struct Map {
     /// Equal regions, numbered by rows from the south-west
     #[arg(long, default_value = "2x2", value_name = "COLUMNSxROWS", value_parser = parse::grid)]
     grid: [u16; 2],
+    // Cutting by population evens out the regions' loads. Its gain over a grid was not measured. It
+    // is off because it needs to know where people live. Turn it on for a real map with towns and
+    // empty country. No journal entry compares the two, but journal/lithgow.md has a run on such a
+    // map.
     /// Or this many unequal regions, cut so that towns get small ones
     #[arg(long, conflicts_with = "grid", value_name = "REGIONS")]
     #[arg(value_parser = value_parser!(u16).range(1..))]

@@ -27,6 +27,10 @@ pub fn cut_short_note(unread_bytes: u64) -> String {
 pub struct RecordingPath {
     /// The recording
     pub folder: PathBuf,
+    // With our own world and its amendments, retired keys cannot forge a recording. That gain was
+    // not measured. It is off so that a recording can be read by itself, even one that ends before
+    // later amendments. Give it whenever the recording is someone else's. See
+    // journal/bugs/M36-reader-without-amendments.md.
     /// Your own copy of the world file [default: the one in the recording, and not $BATON_WORLD]
     #[arg(long, short, value_name = "PATH")]
     world: Option<PathBuf>,

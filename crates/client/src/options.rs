@@ -20,8 +20,16 @@ pub struct Options {
     pub untaken_bytes_max: usize,
     /// The most entities whose whereabouts are remembered.
     pub places_max: usize,
+    // Preferring near or trusted servers can keep a client's reading off the links between
+    // agencies. That gain was not measured. There are none by default because only the caller knows
+    // which are near, and without any the clients spread over all the replicas. Name them if the
+    // client runs beside its agency's servers. No journal entry discusses it.
     /// Servers to subscribe to first wherever they have a seat, such as the agency's own.
     pub prefer: Vec<ServerId>,
+    // Whole blocks let the caller keep or show all of the block that holds an answer, a gain that
+    // was not measured. They are off because of their bytes: `field.toml` sent its clients 14.0
+    // MB/s with summaries, and about 18 without. Turn them on if the receipts are wanted whole, as
+    // by `baton send`. See journal/say-less.md.
     /// Whether every answer comes with its whole block. Otherwise only summaries are read of a region
     /// that is not subscribed to, which takes about half the bytes.
     pub whole_receipts: bool,

@@ -23,6 +23,10 @@ pub struct Signature(pub [u8; 64]);
 pub struct SecretKey {
     seed: [u8; 32],
     key: ed25519_zebra::SigningKey,
+    // The stand-in spares a simulation its thousands of Ed25519 signatures. What that saves a seed
+    // was not measured. It is off because anyone can forge it. Turn it on, by
+    // `testing::use_stand_in_signatures`, only where liars sign with their own keys alone. See
+    // journal/simulator.md.
     #[cfg(feature = "testing")]
     stand_in: bool,
 }

@@ -103,6 +103,10 @@ impl<Q: Copy + PartialEq> Source<Q> {
 /// `Q` says what a request is for, so that a late answer is not taken for a later request's.
 pub struct Requester<Q = ()> {
     sources: Vec<Source<Q>>,
+    // This keeps copies off a slow link. Together with asking a mate for one thing at a time, it
+    // took the simulator's seeds that recovered from 5 of 16 to 10. It is off because a source that
+    // lacks the answer would be waited for ever longer. Turn it on, by `avoiding_copies`, for long
+    // answers that the sources are nearly sure to have. See journal/requester.md.
     /// Each honest source that has been asked is taken to be sending its answer.
     avoids_copies: bool,
     /// When a request was last sent, or repeated.

@@ -62,6 +62,9 @@ impl Tls {
                 identity.clone(),
             )));
         dialling.alpn_protocols = vec![protocol.clone()];
+        // Resumption would make a second handshake with a peer cheaper, by how much was not
+        // measured. It is off so that every link proves its key anew. Turn it on only if handshakes
+        // prove costly, and if a retired key cannot then resume. No journal entry discusses it.
         dialling.resumption = Resumption::disabled();
         dialling.enable_sni = false;
 

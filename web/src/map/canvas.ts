@@ -79,6 +79,9 @@ export function closeMap(map: MapLibreMap) {
 }
 
 function animate(map: MapLibreMap, picture: Picture) {
+  // Antialiasing would smooth the edges of what is drawn. It is off because it adds work to every
+  // frame, and some displays draw in software. Neither the gain nor the cost was measured. Turn it
+  // on if every display has a graphics card. No journal entry discusses it.
   const overlay = new MapLibreOverlay({ deviceProps: { webgl: { antialias: false } } });
   map.addControl(overlay);
   const moving = entityLayers(picture);

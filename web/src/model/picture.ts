@@ -40,6 +40,10 @@ export class Picture {
 
   readonly camera = signal<Camera | null>(null);
   readonly kinds = signal<readonly Kind[]>(KINDS);
+  // Density asks less of the gateway: 125 KB a second for a world of two million, where a view of
+  // 8,800 entities took 264 KB four times a second. It is off because it hides the entities, and a
+  // screen with too many shows it anyway. Turn it on, in the legend, to see where the crowds are.
+  // See journal/map.md.
   readonly wantsDensity = signal(false);
   readonly selected = signal<number | null>(null);
 

@@ -64,6 +64,10 @@ enum Step {
     /// Show an amendment, and add your agency's signature to its file
     Sign {
         file: PathBuf,
+        // This lets an agency draft on one machine and sign on another, a gain that was not
+        // measured. It is off because the check stops another agency from getting a second seat by
+        // slipping its key into our draft. Turn it on only after comparing the key that is shown
+        // with our own. See journal/bugs/M33-signing-for-a-strangers-key.md.
         /// Sign though it adds a server in your name whose key is not in your folder
         #[arg(long)]
         key_elsewhere: bool,
@@ -75,6 +79,10 @@ enum Step {
         /// The signed file, or several copies of it that different agencies have signed
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        // This saves the wait for every group to make the change, which was not measured. It is off
+        // because success then no longer says that the groups are whole. Turn it on when they
+        // cannot finish until you do something more, such as starting a server at its new address.
+        // See journal/bugs/M111-submit-waits-for-a-silent-server.md.
         /// End as soon as it is enacted
         #[arg(long)]
         no_wait: bool,

@@ -39,6 +39,10 @@ pub struct Branch {
     /// The new card of an agency that has lost its keys or moved its servers
     #[arg(long = "card", value_name = "FILE")]
     cards: Vec<PathBuf>,
+    // With this an agency that has enrolled again gets a branch that passes `baton check`, a gain
+    // that was not measured. It is off because it skips the check of the parent, which may be
+    // forged. Turn it on only after losing the keys, and after comparing the parent's id with the
+    // other agencies. See journal/bugs/T14-branch-vouches.md.
     /// We have lost our keys, and with them the means to check the parent. We know it by its id
     #[arg(long)]
     keys_lost: bool,

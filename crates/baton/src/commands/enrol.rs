@@ -23,6 +23,10 @@ pub struct Enrol {
     /// Where the others reach a server; once for each server that the agency runs
     #[arg(long = "server", value_name = "HOST:PORT")]
     servers: Vec<Address>,
+    // With this `baton check` warns of a link that is too small. On links of 100 Mbit/s the
+    // evacuation once had a p99 handoff of 23 s, and nothing warned of it. The warning's own gain
+    // was not measured. It is off because only the agency knows its link. Give it whenever the
+    // servers share a link of known size. See journal/link-sizes.md.
     /// The link that its servers share, each way, for `baton check` to hold the load against
     #[arg(long, value_name = "N")]
     link_mbit_s: Option<NonZeroU32>,

@@ -34,6 +34,11 @@ pub struct Gateway {
     /// [default: keys/AGENCY.tokens in the world's folder]
     #[arg(long, value_name = "FOLDER")]
     tokens: Option<PathBuf>,
+    // TLS lets other machines reach the gateway, and is the only way for a browser to tell it from
+    // an impostor on its port. Neither that gain nor its cost was measured. It is off because it
+    // needs a certificate, and a gateway listens on loopback by default. Turn it on to listen
+    // beyond loopback, or if other users of the machine are not trusted. See
+    // journal/bugs/G34-token-in-a-link.md.
     /// The gateway's certificate chain
     #[arg(long, value_name = "PEM", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -46,12 +51,19 @@ pub struct Gateway {
     /// GeoJSON of roads, water and names for the map to draw under the entities: see docs/map.md
     #[arg(long, value_name = "FILE")]
     backdrop: Option<PathBuf>,
+    // The stream puts the entities on TAK devices, a gain that was not measured. It is off because
+    // it is one more port, with no place for a token. Turn it on if the exercise uses TAK. See
+    // journal/tokens.md.
     /// Also stream Cursor-on-Target here, over TCP. It needs --cot-client-ca or --cot-no-auth
     #[arg(long, value_name = "IP:PORT", requires = "cot_clients")]
     cot: Option<SocketAddr>,
     /// What to stream, such as `kind=vehicle,fire&bbox=150.1,-33.5,150.2,-33.4&limit=500`
     #[arg(long, value_name = "QUERY", requires = "cot")]
     cot_filter: Option<String>,
+    // With this, other machines can read the stream and strangers cannot. That was not measured. It
+    // is off because each device needs a certificate. Turn it on whenever the stream leaves this
+    // machine. No journal entry discusses it, but journal/tokens.md says why an open stream is a
+    // hole.
     /// Stream over TLS, only to clients with a certificate from this authority
     #[arg(
         long,
@@ -61,12 +73,24 @@ pub struct Gateway {
         group = "cot_clients"
     )]
     cot_client_ca: Option<PathBuf>,
+    // This spares the stream's readers their certificates, a gain that was not measured. It is off
+    // because a proxy or a tunnel would show the stream to strangers. Turn it on only if all who
+    // can reach this machine's loopback may see the entities. See journal/tokens.md.
     /// Stream to whoever connects, including through any proxy or tunnel. Only on loopback
     #[arg(long, requires = "cot", group = "cot_clients")]
     cot_no_auth: bool,
+    // With this the director changes the clock with one click, where passing a file round takes
+    // minutes. That gain was not measured. It costs five small requests a second. It is off because
+    // it lends our signature: a director whom f agencies countersign can pause the world for good,
+    // or run it at its top speed. Turn it on for a director whom this agency trusts with the clock.
+    // See journal/countersigning.md.
     /// Sign this agency's changes of the clock without asking, so that it can direct the exercise
     #[arg(long, value_name = "AGENCY")]
     countersign: Option<String>,
+    // With this the gateway ends with its parent, even if that is killed, so none is left running.
+    // The gain was not measured. It is off because a service has no input, and would stop at once.
+    // Turn it on when a program starts the gateway with a pipe, as the tests do. No journal entry
+    // discusses it.
     /// Also stop when standard input ends
     #[arg(long, hide = true)]
     until_end_of_input: bool,

@@ -49,6 +49,10 @@ pub struct Inject {
     /// Give the word for a row that waits for one. The player sends it
     #[arg(long, value_name = "NUMBER", conflicts_with = "report")]
     cue: Option<String>,
+    // This settles a row that would otherwise be reported as unknown, a gain that was not measured.
+    // It is off because it needs a recording, and the servers usually have the answer. Turn it on
+    // if the player died with a row under way, and stayed down for longer than servers keep blocks.
+    // See journal/injects-and-loads.md.
     /// Look here for answers that came while the player was down, if the servers no longer have them
     #[arg(long, value_name = "FOLDER", conflicts_with_all = ["report", "cue"])]
     recording: Option<PathBuf>,

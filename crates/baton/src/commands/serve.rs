@@ -37,9 +37,18 @@ pub struct Serve {
     /// [default: the port in the world file, on all interfaces unless its address is loopback]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    // The pages feed the alerts, and tell an operator when the next server may be stopped. That
+    // gain was not measured. They are off because they have no password. Turn them on in any real
+    // exercise, on a private address, as deploy/baton-server.service does. No journal entry
+    // discusses the default, but journal/bugs/O1-ok-on-an-empty-disk.md shows what depends on
+    // /healthz.
     /// Serve Prometheus metrics at /metrics, and health at /healthz, to anyone who can reach this
     #[arg(long, env = "BATON_METRICS", value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    // With this the server ends with its parent, even if that is killed, so none is left running.
+    // The gain was not measured. It is off because a service has no input, and would stop at once.
+    // Turn it on when a program starts the server with a pipe, as `baton up` does. No journal entry
+    // discusses it.
     /// Also stop when standard input ends
     #[arg(long, hide = true)]
     until_end_of_input: bool,

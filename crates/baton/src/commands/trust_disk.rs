@@ -35,9 +35,18 @@ pub struct TrustDisk {
     regions: Vec<RegionId>,
     #[command(flatten)]
     server: ServerPaths,
+    // This revives a halted group. With two disks of four lost and one trusted, 15 runs of 15 were
+    // healthy again in 1.0 to 5.1 s. It is off because a trusted server is one of the f faults:
+    // with three lost, two trusted and the survivor behind, every region forked in all four runs.
+    // Turn it on only once the operators have agreed on k - f of the k lost disks. See
+    // journal/lost-disks.md.
     /// Confirm that the groups' other operators have agreed
     #[arg(long)]
     agreed: bool,
+    // With this a copied disk votes without rejoining, so a group goes on though more than f were
+    // moved at once. The gain was not measured. It is off because a backup looks the same, and on
+    // one a server may contradict its own votes. Turn it on only for a whole copy of a stopped
+    // server's folder. See journal/bugs/C2-an-old-disk-goes-unnoticed.md.
     /// Say instead that the data folder was moved: it was copied whole after the server's last stop,
     /// and the original will never be started again. That is safe on any number of servers. Never say
     /// it of a backup

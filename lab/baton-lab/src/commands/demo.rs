@@ -23,6 +23,9 @@ pub struct Demo {
     /// The map's port on 127.0.0.1 [default: 8400, or any free one]
     #[arg(long)]
     port: Option<u16>,
+    // This keeps the demo up for visitors who come and go, a gain that was not measured. It is off
+    // so that a demo with nobody watching ends by itself, with its verdict. Turn it on for a
+    // display that is left running. No journal entry discusses it.
     /// Go on until Ctrl-C, even with nobody watching
     #[arg(long)]
     stay: bool,

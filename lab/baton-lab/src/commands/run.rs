@@ -46,6 +46,10 @@ pub struct Run {
     /// The start that those shares were given
     #[arg(long, value_name = "UNIX_SECONDS", requires = "machines")]
     start: Option<u32>,
+    // Drivers keep the clients' own shortage of CPU out of the figures: the evacuation's p99 tick
+    // lag was 16 ms with its clients on one 4-core machine, and 7 ms on two 8-core ones. They are
+    // off because they need more machines. Turn them on for a load beyond `evacuation.toml`, or if
+    // the clients' machine is busy. See journal/scale.md.
     /// Only judge, and leave the load to this many `baton-lab drive` on other machines
     #[arg(long, value_name = "N", requires = "machines", value_parser = clap::value_parser!(u16).range(1..))]
     drivers: Option<u16>,

@@ -31,9 +31,16 @@ pub struct Share {
     /// Where its servers' disks and logs go
     #[arg(long, value_name = "FOLDER")]
     dir: PathBuf,
+    // Real faults show what imitated ones cannot, such as TCP's back-off in a split. That gain was
+    // not measured, but real partitions healed in 0.8 to 1.5 s. It is off because somebody must
+    // then do each fault at its time. Turn it on if you can cut the machines' network or power. See
+    // journal/machines.md.
     /// Leave the scenario's faults to be done to the real network and machines
     #[arg(long)]
     no_faults: bool,
+    // Real links are the truer test: with the old code, a siege had a p99 handoff of 9.9 s on them,
+    // and 0.58 s on imitated ones. It is off because the real network must first be given the
+    // scenario's delay and caps. Turn it on once it has them. See journal/imitated-links.md.
     /// Leave the scenario's `[network]` and its throttles to the real network
     #[arg(long)]
     real_links: bool,

@@ -28,6 +28,9 @@ pub struct Simulate {
     /// How many seeds to run at once [default: one for each core]
     #[arg(long, short)]
     jobs: Option<NonZeroUsize>,
+    // This tells a link that is too small from another bug: all 21 listed seeds that still failed
+    // passed with it. It is off because a sweep should try small links too. Turn it on to sort a
+    // seed that has failed. See "Seeds that still fail" in journal/bugs.md.
     /// Give no agency a smaller link than a world must have, to see if that is why a seed fails
     #[arg(long)]
     demanded_links: bool,

@@ -27,7 +27,14 @@ pub struct Scenario {
     pub warmup_s: f64,
     pub duration_s: f64,
     pub world: Setting,
+    // A network shows what distance and small links do: the evacuation once looked healthy on one
+    // machine, and had a p99 handoff of 23 s on real links of 100 Mbit/s. It is off because a run
+    // with one needs the lab's wrapper round every server, or imitated links. Turn it on for any
+    // figure that is to hold between sites. See journal/imitated-links.md.
     pub network: Option<Network>,
+    // Slow syncs keep a fast local disk from flattering the figures, by how much was not measured.
+    // They are off because they preload a library into each server. Turn them on if the real disks
+    // will be slower than this machine's. See journal/imitated-links.md.
     pub disk: Option<Disk>,
     #[serde(default, rename = "crowd")]
     pub crowds: Vec<Crowd>,
@@ -66,6 +73,9 @@ pub struct Setting {
     pub servers: u16,
     #[serde(default)]
     pub origin: [f64; 2],
+    // More patches may spread an unexpected hot spot, but that gain was not measured. They are off
+    // because four a server cost 11% more CPU and 26% more traffic than one. Set it to try such a
+    // hot spot. See journal/placement.md.
     pub patches_per_server: Option<u16>,
     #[serde(default)]
     pub limits: Limits,
@@ -78,7 +88,14 @@ pub struct Setting {
 pub struct Network {
     pub rtt_ms: f64,
     pub jitter_ms: f64,
+    // This puts the clients' distance into the figures. Its effect alone was not measured. It is
+    // off because it takes imitated links, which need network namespaces and cores of their own.
+    // Turn it on if the real clients will be far from the servers. See journal/imitated-links.md.
     pub clients_remote: bool,
+    // A cap shows a load that the links cannot carry: the old code's evacuation had a p99 handoff
+    // of 245 ms on 1,000 Mbit/s, and 50 s on 100. It is off because imitated links need network
+    // namespaces, and took up to about six cores. Set it to the link that agencies will have. See
+    // journal/imitated-links.md.
     pub agency_mbit_s: Option<f64>,
     pub buffer_ms: f64,
 }
@@ -142,6 +159,10 @@ pub struct Stampede {
     pub per_s: f64,
     pub at_s: f64,
     pub for_s: f64,
+    // This makes every crossing of the stampede use the links between agencies, which is the hard
+    // case. Its effect alone was not measured. It is off because it overrides the placement that a
+    // real world would have. Turn it on to test capped links. No journal entry discusses it, though
+    // the stampede of journal/imitated-links.md has it on.
     #[serde(default)]
     pub apart: bool,
     #[serde(default = "Stampede::usual_attribute_bytes")]

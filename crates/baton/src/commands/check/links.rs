@@ -10,6 +10,10 @@ use serde::Serialize;
 #[derive(clap::Args)]
 #[command(next_help_heading = "The load to expect, in the whole world at its busiest")]
 pub struct Expected {
+    // With a load, the check prices each agency's link: for `field.toml` it gave the busiest 28.2
+    // Mbit/s, and 28.8 were measured. There is none by default because an assembled world starts
+    // empty, so its file says nothing of the load. Give one before any exercise on real links. See
+    // journal/link-sizes.md.
     /// So many entities, which move and are commanded as in an evacuation
     #[arg(long, value_name = "N", default_value_t = 0)]
     entities: u64,
