@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Frames of 45 KB, full of empty batches, lists, ticks or events, took nearly all of each receiver's core, and ticks lagged by seconds.
 
 **Cause.** Unpacking was charged by length. But each such item is hashed or encoded by itself, however short it is.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** They sent entities that were born in the future, or had 64 dedup counters that never expire. No command for those could apply, so they filled an agency's quota for good.
 
 **Cause.** A release was not checked for either.

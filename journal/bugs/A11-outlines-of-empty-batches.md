@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** They sent 8,000 empty batches a tick. The leader named each in its outline, which is not paced, and sent 131 Mbit of votes in a second.
 
 **Cause.** A border's share of a block was counted by size alone.

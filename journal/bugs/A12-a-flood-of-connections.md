@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With no key, one address opened 20,000 connections a second. After 30 s only three or four of six honest servers had a link.
 
 **Cause.** A server accepts 750 connections a second from one queue, which the flood kept full. The filter that prevented this had been removed in favour of a firewall.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** Three people, each given a whole quota of records in a region of its own, walked into a fourth, which then held three quotas.
 
 **Cause.** A record was charged only where its command was applied, and a dedup counter travels with its entity. An agency could so bring a region 64 for each of its entities there, or about 400 MB.

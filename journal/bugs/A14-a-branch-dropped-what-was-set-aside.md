@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A5](A5-a-forged-id-erased-a-release.md).
+
 **How it showed.** Colluders forged a truck's id, and the real one was set aside ([A5](A5-a-forged-id-erased-a-release.md)). A branch of that tick had only the forgery, and no error was given.
 A chain of custody that began after the forgery arrived called the restored truck retired. And the audit let a region restore it anywhere.
 

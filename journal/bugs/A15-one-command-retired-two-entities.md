@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A5](A5-a-forged-id-erased-a-release.md).
+
 **How it showed.** An agency retired a forgery while the real entity was frozen. The real one was refused and came back, and a second copy of the command retired it.
 
 **Cause.** A dedup counter goes with its entity. Only an entity that was set aside waited until the retirement was forgotten. One that came back or arrived later did not.

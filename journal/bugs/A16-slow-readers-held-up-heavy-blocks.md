@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A2](A2-a-block-that-no-client-can-get.md).
+
 **How it showed.** While two clients of an agency were each reading a long block, no other was sent any block of 64 KiB or more, of any region. On a slow link that lasts minutes.
 
 **Cause.** A subscription remembered only that its next block was heavy, so every heavy block waited for one of the two places for long ones.

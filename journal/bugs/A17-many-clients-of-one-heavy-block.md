@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fixes of [A2](A2-a-block-that-no-client-can-get.md) and [A8](A8-cut-off-behind-a-long-block.md).
+
 **How it showed.** By reading, and then in a test of what is queued. A server hangs up on an agency's fullest clients once they hold 32 MiB between them.
 Three plain copies of a block of 12 MiB are more than that, and so are the pieces for 22 clients.
 

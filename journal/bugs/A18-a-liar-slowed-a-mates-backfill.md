@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S6](S6-a-long-block-could-not-be-fetched.md).
+
 **How it showed.** A server kept one long block of each region for mates that fetch it. Any request for another height dropped it, and the next honest request was charged for reading it all again.
 
 **Cause.** All mates shared that one place.

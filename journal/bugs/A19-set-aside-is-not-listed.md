@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A5](A5-a-forged-id-erased-a-release.md).
+
 **How it showed.** Colluders forged a truck's id while it was crossing, and the real one was refused and set aside ([A5](A5-a-forged-id-erased-a-release.md)).
 Snapshots, watches and exports then listed only the forgery until the real one was restored.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A crowd began to turn while its group was behind. The block that caught up had 77 MB of events, a frame holds 64 MiB, and the server hung up on every client that was owed it.
 
 **Cause.** A block had to fit in one frame, and nothing bounds its events: an entity that meets a border or the world's edge has an event whatever its agency's budget.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A15](A15-one-command-retired-two-entities.md).
+
 **How it showed.** A client sent a retirement to the region that had a forgery. Before the answer came it heard of the real entity in another region, and sent the command there too. Both applied.
 
 **Cause.** A client resends freely, because an entity's dedup counters stop a second copy. That holds only while one entity has the id. [A15](A15-one-command-retired-two-entities.md) covers one region.

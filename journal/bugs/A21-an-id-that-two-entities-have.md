@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** Not recorded.
+
 **How it showed.** An agency that retired a forgery could take the real entity instead, in another region or just after it was restored. And an event list's player that was killed sent a retirement again, to another region, and retired both.
 
 **Cause.** A command named an id and nothing else. No rule can pick the real one, since more than f colluders can copy any entity exactly. Only the agency can know which it means.

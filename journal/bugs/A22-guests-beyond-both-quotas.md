@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Found by.** The author of the fix of [A7](A7-a-guest-kept-a-vehicle-out.md), as what that fix left.
+
 **How it showed.** It is what is left of [A7](A7-a-guest-kept-a-vehicle-out.md). A host's buses carry guests into a region where their agency has no room, until that is further over its quota than the host has spare.
 The next bus with such a guest is refused at every try, and its host pays for each. Under the default quotas that takes a second 320,000 entities or 64 MiB, less what the host holds there.
 Entities that are refused back into the region count towards it too.

@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** Not recorded. It is what the fix of [A12](A12-a-flood-of-connections.md) left.
+
 **How it showed.** It is what was left of [A12](A12-a-flood-of-connections.md). A stranger flooded a server from an address that members share, or the server's kernel refused socket filters.
 The accept queue then stayed full, and new links came up only by luck. Links that were up were not affected.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Two versions of one batch, certified at different heights and ticks, were each shown to two replicas. No proposal got a quorum again.
 
 **Cause.** An inbox kept the first version for good, and kept batches of the losing version after a commit.

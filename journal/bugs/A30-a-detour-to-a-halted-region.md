@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A20](A20-one-command-in-two-regions.md).
+
 **How it showed.** A truck was frozen between two regions, and its source halted. Its retirement then tried the source again. The truck arrived in the other region, and was not retired for as long as the halt lasted.
 
 **Cause.** Since [A20](A20-one-command-in-two-regions.md) a retirement waits for any region that has a copy. Only the entity's last known place had to show a sign of life first, and the regions that are tried besides did not.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A13](A13-dedup-counters-that-arrive.md).
+
 **How it showed.** Two entities arrived in a region with a small `records_max`. It refused a third as `TooManyRecords`, though nobody had sent any command, and the audit passed.
 
 **Cause.** Events did not show dedup counters, so the audit's bound took each arrival to have brought 64 ([A13](A13-dedup-counters-that-arrive.md)). Under the default quotas, 17 arrivals a second used up the refill,

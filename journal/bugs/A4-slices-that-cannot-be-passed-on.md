@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** An inbox joined two valid slices into one that its mates refused, and they dropped the honest sender's votes in every region.
 
 **Cause.** An inbox took what it could not pass on.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A21](A21-an-id-that-two-entities-have.md).
+
 **How it showed.** A client sent a `Set` and then a `RetireSeen` for one truck. The `Set` had to search for the truck, so the retirement applied first and the `Set` never did.
 And with the named region slow, a `Set` that was sent after the retirement applied before it. Once it waited, that `Set` went where the forgery had been retired, and was told `Retired` though the real truck lived.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A bus was crossing between two sound regions, and was refused. Meanwhile colluders sent its source a person with the id of the bus or a rider. The source forgot the whole release.
 
 **Cause.** A refused release was dropped if any of its ids was live.

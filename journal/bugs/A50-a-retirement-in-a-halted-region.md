@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A40](A40-a-named-retirement-out-of-order.md).
+
 **How it showed.** Colluders forged a truck's id, and halted their region. The owner sent a `RetireSeen` for the forgery, and then a `Set` for the real truck, which stood in a sound region.
 A minute later the `Set` had not been sent. Through a gateway, nobody could have commanded that truck until the region came back.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M83](M83-blame-for-a-skipped-list.md).
+
 **How it showed.** By attacking the fix of [M83](M83-blame-for-a-skipped-list.md). A replica caught up by a checkpoint, and came to lead when the leader died.
 It was handed a list that a skipped block had held, and lost the lead. With a new list it kept it.
 

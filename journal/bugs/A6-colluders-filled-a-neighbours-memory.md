@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Batches dated in the far future piled up in its inboxes. And verdicts that were never acknowledged piled up in its outbox and its checkpoints.
 
 **Cause.** Neither had a limit.

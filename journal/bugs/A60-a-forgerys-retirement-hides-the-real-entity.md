@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** An agency retired a forgery by name, as [A21](A21-an-id-that-two-entities-have.md) advises. For the next ten minutes every search said that the id was retired, though the real truck stood in the next region.
 So did `baton where` and the gateway, and a client that had to search sent the truck's commands to the tombstone, where they were rejected for good.
 

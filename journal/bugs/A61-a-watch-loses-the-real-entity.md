@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A forgery with more hops arrived in another region, and took a parked truck's place in a watcher's table. Its agency retired it, as [A21](A21-an-id-that-two-entities-have.md) advises,
 and the watcher was told that the id was gone. The truck stayed missing until something changed it.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A21](A21-an-id-that-two-entities-have.md).
+
 **How it showed.** A program that numbered a `Retire`, wrote it down and called `send_numbered`, as the documents had always said, got `Recalled`. It got the same for every new one, and so could retire nothing.
 
 **Cause.** The recall of [A21](A21-an-id-that-two-entities-have.md) took over `send_numbered`, and a first sending moved to a new call.

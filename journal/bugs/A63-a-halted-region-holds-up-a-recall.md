@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A21](A21-an-id-that-two-entities-have.md).
+
 **How it showed.** A player was killed with a `retire` under way, while a region that had nothing to do with it was halted. The next run hung until that region was back, against promise 32.
 
 **Cause.** The player did not know where the copies had gone, so it had to [recall](A21-an-id-that-two-entities-have.md) the retirement from every region. That also took a link to every group, and a record in every region for each row.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A60](A60-a-forgerys-retirement-hides-the-real-entity.md).
+
 **How it showed.** By attacking [A60](A60-a-forgerys-retirement-hides-the-real-entity.md). One server answered a search early and truly, but dated the real entity at tick 0, or the forgery's retirement far ahead.
 The search then said that the id was retired. A colluder often has a seat in a neighbour's group.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A61](A61-a-watch-loses-the-real-entity.md).
+
 **How it showed.** By attacking [A61](A61-a-watch-loses-the-real-entity.md). The truck's region was a few ticks behind in the gateway when the forgery arrived in another. The truck left the table, was never listed beside it,
 and did not come back when the forgery was retired.
 

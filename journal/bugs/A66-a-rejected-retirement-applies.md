@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A63](A63-a-halted-region-holds-up-a-recall.md).
+
 **How it showed.** By attacking [A63](A63-a-halted-region-holds-up-a-recall.md), in made-up time. A killed player had left a copy of a retirement in the pool of the real entity's region, and somebody else retired a forgery with that id in another.
 The recall ended as `Retired`, and the old copy then retired the real entity, against promise 54. It takes more than f colluders to make the forgery.
 

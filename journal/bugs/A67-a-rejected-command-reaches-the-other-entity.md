@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** Somebody who was attacking the fix of [A63](A63-a-halted-region-holds-up-a-recall.md).
+
 **How it showed.** By attacking [A63](A63-a-halted-region-holds-up-a-recall.md), in made-up time. A `Set` went to the real entity's region, whose leader sat on it, and then to where a forgery had been retired.
 The client reported `Retired`, and the first copy applied afterwards. A forgery's other rejections did the same. So did a lying leader that proposed an answered list again once the real entity had come. It takes more than f colluders to make the forgery.
 

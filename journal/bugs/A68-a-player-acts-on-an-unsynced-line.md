@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A63](A63-a-halted-region-holds-up-a-recall.md).
+
 **How it showed.** By attacking [A63](A63-a-halted-region-holds-up-a-recall.md). A player is killed between writing a row's line and syncing it, or the sync fails. The next run read the line from the kernel's cache and sent the command.
 A power cut before its next write would then take the line away. The row would be sent as new, and apply twice or be journalled as rejected though it had applied.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A68](A68-a-player-acts-on-an-unsynced-line.md).
+
 **How it showed.** By attacking [A68](A68-a-player-acts-on-an-unsynced-line.md). strace failed the sync of a row's line, and the player stopped. The next run sent the row, and then a power cut took the line away.
 The third run gave that command's number to another row, which was rejected as answered already, and played the first row again under a new number. That breaks promise 53.
 

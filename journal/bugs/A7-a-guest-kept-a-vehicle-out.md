@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A rider whose agency had filled its quota in the next region had the vehicle refused at every try, and the host paid for each.
 
 **Cause.** A release was refused as `Full` for anyone's quota, and everyone stayed aboard.

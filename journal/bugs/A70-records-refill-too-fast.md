@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A13](A13-dedup-counters-that-arrive.md).
+
 **How it showed.** By attacking [A13](A13-dedup-counters-that-arrive.md). With `records_max = 60`, an agency could spawn in every tick: 12,000 times in ten minutes, where the world file allows 120.
 So it could take more than its stated share of a server's memory, against promise 63. The default quota was exceeded by 8,000.
 

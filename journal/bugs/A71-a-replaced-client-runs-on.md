@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A69](A69-a-failed-sync-plays-a-row-twice.md).
+
 **How it showed.** By reading, and then in a test. When the clock is set back, the player replaces its client and takes up its rows from the journal.
 A `retire` row that left just after the set-back, before the player had heard of it, stayed with the old client. That client kept its links and two threads until the player ended. No row was lost or played twice.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** An ordinary frame that followed a block of over 16 MiB found the queue full, and the server hung up.
 
 **Cause.** The heavy frame was counted against the limit of the queue that overtakes it.

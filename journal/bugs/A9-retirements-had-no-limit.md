@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With a quota of 4, one agency left 1,000 notes of retired entities.
 
 **Cause.** A retirement was charged a record, and never refused for want of one.

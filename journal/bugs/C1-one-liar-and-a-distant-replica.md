@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 With one honest replica 30 ms from the other two, a liar kept its prevote back until the near two had left a round, and then gave it to the far one.

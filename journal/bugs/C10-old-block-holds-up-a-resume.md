@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000000062045 a catch-up and a rival schedule ended an outage at once. Region 1 raced to tick 616 by the catch-up, and its leader proposed 40 ticks more. Three replicas of seven had prevoted them when the rival won.
 Twelve seconds later the clock reached tick 617. The region then stood still for the 4 s that those ticks last, and the run ended first. It was no halt. A lying leader could do the same after any pause.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The author of the fix of [C9](C9-slow-when-a-liar-relents.md), as what that fix left.
+
 **How it showed.** In a script, as what was left of [C9](C9-slow-when-a-liar-relents.md). One server sent heartbeats and no votes, and a liar voted against every block. When the liar relented in the mute server's round, the group waited that round out: up to half a minute after an hour.
 
 **Cause.** The wait for that server's proposal grew with the round, in case it was honest and slow.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 40097433 a liar had filled one mate's link, and prevoted for no block. That mate's list of 8 KB took 140 ms to reach it. The other two gave up on its prevote after 80 ms, and the honest leader was replaced though no honest replica had blamed it.
 
 **Cause.** A replica that lacks commands waits as long as the longest list can take, since short ones queue behind long ones. Its mates waited for its prevote only as long as the block's own bytes take.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 40105748 a flood filled one replica's link for 60 ms, just as it had asked the leader for a list. It found the leader late, and the liar's vote did the rest.
 
 **Cause.** A replica probes when the block is overdue, and while it lacks commands that is after 0.8 s. But when they come they may prove to be those of the leader's own agency, which are excused for far less. No probe had then been sent that could show whose link was slow.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seeds 10062000189 and 10001026271 the clock ran at five times real time, and an attack delayed an honest leader's echoes. Within a second a mate refused all its blocks as a censor's.
 
 **Cause.** A block that leaves out an input for want of an echo is [charged](L4-no-echo.md) the length of its ticks. That was their length in real time, so each second of delay counted as five.

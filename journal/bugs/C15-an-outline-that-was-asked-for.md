@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 10001026271 the group waited for a replica that was catching up. That one asked the leader for the outline that it had dropped, and refused the block for leaving out ticks that had fallen due meanwhile.
 
 **Cause.** A replica that has missed a proposal cannot tell how fresh it was, and goes by f+1 prevotes. It knew that it had missed one if a mate passed the outline on, but not if it had to ask the leader.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000000000068, once it had taken another course, a group had missed a slower schedule and run 200 ticks ahead. The client had read it that far. A later schedule set the clock back, and the next command ended as unknown, with `Trimmed`.
 
 **Cause.** When the clock is set back, the client forgets how far it has read each region, since that may have gone by the old clock. It then aimed its list at a tick that the region had played and no longer kept, and could not read what had become of it.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 40097433, once [C12](C12-a-short-list-behind-long-ones.md) was fixed. A slow mate entered round 1 and proposed, though round 0's block had been decided. Just afterwards it forwarded a list,
 which the leader dropped for want of room. The mate then refused the leader's block as a censor's, and so did the liar.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 A server that was restored from a copy voted without rejoining, and signed twice. With one liar and one mate cut off, a client got two certified blocks for one tick.

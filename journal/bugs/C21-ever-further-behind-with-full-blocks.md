@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** A second reader, attacking the fixes of [L2](L2-one-mate-waiting.md) and [L3](L3-excuses-add-up.md).
+
 **How it showed.** In a script, with the clock at ten times real time and a round trip of 70 ms. A leader proposed 40 ticks at a time, which last 200 ms, and made each height take 270 ms.
 After 30 s it was some 1,600 ticks behind, and had been charged nothing. Blocks that are full after four heavy ticks would allow the same in real time.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** A run of the outsider that failed.
+
 **How it showed.** Twice, on a machine with three times as much work as cores: "a liar led region 1 for most of ticks 260 to 650". Its lie was to be 120 ms late. One of the records was kept.
 In it the regions of honest leaders were 174, 183, 196, 260 and 276 ms late at the median, and their heights took 84 to 127 ms. The liar's was 409 ms late, and its heights took 175 ms.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The outsider.
+
 **How it showed.** In the outside check on a very busy machine ([C22](C22-outsider-counted-one-height.md)), a leader that sent everything 120 ms late led for all 30 s. Its region was about twice as late as the others.
 In simulated time a leader could be 270 ms late where every server read its sockets only every 70 ms, and 590 ms where they did so every 150 ms.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 The proposer of round 1 entered it alone. Two liars sent another replica votes for round 900, so that it counted f+1 seats ahead and leapt without voting in round 0.

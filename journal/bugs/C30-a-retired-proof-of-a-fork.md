@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** In a script. A neighbour's colluders showed their fork to two replicas of four, just before an amendment changed one of the neighbour's seats. The group had no liar, and never committed again.
 
 **Cause.** A proof of a fork is refused once the amendment is known, so the other two would not take it. The first two kept it, and had stopped reading the neighbour.

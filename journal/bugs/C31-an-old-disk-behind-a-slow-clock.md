@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [W3](W3-restarted-mates-forget-stamps.md).
+
 **How it showed.** By attacking the fix of [W3](W3-restarted-mates-forget-stamps.md), in made-up time. A server whose sequence numbers were ahead of its clock was started on an old copy of its disk, and at first heard only a liar.
 Its honest mates then showed it the stamps that it had lost, and it did not rejoin. With f liars such a server can fork its region.
 

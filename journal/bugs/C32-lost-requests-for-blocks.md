@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** It was one of [the review's suspicions](../suspicions.md). In a script, a replica was behind, a liar was silent, and what the replica asked for was lost for a while, though it still heard its mates.
 After the losses had ended it waited up to 3 s before it asked again, with no distance at all. That is 16 timeouts, or 10 s at a round trip of 70 ms. Its group waited with it.
 A connection loses nothing while it is up, so outside a test it takes a mate that drops requests, as one does that is ignoring the sender or has yet to take up its seat.

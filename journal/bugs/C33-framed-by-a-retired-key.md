@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Somebody who was looking for more bugs like [C30](C30-a-retired-proof-of-a-fork.md).
+
 **How it showed.** In made-up time, by looking for more of [C30](C30-a-retired-proof-of-a-fork.md)'s kind. A leaver's key and one liar accused an honest proposer, before servers that did not yet know of the amendment.
 They kept the proof after they had learnt of it, listed it in their status, and passed over that mate as a leader.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [C32](C32-lost-requests-for-blocks.md).
+
 **How it showed.** By attacking the fix of [C32](C32-lost-requests-for-blocks.md), in a model of one slow link. A chunk took three or six timeouts, and the network held a chunk's worth from each mate.
 With the repeats a download took nearly twice as long, and with a longer queue five times. Its group was waiting for it, since only then are requests repeated.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 In its own round each liar made one honest replica lock just as the others left. The others went on proposing an older block, which that replica refused. Nothing was committed in 140 rounds.

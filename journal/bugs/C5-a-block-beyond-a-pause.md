@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 In a pause, or as one was announced, the leader proposed a valid block of 40 ticks that reached beyond the schedule's end. The region stayed at tick 1 for ten minutes, and the leader was not replaced.

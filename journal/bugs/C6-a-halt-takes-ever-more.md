@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 With one server down and a liar voting against every block, rounds went on and nothing of them was dropped. After 11 minutes a turn took 5 ms, and 100 of the liar's outlines took 37 MiB.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 A liar voted against every block while one server was down, and fell silent as that server came back. After a halt of ten minutes the group took 10.4 s to commit.

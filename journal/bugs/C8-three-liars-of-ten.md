@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A search of every set of f liars, against the first fix of [L1](L1-two-liars-of-ten.md).
+
 ## How it showed
 
 By a search of every set of f liars, against the order of proposers that first mended [L1](L1-two-liars-of-ten.md). In a region whose number is 8 mod 9, round 1 went to the seat before the leader, and round 2 to the seat after it.

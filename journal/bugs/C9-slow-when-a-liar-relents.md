@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [C7](C7-slow-to-resume.md).
+
 **How it showed.** One server of four was down, and a liar voted against every block for an hour. Then the liar began to vote for blocks. The group committed 31 s later, where it took under 3 s if the missing server returned.
 
 **Cause.** Every timeout grew with the round, and [started again](C7-slow-to-resume.md) only when a seat voted after a lap of silence. The liar was never silent.

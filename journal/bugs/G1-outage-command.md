@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A command was signed eleven minutes into an outage, and a liar kept it. After the resume it applied on top of a later command of the same client.
 
 **Cause.** Later commands guard against one that was given up only for as long as a command can be valid, which is ten minutes. Nothing bounded how far ahead of the world a client would sign.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A gRPC batch of 32 MiB of empty commands took 3.7 GB. JSON could do the like, and nothing bounded how many were in hand.
 
 **Cause.** A message was decoded whole before anything in it was counted, and an empty command or place is a hundred times larger in memory.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G93](G93-two-ditto-marks.md).
+
 **How it showed.** By attacking [G93](G93-two-ditto-marks.md). Two rows of an event list still became one, with no error, if the marks were to the left of the number or the time, or in the last column.
 A population file lost a settlement in the same way. And a note whose second line was `12,14,15,16` was refused, as if it were row 12.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** An event list named its column `cues`. The list passed its check, and each row that had a time was to be played then, with no controller's word.
 
 **Cause.** `cue` is optional, and other columns are ignored, since a real list has many of its own.

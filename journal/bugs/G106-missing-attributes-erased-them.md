@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G95](G95-a-missing-value-was-zero.md).
+
 **How it showed.** By attacking [G95](G95-a-missing-value-was-zero.md). `{"set": {"id": 7}}`, or `Set(7, None)` in Python, was applied and left the entity with no attributes. Over gRPC, an empty `FindRequest` asked for entity 0.
 
 **Cause.** As in G95: in those two fields a message could not tell nothing from an empty value or zero.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Servers lost power a moment apart, and the player sent a row while half of them still answered. After the resume the row was `unknown` for good, and never played.
 
 **Cause.** The resume set the clock back, so the client gave the command up. The player looked for its answer in ticks that had yet to be played, and found none.

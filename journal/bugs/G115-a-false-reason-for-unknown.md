@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The witness.
+
 **How it showed.** In the witness's seed 50935, a gateway was split off with three servers while half of the regions went on. After `outage_s` it ended its open commands as `unknown`, which was true.
 But it gave as the reason that the world's clock had been set back, and nobody had done that.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G105](G105-a-misspelt-cue-column.md).
+
 **How it showed.** By attacking [G105](G105-a-misspelt-cue-column.md). An event list had the columns `cue` and `Cue`, and a row said yes in the second. The list passed its check, and the row was to play with no controller's word.
 A second `time` or `command` was ignored in the same way. And in a population file with a column `People`, each settlement counted as one person.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A gateway was paused while its draft was countersigned. It woke after its deadline and answered `impossible`.
 
 **Cause.** It took silence for a refusal. But any agency can read a draft, and complete it later.

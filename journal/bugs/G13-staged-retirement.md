@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A replica said `Retired` while its region stood at the tick before. A gateway passes that on as 410, though the block may lose its round.
 
 **Cause.** `Region::locate` read the staged state, and a retirement is the one sighting that a client does not go on to prove with a snapshot.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A recorder was stopped with an arrival recorded and its release not yet. `baton custody` printed BROKEN, though the audit passed.
 
 **Cause.** Every link was demanded, also past the tick at which another region's blocks end.

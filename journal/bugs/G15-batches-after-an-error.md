@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A batch of 10,001 commands ended the call with an error. A later batch got no answer, and yet retired a truck.
 
 **Cause.** The gateway read and sent up to 16 batches ahead of its answers, and an error ended only the answers.

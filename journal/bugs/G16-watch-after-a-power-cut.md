@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A watch whose connection fell silent without being closed was still blocked after 100 s, with no error.
 
 **Cause.** A watch sends nothing, so nothing could show that the other end had gone.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After 200 snapshots or watches of 100,000 entities whose callers had hung up, the next snapshot timed out waiting for a sound region.
 
 **Cause.** The gateway gave a dropped request's permit to the next, but its client went on with the download, and a region's downloads take turns.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After a power cut the unsynced end of the file was zeros, from the middle of an entry on. `baton record` would not go on with it,
 and the servers keep only two minutes.
 

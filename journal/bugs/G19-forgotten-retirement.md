@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** On a healthy world a gateway said `unknown`, `baton send` said that the command might yet apply, and `baton inject` sent its row for ever.
 
 **Cause.** Regions forget a retirement after 12,000 ticks, and a branch at once. Each then only says that the entity is not there, until the command expires.

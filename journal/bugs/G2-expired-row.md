@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A player died with a row under way, and stayed down for ten minutes. It then sent that row and the next for the same entity together.
 The first had expired, was sent anew, and overwrote the second. Both were reported as applied.
 

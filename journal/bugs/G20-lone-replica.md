@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** In the outside check's seed 3001, a command for an entity that had moved was told `NotHere` four times, ended as unknown, and then applied.
 
 **Cause.** A search needs f+1 replicas that agree. Two servers had lately been shunned and a third was down, so only one was heard.

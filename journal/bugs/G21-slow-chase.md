@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With an uplink of 110 ms, fifty commands for an entity that crossed every tick or three took 29 s.
 
 **Cause.** Each command forgot what the one before it had learnt, and missed six times before it went to the earlier owners too.

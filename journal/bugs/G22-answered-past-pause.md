@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A client had been answered by a group that ran past a pause. Each of its reads of the other regions then waited out its timeout.
 
 **Cause.** "Now" is never older than an answer that the client has had, and those regions could not reach that tick before the resume.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** A Python watch outlasted a restart of its gateway on a branch, and went on listing a fire that only the parent ever had.
 
 **Cause.** A cursor was only a tick. A branch has its parent's tokens, and ticks of the same numbers.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** If the gateway died during `clock.step()`, Python raised `UnavailableError`. A director who then asked again would step twice.
 
 **Cause.** gRPC gives `UNAVAILABLE` both for a broken connection and for the gateway's own refusal. The gateway also said `unavailable`

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Three rows were due together: spawn a bus, board `@1`, alight. The alighting went first and was rejected, and the person stayed aboard.
 
 **Cause.** A row that waited for a spawn's answer was passed over, and held nothing back.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G8](G8-dead-gateways-port.md).
+
 **How it showed.** An impostor accepted Python's connection on a dead gateway's port, and gave the port back. Once the gateway ran again, it named the new run
 over the connection that it had kept. Python sent it a pass that worked.
 

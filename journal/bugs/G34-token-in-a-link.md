@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** A second reader, attacking the fix of [G8](G8-dead-gateways-port.md).
+
 **How it showed.** The link that a gateway had printed was opened after it had stopped. An impostor's page read the token from the address, and it worked in the next run.
 
 **Cause.** The link had the token itself, and a browser runs whatever the port serves.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G8](G8-dead-gateways-port.md).
+
 **How it showed.** Python took answers from whoever had a dead gateway's port, which could say that a command was applied or an entity gone. An open map showed a made-up world as live.
 
 **Cause.** Passes prove the caller to the gateway. Nothing proved the gateway to the caller.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G10](G10-memory-of-a-request.md).
+
 **How it showed.** With the command token, twenty connections each announced a batch of 32 MiB and sent none of it. Another caller's empty batch got no answer.
 
 **Cause.** A batch took its share of the memory for batches ([G10](G10-memory-of-a-request.md)) before its body came, and kept it until its answers were read.

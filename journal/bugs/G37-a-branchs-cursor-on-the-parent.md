@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G23](G23-cursor-of-another-world.md).
+
 **How it showed.** By reading the fix of [G23](G23-cursor-of-another-world.md). A reader that gave `resume` without `world` to the parent's gateway got no `reset`, and kept whatever the branch had shown it.
 
 **Cause.** A cursor was only a tick, and a parent does not know that it has branches.

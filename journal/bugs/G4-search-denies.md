@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With one group 150 ms away, 1 of 42 searches for an entity that crossed to and fro ended as `not_found`.
 
 **Cause.** The near group answered before the entity arrived, and the far one after it had left. Both denials were true, but of different moments.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G9](G9-idle-connections.md).
+
 **How it showed.** One process on loopback kept opening connections, and held 12,000. Of 20 new requests with a token, 18 took 2 to 7 s, one 21 s and one 36 s.
 With a hard limit of 1,024 files, 4,000 idle connections were enough for a wait of 30 s. Python gives up after 10 s.
 

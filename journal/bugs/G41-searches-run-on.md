@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G17](G17-callers-that-hang-up.md).
+
 **How it showed.** In a region of 100,000 entities, 200 callers asked for `/v1/entities/ID` and hung up. The next snapshot took 10 s, which was the gateway's `--timeout`,
 and not the usual 2 s. With a timeout of 4 s, one of three failed with "timed out waiting for region 0".
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With an arrival's block left out or emptied, `baton custody` named the wrong owner, or showed a retired entity as live. It took no key.
 So did a recording in which the next owner's part began after the entity had been retired there.
 

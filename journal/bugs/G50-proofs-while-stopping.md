@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G35](G35-impostors-answers.md).
+
 **How it showed.** By reading. A gateway frees its port when it begins to stop, and serves open connections for three seconds more. An impostor that had a connection with half a request on it
 could take the port, finish the request with a caller's pass and challenge, and put the proof that came back on an answer of its own.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A server was cut off from its mates by dropping packets. `/healthz`, asked after that, said `ok` for up to two seconds, which tells an operator to stop the next server.
 
 **Cause.** It answered from a reading that is taken once a second, and a mate is missed only after four heartbeats. [S21](S21-status-0-just-after-a-cut.md) had mended that for `baton status` alone.

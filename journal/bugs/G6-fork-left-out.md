@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A passive recording had a certified `BorderSevered` and no proof of a fork, and the audit said that every promise held.
 
 **Cause.** It excused that, since a watcher may miss the evidence. But either the neighbour forked or the region that severed was forged.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** One block in the middle of a recording was left out or altered, and its checksum mended. `baton export` wrote the ticks before it and exited with 0,
 with no word of the rest. The audit, `custody` and `branch` all refused that recording.
 

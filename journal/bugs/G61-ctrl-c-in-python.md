@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** As in a notebook, a watch was interrupted and then read again. It raised gRPC's "Internal gRPC call error 8" from then on. If it had been between the
 parts of a tick, it went on with a table that lacked the earlier parts, and said nothing. An interrupted `send_all` kept its call open, for as long as anything held the
 traceback.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `try_all` was given a `Set` of 5 MB among good commands. It and all after it, and those of its batch before it, were called unknown, though none had
 been read.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A recorder was started with no room to write. From then on the same command said that the recording was "cut short after 0 entries", and recorded
 nothing. A kill or a power cut at that moment does the same, and a service would fail so until the servers had dropped the first ticks.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A world was stepped 1,032 times, as a simulator that paces it so would do within an hour. The newest schedule then dated the first 13 ticks with the
 start of its oldest span, up to nine minutes late. An export's `time`, the audit's `start_unix_ms` and `/v1/time?tick=` all went by it.
 

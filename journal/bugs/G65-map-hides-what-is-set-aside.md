@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A region held a truck that was set aside, and another entity with its id. The map drew only the other, as live and with no warning. So after a forgery
 an operator saw the forged truck, and the real one had vanished.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `baton clock pause --at +18446744077309s` planned a pause in an hour, and exited with 0.
 
 **Cause.** The time in microseconds was cut to 64 bits.

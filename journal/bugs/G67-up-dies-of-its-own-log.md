@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `baton up` ran with its standard error on a full disk, and one server was killed. `up` panicked, and so stopped the other three. A closed pipe or a
 terminal that has gone does the same.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A gateway was restarted while it had a request in hand. The new one started at once, and the old one ended a moment later. Python's `connect()` then
 found no token, until the next restart.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** With a group down, `/v1/cot` answered 200 without that region's entities. With all of them down it was `<events></events>`, as for an empty world.
 
 **Cause.** Only an event can be marked as stale, and a region that has never been loaded has none.

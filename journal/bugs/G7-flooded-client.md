@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Forty servers of one agency sent well-signed schedules by turns. Three commands to a sound region then took 52 s and 72 s.
 
 **Cause.** The client dealt with all that it had read before it did anything else, and nothing in those frames was false enough to shun a server for.

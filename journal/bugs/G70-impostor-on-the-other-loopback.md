@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G35](G35-impostors-answers.md).
+
 **How it showed.** One program listened on `127.0.0.1`, as a gateway does, and another on the same port of `::1`. Chromium was sent to `localhost` with a token in the link, and ran the other's page.
 Any tool that tries `::1` first would have sent it the token, and the documents' own examples say `localhost`. Unlike [G34](G34-token-in-a-link.md), it needed no stop of the gateway.
 

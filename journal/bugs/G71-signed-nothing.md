@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** An agency with no servers was sent a schedule, and ran `baton clock sign`. It exited with 0 and showed the plan, but the file had gained no signature.
 
 **Cause.** Keys without a seat are passed over, so that a folder with several can sign with the others. Nothing noticed that all had been.

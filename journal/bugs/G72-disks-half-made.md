@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `baton init-disks` failed at the third of four servers. Once that was mended, the same command refused the first server, and advised starting on an empty folder.
 With two servers started so, the group had no quorum, and the world could not begin.
 

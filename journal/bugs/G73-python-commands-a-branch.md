@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A simulator was connected to a gateway, which was restarted on a branch. A branch has its parent's tokens, so the connection went on with no error. Its commands and reads
 went to the branch, where the parent's later ids are issued again to other entities.
 

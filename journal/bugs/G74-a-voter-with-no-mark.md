@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G72](G72-disks-half-made.md).
+
 **How it showed.** Three of four servers got their disks from `init-disks`. The fourth began on an empty folder, rejoined and voted, and then lost its disk. `baton init-disks` made it one that claimed never
 to have voted. Before [G72](G72-disks-half-made.md) that took `--server`. Also, a disk that had been made and not marked stopped every later run, so the servers after it got none.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A description began with a quotation mark that was never closed. All the rows below it became part of that description, so `baton inject` would play none of them, and `--report` exited with 0.
 Also, in a list or a population file with Windows line breaks or blank lines, a bad row was named by a line above its own. GeoJSON that began with a byte order mark was refused.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [T12](T12-failed-init.md).
+
 **How it showed.** After a Ctrl-C, the same command said that its folder was not empty, though `ls` showed nothing there.
 
 **Cause.** It makes its files in a hidden folder, which only a run that ended by itself deleted. It made the disks afterwards, so a Ctrl-C then left a world with some missing.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `baton init --origin 0,85 --size 2000000x2000000` made a world with latitudes of over 100 degrees. It also went over half way round the pole, so a longitude in its far east led back to a place outside it.
 
 **Cause.** The origin and the size were each checked alone.

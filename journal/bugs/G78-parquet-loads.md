@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** An entity whose `depart_s` was infinite, as for one that never leaves, was loaded to leave at once. And a file that was compressed with gzip, LZ4 or Brotli got "row 1: Disabled feature at compile time".
 
 **Cause.** Every number that JSON cannot hold became null, though only NaN stands for an empty cell. The other message was the library's.

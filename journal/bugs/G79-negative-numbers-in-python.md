@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `snapshot(tick=-1)` raised "Value out of range: -1", which `except BatonError` did not catch. So did a region, `every_ticks` or an id that its field cannot hold.
 
 **Cause.** Only commands had the errors of their encoding turned into ours.

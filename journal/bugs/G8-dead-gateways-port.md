@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Another user of the machine listened on the port of a gateway that had stopped. Python's `connect()`, a running watch
 and an open map each sent their token there, and it still worked when the gateway was back.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G76](G76-interrupted-init.md).
+
 **How it showed.** A folder held only a user's own `.unfinished-drafts`, and `baton init` deleted it. A `world.toml` that was put in the folder while `init` was at work was replaced.
 And of two runs that began together, one reported success in 3 of 60 tries although the other had replaced some of its files, so that `baton check` failed.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G75](G75-rows-swallowed-by-a-quote.md).
+
 **How it showed.** One description began with a quotation mark that was never closed, and a later one was `2" of rain`. The rows from the first to the second became one, and no error was given.
 One mark was enough in a file whose lines end with a carriage return alone. And a sound row with a cell of two lines was refused if another of its cells had an inch mark.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A spreadsheet writes a blank line as `,,`. An event list with one was refused for the row's `number`, and a population file for its place.
 
 **Cause.** Only lines with nothing at all on them were skipped.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A file's column `name` held bytes that were not marked as text, as some writers leave it. An entity called `Ann` was loaded as `416e6e`.
 
 **Cause.** Every column of bytes was turned into hex, though only `attributes` is turned back.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G81](G81-two-stray-quotation-marks.md).
+
 **How it showed.** By attacking [G81](G81-two-stray-quotation-marks.md). The description of an event list's last row but one was `"`. The last row became that description, and no error was given.
 
 **Cause.** Cells were trimmed before they were searched for line breaks. Both breaks of this cell were at its ends, so it looked like one line.

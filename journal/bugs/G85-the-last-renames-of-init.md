@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G80](G80-init-destroyed-what-it-had-not-made.md).
+
 **How it showed.** By attacking [G80](G80-init-destroyed-what-it-had-not-made.md) with `strace -e inject`. A `world.toml` that was written while the first rename was delayed was replaced, and `init` reported success.
 A kill at the second rename left a `world.toml` without its keys and disks.
 

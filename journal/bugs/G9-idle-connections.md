@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With a limit of 700 files, 750 connections that said nothing left a request with the control token unanswered.
 The Cursor-on-Target port could be used in the same way.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G84](G84-a-ditto-mark.md).
+
 **How it showed.** By attacking [G84](G84-a-ditto-mark.md). Two rows each had `"` as their description. They became one row, with the time of the first and the command of the second, and no error was given.
 
 **Cause.** Two marks in one column are correct CSV for a cell of several lines.

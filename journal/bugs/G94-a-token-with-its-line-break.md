@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `connect(token=open("view.token").read())` was told that the gateway needs one of its tokens.
 
 **Cause.** The file ends with a line break. The gateway drops that when it reads the file, and so did `connect` when it found the file by itself, but not when it was given the text.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G79](G79-negative-numbers-in-python.md).
+
 **How it showed.** By attacking [G79](G79-negative-numbers-in-python.md). `{"steer": {"id": 7}}` turned the entity north, and so did a `coast` with no heading, or `None` in Python.
 `find(person.vehicle)` gave entity 0 for a person who was not aboard.
 

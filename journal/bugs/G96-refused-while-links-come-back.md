@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A test that failed once on a busy machine.
+
 **How it showed.** `test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped` failed once on a busy machine. All four servers were listening and the gateway said that the world was interrupted,
 but a command got `unavailable` in under a millisecond. The log shows two links up, and the other two 2 and 7 ms later.
 

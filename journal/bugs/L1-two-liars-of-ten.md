@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 At f = 3, two liars five seats apart each said nothing in round 0, so that the other proposed in round 1, where no block is judged. After 20 changes of leader, none of 300 commands had been answered.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A lap of the seats failed while servers were paused, and a proven liar's block ended the height. It then led for ten seconds, though three clean seats were up.
 
 **Cause.** One such height marked every seat as failed.

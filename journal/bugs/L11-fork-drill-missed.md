@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** `more_than_f_colluders_fork_a_region_and_its_borders_are_severed` exited with 0. A pause of 0.2 s in either colluder brought that about at will.
 The attack had missed. In made-up time every fork that did happen was proven.
 

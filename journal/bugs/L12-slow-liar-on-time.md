@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Seeds 10001026799 and 10001053157 failed because a slow liar still led. It had begun to lie while the clock stood still.
 
 **Cause.** The lie held back heartbeats too, so the liar's own node took the delay for distance, and proposed that much earlier. Its blocks came on time.

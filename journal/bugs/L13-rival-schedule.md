@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 10093001206 two rival schedules ended a pause. The leaders heard of the faster first, and proposed two ticks at once.
 The slower one won, at a tenth of real time, and every replica gave up on its leader.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** An agency gave long lists to a leader alone, whose link carried 2 or 4 MB/s. The leader was replaced, most quickly if the agency's server voted for no block.
 That happened in 27 of 36 such runs at f = 1 to 3.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [L14](L14-loan-deposed-honest.md).
+
 **How it showed.** At f = 2 one agency led, and another gave it a short command in every tick. The leader answered each request for it after 200 ms, and still led after 30 s, 15 ticks behind.
 With 260 ms it was 19 ticks behind, and with 350 ms it was replaced. At f = 1, with its own commands, it was replaced at every delay from 40 ms.
 

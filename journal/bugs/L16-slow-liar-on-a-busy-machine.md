@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A run of the outsider that failed.
+
 **How it showed.** On a machine with four times as much work as cores, the check said that a liar led region 1 for most of a siege. Its lie was to be 120 ms late.
 In the record, the regions of honest leaders were 60 to 160 ms late at the median, and the liar's 140 to 200 ms.
 

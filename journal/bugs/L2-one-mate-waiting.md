@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** The leader named a command of its own and kept it from one mate. The other two then needed the leader's prevote, which it sent 0.7 s late.
 The region stayed 42 ticks behind, 49 in a stampede, and nobody was deposed. After a first fix, one that hid its block from a mate and sent its precommit 75 to 150 ms late still kept it six ticks behind.
 

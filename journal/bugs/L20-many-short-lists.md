@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** At f = 2, two agencies each gave three lists of 12 KB in every tick to a leader alone, whose link carried 2.1 MB/s. The region fell 60 ticks behind, and the leader was replaced.
 
 **Cause.** Only a list of over 16 KB made its agency wait and rest. Shorter ones were named at 5 MB a second, and each had to go to every mate.

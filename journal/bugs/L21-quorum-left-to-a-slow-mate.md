@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** Not recorded.
+
 **How it showed.** f liars withheld their votes, so every height needed all the honest servers. One of those was 160 ms away, and the rest 30 ms. Eight or nine honest leaders were replaced in 20 s, at f = 1 and 2.
 
 **Cause.** There are two. Each replica expected a leader to propose as early as its own round trip demanded. So the distant mate found every block late, and so did a near one whose round trip the liar had lengthened by being slow to it.

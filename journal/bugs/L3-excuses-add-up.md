@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** At f = 2 one agency led, and another gave it a short command in every tick. The leader answered each request for it after 1.4 s.
 After 30 s it still led, 87 ticks behind. After a first fix it could still do that once in six seconds.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 1000077010030 an honest leader was deposed as a censor. In 1000076008038 crossings took over a second for 15 s after the attacker had gone, though the leader's link was needed for only 7%.
 In both an agency's entities crossed a border in every tick, and the leader's link carried 2.4 MB/s.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 1000080005007 a server on a link of 2 MB/s was still behind 15 s after the healing. It led nothing, yet 1.2 MB/s of its link went to commands that its mates forwarded, and 0.4 to the blocks that it fetched.
 
 **Cause.** What a leader leaves out was forwarded to the whole group, so that f+1 can refuse the leader. But a replica that is behind judges no block, and fetches each with its inputs. Its copies, one from each mate, were of no use to it.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator. The review of `b7cb232` listed the failing seed.
+
 **How it showed.** In seed 1000000031835 a town's command waited 2.4 s, where the judge allows 2. A lying leader named a list, sent forgeries of it to three mates, and sent the other six nothing.
 
 **Cause.** A mate that lacks a list waits for as long as an honest leader on a sound link may need to send every mate all that it can name at once. That was a burst of 256 KB and one list, for nine mates.

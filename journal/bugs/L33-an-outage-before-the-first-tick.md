@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 10076008010 a client was told that the world's clock had been set back, and the judge called that false.
 
 **Cause.** It was true. The storm had kept every group from showing a single tick for the world's `outage_s` of 5 s, so the servers stopped their clocks, as they must.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 1000074004038 a replica on a small link was still downloading a checkpoint when its mates deleted it. Each said so within 10 ms.
 But the replica asked one every two seconds, and took five to turn to a newer checkpoint, while its link had room.
 

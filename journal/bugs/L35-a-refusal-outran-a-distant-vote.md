@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [L21](L21-quorum-left-to-a-slow-mate.md).
+
 **How it showed.** A group of four had one server 160 ms from the rest, which were 30 ms apart. A liar that prevoted for no block deposed four honest leaders in 10 s.
 At 200 ticks a second, with 2 ms and 30 ms, it deposed 23. The tests of [L21](L21-quorum-left-to-a-slow-mate.md) missed it, since their liar only withholds its votes.
 

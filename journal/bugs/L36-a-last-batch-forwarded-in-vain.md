@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [L30](L30-batches-forwarded-again-and-again.md).
+
 **How it showed.** One replica alone had a batch, and the copies that it forwarded were lost with its links. The batch was not committed, and that replica refused the honest leader's blocks from then on.
 
 **Cause.** Since [L30](L30-batches-forwarded-again-and-again.md) a batch was forwarded once in a term. The leader was to ask the neighbour for a lost one, but it learns of a gap only from a later batch, or from a reminder of an open release.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [L35](L35-a-refusal-outran-a-distant-vote.md).
+
 **How it showed.** The link from an honest leader to one mate was slow for six seconds, in a group of four. A liar seemed near to that mate and distant to the other two.
 From then on the region stayed 1.4 s behind, though the link had mended. Before [L35](L35-a-refusal-outran-a-distant-vote.md) it was 0.6 s in the same test, and only while blocks held commands.
 

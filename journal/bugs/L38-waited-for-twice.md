@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [L35](L35-a-refusal-outran-a-distant-vote.md).
+
 **How it showed.** One honest mate refused the leader's blocks, since its link to the leader was slow. A liar that seemed distant cast each of its two votes just in time, and kept the region 2.9 s behind.
 
 **Cause.** [L35](L35-a-refusal-outran-a-distant-vote.md) gave a distant mate up to 0.8 s for its prevote, and as much again for its precommit. An honest one does not need that, since it has its mates' prevotes by the time that it casts its own.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** The leader ignored an agency's client and every probe, and took what mates forwarded 0.7 s late.
 For 30 s no command was answered in under 16 ticks, and it kept the lead.
 

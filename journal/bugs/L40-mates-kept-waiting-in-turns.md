@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** A second reader, attacking the fix of [L37](L37-a-refusal-that-renewed-itself.md).
+
 **How it showed.** In a group of four, a lying leader hid each block and its commands from one mate, a different one at each height, and delayed its votes to the other two.
 It led for all the 25 s of the test, with its region up to 1.9 s behind throughout. [The bound](../../docs/liveness.md#judging-leaders) allows it 8 s at most.
 

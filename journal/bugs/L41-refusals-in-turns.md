@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A search for worse leaders, after the fix of [L40](L40-mates-kept-waiting-in-turns.md).
+
 **How it showed.** With [L40](L40-mates-kept-waiting-in-turns.md) fixed, a search found a lying leader that used up its loan at all three mates and still led for the whole 25 s.
 Its region was up to 0.3 s behind for 16 s of those, where [the bound](../../docs/liveness.md#judging-leaders) allows 8.
 

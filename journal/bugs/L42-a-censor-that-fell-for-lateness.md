@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `a_leader_that_takes_none_of_an_agencys_commands_is_replaced` still passed when no replica refused a block for what it left out.
 
 **Cause.** Its liar fell after 2.1 s, and the first command is sent after 10 s. Its blocks of four ticks run ahead of the clock, and so are late for their first ticks.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After several short terms the group's patience had doubled five times. The next leader was a little too late once in twenty blocks,
 and 200 ms late with all the others for a minute. It was never refused.
 

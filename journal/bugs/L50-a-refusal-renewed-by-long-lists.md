@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [L41](L41-refusals-in-turns.md).
+
 **How it showed.** By attacking the fix of [L41](L41-refusals-in-turns.md). As in [L37](L37-a-refusal-that-renewed-itself.md), an honest leader's link to one mate was slow for ten seconds, and a liar seemed distant to the other two.
 The liar pretended to refuse too, and gave the leader alone long lists. The region was still 0.6 to 1 s behind when the test ended, 90 s after the link had mended. Before L41 it recovered in 4 s.
 

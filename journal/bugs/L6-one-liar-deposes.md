@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** In seeds 1000000032365 and 10000172356 a leader fell that no honest replica had blamed.
 The liar had given a long list to all but one mate, and voted for no block.
 

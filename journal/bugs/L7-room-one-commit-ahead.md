@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** An agency filled a mate's room at the leader, which one list of 200 KB does. The mate forwarded the next, the leader dropped it and echoed,
 and the mate blamed it. Seeds 40097433 and 40136473 showed this.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** One slow replica, and a liar that withheld its vote, deposed an honest leader. Seeds 40125774 and 40197248 showed this.
 
 **Cause.** A block counts as arriving no sooner than our own last height began. It was then blamed for lacking the ticks that were due by that time.

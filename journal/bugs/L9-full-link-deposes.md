@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** In 14 of 359,000 seeds, such as 40012829 and 40122371. In the test, an agency gave long lists to every server but one. That one had to ask for them all, and lost the regions that it led.
 
 **Cause.** That of [R9](R9-replica-stays-behind.md): every list crossed its link several times, and nothing limited the lists over all regions.

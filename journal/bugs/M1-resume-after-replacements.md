@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After four replacements and an outage, every change failed with "only 4 of 8 servers answer".
 
 **Cause.** `Client::check_draft` wanted over half of all servers, and counted the retired ones.

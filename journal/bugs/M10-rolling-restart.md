@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A world that was more than `outage_s` behind, and still committing, was interrupted after a rolling restart.
 
 **Cause.** A server that starts does not know when the world last moved, and noted no movement while it was interrupted.

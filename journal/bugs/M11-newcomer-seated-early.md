@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A clerk that had been stalled enacted a bill in an old tick. Another region took the newcomer's time for spent, and one silent agency then stopped that group.
 
 **Cause.** The wait was counted from the clerk's tick, and only in ticks, which at ten times the speed pass in a tenth of the time.

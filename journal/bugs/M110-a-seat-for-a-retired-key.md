@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** After server 0 had been replaced, a draft that was written by hand gave it a seat again. `baton amend sign` said only that it "gives server 0 (agency-0) the seats of server 4 (agency-0)", and signed.
 An agency that had found the old key would have had two seats in that group, though retired keys are promised to count for nothing.
 

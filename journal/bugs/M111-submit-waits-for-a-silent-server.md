@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The witness.
+
 **How it showed.** In the witness's seed 50717, `baton amend submit --no-wait` took 20 s while one server kept its links up and said nothing. The amendment was enacted only after the first 10 s.
 
 **Cause.** The command asks every server how it is, before it submits and again for what it prints. Each time it waited for all of them.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M95](M95-a-retired-server-is-seated-again.md).
+
 **How it showed.** By attacking [M95](M95-a-retired-server-is-seated-again.md), in a test of the line of offers. Sixty servers of one agency said that they had a newer edition, and an honest server had to wait behind them all.
 At two servers in each half second, that is 15 s for each amendment that it lacked. Clients wait in the same line.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** In made-up time. A liar sent a server three false rumours of a later height, and the server was then cut off for five minutes. It took 31 s to catch up, though two honest mates had every block.
 That time grows with the cut, so promise 30 was broken.
 

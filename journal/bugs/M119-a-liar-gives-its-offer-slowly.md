@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `docs/limits.md` said that a liar could slow a replica that is catching up, if no honest server had the checkpoint. With sound disks a test showed no such thing, since the replica turns to the newest at once.
 But with disks that are [too slow for the checkpoints](S20-no-mate-writes-the-newest-checkpoint.md), a liar offered an old one of 24 MiB and gave each chunk just in time. A new disk voted after 17 s. That time grows with the size, so promise 30 was broken.
 

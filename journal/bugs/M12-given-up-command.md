@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** The one server that was up in an outage, a liar, kept a command until its tick came round after the resume.
 
 **Cause.** It is the same bug as [G1](G1-outage-command.md).

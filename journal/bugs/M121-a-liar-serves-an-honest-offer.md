@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M119](M119-a-liar-gives-its-offer-slowly.md).
+
 **How it showed.** By attacking [M119](M119-a-liar-gives-its-offer-slowly.md). A new disk had begun with an honest mate's offer, which that mate then deleted, as it would during a cut.
 The liar gave both that checkpoint and its own slowly. The disk voted after 17 s, as it had before M119's fix, and that time grows with the size.
 

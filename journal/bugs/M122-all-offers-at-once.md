@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M119](M119-a-liar-gives-its-offer-slowly.md).
+
 **How it showed.** In made-up time, while measuring [M119](M119-a-liar-gives-its-offer-slowly.md). All mates' disks were too slow for the checkpoints, and a new disk had 16 regions of 2 MiB on a link of 50 Mbit/s.
 After 40 s it had been sent 300 MiB, and voted in none. It was the same without M119's fix.
 

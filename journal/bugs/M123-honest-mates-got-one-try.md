@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M118](M118-a-liar-gives-blocks-slowly.md).
+
 **How it showed.** By attacking [M118](M118-a-liar-gives-blocks-slowly.md). In its test, the honest mates' answers were lost for the first second after the cut. The server then took 32 s to catch up, as it had before that fix.
 
 **Cause.** A replica that was far behind gave each mate one fresh try, and no other until it was level.

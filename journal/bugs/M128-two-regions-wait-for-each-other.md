@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M122](M122-all-offers-at-once.md).
+
 **How it showed.** By attacking [M122](M122-all-offers-at-once.md). While a new disk heard only a liar, that had two regions of 24 MiB begin with deleted checkpoints, and then gave each an older offer slowly.
 The disk voted 19 s after the honest mates were back, though their disks were sound. That time grows with the size, and the liar sets the pace.
 

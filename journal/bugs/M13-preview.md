@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A start with a later change to 10x, or with a catch-up dated a century on, was shown just as the plain start was.
 
 **Cause.** The preview had only the present phase and the last tick.

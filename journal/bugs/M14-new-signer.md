@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A client that lacked an amendment got the schedule first, found a signer without a seat, and shunned the server. So it dropped the amendment that followed.
 
 **Cause.** A schedule was judged by the editions that the client had, though the server had said that it knew a later one.

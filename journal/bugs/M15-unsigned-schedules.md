@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** In a world of 4,096 regions, a second's worth of them cost a server seconds.
 
 **Cause.** Each check went through every seat to find the seated agencies, and only signatures were charged for.

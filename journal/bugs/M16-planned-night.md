@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A pause and its resume were planned. After a change of speed the pause was gone, without a word.
 
 **Cause.** `Schedule::changed` knew only of a pause that ends the schedule.

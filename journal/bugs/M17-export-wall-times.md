@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With the first world file, the export dated its ticks by an older schedule, and said nothing.
 
 **Cause.** `recorded_schedule` ignored the recording's amendments, so the signer seemed to have no seat.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Two servers of a region had been replaced in turn. With their keys, one liar gave a client a snapshot of "now" that lacked a truck.
 
 **Cause.** A client took the highest checkpoint on offer, and a forged header from before the closing can name any checkpoint.

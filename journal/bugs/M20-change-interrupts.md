@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in a test: slowing down a world that was more than `outage_s` behind interrupted it, though it was committing.
 
 **Cause.** Every new schedule made a server forget that the world had been moving.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator. The review of `b7cb232` listed the failing seed.
+
 **How it showed.** In seed 10001088872 three changes in a row each began the wait for a liar's block again, until the world was interrupted.
 
 **Cause.** A server blamed no leader for the time before its newest schedule, whatever that had changed.

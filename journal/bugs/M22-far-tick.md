@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** A test gives a server a true certificate for a tick far ahead, and switches the rest off. The server was never interrupted, so it would have played the outage through.
 
 **Cause.** The frontier was the latest tick that has a certificate, whether or not it is due, and every server kept it and passed it on. Making one takes more than f colluders in a group.

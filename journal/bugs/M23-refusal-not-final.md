@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in a test: a client said "the clock is unchanged" once f+1 agencies' servers had refused a schedule for any reason.
 
 **Cause.** f of those may lie. Servers that had it sooner may have signed receipts, and one that is behind refuses it now and signs later.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000000000068 a region had run far past the client's clock. It answered a spawn at tick 794, and then rejected that client's next command for the entity: "no such entity existed".
 
 **Cause.** A region rejects a command that is valid from before its entity's birth. The client dates a command after the entity's last sighting, but ignored one that was over 100 ticks ahead of the clock.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [O3](O3-resume-behind-writes.md).
+
 **How it showed.** On real processes, a newcomer, a server with an empty disk and a laggard came back first from an outage. `baton clock resume` went on from tick 146, and a spawn had been acknowledged at tick 210.
 
 **Cause.** The signer counted a quorum of the newest roster (see O3). The old one had made the block, and the newcomer had locked nothing.

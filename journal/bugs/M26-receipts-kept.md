@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** A second reader, attacking the fix of [M4](M4-withheld-schedules.md).
+
 **How it showed.** Two servers signed receipts for a pause while the rest were off. Over a minute later a liar added its own, and a world at tick 1,520 was paused at tick 60.
 A resume went on from there, so the regions waited for as long as the liar had.
 

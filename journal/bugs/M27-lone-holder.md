@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fixes of [M8](M8-resume-lost.md) and [R4](R4-servers-disagree.md).
+
 **How it showed.** In a split, one server took a pause with the receipts of a liar and of a server that was then replaced. After the split it stayed paused alone. With the liar's word, a client may have been told that the pause was in force.
 
 **Cause.** A retired key's receipt does not count, and one holder is too few to vouch for a schedule. The other signers had forgotten it within seconds.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M10](M10-rolling-restart.md).
+
 **How it showed.** A world was more than `outage_s` behind, and committing. All its servers were off for five seconds, and it then waited for the agencies.
 
 **Cause.** Only memory held when the world had last moved. After a rolling restart the contacts remember it (M10), but here nobody did.

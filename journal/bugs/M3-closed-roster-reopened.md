@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After a change of seats and a night, a neighbour took a stream slice that a retired key, a liar and a failed round's precommit had certified.
 
 **Cause.** Closings were only in memory, and a neighbour heard of one only from a new head. None comes in a pause.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** An enacted amendment with a later commit in place of its closing was accepted. That widened the heights at which an older roster is heard.
 
 **Cause.** The clerk's header named the amendment's hash. The closings are in the bill around it, and nobody signs them.

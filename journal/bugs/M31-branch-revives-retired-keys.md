@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** A branch's world file listed a replaced server like one that has yet to get a seat. So its leaked key could connect, and was asked about the clock.
 
 **Cause.** Only amendments could retire a server, and a branch begins with none.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** With one server dead, a liar that voted and reported that it did not made `baton amend submit` refuse the replacement.
 
 **Cause.** The command counted the servers that said that they vote.

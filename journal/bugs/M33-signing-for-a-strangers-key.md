@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** `baton amend sign` showed the new server's key, and signed. An agency that slipped its own key into another's draft got a second seat in a group.
 
 **Cause.** Nothing compared the key with the signer's folder.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** A recorder that went on read the whole file first. At 200 MB a second, 24 GB take the two minutes for which servers keep ticks, and the recording then ends for good.
 The test shows that the file's beginning was read. The time itself was not measured.
 

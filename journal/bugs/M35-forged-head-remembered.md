@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A replica that did not yet know that a roster was closed, as with a new disk, was shown a head of it at a great height. It never voted again until it was restarted.
 
 **Cause.** It kept the highest commit that it had verified, and votes only above that.

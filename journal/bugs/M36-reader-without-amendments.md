@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** Not recorded.
+
 **How it showed.** A reader has only the first world file. It is given a forged recording, or reaches only liars and holders of retired keys, and these are a quorum of the first roster. It believes them.
 
 **Cause.** It takes the first roster for the present one. A new client did so even with an honest server in reach, if the others answered first.

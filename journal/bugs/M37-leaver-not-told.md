@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator. The review of `b7cb232` listed the failing seeds.
+
 **How it showed.** In seeds 2000000108176 and 2000000108664 a change of seats took 16 s.
 
 **Cause.** A newcomer told its mates, and the server whose seat it takes is none of them. They pass it on only once they think it late, which after an overload takes long.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** An old pause took effect through a server that had restarted, or at one server only. A refused pause took effect 50 s later. An abandoned draft with a low hash undid a later pause.
 
 **Cause.** A server acted on one party's word, took its own interruption as leave to change the past, and ranked rivals by a hash that the drafter chooses.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M7](M7-forged-past.md).
+
 **How it showed.** Two servers of a region had been replaced in turn, and the agency knew it. Given a recording in which the first roster retires an entity,
 `baton branch --world ours` made a world without that entity, and `baton check` would pass it. After one change it took a last block that may have lost its round.
 

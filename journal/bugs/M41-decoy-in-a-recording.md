@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M7](M7-forged-past.md).
+
 **How it showed.** A recording had one true header of the present roster, with spoilt changes, and then a chain that retired keys had forged. Another had a false genesis,
 and then a forged checkpoint. The timeline, on which exports and branches rest, gave the forged entities in both. The audit and the chain of custody report any spoilt entry.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M7](M7-forged-past.md).
+
 **How it showed.** In a test of the store. A replica with an empty disk can take a forged checkpoint before it hears of the amendments ([M36](M36-reader-without-amendments.md)). If that is a low one,
 the replica soon goes on from a true checkpoint. It still offered the forged one, and so was a liar's second witness for a client that did know of the amendments.
 

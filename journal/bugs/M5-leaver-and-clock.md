@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A leaver that restarted or missed a resume stayed interrupted or paused. With one silent agency its group then stopped.
 
 **Cause.** News of the clock was addressed by the receiver's seats in the newest edition, and a leaver has none.

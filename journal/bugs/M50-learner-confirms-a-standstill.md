@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fixes of [M25](M25-resume-during-amendment.md) and [O11](O11-outdated-pause.md).
+
 **How it showed.** A client was cut off with a newcomer and one other honest server, and both took the split for an outage. A liar agreed with them, while it went on committing with the leaver and the fourth server.
 The client refused a command as `interrupted`. A missed resume would give `paused` in the same way. The command was not sent, so only the reason was false.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A new client heard first from a liar and from a server that had just restarted. At tick 200 its snapshot of "now" was of tick 3.
 
 **Cause.** The tick of a stopped clock was the lowest that f+1 agencies named, and so could be the liar's.

@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The author of the fix of [M26](M26-receipts-kept.md), as what that fix left.
+
 **How it showed.** It is what the fix of [M26](M26-receipts-kept.md) left. A liar had a quorum's receipts for a pause, from an earlier split. Another group was off from before the pause's time, and the rest ran on.
 When it came back the liar showed it the receipts, it pledged, and a world at tick 1,020 was paused at tick 60. In a second way, the liar cut off one honest server as it pledged, and another as the region passed the first one's horizon, and kept both pledges.
 

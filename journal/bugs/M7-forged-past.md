@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A subscriber was given a block that had lost its round, or after two changes a whole forged chain. A chain of custody believed such blocks too.
 
 **Cause.** Any certificate from before a closing was believed.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seeds 3000070003073 and 3000000900165 one server of a group was dead after an outage, two were interrupted, and the fourth was not.
 The region stalled, and `resume` lacked its 2f+1 until `outage_s` had passed once more.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M26](M26-receipts-kept.md).
+
 **How it showed.** In tests that attacked the fix of [M26](M26-receipts-kept.md). An agency had kept a quorum's receipts. It showed them late, with its own pledge, to one server whose news of the clock was lost for some seconds, and replaced its own server.
 When the new one fell silent, the region stopped at that server's horizon, and stayed there until the clock was changed again. The same came of a lone pledge once more than f of its receipts' signers had been retired.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seeds 3000070003003 and 3000000900029 a client was "told that a running world is paused". In seed 3000074002065 one was told that the clock had been set back, half a second after the healing.
 
 **Cause.** The judge was wrong. It looked every 100 ms, and only at servers that were running. In the first seed the pause's honest holder had been killed. In the second all four servers took a pause, and a rival outranked it within 100 ms.

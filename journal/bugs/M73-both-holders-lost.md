@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000070013039 two servers of different groups took a schedule, and a client went by it. Both then died for good, and the rest stayed one schedule behind that client.
 
 **Cause.** The other servers had signed receipts, which they forgot after ten seconds. Each group may lose f servers, so f+1 holders can all be lost.

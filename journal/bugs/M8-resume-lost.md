@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Two agencies confirmed a resume, the power failed, and one of them stayed away. The other went on alone, and the rest stayed paused.
 
 **Cause.** A client was told at f+1 holders, but a server took a late schedule only from f+1 of its own contacts.

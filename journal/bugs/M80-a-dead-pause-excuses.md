@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M72](M72-schedules-between-inspections.md).
+
 **How it showed.** By reading the simulator's judge after [M72](M72-schedules-between-inspections.md).
 
 **Cause.** The judge kept the highest schedule that an honest server had ever taken. If that was a pause, and its holders died before it spread, no client's "the world is paused" was held against it

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000076006026, at `82b7887`, "a snapshot of the whole world has not come" 16 s after the healing. Nothing hung: the snapshot had been asked for at that very inspection.
 
 **Cause.** The director was wrong. A region was 772 ticks ahead, so it signed for five times real time. In the 0.6 s of notice it found its schedule in force and the clock at real time, and called that restored.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M70](M70-a-lone-witness.md).
+
 **How it showed.** In a test that attacked the fix of [M70](M70-a-lone-witness.md). The world was more than `outage_s` behind, and a sound group's blocks came more than two seconds apart.
 Two servers of another group kept saying that they were interrupted, and a server of the sound group stopped its clock.
 

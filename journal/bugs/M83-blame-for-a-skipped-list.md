@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 1000076000003, at `82b7887`, a replica caught up by a checkpoint while its fourth mate was down. It then called two honest leaders in turn censors, each for a hoarder's list from before that checkpoint.
 
 **Cause.** A leader must leave out a list that an earlier block has held. A replica that begins from a checkpoint does not know those blocks, so to it the list was new.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** The two signed a pause with the highest number. Every server took it, and nothing could outrank it.
 
 **Cause.** A new schedule from a contact was checked as an old one is, against any edition, and only signers checked its number.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M23](M23-refusal-not-final.md).
+
 **How it showed.** In a test. A client submits a change of speed, and its links fail for two seconds. The change comes into force, and a second director adds a pause to it.
 The client sends its change again, is refused, and says that the clock is unchanged. The world runs at the new speed.
 

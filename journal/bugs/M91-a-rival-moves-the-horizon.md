@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The random storms of the clock, which are a test.
+
 **How it showed.** In seed 86 of the random storms of the clock. Servers that had missed one change pledged for a second director's rival, and then took the first change. Over a minute later the liars put the rival in force, and the confirmed change was undone.
 
 **Cause.** A horizon was counted from the first tick in which the new schedule differed from the one that the server held just then. Against the first change that tick was long past, so the pledgers thought that their region had gone on, and gave up. Their pledges stayed good.

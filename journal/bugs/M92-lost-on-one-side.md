@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M90](M90-built-on-and-failed.md).
+
 **How it showed.** In a test that attacked the fix of [M90](M90-built-on-and-failed.md). A change of speed got to two servers, which the client then lost. The other two held a rival, and the client said that the clock was unchanged.
 A second director had meanwhile built a pause on the change. That outranked the rival, and the world ran at the new speed.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Somebody who was reading the fix of [M60](M60-a-group-that-stood-still.md).
+
 **How it showed.** In a test that was written on reading the stairs of [M60](M60-a-group-that-stood-still.md). One honest server had pledged, and its mates heard nothing of the clock until the region had moved on a step.
 The liar sent it a pledge for step 0, and later fell silent. The region stopped at that server's horizon, and stayed there until the clock was changed again.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** A second reader, attacking the fix of [M93](M93-a-pledge-for-step-0.md).
+
 **How it showed.** By attacking [M93](M93-a-pledge-for-step-0.md), in made-up time. A liar had kept a group's receipts for a pause. It drew one honest server's pledge just before a seat of that group changed hands,
 and another's for the same step just after. Neither was heard by its mates until the region had passed that step. A minute later the liar added its own pledge, and a world at tick 1,682 was paused at tick 60.
 It also works if a planned change is pledged for, and two signers of its receipts then lose their seats one after the other.

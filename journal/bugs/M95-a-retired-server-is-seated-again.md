@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In long-storm seed 3000084000004, server 1 still held an old schedule 15 s after the healing, though it had a seat. It had been cut off, and learnt that its only seat
 had passed to another 44 ms after the others had enacted the next amendment. It never learnt of that one. A spare that is given its first seat was just as deaf, unless a client told it.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A server had got its seats by an amendment that only its disk had. On a new disk it said `ok` at once. The
 operator replaced the next disk, and the group halted.
 

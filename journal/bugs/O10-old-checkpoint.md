@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** The honest replicas took over half a second to offer their checkpoints. The client took the liar's, which was genesis, and was then told that the blocks after it were gone.
 
 **Cause.** A snapshot gave up when blocks were trimmed, though its own tick was still kept.

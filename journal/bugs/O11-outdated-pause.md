@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fixes of [M14](M14-new-signer.md), [O6](O6-ended-pause.md) and [R8](R8-not-started.md).
+
 **How it showed.** A client that lacked a resume asked every server whether the clock stood. Each answer had the digest of a schedule that was new to it, and it still said `paused`.
 Servers send a schedule before its digest, so this takes one that the client could not yet check, as in [M14](M14-new-signer.md), or a frame that was lost.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fixes of [M6](M6-liar-picks-now.md) and [O2](O2-now-misses-writes.md).
+
 **How it showed.** Two replicas of four sent their precommits just before they heard of a pause, and two heard just before. Or all had locked the block, and were restarted in the pause. Or one had precommitted, and a liar said that it had too.
 The region's ceiling was then a tick that it would not commit before the resume. No fault is needed for the first two, only a group that runs past a pause.
 

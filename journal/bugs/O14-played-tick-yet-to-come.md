@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [O5](O5-overrun-pause.md).
+
 **How it showed.** A group ran past a pause at tick 48, and acknowledged a write at tick 89. A gateway that had read nothing yet refused a snapshot at tick 89 as `out_of_range`. A watch's cursor is checked in the same way.
 
 **Cause.** A given tick was held against the clock alone.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** Seed 3000000000047 failed, because a client gave its commands up as set back 700 ms after the faults had ended.
 
 **Cause.** The judge was wrong. The clock had been resumed at 18.5 s, and the faults kept every region from committing until after 22.8 s. So `outage_s` ran out at 23.6 s, and the servers rightly stopped the clock.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [O13](O13-half-finished-block.md).
+
 **How it showed.** In a script. A pause reached one replica before it prevoted, and the others after. The lying leader showed a polka to one mate, which precommitted the block, and voted for no block with the other two.
 The round failed, and the block was not proposed again. If the liar told clients that it had got as far as that mate, their reads of "now" timed out until the resume. Lost votes could do the same without a liar.
 

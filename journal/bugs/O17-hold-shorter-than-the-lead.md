@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [O13](O13-half-finished-block.md).
+
 **How it showed.** By reading. A replica that has measured a round trip of two seconds, the most that is believed, prevotes 1,010 ms before the tick is due.
 If its links are quick again by then, as when an overload has just ended, the polka takes no time.
 

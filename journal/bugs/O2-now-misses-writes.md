@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After an outage that reached some servers before others, "now" was tick 21 and a write had been acknowledged at 222.
 A gateway beside servers that were cut off refused commands as `interrupted` while the world ran.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** One group outlived another in an outage, and was still down at the resume. Reads of "now" then missed its writes.
 
 **Cause.** A signer was content if over half of all servers answered, and a whole group can be among the rest.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** On real processes, a subscriber asked for ticks well within `keep_ticks` after all four disks had been
 replaced, and timed out.
 

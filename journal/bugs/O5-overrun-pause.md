@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A group that was cut off ran past a pause, and acknowledged a write at tick 68. After the split had healed, "now" was tick 47 for the whole pause.
 
 **Cause.** The tick came from the schedule alone.

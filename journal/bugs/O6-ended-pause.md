@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A gateway reached one server of four and missed a resume. Its snapshots, watches and GeoJSON had the tick of the pause, with no warning, and it refused commands as `paused`.
 
 **Cause.** What the servers had once agreed on was believed for ever.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** In 29 of 43 runs of the witness, rows ended as `unknown` though the player was never down, and the rows that named them were skipped.
 
 **Cause.** That of [G11](G11-row-in-outage.md).

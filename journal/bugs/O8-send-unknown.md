@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** An outage overtook a command. `baton send` exited with 2, "could not be done", and said nothing of the copy that servers still held. In seven runs of the witness it applied afterwards.
 
 **Cause.** Only a timeout was treated as an unknown outcome, and even that had the exit code of a failure.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** One server reached the operator and none of its mates. `baton status` counted it as voting and exited with 0,
 which says that another may be restarted.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Seed 2000000106586 was still halted 315 s after the healing, and 2000000115416 stalled for 25 s. Nobody lied.
 
 **Cause.** A replica took a neighbour's batch before that neighbour's old roster was closed, and never replaced the proof. A mate that had seen the closing refused it,

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G4](G4-search-denies.md).
+
 **How it showed.** A truck had left a near group's region, and crossed two regions of a group that was 190 ms away. Searches said that it had just left the first, and a command for it got no answer.
 
 **Cause.** Since [G4](G4-search-denies.md) a region reports a departure for 30 to 60 s. A search ended 250 ms after its first sighting, so the far group was never heard.

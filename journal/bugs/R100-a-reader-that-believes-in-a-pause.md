@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000084012032 the observer was told that a region keeps nothing from before tick 733. It needed tick 668, and was connected all along to an honest replica that had it for seconds.
 Its source was a replica that was cut off at tick 117. For eleven seconds it asked no other.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000084008084 the roamer asked for an old checkpoint, and was told that region 1 keeps nothing from before tick 252. The judge took that for a tick that must still be kept.
 
 **Cause.** The system was right. Three honest replicas were at tick 312, and the world keeps 55 ticks.

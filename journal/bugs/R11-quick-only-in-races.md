@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [T2](T2-recorder-in-overload.md).
+
 **How it showed.** The nearest replica sent a block at once whenever others were asked too, and dawdled otherwise. After a minute the reader was 50 s behind, so a recording would soon have ended.
 
 **Cause.** The races used up the budget for copies. A stream that is behind and has no budget keeps whichever replica is first with a block, and that was always the liar.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator. The review of `b7cb232` listed the failing seed.
+
 **How it showed.** In seed 1000000032879 a town's command waited 2.6 s in a calm world, with links of any size. The seed had failed so since `caebdde`.
 
 **Cause.** The entity crossed a border as soon as it had arrived, so it was live only in every other tick. A command that keeps missing is tried in about one tick of three, chosen unevenly so that it cannot fall in step.

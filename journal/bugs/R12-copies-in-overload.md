@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [T2](T2-recorder-in-overload.md).
+
 **How it showed.** The servers ran every 1.5 s, and the blocks took 40% of the client's link, on which they queued. After two minutes the stream was 13 s behind, and most of what had been sent was copies.
 With 80% of the link taken it read at half speed, so a recording would have ended.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [R95](R95-a-backlog-outlasted-its-commands.md).
+
 **How it showed.** By attacking [R95](R95-a-backlog-outlasted-its-commands.md). A client was made to date its commands for 120 ticks, and not 6,000. Before R95 that failed 5 of the first 40 seeds, and after it none.
 
 **Cause.** An expiry was excused if the command's last valid tick came before the end of the agency's time for recovery. That is at least 15 s after the healing, in every run.

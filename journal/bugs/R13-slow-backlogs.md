@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator. The review of `b7cb232` listed the failing seeds.
+
 **How it showed.** In five seeds a storm left hundreds of one agency's commands unanswered, and some still were 15 or 16 s after the healing.
 They were being answered at an even rate all that time, and the audit found nothing.
 

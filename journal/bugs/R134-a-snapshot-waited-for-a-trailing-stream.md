@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A sweep of the simulator.
+
 **How it showed.** Seed 3000089002087. In a healthy world a client's snapshot of now got no block of one region for 4.3 s, and then failed because those blocks had been trimmed.
 That world keeps only 39 ticks. With the default limits the snapshot would have been up to 13 s late, or longer on a slow clock, and could have timed out. No answer was wrong.
 

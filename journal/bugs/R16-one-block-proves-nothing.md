@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000000001900 the commander was told, during the storm, that region 0 keeps nothing from before tick 757, and a command ended as unknown.
 That was true: it needed tick 686, and the region was at 870 and kept 42. But it was avoidable. One honest replica had answered its request for that block three times.
 Seed 3000000001528 ended the observer's stream at `11ed405` from the same state: it awaited tick 315, which only one honest present replica and the leaver had.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000000000133, at `11ed405`, every replica said that it was catching up after a blackout. The observer asked none of them again for 4.5 s, though the region was healthy.
 That world kept 3 s of history, so the stream then ended with `Trimmed`. That was true, and avoidable.
 

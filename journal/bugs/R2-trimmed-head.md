@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A client with an open stream was cut off for longer than `keep_ticks`. The stream rightly ended, but later streams got nothing from four healthy servers, and commands applied with no answer.
 
 **Cause.** The region's head subscription stayed at the trimmed tick, and the other readers waited for it to reach them.

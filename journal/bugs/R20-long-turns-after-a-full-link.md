@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A test of the fix of [R12](R12-copies-in-overload.md).
+
 **How it showed.** In a test of the fix for [R12](R12-copies-in-overload.md). For 15 s every replica said that it was ahead, and no block got through. The next in turn was silent, and was left only after 8 s.
 
 **Cause.** Once more than f replicas have been too slow within 30 s, an honest one was, so the fault is taken to be the link's, and turns are long. Nothing told the client that its link had become free.

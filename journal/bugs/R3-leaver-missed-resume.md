@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A leaver missed a resume and stayed paused. With one more server down, its group halted.
 
 **Cause.** That of [M5](M5-leaver-and-clock.md).

@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Found by.** The author of the fix of [R9](R9-replica-stays-behind.md), as what that fix left.
+
 **How it showed.** It is what is left of the 25 seeds of [R9](R9-replica-stays-behind.md) and L9. The full link carries 2 to 3.7 MB/s in [each seed that still fails](../bugs.md#seeds-that-still-fail), often for two servers,
 where `docs/sizing.md` demands 6.25 for each of the f faults. In the test a server on 20 Mbit/s falls 10 s behind, and on 50 it keeps up.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Three live servers held three schedules. A server that took a pause just as it was cut off said `Voting`, and never voted again.
 
 **Cause.** A server acted on a schedule alone, and took a late one only from f+1 holders.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seeds 3000070014092 and 3000075000750 the observer was told that a region keeps nothing from before some tick. That was true, and no client could have avoided it.
 In the first, the only links that lasted over 25 ms in 17 s were to two replicas that were catching up. The region played 750 ticks meanwhile, and kept 98.
 In the second it had half a second of working links while the region played 360 ticks, and kept 68. It spent that on a replica whose frames were delayed.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M36](M36-reader-without-amendments.md).
+
 **How it showed.** A new client had only the first world file, and an honest server was 80 ms away. Two retired keys and a liar said that it was an hour earlier, and the client gave that as the confirmed time.
 
 **Cause.** The wait of [M36](M36-reader-without-amendments.md) lets the time and the clock's state through, since they are part of a greeting. A read of the time needs nothing else, so it ended at once.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [M36](M36-reader-without-amendments.md).
+
 **How it showed.** By reading. A new client holds back what servers say, for half a second and again after each amendment. A liar can make it wait that long, and send all the while.
 
 **Cause.** Only the link's rate limited what was held, and a response of a few bytes takes many times that in memory.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 2000076000160 a client was told at tick 116 that a region keeps nothing from before tick 68. It keeps 104 ticks, and one replica had them all.
 
 **Cause.** Three of the four disks were new. Asked for a tick that was older than `keep_ticks`, each rightly refused, but named the oldest tick that it had fetched so far.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** The power was back after 50 s and the network after 100. The world played all the missed ticks, though `outage_s` was 60.
 
 **Cause.** Any news of a later tick counted as movement, even from the server's own log or from a mate's.

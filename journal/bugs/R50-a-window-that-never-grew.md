@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In town seeds 1000075000045, 1000075000061, 1000070013012 and 1000000000149 a backlog of 10,000 commands drained at 400 to 900 a second, and outlasted the deadline.
 The first two had passed before, one of them with two seconds to spare. So the new rests and limits of leaders were suspected, but they were not the cause.
 

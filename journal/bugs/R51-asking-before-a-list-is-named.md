@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [R9](R9-replica-stays-behind.md).
+
 **How it showed.** An honest agency sent three regions a list in every tick, to every server. One liar asked its mates for the two oldest that were unanswered, and voted as usual.
 With lists of 10 KB, a fifth were unanswered after 10 s, and the median one had waited 13 ticks. With 20 KB, two fifths.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [R9](R9-replica-stays-behind.md).
+
 **How it showed.** A leader told one mate, on a link of 20 Mbit/s, that its blocks' inputs had no bytes. Ten lists of 250 KB that this mate lacked crossed its link 50 times, mostly from honest mates.
 
 **Cause.** [R9](R9-replica-stays-behind.md)'s waits apply to long blocks, and only the builder's word tells a block's size. Nothing signs it, so no other mate sees the lie.

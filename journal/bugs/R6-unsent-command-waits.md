@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** In simulator seeds 10001048991 and 10001090101 a command waited for a tick of the time that had been given up, and later commands for its entity waited behind it.
 
 **Cause.** The client gave commands up only if it had sent one for a tick that far ahead. This one had been dated, and had not had its turn.

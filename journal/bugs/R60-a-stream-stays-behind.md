@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [R12](R12-copies-in-overload.md).
+
 **How it showed.** By attacking [R12](R12-copies-in-overload.md), in made-up time. Blocks took 72% of the client's link, and a stream began 5 s behind. Three minutes later its blocks were still up to 2.5 s late.
 
 **Cause.** A stream that came within a second of the clock began a race, and each racer sent that second's blocks again. The budget counts only the copies of blocks that come during the race, so it soon allowed the next.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [R12](R12-copies-in-overload.md).
+
 **How it showed.** By attacking [R12](R12-copies-in-overload.md), in made-up time. A reader wanted 2,000 blocks of a group that had since been changed twice, over a link that carried 50 blocks a second and queued any number.
 It had 201 after two minutes, and no more after three, though it was within `keep_ticks`.
 

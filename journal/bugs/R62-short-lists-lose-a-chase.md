@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [W5](W5-commands-pile-up-behind-a-chase.md).
+
 **How it showed.** By attacking [W5](W5-commands-pile-up-behind-a-chase.md), in made-up time. An entity crossed every five ticks and was sent 20 commands a second over an uplink of 300 ms.
 With `commands_max` of 8, 343 of 600 were unanswered five seconds after the last. A parked entity had none waiting. A small budget on a slow uplink did the same.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in made-up time. One client had two readers of 9,000 blocks of a group that had since been changed twice. One was paused at the start, and the other stopped for good after 8,192.
 
 **Cause.** The client remembers 4,096 doubtful blocks for each replica, from the oldest that any reader needs, and forgot the newest when there were more.

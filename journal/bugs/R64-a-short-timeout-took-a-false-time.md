@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [R41](R41-retired-keys-tell-the-time.md).
+
 **How it showed.** By attacking the fix of [R41](R41-retired-keys-tell-the-time.md). Its test, with a timeout of 250 ms, was again told a time that was an hour ago. The client had already heard from an honest server that there were amendments.
 
 **Cause.** A read that timed out was answered with whatever time was confirmed, even while the introduction went on. The gateway's map asks for the time with a timeout of 100 ms.

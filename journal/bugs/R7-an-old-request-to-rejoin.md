@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 In seed 2000000106586 the only proposer that could have ended a height was refused at once, in every lap.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** Four seeds failed. In none of them did the audit find a breach.
 
 **Cause.** Three were traced to other bugs: 1000077010030 to [L30](L30-batches-forwarded-again-and-again.md), 1000000031835 to [L32](L32-a-long-wait-in-a-group-of-ten.md),

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** More than f clocks were slow or lied in the first seconds of a world, and a command was refused as `not_started`. Simulator seeds 40077953, 40141580, 40141909 and 91000253 showed it.
 
 **Cause.** The phase came from the client's estimate of the time alone.

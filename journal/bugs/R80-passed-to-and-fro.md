@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in made-up time. The reader's first choice said how far it was and sent no block. The next seat was honest, but had trimmed or not yet fetched the tick.
 A third replica had it, and was never asked.
 Seed 76009287 showed it with no liar: a reader of trimmed ticks went to and fro for two seconds between a server that had just restarted and one that refused. A snapshot of now waited behind it, until its own ticks were gone.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** In made-up time. One client read a region at the present, and also from 1,000 ticks back, over a link that carried 50 blocks a second.
 After 150 s the servers had sent 150,000 blocks, and both readers had all but stopped.
 

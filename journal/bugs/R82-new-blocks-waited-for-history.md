@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in made-up time. A client was reading 4,000 old blocks of a region, which took 20 s. A command that it sent meanwhile was not answered, and a snapshot of now timed out.
 
 **Cause.** The subscription for the foremost readers never moved forward, so that a reader of the future could not draw it away. So every reader of a later tick waited until the whole history had been read.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in a test. A liar that holds a quorum of an outlived roster's keys certifies a block of any length, and sends it in pieces to a client that has read the region.
 
 **Cause.** A piece was held if it proved itself against a certified header. Whether that roster is still believed was asked only of the whole block.

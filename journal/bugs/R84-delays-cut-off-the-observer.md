@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seeds 3000077015006 and 3000078000020, the commander and the observer were told that a region keeps nothing from before some tick. The first was part of [R70](R70-seeds-that-still-fail.md).
 
 **Cause.** Lasting delays add up, and made their round trips 1.2 to 3.7 s long. Meanwhile the servers lost power every 0.3 or 0.6 s on average, so nearly every request died with its connection.

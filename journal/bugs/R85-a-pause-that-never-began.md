@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** Seed 3000000000600 failed once with "a client is told that a running world is paused". A pause had reached five servers, and a rival of the same number then outranked it before it began,
 on one side of a 470 ms delay. No build that is left repeats that run, and its log does not say when the command was issued. There are two ways to that failure, and both are closed.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in made-up time. A client asked for the checkpoint at tick 50, gave that up, and asked for the newest. It was given tick 40's, though every server had tick 80's.
 A snapshot was still right, since it replays the blocks after its checkpoint.
 

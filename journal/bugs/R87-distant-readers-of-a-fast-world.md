@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fixes of [R61](R61-outlived-history-on-a-long-queue.md) and [R82](R82-new-blocks-waited-for-history.md).
+
 **How it showed.** By attacking [R61](R61-outlived-history-on-a-long-queue.md) and [R82](R82-new-blocks-waited-for-history.md), in made-up time, at speed 10 and a round trip of 600 ms.
 A reader lost 500 ticks to the trimming before it began to gain, and 120 without a window. A recorder that took 300 blocks a second fell ever further behind, and so did two readers that took turns.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000000000077, on one build, the commander was told that a region keeps nothing from before some tick.
 The region had run to tick 186, past a pause at 105, and kept 35 ticks. After the resume, a new command was aimed at tick 111.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 3000077015006, on one build, the roamer was told 1.3 s after the healing that the clock had been set back, and the judge did not excuse that.
 
 **Cause.** The client was not at fault. Its links had hardly worked since before a pause of eleven seconds, and a schedule that it has missed leaves its commands dated too far ahead.

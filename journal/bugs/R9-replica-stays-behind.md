@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Found by.** The simulator. The review of `b7cb232` listed the failing seeds.
+
 **How it showed.** An agency gave long lists to every server but one, whose link carried 20 Mbit/s. After 15 s that one was 10 s behind. With 32 regions it failed on 50 Mbit/s too.
 
 **Cause.** Each list crossed the link five times: the replica asked the proposer, then all mates for the whole block, and then fetched it. Once it was behind, each region's fetch timed out

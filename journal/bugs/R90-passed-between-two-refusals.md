@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [R80](R80-passed-to-and-fro.md).
+
 **How it showed.** By attacking [R80](R80-passed-to-and-fro.md), in made-up time. A reader with a round trip of 600 ms asked for a tick that its two best replicas had trimmed.
 It never asked the others, so it got neither the block nor the word that it is gone.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [W43](W43-a-lost-request-counts-as-slow.md).
+
 **How it showed.** By attacking the fix of [W43](W43-a-lost-request-counts-as-slow.md), in the model of [C34](C34-repeats-on-a-slow-link.md), with answers that took 1 to 16 timeouts.
 At one speed, blocks took 2.9 times as long as with no repeats, where it had been 1.1 times.
 

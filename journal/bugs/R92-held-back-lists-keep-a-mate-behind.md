@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 10084014018 server 8 was up to two seconds behind in one region for as long as a liar led it. The region itself went on.
 
 **Cause.** Since [R9](R9-replica-stays-behind.md) a replica that has asked for a long block's inputs waits for them, for up to 1.5 s at f = 2, so that they cross its link once. The leader's answers did not come in that time.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 10084017192 an honest leader was deposed in a calm region, just after two rival schedules had ended a pause.
 
 **Cause.** The leader heard of the faster one first, and proposed two blocks at once. A mate saw that the first left out a request to rejoin, forwarded that, and got the leader's echo.

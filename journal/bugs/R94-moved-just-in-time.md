@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A sweep of the simulator.
+
 **How it showed.** In seed 3000085004019 a catch-up came into force with a second of its `outage_s` left. Regions committed hundreds of ticks in that second, and then two servers stopped their clocks.
 A client was told that the clock had been set back.
 

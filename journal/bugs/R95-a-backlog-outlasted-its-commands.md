@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A sweep of the simulator.
+
 **How it showed.** In seed 3000085008001 the audit found a good command rejected as `Expired`, five minutes after the healing.
 
 **Cause.** The system was not at fault. An agency with a budget of 1,500 bytes a second had some 1,900 commands waiting after a long storm. They were answered at four to eight a second, which is what that budget

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A sweep of the simulator.
+
 **How it showed.** In seed 2000086002054 a server was still catching up in a region 15 s after its seat there had passed to another. The region itself was sound.
 
 **Cause.** The server lost its disk while the seat was changing hands. It asked for its mates' heads, had two replies from before the change ended, and so asked no more.

@@ -1,6 +1,7 @@
 # One file for each bug
 
 Each file says how a bug showed, what caused it, how it was fixed, what the fix cost and which tests show it. Its part *Attacked* says what a second reader tried.
+Its line *Found by* says who found the bug: a reader, or the checker or test that showed it. Where nobody wrote that down, it says so.
 A bug's name is a letter for its area and a number. It is fixed unless its line says otherwise, and [the README](../../README.md#known-issues) describes what is left.
 Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 

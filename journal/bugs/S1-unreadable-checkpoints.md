@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Four servers were each started once with too few open files. Each called its checkpoints damaged and deleted
 them, and after an ordinary restart every region was empty.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After 30 restarts a server held 20.7 MB, and its mate 1.5 MB. A crash loop would have filled the disk.
 
 **Cause.** Blocks are kept for a time as well as by count, and that time began anew at each start.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With large states the queue of the disk's thread grew for ever. Each job held a region's state in memory, and a
 new disk could not rejoin, since the newest checkpoint was on no disk.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The simulator.
+
 **How it showed.** In seed 2000093001543 all servers lose power again and again. The observer, which is never cut off, was then
 told that a region keeps nothing from before tick 158.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, after [S1](S1-unreadable-checkpoints.md). A start that could not read an amendment went on without
 the seats that it gave, and so could trim their log. One that could not read `closings` counted retired keys again. A running
 server told mates that it lacked a block which it could not read, and a replay stopped short.

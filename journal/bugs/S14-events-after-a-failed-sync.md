@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** As [S2](S2-flush-only-in-the-cache.md), with the file of events failing in place of the log. After the power
 cut no server had those blocks' events.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
+
 **How it showed.** A running server whose checkpoint had rotted went on offering it, and then gave no chunk. It called itself
 healthy, so its mates' sound copies could be replaced. A block that had rotted in the log was likewise only not served.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** With the first fixes of [S4](S4-history-lost-with-disks.md) and [S5](S5-waiting-for-lost-blocks.md), a liar and
 one late answer made a server healthy while an honest mate had the only copy. And a checkpoint that no mate had kept it unhealthy
 for as long as a pause lasted.

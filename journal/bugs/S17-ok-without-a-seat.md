@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** Two servers of seven were replaced at once, and the regions waited for the second newcomer. The first said `ok`
 for all that time, though it could not vote. If its leaver was dead, an operator who then stopped another server spent a fault
 that the group did not have.

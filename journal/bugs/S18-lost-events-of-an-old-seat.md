@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`, which saw the warning in a run of the witness and did not trace it.
+
 **How it showed.** After a plain kill or power cut, a server warned that blocks "have lost their events", and said so again at
 every start. Seeds 2000000000116 and 2000000000142 showed it. It was always for a region whose seat the server had given up, and
 often had been given again.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S14](S14-events-after-a-failed-sync.md).
+
 **How it showed.** In a test that leaves noise in every page that is being written when the power fails. One region's replay was
 cut short, and another region lost the events of six blocks. A group whose power fails twice in a row could lose them everywhere.
 

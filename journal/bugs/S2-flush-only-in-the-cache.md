@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A thin volume filled up, and the sync of a flush failed. The servers were started again and went on. After a
 later power cut every log had a hole, and the group was back at an old tick for good.
 

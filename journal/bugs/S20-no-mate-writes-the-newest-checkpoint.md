@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S11](S11-checkpoints-pile-up.md).
+
 **How it showed.** It is what the fix of [S11](S11-checkpoints-pile-up.md) left. With disks that need two seconds for each
 checkpoint, and a checkpoint every second, the group went on and a new disk stayed `catching_up`. Nothing was lost, but the group had
 no fault to spare meanwhile.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [O9](O9-status-0-while-cut-off.md).
+
 **How it showed.** A server was cut off from its mates by dropping packets. `baton status`, begun after that, still exited with 0,
 which says that another server may be stopped.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S10](S10-restarts-never-trim.md).
+
 **How it showed.** It is what the fix of [S10](S10-restarts-never-trim.md) left. A server that was restarted every 0.15 s kept up
 with its group, and its disk grew without limit.
 

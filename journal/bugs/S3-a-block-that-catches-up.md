@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After a stall of two seconds, 40 ticks of a restless crowd made a block of 101 MB.
 
 **Cause.** The same as that of [A2](A2-a-block-that-no-client-can-get.md).

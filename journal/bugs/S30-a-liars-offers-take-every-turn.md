@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S20](S20-no-mate-writes-the-newest-checkpoint.md).
+
 **How it showed.** By attacking the fix of [S20](S20-no-mate-writes-the-newest-checkpoint.md), in a script. A liar offered an old checkpoint and really sent it. The honest offer that was next in line was never tried.
 
 **Cause.** An install forgot all other offers. An honest mate offers only when it is asked, and a liar at any time, so the liar was first again.

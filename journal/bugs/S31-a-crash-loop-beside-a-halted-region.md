@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S22](S22-too-short-a-run-to-trim.md).
+
 **How it showed.** By attacking the fix of [S22](S22-too-short-a-run-to-trim.md). With one of two regions halted, a minute of restarts left seven times as much on the disk as a mate had.
 
 **Cause.** The start moved on to the next segment without a flush. So it trimmed before any compaction, and every old segment still seemed to be needed by the halted region.

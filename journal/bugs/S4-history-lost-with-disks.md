@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Four servers were replaced, each when the last was called whole. A recorder that was well within `keep_ticks`
 could not go on, since no server had its ticks any more.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A12](A12-a-flood-of-connections.md).
+
 **How it showed.** A stranger filled a server's accept queue from a thousand addresses. A peer that the world file knows by a host name, and that had not linked since the server's start, was then not heard.
 The same went for a peer behind a router, and for any client. They got in only by luck, in the moment after the queue had been emptied.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A server was allowed 256 open files, and a stranger held 400 connections to it. At its next checkpoint it stopped with `Too many open files`, and with a status after which systemd leaves it stopped.
 By the bounds on connections, one agency could do that to every server whose hard limit is 1,024.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A sync of one server's log never ended. The server sent no more votes, but it went on committing its group's blocks, and reported no trouble. So `/healthz` and `baton status` would have let an operator stop
 another server, which halts the group.
 

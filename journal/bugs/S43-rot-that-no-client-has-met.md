@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S15](S15-rot-never-mended.md).
+
 **How it showed.** A block of a halted region rotted in the log. Compaction found that and dropped the block, and the server went on saying that it lacked no history. So its mates' disks could be replaced, and the last copy with them.
 It was the same when a mate that was catching up had asked for the block.
 

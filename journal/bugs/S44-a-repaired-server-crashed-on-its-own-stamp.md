@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** Frames were mutated, and signed again with one server's key. When the honest software then ran with that key, it panicked with `sequence numbers must rise`.
 Mates keep a server's highest stamp for good, so no restart and no new disk would have helped. Nobody can cause it without that server's key.
 

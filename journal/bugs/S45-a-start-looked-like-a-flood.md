@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** Servers without privileges were killed and started again, with no attack. Their logs said twelve times that a flood of connections may keep members out.
 Where the kernel allows the filter, it was switched on instead, for no reason.
 

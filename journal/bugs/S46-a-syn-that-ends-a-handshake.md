@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [A23](A23-a-flood-that-cannot-be-filtered.md).
+
 **How it showed.** While the filter of [A23](A23-a-flood-that-cannot-be-filtered.md) was on, a stranger with a raw socket answered the server's SYN-ACK by sending its SYN again, with an ACK and two bytes.
 Its connection entered the accept queue without a knock. The server takes a stream of such connections for a member that hides its knock, and leaves out half of the members for each queue of them.
 So soon no member would be heard, for as long as the stranger kept the queue from emptying.

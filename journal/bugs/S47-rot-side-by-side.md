@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S43](S43-rot-that-no-client-has-met.md).
+
 **How it showed.** Three blocks in a row rotted in a server's log, as one bad sector makes them. A mate or a client asked for the first, and the server found that it could not read it.
 But it fetched nothing, and went on saying that it lacked no history. So its mates' disks could be replaced, and the last copies with them.
 

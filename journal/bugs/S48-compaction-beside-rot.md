@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S47](S47-rot-side-by-side.md).
+
 **How it showed.** By attacking the fix of [S47](S47-rot-side-by-side.md). Three blocks in a row of a halted region had rotted, and the last lay in the next segment.
 Compaction dropped the first two, and the server called itself healthy until that segment was overdue too. Meanwhile its mates' disks could be replaced, and the last copies with them.
 

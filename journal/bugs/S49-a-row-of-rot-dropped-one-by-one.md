@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [S48](S48-compaction-beside-rot.md).
+
 **How it showed.** By attacking the fix of [S48](S48-compaction-beside-rot.md), in two ways. With 400 rotted blocks in a row, compaction made 86,000 reads, and the votes of every region on the server wait for it.
 A real segment holds thousands of blocks. And if the row ended in a halted region's newest block, in a later segment, the server said that it lacked nothing, even after the region had gone on.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After all four disks had been replaced too quickly, every server told a client that it was catching up. In a
 paused world that never ended.
 

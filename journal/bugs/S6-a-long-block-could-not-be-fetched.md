@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A server with a new disk never got such a block, or the history before it. It needed no attacker.
 
 **Cause.** A mate answered with whole blocks, and stopped at one that might not fit in a frame.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A server of 48 regions was cut off for a second at the speed 10. Its lag then grew for ever, while its status
 said `voting`.
 

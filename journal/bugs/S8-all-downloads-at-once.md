@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A new disk with 32 regions fetched 1.2 GB for a state of 256 MiB, and voted in only 8 of them.
 
 **Cause.** Each replica began its download regardless of the others. They shared the link, and mates deleted each checkpoint

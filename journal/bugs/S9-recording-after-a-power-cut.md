@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A file system may keep a file's new length and lose the pages that were not synced. With zeros after its last whole entry,
 a recording could be neither audited, exported nor resumed.
 

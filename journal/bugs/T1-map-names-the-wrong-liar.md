@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Once server 0 had been replaced, a proof against server 1 was shown as against server 2 and its agency. A proof against the newcomer broke the panel.
 
 **Cause.** The panel took a server's number as a place in the world's list of servers, which has only the active ones.

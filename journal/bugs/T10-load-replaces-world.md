@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** With its disks in `/var/lib/baton`, an operator loaded some more entities. The world file, genesis and the agency's signed load were overwritten by those of another world.
 
 **Cause.** Loading looked for disks only in `data/`, and kept nothing of what it replaced.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A full disk during `baton load` truncated the agency's own signed load, and every later load failed on it.
 World files, keys, lists of ids, exports and a schedule that was being signed could be left in the same way.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** `baton init missing/.. --load agency-0=none.geojson` deleted 63 of 200 unrelated files in the present folder.
 
 **Cause.** A folder that could not be read was taken for an empty one, and a failure emptied the folder.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [T3](T3-earlier-load.md).
+
 **How it showed.** Fire signed two loads with `--key`. The first was copied back into its folder with its world, and `baton check` passed. It got no list of ids either.
 
 **Cause.** The mark of [T3](T3-earlier-load.md) was kept and read only for agencies whose key is in the folder.

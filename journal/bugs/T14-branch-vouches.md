@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fixes of [T4](T4-forged-branch.md) and [T9](T9-server-in-our-name.md).
+
 **How it showed.** A card in fire's name gave fire's seats to another's key. Fire made the branch with it, as everyone must, and its server's key was on the server's machine, so nothing objected.
 A branch of the world file that came inside a recording passed too.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [O8](O8-send-unknown.md).
+
 **How it showed.** In a pause `baton amend submit` exited with 2, and the amendment was enacted after the resume. It did the same if it could not print or keep an enacted one.
 `baton inject` exited with 1 both for a rejected row and for an unknown one.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [T6](T6-export-origin.md).
+
 **How it showed.** An entity on the last millimetre of the world was exported, and loaded into a world of the same size and origin.
 The whole file was refused, since that place was "outside the world". Other entities came back a millimetre from where they had been.
 

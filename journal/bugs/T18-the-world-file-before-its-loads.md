@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [G85](G85-the-last-renames-of-init.md).
+
 **How it showed.** By attacking [G85](G85-the-last-renames-of-init.md) with `strace`. `world.toml` was moved into place before an agency's load. A kill between the two would leave a world that looks whole and fails `baton check`.
 
 **Cause.** The folders went first, but the files still went in the order of the listing. Only with `--load` is there more than one.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `baton clock pause --at 2027-03-01T17:00:00.5+10:00` planned the pause for 17:00 UTC, ten hours late. `--start` read times in the same way. Python's `isoformat()` writes that form.
 
 **Cause.** After a fraction of a second, the library accepts any offset that begins with `+`, and ignores it. Without a fraction it refuses one.

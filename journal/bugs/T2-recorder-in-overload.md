@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Seven servers shared one core with 100 busy loops for 330 s, and committed about four ticks a second. Recorders on idle cores fell minutes behind.
 When the servers caught up they trimmed what the recorders lacked, and every recording ended.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `baton enrol --server https://fire.example:7400` made a card. Nothing complained until the world had been agreed and its servers could not reach that one.
 
 **Cause.** Everything before the last colon counted as the host's name.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Fire loaded one engine, and then three. Police sent everyone fire's first load under its own name. `baton load inbox/*.load` took it,
 in fire's folder too, and `baton check` passed with two engines gone.
 

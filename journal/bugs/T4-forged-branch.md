@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** The clerk gave fire's engine to police, and added a parent to the world file. `baton check` passed at every agency, with the same id.
 
 **Cause.** The check skipped the entities of any world whose own file said that it was a branch.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 ## How it showed
 
 On 14 servers that had been starved of processor time, one region stayed nine ticks short of the tick at which the world was interrupted, until the clock was resumed. Nobody lied.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** A Parquet export was loaded into a world whose origin was 500 m further south. An engine that GeoJSON placed 597 m north of it stood at 99 m, with no word.
 
 **Cause.** An export has both degrees and metres, and the importer preferred the metres, which were from the old origin.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** Operators who took over a minute found that `/healthz` said only that the world was interrupted. Step 2 waits
 for `rejoining`, and step 5 for an `ok` that never came.
 

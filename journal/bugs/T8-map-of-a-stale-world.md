@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** After a server was replaced and killed, an open map said that it followed. After the gateway came back on a branch,
 the map said "All regions live" over the branch's entities, under the parent's name.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The review of `b7cb232`.
+
 **How it showed.** The clerk added a server with its own key to fire's card, and sent all the cards back with the world file. Fire's check passed, and the clerk had two seats of four in some groups.
 
 **Cause.** The check trusted the agency's own card, which lies among the files that others send, and looked only at the servers whose keys were in the folder.

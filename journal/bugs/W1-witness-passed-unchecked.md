@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, trying the witness on records of runs that broke off.
+
 **How it showed.** A finished record with no exported rows gave 0, though no read, watch or mark can be checked without them. So did a second check of a run in which one of the witness's threads had failed,
 and a record that lacked only its last newline. Of a record that was cut elsewhere in a line, nothing was checked at all.
 

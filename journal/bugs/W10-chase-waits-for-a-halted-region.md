@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [W5](W5-commands-pile-up-behind-a-chase.md).
+
 **How it showed.** By attacking the fix of [W5](W5-commands-pile-up-behind-a-chase.md), in made-up time. An entity zigzagged along a border and then drove off. The region that it had left halted,
 and the last try missed it in the other. Its commands were then not sent again for as long as the halt lasted, though its owner was running.
 

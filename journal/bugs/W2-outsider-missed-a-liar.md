@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading: it would have passed [L10](L10-one-failed-lap.md), in which a proven liar led for ten seconds after one failed lap. And no forgery showed that its check of a liar who keeps the lead in a siege can fail.
 
 **Cause.** Its judge had copied the rule from before that fix.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The witness.
+
 **How it showed.** The witness, with seed 40001, wrote a copy that was twelve seconds old back over a server's files, and restarted all its mates. The server voted without rejoining.
 Ten more tries did the same. Where the mates stayed up, they exposed it. In made-up time, with one liar, a client then got two certified blocks for one tick.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A run of the outsider that failed.
+
 **How it showed.** One run of the outsider ended with "the warm-up is over already", before anything was judged. Its setup had taken 13.5 s on a busy disk.
 
 **Cause.** The world file names its start, and the disks can only be made afterwards. Six seconds were allowed for that, and the check went on even if they had passed.

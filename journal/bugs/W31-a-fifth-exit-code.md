@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The witness, as it was written for `b7cb232`.
+
 **How it showed.** The witness as it was written for `b7cb232` reported promise 32 broken with seed 7705, because three commands had exited with 4. Each had truly said that its outcome was unknown.
 
 **Cause.** The fix of [O8](O8-send-unknown.md) added a fifth exit code. `baton` had only ever used 0 to 3, so a script may take any other for a crash.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A run of the outsider that failed.
+
 **How it showed.** Seed 9402 broke S2 on a very busy machine: "server 11 was convicted, and had done nothing". The drill's report shows that server 11 was the leader that it told to `seize`, and that it did so 502 times.
 
 **Cause.** Where a region's leader lies, the judge guessed who that was from the builders of the ticks that were due then. That region was six seconds behind the clock, and server 11 was not among them.

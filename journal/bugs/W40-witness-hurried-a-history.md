@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A run of the witness that failed.
+
 **How it showed.** Seed 40601 reported promise 33 broken: 8 s after `step 20`, a server with a new disk did not say `ok`. It had rejoined, and lacked about 8,000 blocks,
 for which the backfill's pauses alone take 5 s. It was `ok` within 11 s.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading. Each watch recorded the cursor that it had resumed from, and no check read that.
 
 **Cause.** The check of promise 25 only forbade going back without `reset`. A gateway that answered every cursor with a new snapshot would have passed.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A run of the witness that failed.
+
 **How it showed.** Seed 50717 reported promise 29 broken in every region, after all servers had been down for 11 s with `outage_s` at 8.
 
 **Cause.** A spell began once every region had a new tick. Each had only finished the block that it was in, tick 947, and then waited to be resumed, as promise 45 says.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [C34](C34-repeats-on-a-slow-link.md).
+
 **How it showed.** By attacking the fix of [C34](C34-repeats-on-a-slow-link.md), in a script. A replica was two answers behind, a liar was silent, and its group waited.
 Its requests for the first blocks were lost for 2 s or more, and then those for the rest. After the second spell it waited up to 5.6 s, which is 32 timeouts.
 Without C34's fix that was 1.4 s, and with no repeats at all 3.1 s.

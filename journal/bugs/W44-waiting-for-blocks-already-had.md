@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A second reader, attacking the fix of [C32](C32-lost-requests-for-blocks.md).
+
 **How it showed.** By playing the test of [C32](C32-lost-requests-for-blocks.md) with longer losses. After 13.5 s of them the replica took 3.4 s to catch up, while its group waited.
 That test demands less than 1 s, but its losses end at 7.5 s. The fix of C34 makes no difference.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A test that failed once on a busy machine.
+
 **How it showed.** `an_amendment_that_may_yet_be_enacted_or_has_been_is_not_reported_as_failed` failed once, on a machine with five times as much work as cores. It never saw the answer "it still may".
 
 **Cause.** The test was wrong. It paused the clock, and expected that an amendment could then not be enacted. But a region that is behind still makes its blocks up to the pause, and one of those enacted it.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** Seed 50935 held with 3,107 unknown outcomes, and no check had asked why. [Traced by hand](../outside-runs.md#the-unknown-outcomes-of-seed-50935), those of a second run all had a cause.
 
 **Cause.** Promise 16 was checked only in rounds that keep a quorum, which are five operations with two disturbances, and only while every region ticked.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A test that failed once on a busy machine.
+
 **How it showed.** `a_throttle_holds_its_agencies_to_its_rate_and_the_world_recovers` failed once, on a machine with almost four times as much work as cores.
 An agency that was throttled to 0.05 Mbit/s for the whole run seemed to have sent over 0.1. The throttle had come on 0.7 s late.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The outsider.
+
 **How it showed.** The outsider's seed 9402 broke L3 on a very busy machine. An entity crossed about once a second, which was about the round trip. Five of a client's commands for it applied in 19 s, where each hit had applied fifteen before.
 In made-up time, with a crossing every three ticks and an uplink of 110 ms, 430 of 600 commands waited. With ten ticks and 700 ms, none had applied after 35 s.
 

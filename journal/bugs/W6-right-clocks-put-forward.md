@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The outsider.
+
 **How it showed.** The outsider's seed 9421 broke P4, and so promise 40, on a very busy machine: one tick in 137,386 came 1.6 ms early. One seat of its group had a clock that was 2 s fast.
 In a script with such a seat, and round trips of 24 ms that were all spent on one way, a tick came 10 ms early.
 
