@@ -25,7 +25,7 @@ With floods on every server, the p99 tick lag fell from between 41 and 115 ms to
 
 - *The debug build, or sharing cores with the attacker.* In release builds, 2 leaders were replaced in 4 runs on shared cores, and 3 in 4 on separate ones.
 - *The disk.* The stalls that replaced a leader had no sync in them, or one of a millisecond.
-- *Huge pages.* Turning them off looked like the whole cure. But a small page took about 20 µs, which is about as much for each megabyte, and one junk message then took 35 ms. They save 7% of the CPU ([`allocator.md`](allocator.md)), so they stay.
+- *Huge pages.* Turning them off looked like the whole cure. But a small page took about 20 µs, which is about as much for each megabyte, and one junk message then took 35 ms. They save 7% of the CPU ([`allocator.md`](allocator.md)), so they stayed, until later figures turned them off.
 - *That a queue is harmless.* Frames that waited for a slice were fresh memory too: at f = 2 the server grew to 156 MB. Left in the sockets, they cost nothing, and it grew to 97.
 
 **The share of the link** is a second token bucket, of bytes, for an agency's servers and for its clients.
