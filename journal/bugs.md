@@ -648,7 +648,7 @@ New seeds of all six kinds were run while the last fixes were made. Thirteen of 
 | `07fab18` | 10,600 | R96, since fixed, and one of R30 |
 | `10fd463` | 20,000 | two of R30 (1000087006006 and 1000087012003) |
 | `1daee7c` | 5,000 | two of R30 |
-| `fef1098` | 19,800 | R134, since fixed, R135, and one of R30 |
+| `fef1098` | 19,800 | R134 and R135, since fixed, and one of R30 |
 | `e06f546` | 5,900 | none |
 
 ### Seeds that still fail
@@ -683,8 +683,6 @@ Each passes with `--demanded-links`, which gives the links that are too small ex
 
 A replica stays behind, where the others get a larger link, if first copies fill less than three quarters of its link. In those three they fill 63 to 73%.
 Which seeds with such links fail shifts with every change. 10001102352 (2.7 MB/s of 18.75) and 1000085010012 (3.6 of 6.25) lately failed and now pass, which is no fix. Both pass on the demanded links too, and so did 200 new towns.
-
-One seed fails for another reason: 10089011151 is [R135](bugs/R135-a-command-taken-for-lost-beside-a-fork.md), a false alarm of the audit beside a fork.
 
 The other 66 pass, but a seed takes another course after any change, so that alone proves little. Where a seed's cause was found and fixed, the bug's file names a test that does not depend on a seed.
 1000000032879 was the last whose wait had no known cause, and is [R110](bugs/R110-a-chase-that-rested.md). The outside check's seed 3001 was [G20](bugs/G20-lone-replica.md), and [has passed since](outside-runs.md).

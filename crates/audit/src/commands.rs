@@ -4,6 +4,9 @@
 //! A command can be answered in several regions as its entity travels, so answers are taken in
 //! order of tick, once every region has been replayed that far. A command is forgotten when all
 //! three records are in. Only two bits remain, "answered" and "applied", to catch a later replay.
+//!
+//! Beside a fork, two entities with one id can each answer a command, and the user may have been
+//! told of either answer. So an acknowledgement that the first does not bear out waits for the rest.
 
 use std::collections::{BTreeMap, BTreeSet, hash_map};
 
@@ -23,6 +26,21 @@ struct Records {
     /// The first final answer. Later ones answer copies that were sent again.
     answer: Option<Answer>,
     told: Option<Fate>,
+}
+
+/// The user's word that a command applied at this site, with what it ordered if that is recorded.
+struct Acknowledgement {
+    id: CommandId,
+    site: Site,
+    order: Option<Order>,
+}
+
+impl Acknowledgement {
+    fn is_borne_out_by(&self, Answer { region, tick, result, .. }: &Answer) -> bool {
+        let obeys = |effect: &Effect| self.order.iter().all(|order| effect.obeys(order, *region));
+        (self.site.region, self.site.tick) == (Some(*region), Some(*tick))
+            && result.as_ref().is_ok_and(obeys)
+    }
 }
 
 /// A set of commands, 64 to a word, since a client numbers its own in a row.
@@ -103,6 +121,11 @@ struct Ledger {
     ahead: BTreeMap<Tick, Vec<Answer>>,
     answered: CommandSet,
     applied: CommandSet,
+    /// The answers by which commands applied after their first. Each is a breach, so a sound
+    /// recording has none.
+    applied_later: FxHashMap<CommandId, Vec<Answer>>,
+    /// Acknowledgements that the first answer does not bear out. A sound recording has none either.
+    unconfirmed: Vec<Acknowledgement>,
     /// The number of each client's last command that was applied to each entity.
     latest: FxHashMap<(ClientId, EntityId), u64>,
     /// How many deliberate replays of each command have had no answer reported yet.
@@ -187,6 +210,12 @@ impl Ledger {
             self.counts.unanswered += u64::from(records.offer.is_some() && records.told.is_none());
             self.judge(id, &records);
         }
+        for acknowledgement in std::mem::take(&mut self.unconfirmed) {
+            let mut later = self.applied_later.get(&acknowledgement.id).into_iter().flatten();
+            if !later.any(|answer| acknowledgement.is_borne_out_by(answer)) {
+                self.report_lost(acknowledgement.id, acknowledgement.site);
+            }
+        }
         self.counts.unanswered += self.replays.values().map(|n| u64::from(*n)).sum::<u64>();
         for (id, site) in std::mem::take(&mut self.replays_acknowledged) {
             if !self.applied.contains(id) {
@@ -202,8 +231,13 @@ impl Ledger {
             self.applied_count += 1;
             self.check_once_and_in_order(&answer, effect, is_first, coverage);
         }
-        if is_first && coverage == Coverage::Complete {
+        if coverage != Coverage::Complete {
+            return;
+        }
+        if is_first {
             self.update(id, |records| records.answer = Some(answer));
+        } else if answer.result.is_ok() {
+            self.applied_later.entry(id).or_default().push(answer);
         }
     }
 
@@ -296,7 +330,9 @@ impl Ledger {
         if let Some(Fate::Applied { region, tick }) = *told
             && applied.is_none_or(|(answer, _)| (answer.region, answer.tick) != (region, tick))
         {
-            self.report_lost(id, Site::at(region, tick).of(target));
+            let site = Site::at(region, tick).of(target);
+            let order = offer.as_ref().map(|(command, _)| command.order.clone());
+            self.unconfirmed.push(Acknowledgement { id, site, order });
         }
     }
 

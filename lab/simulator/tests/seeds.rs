@@ -323,13 +323,8 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
 
 /// An entity lives in a forked region and next door, where a command applies that the first rejects.
 #[test]
-#[should_panic(expected = "known issue R135")]
 fn a_command_that_only_a_forked_region_rejected_is_not_taken_for_lost() {
-    if let Err(failure) = simulate(10_089_011_151, AsDrawn) {
-        let why = failure.to_string();
-        assert!(!why.contains("P3 LostCommand"), "known issue R135: {why}");
-        panic!("{why}");
-    }
+    simulate(10_089_011_151, AsDrawn).unwrap();
 }
 
 /// A server learns that its last seat has gone just as a later amendment gives it one again.

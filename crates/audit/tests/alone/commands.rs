@@ -66,6 +66,50 @@ fn an_acknowledgement_names_the_region_and_tick_of_the_effect() {
     }
 }
 
+/// The entries of a story as they may come: with the user's before the blocks, or after them.
+fn in_either_order(story: &Story) -> [Vec<Entry>; 2] {
+    let blocks_last = changed(&story.entries(), |all| all.rotate_right(story.extra.len()));
+    [story.entries(), blocks_last]
+}
+
+#[test]
+fn a_command_that_applied_after_its_first_answer_is_not_lost() {
+    let offered = story().and([offered(Intent::Doubtful)]);
+    let refusal = rejected(Rejection::Impossible);
+    for (first, breach) in [
+        (offered.at(EAST, 9, refusal.clone()), RejectedButApplied),
+        (offered.at(WEST, 30, refusal), RejectedButApplied),
+        (offered.at(WEST, 9, applied(1)), AppliedTwice),
+    ] {
+        let story = first.at(WEST, 30, applied(1)).and([told_applied(WEST, 30)]);
+        for entries in in_either_order(&story) {
+            assert_eq!(story.audit(entries, &[(breach, "tick 30")]).commands.sent.lost, 0);
+        }
+    }
+}
+
+#[test]
+fn a_later_answer_bears_out_only_the_acknowledgement_of_that_order_in_that_region_and_tick() {
+    let why = Rejection::Impossible;
+    let first = story().at(EAST, 9, rejected(why));
+    let later = first.at(WEST, 20, applied(1)).at(EAST, 21, rejected(why));
+    let another = obeying(&later, command_id(2), FIRST, 22);
+    for (target, told) in [
+        (FIRST, told_applied(EAST, 9)),
+        (FIRST, told_applied(EAST, 20)),
+        (FIRST, told_applied(WEST, 19)),
+        (FIRST, told_applied(EAST, 21)),
+        (FIRST, told_applied(WEST, 22)),
+        (SECOND, told_applied(WEST, 20)),
+    ] {
+        let story = another.and([offer(command_id(1), set(target), Intent::Doubtful), told]);
+        for entries in in_either_order(&story) {
+            let due = [(RejectedButApplied, "had been rejected for good"), (LostCommand, "")];
+            assert_eq!(story.audit(entries, &due).commands.sent.lost, 1);
+        }
+    }
+}
+
 #[test]
 fn an_acknowledgement_with_no_effect_is_lost_unless_the_recording_ends_before_it() {
     let story = Story { ends: [20, END, END], ..story().and([offered(Intent::Doubtful)]) };
