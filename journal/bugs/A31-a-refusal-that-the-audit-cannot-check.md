@@ -12,7 +12,7 @@ and 10,000 more the bucket. It takes more than f colluders, who lose no entity b
 **Fix.** A new event, `Carried`, follows a `Released` or an `Arrived` for each member who has records. The audit charges the destination's bucket by its arrivals' events, checks those against the source's,
 and so knows the one verdict that `records_max` calls for. It is an event of its own, and not a field, so that a handoff without records is encoded as before.
 
-**Cost.** A new event in the format, of four bytes, only for entities that three or more clients have just commanded. `baton watch` shows it. The audit still does not blame an acceptance with an empty bucket, which harms only the region that accepts.
+**Cost.** A new event in the format, of four bytes, only for entities that three or more clients have just commanded. `baton watch` shows it. An acceptance with an empty bucket was not blamed until [R140](R140-an-acceptance-with-an-empty-bucket.md).
 
 **Tests.** `a_false_refusal_for_dedup_counters_is_blamed_after_other_arrivals_too`, `a_refusal_for_dedup_counters_needs_an_empty_bucket_and_a_member_who_has_records`,
 `a_destination_cannot_empty_its_bucket_with_records_that_never_came`, `entities_that_were_refused_for_their_dedup_counters_get_in_as_the_quota_refills`.

@@ -342,6 +342,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R120](R120-the-judge-excused-too-many-expiries.md): The judge excused expiries that no backlog had caused
 - [R134](R134-a-snapshot-waited-for-a-trailing-stream.md): A snapshot waited for a stream that trailed another
 - [R135](R135-a-command-taken-for-lost-beside-a-fork.md): Beside a fork, the audit takes a command that applied for lost
+- [R140](R140-an-acceptance-with-an-empty-bucket.md): The audit passed an acceptance that `records_max` forbids
 
 ## Found from outside, and what "now" is
 

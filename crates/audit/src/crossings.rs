@@ -213,7 +213,9 @@ fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &m
         }
         Grounds::Refused { closed, live, records_left, .. } => {
             let due = match verdict_due(world, &release.party, *closed, live) {
-                Verdict::Accept => verdict_on_records(release, records_left),
+                Verdict::Accept => {
+                    verdict_on_records(&release.party, &release.records, records_left)
+                }
                 due => due,
             };
             if !release.party.is_empty() && judgement.verdict != due {
@@ -256,13 +258,13 @@ pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holdi
 }
 
 /// The verdict that `records_max` calls for. A guest may go into debt as far as its host has any left.
-fn verdict_on_records(release: &Frozen, records_left: &[i64]) -> Verdict {
+pub fn verdict_on_records(party: &[Entity], records: &Records, records_left: &[i64]) -> Verdict {
     let left = |agency: AgencyId| records_left.get(agency.index()).copied().unwrap_or(0);
     let is_short = |agency: &AgencyId| {
-        let host = release.party.first().map(|it| it.agency).filter(|host| host != agency);
+        let host = party.first().map(|it| it.agency).filter(|host| host != agency);
         left(*agency).saturating_add(host.map_or(0, left).max(0)) <= 0
     };
-    let short = release.records.iter().map(|(agency, _)| *agency).find(is_short);
+    let short = records.iter().map(|(agency, _)| *agency).find(is_short);
     short.map_or(Verdict::Accept, |agency| Verdict::Refuse(Refusal::TooManyRecords(agency)))
 }
 

@@ -229,6 +229,20 @@ fn a_refusal_for_dedup_counters_needs_an_empty_bucket_and_a_member_who_has_recor
     refused_for_records(62, 62, 0).breaks(&[unexplained]);
 }
 
+#[test]
+fn an_entity_that_has_records_is_accepted_only_while_the_bucket_has_some_left() {
+    let accepted = |records_max, second| {
+        let mut story = refused_for_records(records_max, 62, second);
+        story.events.get_mut(&(EAST, 7)).unwrap().pop();
+        let next = hopped(&Entity { id: EntityId(2), ..truck() });
+        let carried = (second > 0).then_some(Event::Carried { agency: OWNER, records: second });
+        story.at(EAST, 7, [arrival(&[next], 1)]).at(EAST, 7, carried)
+    };
+    accepted(63, 5).passes();
+    accepted(62, 0).passes();
+    accepted(62, 1).breaks(&[(WrongAdmission, "TooManyRecords")]);
+}
+
 /// A bucket of 62 records gains its first at tick 193.
 #[test]
 fn a_refusal_for_dedup_counters_is_false_from_the_very_tick_that_refills_the_bucket() {
