@@ -12,6 +12,7 @@ The audit kept only a command's first final answer, which here was region 0's, a
 
 **Fix.** The audit also keeps each later answer by which a command applied (`audit/src/commands.rs`). An acknowledgement that the first answer does not bear out waits for the end of the recording.
 It is lost unless the command applied in the very region and tick that it names, and did there what was ordered. The later answer is still reported, as `RejectedButApplied` or `AppliedTwice`, which is true.
+The simulator's judge used to excuse a lost command next door if it had applied twice. It no longer does (`check_sound_regions`).
 
 **Cost.** Memory for each such answer and acknowledgement, until the audit ends. Each comes with a breach, so a sound recording has none. A later rejection, which is common, is not kept.
 
