@@ -33,6 +33,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C32](C32-lost-requests-for-blocks.md): A group waited for a replica whose requests for blocks were lost
 - [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
 - [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
+- [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
 
 ## Storage and health
 

@@ -1,5 +1,7 @@
 //! What mates' heartbeats can do to a replica's time and patience.
 
+use baton_protocol::testing::Fixture;
+
 use crate::harness::*;
 
 /// When the leader proposes tick 2, in milliseconds, with the mates' clocks so far ahead.
@@ -33,6 +35,38 @@ fn one_wrong_clock_moves_nothing_and_three_that_agree_overrule_ours() {
     // Two milliseconds of the difference are within the error of the measurement.
     assert_eq!(proposes_at([22; 3]), on_time - 20);
     assert_eq!(proposes_at([-22; 3]), on_time + 20);
+}
+
+/// How far a replica that has just started moves its clock, in milliseconds. It hears only so many
+/// mates as are listed, and their clocks are so far ahead of its own.
+fn moved_ms(fixture: &'static Fixture, ahead_ms: &[i64]) -> i64 {
+    let mut story = Story::of(fixture, &[]);
+    story.run_ms(1);
+    story.boot(A);
+    story.measure_some(A, |mate| Some((0, *ahead_ms.get(mate.index() - 1)?)));
+    (story[A].replica.unix_us(story.now) - story.clocks().unix_us) / 1_000
+}
+
+#[test]
+fn a_wrong_clock_is_overruled_though_f_mates_have_been_down_since_the_start() {
+    for off_ms in [-3_600_000, 3_600_000] {
+        let but_the_slack = off_ms - 2 * i64::signum(off_ms);
+        assert_eq!(moved_ms(&F1, &[off_ms; 2]), but_the_slack);
+        assert_eq!(moved_ms(&F2, &[off_ms; 4]), but_the_slack);
+        assert_eq!(moved_ms(&F2, &[off_ms, off_ms, off_ms, 0]), but_the_slack);
+    }
+}
+
+#[test]
+fn f_wrong_clocks_move_nothing_however_few_mates_have_been_heard() {
+    for off_ms in [-3_600_000, 3_600_000] {
+        for heard in 0..=3 {
+            assert_eq!(moved_ms(&F1, &[off_ms, 0, 0][..heard]), 0);
+        }
+        for heard in 0..=6 {
+            assert_eq!(moved_ms(&F2, &[off_ms, off_ms, 0, 0, 0, 0][..heard]), 0);
+        }
+    }
 }
 
 /// On a busy machine one way is often slower than the other, and right clocks then seem to be ahead.
