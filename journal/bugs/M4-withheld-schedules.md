@@ -17,4 +17,4 @@ Rivals are ranked by when they were drafted. [The argument](../../docs/clock.md#
 `a_server_that_was_off_is_no_way_to_bring_out_a_pause_that_was_signed_long_ago`, `a_group_that_was_off_is_no_way_to_bring_out_a_pause_that_was_signed_long_ago`,
 `a_pause_that_comes_at_the_last_moment_is_taken_by_all_honest_servers_or_by_none`, `no_agency_signs_a_draft_that_is_dated_ahead_to_outrank_later_ones`.
 
-**Attacked.** Receipts that were signed in a split could still be kept, which was M26 and added a second round. A kept catch-up never runs out, but excuses nothing after its own time.
+**Attacked.** Receipts that were signed in a split could still be kept, which was M26 and added a second round. A kept catch-up did not run out, which was part of [M135](M135-a-catch-up-for-later.md).

@@ -80,3 +80,50 @@ fn a_liar_and_a_deaf_server_cannot_interrupt_a_world_that_is_behind_and_slow() {
     }
     assert!(council.replica(0, HOME).tick > before);
 }
+
+/// Every server is off for longer than `outage_s`, and has then been on for three seconds.
+fn outage(council: &mut Council) {
+    (0..8).for_each(|server| council.switch_off(server));
+    council.run_ms(70_000);
+    (0..8).for_each(|server| council.switch_on(server));
+    council.run_ms(3_000);
+}
+
+fn interrupted(council: &Council) -> usize {
+    (0..8).filter(|server| council.node(*server).clock().interrupted_at.is_some()).count()
+}
+
+#[test]
+fn a_catch_up_that_is_planned_for_later_plays_nothing_before_its_time() {
+    let mut council = Council::new();
+    outage(&mut council);
+    let stood = council.replica(0, HOME).tick;
+    council.submit(&Request::Schedule(council.agreed(CatchUp, 30_000_000)));
+    council.run_ms(29_900);
+    assert_eq!(council.node(0).schedule().number(), 1);
+    assert_eq!((interrupted(&council), council.replica(0, HOME).tick), (8, stood));
+    council.run_ms(3_000);
+    assert_eq!(interrupted(&council), 0);
+    assert!(council.replica(0, HOME).tick.since(stood) > 20 * 100);
+}
+
+#[test]
+fn a_catch_up_that_is_planned_for_later_excuses_no_outage_meanwhile() {
+    let mut council = Council::new();
+    council.submit(&Request::Schedule(council.agreed(CatchUp, 600_000_000)));
+    council.run_ms(1_000);
+    outage(&mut council);
+    assert_eq!((council.node(0).schedule().number(), interrupted(&council)), (1, 8));
+}
+
+#[test]
+fn a_catch_up_that_was_abandoned_is_refused_once_its_time_has_passed() {
+    let mut council = Council::new();
+    outage(&mut council);
+    let abandoned = council.agreed(CatchUp, 3_000_000);
+    council.run_ms(14_000);
+    council.submit(&Request::Schedule(abandoned.clone()));
+    (1..8).for_each(|server| council.offer(0, server, &abandoned));
+    council.run_ms(3_000);
+    assert_eq!((council.node(1).schedule().number(), interrupted(&council)), (0, 8));
+}

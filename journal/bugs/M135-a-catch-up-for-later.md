@@ -1,0 +1,17 @@
+# M135. A catch-up took no notice of its time
+
+**State:** fixed
+
+**Found by.** A tester of the core, on real processes.
+
+**How it showed.** In an interrupted world, `baton clock catch-up --at +10m` played the missed ticks at once, which cannot be undone. For those ten minutes no outage interrupted the world.
+And a catch-up that had been abandoned could still be completed 11 s after its time, when any other change is refused.
+
+**Cause.** Servers counted `outage_s` from the catch-up's time even while that lay ahead. A change was too late only if it moved a tick that had been due, and a catch-up moves none.
+
+**Fix.** A catch-up counts once its time has come (`server/src/clock/outage.rs`), and is refused like any other change once that has passed (`Schedule::check_follows`).
+A client that puts one in force for now waits until the servers say that they go on, as it waits for other changes.
+
+**Cost.** A plain `baton clock catch-up` takes effect after two seconds, as the documents said, and no longer at once. No format changes.
+
+**Tests.** `a_catch_up_that_is_planned_for_later_plays_nothing_before_its_time`, `a_catch_up_that_is_planned_for_later_excuses_no_outage_meanwhile`, `a_catch_up_that_was_abandoned_is_refused_once_its_time_has_passed`.
