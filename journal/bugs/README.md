@@ -220,6 +220,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G106](G106-missing-attributes-erased-them.md): A `set` with no attributes erased them, and a `Find` with no id gave entity 0
 - [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back (**fixed in part**)
 - [G116](G116-a-column-named-twice.md): The second of two columns of one name was passed over
+- [G140](G140-custody-of-a-frozen-copy.md): A custody named an owner for an entity that was gone before the recording began
 
 ## Members and the clock
 

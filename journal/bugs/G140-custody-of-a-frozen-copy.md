@@ -1,0 +1,16 @@
+# G140. A custody named an owner for an entity that was gone before the recording began
+
+**State:** fixed
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A vehicle was accepted at tick 28 and retired at tick 90, but its source was down, and still had the frozen copy in its checkpoint of tick 1,200.
+In a recording that began there, `baton custody` said that the source owned it. The audit and the export rightly had no such entity.
+
+**Cause.** A custody takes a frozen copy for a tenure, and then asks the timeline whether the entity existed when every region's recording had begun. It did not ask if the copy was in the latest checkpoint.
+
+**Fix.** It asks then too (`audit/src/custody.rs`).
+
+**Cost.** For an entity of the latest checkpoint, the recording's start is read once more. A recording that begins at genesis pays nothing.
+
+**Tests.** `a_frozen_copy_in_the_latest_checkpoint_gives_no_title_to_what_had_been_accepted`.
