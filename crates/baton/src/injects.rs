@@ -5,11 +5,13 @@
 //! very same command is sent again, and the regions apply a command only once.
 
 mod earlier;
+mod inheritance;
 mod inquiry;
 mod journal;
 mod list;
 mod player;
 
-pub use journal::{Fate, History, Journal, inherit};
+pub use inheritance::inherit;
+pub use journal::{Fate, History, Journal};
 pub use list::{Inject, read_list};
 pub use player::Player;

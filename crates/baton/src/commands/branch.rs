@@ -104,7 +104,7 @@ impl Branch {
                  the parent was made, make the branch anew with --keys-lost"
             ),
         }
-        injects::inherit((&parent, &parent_folder), (&world, &folder))?;
+        injects::inherit((&parent, &parent_folder), (&world, &folder), &self.recording.folder)?;
         // It goes last, so that a branch that was cut short cannot be taken for a whole one.
         folder.write_world(&world)?;
         self.output.show(&Branched { world: WorldView::new(&world), entities })?;

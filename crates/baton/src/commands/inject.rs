@@ -182,7 +182,8 @@ impl fmt::Display for RowView<'_> {
             State::AwaitsCue => writeln!(f, "awaits its cue"),
             State::Sent => writeln!(f, "sent, and not yet answered"),
             State::Ended(Fate::Applied { tick, wall_time, entity }) => {
-                write!(f, "applied at {at} (tick {tick}, {wall_time})")?;
+                let wall_time = wall_time.as_ref().map_or(String::new(), |it| format!(", {it}"));
+                write!(f, "applied at {at} (tick {tick}{wall_time})")?;
                 entity.iter().try_for_each(|entity| write!(f, " to entity {entity}"))?;
                 writeln!(f)
             }

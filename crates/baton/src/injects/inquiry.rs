@@ -1,6 +1,6 @@
 //! Finding what came of a command that an earlier run had sent, in the certified blocks.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, slice, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use baton_audit::{Entry, Recording};
@@ -17,55 +17,110 @@ pub fn may_hide_success(rejection: Rejection) -> bool {
     matches!(rejection, Rejection::Replayed | Rejection::Retired | Rejection::Expired)
 }
 
-/// The answer that counts, if any copy had one by tick `until`. It fails if a block that might hold
-/// it is neither in the recording nor kept by the servers. `permits` are the only regions that it may
-/// have gone to, if they are known.
+/// A search for the answer that counts, if any copy of a command had one by some tick.
+pub struct Inquiry {
+    id: CommandId,
+    until: Tick,
+    /// By region, the first tick that is still to be read.
+    unread: BTreeMap<RegionId, Tick>,
+    found: Option<Finding>,
+}
+
+/// What the blocks that were read show of a command.
+pub enum Showing {
+    Answered(Finding),
+    Unanswered,
+    /// A block that might hold the answer was not among them.
+    Gap,
+}
+
+impl Inquiry {
+    /// `permits` are the only regions that it may have gone to, if they are known.
+    pub fn new(
+        world: &World,
+        Issued { id, command }: &Issued,
+        permits: Option<&[RegionId]>,
+        until: Tick,
+    ) -> Self {
+        let only = match &command.order {
+            Order::Spawn(spawn) => world.region_at(spawn.at),
+            Order::Close { region, .. } | Order::Entity(_, Action::RetireSeen { region, .. }) => {
+                Some(*region)
+            }
+            Order::Entity(..) => None,
+        };
+        let regions = world.region_ids().filter(|region| only.is_none_or(|only| only == *region));
+        let regions = regions.filter(|region| permits.is_none_or(|all| all.contains(region)));
+        let unread = BTreeMap::from_iter(regions.map(|region| (region, command.valid_from)));
+        Self { id: *id, until: until.min(command.valid_until), unread, found: None }
+    }
+
+    pub fn showing(&self) -> Showing {
+        match self.found {
+            Some(found) => Showing::Answered(found),
+            None if self.unread().next().is_none() => Showing::Unanswered,
+            None => Showing::Gap,
+        }
+    }
+
+    fn unread(&self) -> impl Iterator<Item = (RegionId, Tick)> {
+        self.unread.iter().map(|(region, next)| (*region, *next)).filter(|it| it.1 <= self.until)
+    }
+
+    fn wants(&self, Header { region, first_tick, last_tick, .. }: &Header) -> bool {
+        let is_next = |next: &Tick| *next <= self.until && (first_tick..=last_tick).contains(&next);
+        self.found.is_none() && self.unread.get(region).is_some_and(is_next)
+    }
+}
+
+/// Reads a recording once for all of them, and no further than they need.
+pub fn consult(world: &Arc<World>, recording: &Path, inquiries: &mut [Inquiry]) -> Result<()> {
+    let mut verifier = Verifier::new(world.clone());
+    for entry in Recording::open(world, recording)? {
+        if !inquiries.iter().any(|it| matches!(it.showing(), Showing::Gap)) {
+            break;
+        }
+        let Entry::Block(block) = entry? else { continue };
+        let wanting = Vec::from_iter(inquiries.iter_mut().filter(|it| it.wants(block.header())));
+        if wanting.is_empty() {
+            continue;
+        }
+        let Header { region, last_tick, .. } = **block.header();
+        let ticks = verifier.block(block)?.ticks()?;
+        for inquiry in wanting {
+            inquiry.unread.insert(region, last_tick.next());
+            inquiry.found = answer_in(&ticks, inquiry.id);
+        }
+    }
+    Ok(())
+}
+
+/// Looks in the recording, and then asks the servers. It fails if a block that might hold the answer
+/// is with neither.
 pub fn find_answer(
     client: &Client,
-    Issued { id, command }: &Issued,
-    permits: Option<&[RegionId]>,
-    until: Tick,
+    mut inquiry: Inquiry,
     recording: Option<&Path>,
 ) -> Result<Option<Finding>> {
-    let (world, until) = (client.world(), until.min(command.valid_until));
-    let only = match &command.order {
-        Order::Spawn(spawn) => world.region_at(spawn.at),
-        Order::Close { region, .. } | Order::Entity(_, Action::RetireSeen { region, .. }) => {
-            Some(*region)
-        }
-        Order::Entity(..) => None,
-    };
-    // By region, the first tick that is still to be read.
-    let regions = world.region_ids().filter(|region| only.is_none_or(|only| only == *region));
-    let regions = regions.filter(|region| permits.is_none_or(|permits| permits.contains(region)));
-    let mut unread = BTreeMap::from_iter(regions.map(|region| (region, command.valid_from)));
-
-    let mut verifier = Verifier::new(world.clone());
-    for entry in recording.map(|dir| Recording::open(world, dir)).transpose()?.into_iter().flatten()
-    {
-        let Entry::Block(block) = entry? else { continue };
-        let Header { region, first_tick, last_tick, .. } = **block.header();
-        let Some(next) = unread.get_mut(&region) else { continue };
-        if *next <= until && (first_tick..=last_tick).contains(next) {
-            *next = last_tick.next();
-            if let Some(found) = answer_in(&verifier.block(block)?.ticks()?, *id) {
-                return Ok(Some(found));
-            }
-        }
+    if let Some(recording) = recording {
+        consult(client.world(), recording, slice::from_mut(&mut inquiry))?;
+    }
+    if inquiry.found.is_some() {
+        return Ok(inquiry.found);
     }
 
     // The regions take turns, so that one which is halted hides no answer in another.
     let mut streams = Vec::new();
-    for (region, next) in unread.into_iter().filter(|(_, next)| *next <= until) {
+    for (region, next) in inquiry.unread() {
         streams.push(client.subscribe(region, Some(next))?);
     }
     let mut gap = Ok(None);
     while !streams.is_empty() {
         for blocks in std::mem::take(&mut streams) {
             match blocks.next(GLANCE) {
-                Ok(block) => match answer_in(&block.ticks, *id) {
+                Ok(block) => match answer_in(&block.ticks, inquiry.id) {
                     Some(found) => return Ok(Some(found)),
-                    None if block.header().last_tick < until => streams.push(blocks),
+                    None if block.header().last_tick < inquiry.until => streams.push(blocks),
                     None => {}
                 },
                 Err(Error::TimedOut(_)) => streams.push(blocks),

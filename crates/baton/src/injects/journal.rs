@@ -12,7 +12,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_protocol::*;
-use baton_setup::WorldFolder;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "journal.jsonl";
@@ -26,7 +25,8 @@ const LOCK_FILE: &str = "lock";
 pub enum Fate {
     Applied {
         tick: Tick,
-        wall_time: String,
+        /// `None` if a branch found the answer in a recording that lacks the tick's schedule.
+        wall_time: Option<String>,
         entity: Option<EntityId>,
     },
     Rejected {
@@ -224,40 +224,6 @@ impl Journal {
 
 fn cue_file(folder: &Path, row: &str) -> PathBuf {
     folder.join(format!("cue-{row}"))
-}
-
-/// Gives a branch the part of each journal that is in its past. The other rows are played again.
-pub fn inherit(
-    (parent, old): (&World, &WorldFolder),
-    (branch, new): (&World, &WorldFolder),
-) -> Result<()> {
-    let first = branch.first_tick();
-    for Agency { name, .. } in branch.edition().agencies() {
-        let History { client, sent, mut fates, .. } =
-            History::read(parent, &old.injects_folder(name))?;
-        if client.is_none() {
-            continue;
-        }
-        let mut journal = Journal::open(branch, &new.injects_folder(name), [])?;
-        for (row, (written, command)) in sent {
-            let fate = match fates.remove(&row) {
-                Some(Fate::Applied { tick, .. } | Fate::Rejected { tick, .. }) if tick > first => {
-                    continue;
-                }
-                _ if command.valid_from > first => continue,
-                fate => fate.unwrap_or_else(|| Fate::Unknown {
-                    reason: "it was under way in the parent world, and its answer was not seen"
-                        .into(),
-                }),
-            };
-            journal.send(&row, &written, &command)?;
-            journal.end(&row, fate)?;
-        }
-        // What an earlier branch had skipped is in this one's past too.
-        fates.retain(|_, fate| *fate == Fate::before_branch());
-        fates.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
-    }
-    Ok(())
 }
 
 impl Fate {

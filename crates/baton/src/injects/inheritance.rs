@@ -1,0 +1,87 @@
+//! What a branch keeps of its parent's journals.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::Result;
+use baton_audit::recorded_schedule;
+use baton_client::Issued;
+use baton_protocol::*;
+use baton_setup::{WorldFolder, wall_time};
+
+use super::{
+    Fate, History, Journal,
+    inquiry::{Inquiry, Showing, consult},
+};
+
+/// Gives a branch the part of each journal that is in its past. The other rows are played again.
+pub fn inherit(
+    (parent, old): (&Arc<World>, &WorldFolder),
+    (branch, new): (&World, &WorldFolder),
+    recording: &Path,
+) -> Result<()> {
+    let first = branch.first_tick();
+    for (Agency { name, .. }, agency) in branch.edition().agencies().iter().zip(0..) {
+        let mut history = History::read(parent, &old.injects_folder(name))?;
+        let Some(client) = history.client else { continue };
+        settle(&mut history, (AgencyId(agency), client), (parent, recording), first)?;
+        let History { sent, mut fates, .. } = history;
+        let mut journal = Journal::open(branch, &new.injects_folder(name), [])?;
+        for (row, (written, command)) in sent {
+            let Some(fate) = fates.remove(&row).filter(|_| command.valid_from <= first) else {
+                continue;
+            };
+            if matches!(fate, Fate::Applied { tick, .. } | Fate::Rejected { tick, .. } if tick > first)
+            {
+                continue;
+            }
+            journal.send(&row, &written, &command)?;
+            journal.end(&row, fate)?;
+        }
+        // What an earlier branch had skipped is in this one's past too.
+        fates.retain(|_, fate| *fate == Fate::before_branch());
+        fates.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
+    }
+    Ok(())
+}
+
+/// Finds in the recording what had come, by tick `until`, of the rows whose answers the player did
+/// not see. A row that had no answer by then is left without a fate.
+fn settle(
+    History { sent, permits, fates, .. }: &mut History,
+    (agency, client): (AgencyId, ClientId),
+    (world, recording): (&Arc<World>, &Path),
+    until: Tick,
+) -> Result<()> {
+    let (mut rows, mut inquiries) = (Vec::new(), Vec::new());
+    for (row, (_, command)) in &*sent {
+        if matches!(fates.get(row), None | Some(Fate::Unknown { .. })) {
+            let id = CommandId { agency, client, number: command.number };
+            let (issued, permits) =
+                (Issued { id, command: command.clone() }, permits.get(&id.number));
+            inquiries.push(Inquiry::new(world, &issued, permits.map(Vec::as_slice), until));
+            rows.push(row);
+        }
+    }
+    if rows.is_empty() {
+        return Ok(());
+    }
+    consult(world, recording, &mut inquiries)?;
+    let schedules = recorded_schedule(world, recording)?;
+    for (row, inquiry) in rows.into_iter().zip(inquiries) {
+        let fate = match inquiry.showing() {
+            Showing::Answered((tick, Ok(entity))) => {
+                Fate::Applied { tick, wall_time: schedules.due(tick).map(wall_time), entity }
+            }
+            Showing::Answered((tick, Err(why))) => Fate::Rejected { tick, reason: why.to_string() },
+            Showing::Unanswered => {
+                fates.remove(row);
+                continue;
+            }
+            Showing::Gap => Fate::Unknown {
+                reason: "it was under way in the parent world before the recording begins".into(),
+            },
+        };
+        fates.insert(row.clone(), fate);
+    }
+    Ok(())
+}

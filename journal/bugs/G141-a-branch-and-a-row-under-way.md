@@ -1,0 +1,17 @@
+# G141. A branch gave up the rows that were under way when the player stopped
+
+**State:** fixed
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A player was stopped after it had sent a spawn and before it had the answer. In a branch that row was `unknown`, and was never played even if it had not applied.
+If it had, the entity was there, but every row that named it was skipped. Promise 59 says that a branch plays again just the rows that had not applied.
+
+**Cause.** `baton branch` went by the journal alone, though the recording that it was reading had the answer.
+
+**Fix.** It looks in the recording for the answer to each such row, and to each that the player had left `unknown` (`baton/src/injects/inheritance.rs`). One that had none by the branch's tick is played again.
+A row stays `unknown` only if it was sent before the recording begins. The player's own search of a recording is the same code.
+
+**Cost.** If there are such rows, the recording is read twice more for each agency that has them.
+
+**Tests.** `a_branch_finds_in_the_recording_what_came_of_a_row_that_was_under_way`, `a_branch_plays_again_a_row_that_was_under_way_and_had_not_applied`.
