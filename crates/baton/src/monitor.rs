@@ -138,7 +138,8 @@ impl Machine for Watched {
         if is_answer || now.steady >= self.next_reading {
             let (status, paths) = (self.node.status(), self.node.paths().clone());
             let clock = self.node.clock().clone();
-            board.newest = Some(Arc::new(Reading { taken: now, status, clock, paths }));
+            let groups_us = self.node.groups_time(now.steady).unwrap_or(now.unix_us);
+            board.newest = Some(Arc::new(Reading { taken: now, groups_us, status, clock, paths }));
             self.next_reading = now.steady + READ_EVERY;
         }
         Ok(next_step)
