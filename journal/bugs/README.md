@@ -222,6 +222,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G116](G116-a-column-named-twice.md): The second of two columns of one name was passed over
 - [G140](G140-custody-of-a-frozen-copy.md): A custody named an owner for an entity that was gone before the recording began
 - [G141](G141-a-branch-and-a-row-under-way.md): A branch gave up the rows that were under way when the player stopped
+- [G142](G142-rows-dated-by-an-old-schedule.md): After an outage, `baton inject` sent every row of the missed time at once
 
 ## Members and the clock
 
