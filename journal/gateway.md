@@ -14,7 +14,8 @@ that froze whenever any one region did would be useless in just the minutes when
 - *Chosen: lockstep with half a second's patience.* While all keep up, the picture is H6 at one tick,
   and that tick is the whole resume cursor, good on any agency's gateway. A region that is late is
   named as stale and left behind. Two rules keep each entity shown once meanwhile: the copy with more
-  hops wins, and a source goes on showing a settled release until the destination's mirror has it.
+  hops wins, and a source goes on showing a settled release until the destination's mirror has it,
+  or the entity is seen to have [moved on](bugs/G130-a-retired-entity-comes-back.md).
   The price is that a watch resumed from a time when a region was stale begins with a new snapshot.
 
 The first two were not built. `live/tests.rs` plays real regions with slow borders and refusals through

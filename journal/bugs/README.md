@@ -223,6 +223,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G140](G140-custody-of-a-frozen-copy.md): A custody named an owner for an entity that was gone before the recording began
 - [G141](G141-a-branch-and-a-row-under-way.md): A branch gave up the rows that were under way when the player stopped
 - [G142](G142-rows-dated-by-an-old-schedule.md): After an outage, `baton inject` sent every row of the missed time at once
+- [G130](G130-a-retired-entity-comes-back.md): A retired entity came back in watches and pictures, as crossing
+- [G131](G131-ghosts-of-another-readers-region.md): A read of one region showed entities that had left it, with nothing stale
 
 ## Members and the clock
 

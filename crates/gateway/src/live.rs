@@ -8,6 +8,7 @@
 mod atlas;
 mod cursor;
 mod density;
+mod exits;
 mod picture;
 mod pump;
 mod sample;

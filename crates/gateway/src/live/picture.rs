@@ -5,7 +5,8 @@
 //!
 //! A region that falls behind is *stale*. An entity can then be in two sheets, and the copy with
 //! more hops is shown. It can also be in none, and the source goes on showing it until the
-//! destination's sheet has it.
+//! destination's sheet has it, or some sheet has seen it [leave since](super::exits). It does so only
+//! for a reader of both regions, who is told that the destination is stale.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
@@ -13,7 +14,7 @@ use baton_client::{Error, Present, VerifiedBlock};
 use baton_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{sample::Sample, sheet::Sheet};
+use super::{exits::Exits, sample::Sample, sheet::Sheet};
 use crate::{api, filter::Filter, seen::Seen};
 
 /// What has come for one region. While it is loading, that is nothing.
@@ -30,6 +31,7 @@ pub struct Picture {
     sheets: BTreeMap<RegionId, Sheet>,
     /// The entities that a region outside the picture accepted, as settled in the last advance.
     left: FxHashSet<EntityId>,
+    exits: Exits,
 }
 
 impl Picture {
@@ -48,6 +50,7 @@ impl Picture {
         self.tick = tick;
         let mut broken = Vec::new();
         let expected = Vec::from_iter(deliveries.iter().map(|delivery| delivery.region));
+        let is_joined = deliveries.iter().any(|delivery| delivery.sheet.is_some());
         for Delivery { region, sheet, blocks } in deliveries {
             let mut touch = |id| touch(region, id);
             if let Some(sheet) = sheet {
@@ -55,14 +58,24 @@ impl Picture {
                 self.sheets.insert(region, sheet);
             }
             let Some(sheet) = self.sheets.get_mut(&region) else { continue };
-            let apply = |block: &Arc<_>| sheet.apply(block, tick, &mut touch);
+            let apply = |block: &Arc<_>| {
+                sheet.apply(block, tick, &mut touch).map(|()| self.exits.note(sheet.new_exits()))
+            };
             if let Err(error) = blocks.and_then(|blocks| blocks.iter().try_for_each(apply)) {
                 tracing::warn!(%region, %error, "a mirror must start again");
                 self.remove(region);
                 broken.push(region);
             }
         }
+        // A sheet that joins has exits that we have not seen, and may have a release that is older than
+        // those that we have forgotten.
+        for sheet in self.sheets.values().filter(|_| is_joined) {
+            self.exits.note(sheet.released().chain(sheet.retired()));
+        }
         self.forget_departed(&expected);
+        if self.exits.is_full() || expected.iter().all(|region| self.is_current(*region)) {
+            self.exits.keep_for(self.sheets.values().flat_map(Sheet::released));
+        }
         broken
     }
 
@@ -111,6 +124,10 @@ impl Picture {
         self.sheets.get(&region)
     }
 
+    pub(super) fn is_current(&self, region: RegionId) -> bool {
+        self.sheet(region).is_some_and(|sheet| sheet.tick() == self.tick)
+    }
+
     fn sheet_mut(&mut self, region: RegionId) -> &mut Sheet {
         self.sheets.get_mut(&region).expect("the region is in the picture")
     }
@@ -134,13 +151,20 @@ impl Picture {
     }
 
     /// The frozen entities that are still this region's, as far as the picture knows.
-    fn crossing(&self, region: RegionId) -> impl Iterator<Item = Seen<'_>> {
+    fn crossing(&self, region: RegionId, filter: &Filter) -> impl Iterator<Item = Seen<'_>> {
         self.sheet(region).into_iter().flat_map(move |sheet| {
             let is_taken = move |to, number| {
                 self.sheet(to).is_some_and(|there| there.has_accepted(region, number))
             };
-            let open = sheet.releases().filter(move |frozen| !is_taken(frozen.to, frozen.number));
-            open.flat_map(|frozen| sheet.see_release(frozen))
+            let releases = sheet.releases(|to| filter.regions.contains(&to));
+            releases.filter(move |it| !is_taken(it.to, it.number)).flat_map(move |frozen| {
+                // If the destination is current it has not taken them, so a later exit is a forgery's.
+                let is_last_word = move |seen: &Seen| {
+                    !self.exits.has_later((seen.entity.id, frozen.released_at))
+                        || self.is_current(frozen.to)
+                };
+                sheet.see_release(frozen).filter(is_last_word)
+            })
         })
     }
 
@@ -185,7 +209,7 @@ impl Picture {
     /// The newest frozen copy of each entity that is crossing out of the filter's regions.
     pub(super) fn frozen(&self, filter: &Filter) -> FxHashMap<EntityId, Seen<'_>> {
         let mut newest = FxHashMap::default();
-        for seen in filter.regions.iter().flat_map(|region| self.crossing(*region)) {
+        for seen in filter.regions.iter().flat_map(|region| self.crossing(*region, filter)) {
             let best = newest.entry(seen.entity.id).or_insert(seen);
             if best.entity.hops < seen.entity.hops {
                 *best = seen;

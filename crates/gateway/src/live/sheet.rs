@@ -7,6 +7,7 @@ use baton_client::{Error, Frozen, Mirror, VerifiedBlock, VerifiedCheckpoint};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
+use super::exits::Exit;
 use crate::seen::Seen;
 
 /// The most accepted releases that are kept for a neighbour that has not been heard from.
@@ -22,6 +23,8 @@ pub struct Sheet {
     departed: VecDeque<Frozen>,
     /// Those retired here lately, each with the tick at which it can be forgotten.
     retired: FxHashMap<EntityId, Tick>,
+    /// The exits in the block that was applied last.
+    new_exits: Vec<Exit>,
 }
 
 /// The region's verdicts on those of a neighbour's releases that may still be open.
@@ -46,6 +49,7 @@ impl Sheet {
             open_releases: world.limits().open_releases.into(),
             departed: VecDeque::new(),
             retired: checkpoint.retired.iter().copied().collect(),
+            new_exits: Vec::new(),
             mirror: Mirror::new(world, checkpoint),
         }
     }
@@ -62,10 +66,12 @@ impl Sheet {
         touch: &mut impl FnMut(EntityId),
     ) -> Result<(), Error> {
         let known = self.tick();
+        self.new_exits.clear();
         for (tick, events) in block.ticks.iter().filter(|(tick, _)| known < *tick && *tick <= last)
         {
             events.iter().for_each(|event| self.note(event));
             self.mirror.apply_until(block, *tick)?;
+            events.iter().for_each(|event| self.note_exit(event));
             events.iter().for_each(|event| self.name_changed(event, touch));
             self.name_halted(events, touch);
             if tick.0.is_multiple_of(COMMAND_LIFETIME_TICKS_MAX) {
@@ -92,8 +98,18 @@ impl Sheet {
                 self.departed.extend(self.mirror.release(to, number).cloned());
                 self.departed.drain(..self.departed.len().saturating_sub(DEPARTED_MAX));
             }
+            _ => {}
+        }
+    }
+
+    fn note_exit(&mut self, event: &Event) {
+        match *event {
+            Event::Released { to, number, .. } => {
+                self.new_exits.extend(self.mirror.release(to, number).into_iter().flat_map(exits));
+            }
             Event::Retired(id) => {
                 self.retired.insert(id, self.tick().plus(COMMAND_LIFETIME_TICKS_MAX));
+                self.new_exits.push((id, self.tick()));
             }
             _ => {}
         }
@@ -144,9 +160,23 @@ impl Sheet {
         &mut self.departed
     }
 
-    /// The releases that are this region's to show unless their destination has them.
-    pub fn releases(&self) -> impl Iterator<Item = &Frozen> {
-        self.departed.iter().chain(self.mirror.frozen())
+    /// The releases that are open, and those that have departed for a region that `is_wanted`.
+    pub fn releases(&self, is_wanted: impl Fn(RegionId) -> bool) -> impl Iterator<Item = &Frozen> {
+        self.departed.iter().filter(move |frozen| is_wanted(frozen.to)).chain(self.mirror.frozen())
+    }
+
+    pub fn new_exits(&self) -> impl Iterator<Item = Exit> {
+        self.new_exits.iter().copied()
+    }
+
+    /// The exits of all its releases, open or departed.
+    pub fn released(&self) -> impl Iterator<Item = Exit> {
+        self.releases(|_| true).flat_map(exits)
+    }
+
+    /// The exits of those that were retired here lately.
+    pub fn retired(&self) -> impl Iterator<Item = Exit> {
+        self.retired.iter().map(|(id, until)| (*id, until.minus(COMMAND_LIFETIME_TICKS_MAX)))
     }
 
     pub fn live(&self) -> impl Iterator<Item = Seen<'_>> {
@@ -173,9 +203,12 @@ impl Sheet {
         }
     }
 
-    /// The traveller and its riders.
+    /// The traveller and its riders. Once they have departed, this region has no news of them, so
+    /// they keep the tick at which they reached the border, and are stale.
     pub fn see_release<'a>(&self, frozen: &'a Frozen) -> impl Iterator<Item = Seen<'a>> + use<'a> {
-        let (region, tick) = (self.mirror.region(), self.tick());
+        let is_open = self.mirror.release(frozen.to, frozen.number).is_some();
+        let tick = if is_open { self.tick() } else { self.tick().min(frozen.stops_at) };
+        let region = self.mirror.region();
         let position = self.mirror.frozen_position(frozen);
         let velocity = self.mirror.frozen_velocity(frozen);
         frozen.riders.iter().chain([&frozen.entity]).map(move |entity| Seen {
@@ -188,4 +221,8 @@ impl Sheet {
             is_set_aside: false,
         })
     }
+}
+
+fn exits(frozen: &Frozen) -> impl Iterator<Item = Exit> {
+    frozen.riders.iter().chain([&frozen.entity]).map(|entity| (entity.id, frozen.released_at))
 }

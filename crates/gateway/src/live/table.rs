@@ -68,9 +68,7 @@ impl Table {
         }
         let frozen = picture.frozen(&self.filter);
         let mut candidates = std::mem::take(&mut self.touched);
-        let is_current = |(_, region): &(EntityId, RegionId)| {
-            picture.sheet(*region).is_some_and(|sheet| sheet.tick() == picture.tick())
-        };
+        let is_current = |(_, region): &(EntityId, RegionId)| picture.is_current(*region);
         let doubled = BTreeSet::from_iter(self.doubled.extract_if(.., is_current));
         let again = frozen.keys().copied().chain(doubled.iter().map(|(id, _)| *id));
         for id in self.unsure.drain(..).chain(again) {

@@ -14,6 +14,8 @@ use rand_chacha::ChaCha8Rng as Dice;
 use super::{Picture, picture::Delivery, sheet::Sheet, table::Table};
 use crate::{api, filter::Filter, seen::Seen};
 
+mod departures;
+
 const TICKS: u32 = 300;
 const EACH: usize = 12;
 

@@ -1,0 +1,168 @@
+//! A truck leaves for a region that the gateway cannot hear. What are readers shown of it?
+
+use std::ops::Range;
+
+use super::*;
+
+const TRUCK: EntityId = EntityId(0);
+const HOME: RegionId = RegionId(0);
+const UNHEARD: RegionId = RegionId(1);
+const THIRD: RegionId = RegionId(2);
+const FOURTH: RegionId = RegionId(3);
+const END: u32 = 30;
+
+fn parked(bounds: Rect) -> Entity {
+    Entity::still(Kind::Vehicle, AgencyId(0), bounds.min)
+}
+
+struct Story {
+    /// It gives the world, and certificates for the blocks.
+    history: History,
+    events: Vec<(u32, RegionId, Event)>,
+    hops: u32,
+    /// The ticks in which the truck's home is not heard either.
+    home_stalls: Range<u32>,
+    /// The tick until which the third region is loading.
+    third_joins: u32,
+}
+
+impl Story {
+    fn new() -> Self {
+        let populate = |region, bounds| Vec::from_iter((region == HOME).then(|| parked(bounds)));
+        let fixture = Fixture::with(2, 2, 1, populate, |_| {});
+        let history = play_in(fixture, &mut Dice::seed_from_u64(0));
+        Self { history, events: Vec::new(), hops: 0, home_stalls: 0..0, third_joins: 1 }
+    }
+
+    /// The truck is released at `tick`, and arrives at the next. The source never has the verdict.
+    fn send(mut self, tick: u32, from: RegionId, to: RegionId) -> Self {
+        self.hops += 1;
+        let bounds = self.history.fixture.world.region(to).bounds;
+        let entity = Box::new(Entity { id: TRUCK, hops: self.hops, ..parked(bounds) });
+        let (reached, motion) = (Tick(tick), entity.motion);
+        self.events.extend([
+            (tick, from, Event::Released { to, number: 0, id: TRUCK, reached, motion }),
+            (tick + 1, to, Event::Arrived { from, number: 0, entity, riders: Vec::new() }),
+        ]);
+        self
+    }
+
+    /// The same, and the source has the verdict two ticks later.
+    fn drive(self, tick: u32, from: RegionId, to: RegionId) -> Self {
+        let settled = Event::Settled { to, number: 0, id: TRUCK, verdict: Verdict::Accept };
+        self.send(tick, from, to).and(tick + 3, from, settled)
+    }
+
+    fn and(mut self, tick: u32, region: RegionId, event: Event) -> Self {
+        self.events.push((tick, region, event));
+        self
+    }
+
+    fn filter(&self, regions: &[RegionId]) -> Filter {
+        let regions = regions.iter().map(|region| region.0.into()).collect();
+        let given = api::Filter { regions, ..api::Filter::default() };
+        Filter::new(&self.history.fixture.world, Some(given)).unwrap()
+    }
+
+    fn block(&self, region: RegionId, tick: u32) -> Arc<VerifiedBlock> {
+        let certified = self.history.blocks[region.index()][tick as usize - 1].certified.clone();
+        let events = self.events.iter().filter(|it| (it.0, it.1) == (tick, region));
+        let ticks = vec![(Tick(tick), events.map(|it| it.2.clone()).collect())];
+        Arc::new(VerifiedBlock { certified, ticks })
+    }
+
+    fn deliver(&self, region: RegionId, tick: u32) -> Delivery {
+        let Fixture { world, genesis, .. } = &self.history.fixture;
+        let joins = if region == THIRD { self.third_joins } else { 1 };
+        let load = || {
+            let first = VerifiedCheckpoint::genesis(world, region, genesis[region.index()].clone());
+            let mut sheet = Sheet::new(world, first.unwrap());
+            for tick in 1..joins {
+                sheet.apply(&self.block(region, tick), Tick::NEVER, &mut |_| {}).unwrap();
+            }
+            sheet
+        };
+        let is_silent = region == UNHEARD || (region == HOME && self.home_stalls.contains(&tick));
+        let blocks = (1..=tick).filter(|_| !is_silent).map(|tick| self.block(region, tick));
+        Delivery { region, sheet: (tick == joins).then(load), blocks: Ok(blocks.collect()) }
+    }
+
+    /// Plays it to a picture of these regions. Also gives the last tick at which a watcher of them, or
+    /// a reader of the picture, has the truck.
+    fn play(&self, regions: &[RegionId]) -> (Picture, u32) {
+        let filter = self.filter(regions);
+        let mut table = Table::new(&self.history.fixture.world, filter.clone());
+        let (mut picture, mut is_in_table, mut last_shown) = (Picture::default(), false, 0);
+        for tick in 1..=END {
+            let deliveries = regions.iter().map(|region| self.deliver(*region, tick)).collect();
+            assert_eq!(picture.advance(Tick(tick), deliveries, |r, id| table.touch(r, id)), []);
+            let (put, gone) = table.take(&picture);
+            is_in_table = (is_in_table || !put.is_empty()) && gone.is_empty();
+            if is_in_table || picture.entities(&filter, 10).1 > 0 {
+                last_shown = tick;
+            }
+        }
+        (picture, last_shown)
+    }
+
+    fn last_shown(&self, regions: &[RegionId]) -> u32 {
+        self.play(regions).1
+    }
+}
+
+fn retired_in_the_third(story: Story) -> Story {
+    story.drive(10, UNHEARD, THIRD).and(15, THIRD, Event::Retired(TRUCK))
+}
+
+#[test]
+fn one_that_returns_from_a_stale_region_is_gone_when_it_is_retired() {
+    let story = Story::new().drive(5, HOME, UNHEARD).drive(10, UNHEARD, HOME);
+    assert_eq!(story.and(15, HOME, Event::Retired(TRUCK)).last_shown(&[HOME, UNHEARD]), 14);
+}
+
+#[test]
+fn one_that_passes_through_a_stale_region_is_gone_when_it_leaves_the_picture() {
+    let story = Story::new().drive(5, HOME, UNHEARD).drive(10, UNHEARD, THIRD);
+    assert_eq!(story.drive(15, THIRD, FOURTH).last_shown(&[HOME, UNHEARD, THIRD]), 17);
+}
+
+#[test]
+fn a_release_that_is_still_open_does_not_undo_a_retirement() {
+    let story = retired_in_the_third(Story::new().send(5, HOME, UNHEARD));
+    assert_eq!(story.last_shown(&[HOME, UNHEARD, THIRD]), 14);
+    assert_eq!(story.last_shown(&[HOME, THIRD]), 14);
+}
+
+#[test]
+fn a_retirement_counts_though_it_is_heard_of_before_the_release_or_in_a_load() {
+    let story = || retired_in_the_third(Story::new().drive(5, HOME, UNHEARD));
+    for story in [Story { home_stalls: 3..20, ..story() }, Story { third_joins: 20, ..story() }] {
+        assert_eq!(story.last_shown(&[HOME, UNHEARD, THIRD]), 19);
+    }
+}
+
+#[test]
+fn a_forgerys_retirement_hides_no_release_that_is_later_or_is_known_to_be_waiting() {
+    let forged = || {
+        let story = Story::new();
+        let bounds = story.history.fixture.world.region(FOURTH).bounds;
+        let forgery = Box::new(Entity { id: TRUCK, hops: 7, ..parked(bounds) });
+        story.and(2, FOURTH, Event::Spawned(forgery)).and(10, FOURTH, Event::Retired(TRUCK))
+    };
+    assert_eq!(forged().drive(15, HOME, UNHEARD).last_shown(&[HOME, UNHEARD, FOURTH]), END);
+
+    let mut waiting = forged().send(5, HOME, THIRD);
+    waiting.events.retain(|(_, region, _)| *region != THIRD);
+    assert_eq!(waiting.last_shown(&[HOME, THIRD, FOURTH]), END);
+}
+
+#[test]
+fn one_that_has_left_for_a_stale_region_is_shown_only_to_its_readers_and_as_stale() {
+    let story = Story::new().drive(5, HOME, UNHEARD);
+    let (shared, _) = story.play(&[HOME, UNHEARD]);
+    let ticks_shown = |regions: &[RegionId]| {
+        Vec::from_iter(shared.entities(&story.filter(regions), 10).0.iter().map(|seen| seen.tick))
+    };
+    assert_eq!(ticks_shown(&[HOME]), []);
+    assert!(matches!(ticks_shown(&[HOME, UNHEARD])[..], [tick] if tick < Tick(8)));
+}

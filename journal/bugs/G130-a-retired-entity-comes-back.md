@@ -1,0 +1,19 @@
+# G130. A retired entity came back in watches and pictures, as crossing
+
+**State:** fixed
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** A gateway could not reach one region. A truck drove into that region and back, was renamed and was retired. In the tick of the retirement a watch did not say `gone`:
+it put the truck at the border again, with its old name and hops. GeoJSON and TAK showed the same for as long as the region was stale.
+
+**Cause.** A source goes on showing a release until the destination's mirror has it. That copy was hidden only while a newer one was live or frozen in some mirror.
+So it came back when the newer one was retired or left the picture. A release that was still open came back in the same way (`gateway/src/live/picture.rs`).
+
+**Fix.** A picture notes the tick at which each entity last left any of its regions, by a release or by retirement (`live/exits.rs`). A release is not shown if there is a later exit.
+It goes by certified ticks and not by hops, so a forgery that was retired earlier hides nothing. Nor does any exit hide a release that a current destination has not accepted.
+
+**Cost.** A note for each release and retirement while a region is stale, since that region may turn out to have an earlier release. Above 262,144 notes, or when no region is stale, a picture keeps only those that hide something.
+An entity that a stale region still has as its own is shown under that region as before, and marked stale, even if it has been retired elsewhere.
+
+**Tests.** `one_that_returns_from_a_stale_region_is_gone_when_it_is_retired`, and the other stories of `live/tests/departures.rs`. Two planted bugs in `lab/planted/pictures.toml`.
