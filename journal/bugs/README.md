@@ -225,6 +225,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G142](G142-rows-dated-by-an-old-schedule.md): After an outage, `baton inject` sent every row of the missed time at once
 - [G130](G130-a-retired-entity-comes-back.md): A retired entity came back in watches and pictures, as crossing
 - [G131](G131-ghosts-of-another-readers-region.md): A read of one region showed entities that had left it, with nothing stale
+- [G132](G132-stale-for-good-after-one-stall.md): After one stall, a gateway on a fast clock or a long link called its regions stale for good
 
 ## Members and the clock
 

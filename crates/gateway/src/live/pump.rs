@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::{Blocks, Client, Error, VerifiedBlock};
+use baton_client::{Client, Error, VerifiedBlock};
 use baton_protocol::*;
 
 use super::{picture::Delivery, sheet::Sheet};
@@ -42,13 +42,16 @@ struct Load {
     _wanted: Arc<()>,
 }
 
-struct Feed {
-    blocks: Blocks,
+/// Gives a region's next block, and waits no longer than it is told to.
+type NextBlock = Box<dyn FnMut(Duration) -> Result<Arc<VerifiedBlock>, Error> + Send>;
+
+pub(super) struct Feed {
+    next_block: NextBlock,
     /// The last block read. It may reach beyond the picture's tick.
     newest: Option<Arc<VerifiedBlock>>,
     read_to: Tick,
-    /// The region has kept the others waiting, and is not waited for again until it has nearly
-    /// caught up.
+    /// The region has kept the others waiting, and is not waited for again until it is less than
+    /// [`PATIENCE`] behind. It cannot be asked to come closer: its blocks may take that long to reach us.
     is_late: bool,
 }
 
@@ -90,8 +93,9 @@ impl Pump {
 
     /// What each region has up to `tick`. One that could not be loaded has nothing: add it again.
     pub fn gather(&mut self, tick: Tick) -> Vec<Delivery> {
+        let schedule = self.client.schedule();
         if self.gathered.is_none_or(|(last, _)| last != tick) {
-            self.gathered = Some((tick, self.client.schedule().due_us(tick)));
+            self.gathered = Some((tick, schedule.due_us(tick)));
         }
         let mut sheets = BTreeMap::new();
         let mut absent = Vec::from_iter(self.loading.keys().copied());
@@ -104,23 +108,27 @@ impl Pump {
         absent.retain(|region| !sheets.contains_key(region));
         let nothing = |region| Delivery { region, sheet: None, blocks: Ok(Vec::new()) };
         let deadline = Instant::now() + PATIENCE;
-        let nearly = tick.minus(self.client.world().tick_hz().div_ceil(4));
         let deliver = |(region, feed): (&RegionId, &mut Feed)| Delivery {
             region: *region,
             sheet: sheets.remove(region),
-            blocks: feed.read(tick, nearly, deadline),
+            blocks: feed.read(&schedule, tick, deadline),
         };
         self.feeds.iter_mut().map(deliver).chain(absent.into_iter().map(nothing)).collect()
     }
 }
 
 impl Feed {
-    fn read(
+    pub(super) fn new(next_block: NextBlock, read_to: Tick) -> Self {
+        Self { next_block, newest: None, read_to, is_late: false }
+    }
+
+    pub(super) fn read(
         &mut self,
+        schedule: &Schedule,
         tick: Tick,
-        nearly: Tick,
         deadline: Instant,
     ) -> Result<Vec<Arc<VerifiedBlock>>, Error> {
+        let nearly = schedule.tick_at(schedule.due_us(tick) - PATIENCE.as_micros() as i64);
         let mut blocks = Vec::from_iter(self.newest.clone());
         while self.read_to < tick && blocks.len() < DELIVERY_BLOCKS_MAX {
             let wait = if self.is_late { Duration::ZERO } else { deadline - Instant::now() };
@@ -133,7 +141,7 @@ impl Feed {
     }
 
     fn next(&mut self, wait: Duration) -> Result<Option<Arc<VerifiedBlock>>, Error> {
-        let block = match self.blocks.next(wait) {
+        let block = match (self.next_block)(wait) {
             Err(Error::TimedOut(_)) => return Ok(None),
             block => block?,
         };
@@ -176,7 +184,7 @@ fn load(
         }
     };
     let blocks = client.subscribe(region, Some(sheet.tick().next()))?;
-    let mut feed = Feed { blocks, newest: None, read_to: sheet.tick(), is_late: false };
+    let mut feed = Feed::new(Box::new(move |wait| blocks.next(wait)), sheet.tick());
     while sheet.tick() < tick
         && is_wanted()
         && let Some(block) = feed.next(LOAD_PATIENCE)?

@@ -15,6 +15,7 @@ use super::{Picture, picture::Delivery, sheet::Sheet, table::Table};
 use crate::{api, filter::Filter, seen::Seen};
 
 mod departures;
+mod feeds;
 
 const TICKS: u32 = 300;
 const EACH: usize = 12;
