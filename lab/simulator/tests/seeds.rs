@@ -327,6 +327,14 @@ fn a_command_that_only_a_forked_region_rejected_is_not_taken_for_lost() {
     simulate(10_089_011_151, AsDrawn).unwrap();
 }
 
+/// The colluders hold their region for two seconds before the judge has seen two branches.
+#[test]
+fn a_region_that_its_colluders_halt_before_they_fork_it_fails_no_seed() {
+    for seed in [91_004_900, 10_092_001_387] {
+        simulate(seed, AsDrawn).unwrap();
+    }
+}
+
 /// A server learns that its last seat has gone just as a later amendment gives it one again.
 #[test]
 fn a_server_that_has_lost_its_last_seat_hears_that_it_has_one_again() {

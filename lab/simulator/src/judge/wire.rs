@@ -64,7 +64,8 @@ impl Wire {
         }
     }
 
-    fn is_doomed(&self, region: RegionId) -> bool {
+    /// Whether this is the region that has more than f colluders.
+    pub fn is_doomed(&self, region: RegionId) -> bool {
         self.doomed.is_some_and(|(doomed, _)| doomed == region)
     }
 
