@@ -294,6 +294,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M127](M127-a-checkpoint-too-large-for-the-link.md): A checkpoint that is deleted before the link can carry it is never fetched (**open**)
 - [M128](M128-two-regions-wait-for-each-other.md): Two regions that a liar served slowly waited for each other
 - [M135](M135-a-catch-up-for-later.md): A catch-up took no notice of its time
+- [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs (**open**)
 
 ## Recovery
 
@@ -351,6 +352,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R134](R134-a-snapshot-waited-for-a-trailing-stream.md): A snapshot waited for a stream that trailed another
 - [R135](R135-a-command-taken-for-lost-beside-a-fork.md): Beside a fork, the audit takes a command that applied for lost
 - [R140](R140-an-acceptance-with-an-empty-bucket.md): The audit passed an acceptance that `records_max` forbids
+- [R141](R141-colluders-halt-before-they-fork.md): The simulator failed a seed whose colluders had halted their own region
 
 ## Found from outside, and what "now" is
 

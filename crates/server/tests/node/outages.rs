@@ -93,6 +93,28 @@ fn interrupted(council: &Council) -> usize {
     (0..8).filter(|server| council.node(*server).clock().interrupted_at.is_some()).count()
 }
 
+/// The group between the two is never on, so nobody passes word from the one to the other.
+#[test]
+#[should_panic(expected = "known issue M136")]
+fn a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs() {
+    let mut council = Council::with(|charter| {
+        for n in 0..4 {
+            let key = SecretKey::from_seed([50 + n; 32]).public();
+            let address = format!("127.0.0.2:{n}");
+            charter.servers.push(Server { agency: AgencyId(n.into()), key, address });
+        }
+        charter.regions[BORDERING.index()].servers = (9..13).map(ServerId).collect();
+    });
+    (0..4).for_each(|server| council.switch_off(server));
+    council.run_ms(70_000);
+    (0..4).for_each(|server| council.switch_on(server));
+    let reached_abroad = council.replica(4, ABROAD).tick;
+    assert!(reached_abroad > Tick(20 * 70));
+    council.run_ms(20_000);
+    let tick = council.replica(0, HOME).tick;
+    assert!(tick > reached_abroad, "known issue M136: it still stands at tick {tick}");
+}
+
 #[test]
 fn a_catch_up_that_is_planned_for_later_plays_nothing_before_its_time() {
     let mut council = Council::new();
