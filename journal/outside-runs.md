@@ -3,9 +3,12 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 10 runs on `e06f546`, which has the last fix, [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md): 6 of the witness, 2 of the witness of `b7cb232` and 2 of the outsider. All held.
+The latest check had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
+20 held, [one](#the-unknown-outcome-of-seed-44001) broke promise 16, and [one](#the-report-of-seed-14202) met an error of the witness.
 
-The check before it had 43 runs, 10 on `1daee7c` and 33 on `fef1098`: 20 of the witness, 18 of the witness of `b7cb232` and 5 of the outsider. The machine often had two to four times as much work as cores.
+The check before it had 10 runs on `e06f546`, which has the fix of [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md): 6 of the witness, 2 of the witness of `b7cb232` and 2 of the outsider. All held.
+
+An earlier check had 43 runs, 10 on `1daee7c` and 33 on `fef1098`: 20 of the witness, 18 of the witness of `b7cb232` and 5 of the outsider. The machine often had two to four times as much work as cores.
 42 held, and [one](#the-report-of-seed-12202) met a known error of the older witness.
 
 **Attacked.** A second reader tried the witness on records of runs that broke off. One that is cut short gives 2, though if the cut is within a line, nothing in it is checked.
@@ -300,6 +303,28 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | e06f546 | outsider | 13101 | `--duration 60` | held |
 | e06f546 | outsider | 13102 | `--duration 60` | held |
 | e06f546 | witness | 53002 | `--seconds 180` | held, 11 rounds |
+| f5dbbff | the witness of b7cb232 | 14202 | `--seconds 180` | **reported 33 broken**, which is the witness's error, and ended there, in round 5. See [below](#the-report-of-seed-14202) |
+| f5dbbff | the witness of b7cb232 | 14201 | `--seconds 180` | held, 12 rounds |
+| f5dbbff | the witness of b7cb232 | 14203 | `--seconds 180` | held, 17 rounds |
+| f5dbbff | outsider | 14101 | `--duration 60` | held |
+| f5dbbff | witness | 54001 | `--seconds 180` | held, 11 rounds |
+| f5dbbff | witness | 54002 | `--seconds 180` | held, 13 rounds |
+| f5dbbff | witness | 44001 | `--seconds 180` | **broke 16** once, and nothing else in 12 rounds. See [below](#the-unknown-outcome-of-seed-44001) |
+| f5dbbff | witness | 34001 | `--seconds 180` | held, 10 rounds |
+| f5dbbff | witness | 54003 | `--seconds 180` | held, 8 rounds |
+| f5dbbff | witness | 24001 | `--seconds 180` | held, 7 rounds |
+| f5dbbff | outsider | 14102 | `--duration 60` | held |
+| f5dbbff | witness | 54004 | `--seconds 180` | held, 10 rounds |
+| f5dbbff | witness | 14001 | `--seconds 180` | held, 9 rounds |
+| f5dbbff | witness | 54005 | `--seconds 180` | held, 10 rounds |
+| f5dbbff | outsider | 14103 | `--duration 60` | held |
+| f5dbbff | witness | 44002 | `--seconds 180` | held, 9 rounds |
+| f5dbbff | witness | 54006 | `--seconds 180` | held, 12 rounds |
+| f5dbbff | witness | 34002 | `--seconds 180` | held, 9 rounds |
+| f5dbbff | witness | 54007 | `--seconds 180` | held, 12 rounds |
+| f5dbbff | witness | 54008 | `--seconds 180` | held, 9 rounds |
+| f5dbbff | witness | 54010 | `--seconds 180 --only move_too_many_disks --only direct_twice_at_once` | held, 10 rounds |
+| f5dbbff | witness | 54009 | `--seconds 180 --only every_disk_in_turn --only old_disk_in_place` | held, 7 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -328,6 +353,18 @@ A server got an empty disk in a pause. 8 s after `step 20` its `/healthz` said "
 A server says that only of a replica that has caught up and votes, so it had rejoined, as promise 33 asks. It had some 4,400 blocks to fetch, on a machine with three times as much work as cores.
 
 Every server was `ok` 11.2 s after the step, where the present witness allows 20 s. The world had been resumed 0.9 s earlier, so the record does not show whether the history was whole before that. The seed was not run again.
+
+## The unknown outcome of seed 44001
+
+At speed 5, with every region on time, a `baton send set` had no outcome in 10 s. Its aircraft crossed a border every five ticks, and was frozen in one of each five.
+The client tried at ticks 2104, 2109, 2114 and so on, each of them that one. At speed s a client sends only in every s-th tick (`commands/cadence.rs`), so spacing its tries unevenly cannot take them out of step.
+
+It repeats with no fault. Of commands for aircraft that patrol over a border, 4 of 298 ended so at speed 5, 3 of 168 at speed 10, and none of 373 at speed 1. The seed was not run again.
+
+## The report of seed 14202
+
+A server got an empty disk in a pause, while two of its mates were down. So its regions stood at tick 2176, and the pause was at 2504. When the mates returned, those regions played the rest, and the server rejoined meanwhile.
+The witness waited 60 s for it to say `rejoining`, while it voted and every server said `ok`. The present witness's `empty_disk_in_a_pause` has the same wait. The seed was not run again.
 
 ## A run that a suspended machine spoilt
 
