@@ -10,6 +10,7 @@ mod inquiry;
 mod journal;
 mod list;
 mod player;
+mod playhead;
 
 pub use inheritance::inherit;
 pub use journal::{Fate, History, Journal};

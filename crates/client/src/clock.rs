@@ -21,7 +21,6 @@ use crate::{
     connection::Connection,
     tuning::{
         POLL, RESUMING_US, SAMPLE_LIFETIME, STEP_US, TOLERANCE_US, UNCERTAINTY_MAX, WARN_EVERY,
-        WORD_LIFETIME,
     },
 };
 
@@ -163,12 +162,6 @@ impl Clock {
     /// Whether servers have vouched for the time since the start, or since the last step.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed && self.agreement.is_known()
-    }
-
-    /// Whether servers of f+1 agencies have lately borne out what we take the world's clock to do.
-    pub fn is_fresh(&self, now: Moment) -> bool {
-        let is_recent = |server: ServerId| now < self.newest_answered(server) + WORD_LIFETIME;
-        self.is_confirmed() && self.agreement.is_borne_out(is_recent)
     }
 
     pub fn schedule(&self) -> &Arc<Schedule> {
