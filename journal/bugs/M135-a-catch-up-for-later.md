@@ -10,8 +10,10 @@ And a catch-up that had been abandoned could still be completed 11 s after its t
 **Cause.** Servers counted `outage_s` from the catch-up's time even while that lay ahead. A change was too late only if it moved a tick that had been due, and a catch-up moves none.
 
 **Fix.** A catch-up counts once its time has come (`server/src/clock/outage.rs`), and is refused like any other change once that has passed (`Schedule::check_follows`).
+A change that comes before it, or that gives up the missed time, calls it off. Without that, as a second tester found, it played out whatever outage there was at its time.
 A client that puts one in force for now waits until the servers say that they go on, as it waits for other changes.
 
 **Cost.** A plain `baton clock catch-up` takes effect after two seconds, as the documents said, and no longer at once. No format changes.
 
-**Tests.** `a_catch_up_that_is_planned_for_later_plays_nothing_before_its_time`, `a_catch_up_that_is_planned_for_later_excuses_no_outage_meanwhile`, `a_catch_up_that_was_abandoned_is_refused_once_its_time_has_passed`.
+**Tests.** `a_catch_up_that_is_planned_for_later_plays_nothing_before_its_time`, `a_catch_up_that_is_planned_for_later_excuses_no_outage_meanwhile`, `a_catch_up_that_was_abandoned_is_refused_once_its_time_has_passed`,
+`a_catch_up_that_a_resume_or_a_pause_has_overtaken_does_not_play_the_next_outage`.

@@ -138,9 +138,7 @@ fn judge(
         Err(Refusal::NotTheDirectors)
     } else if new.spans().len() > held.spans().len() + 1 {
         Err(Refusal::SeveralChanges)
-    } else if new.catch_up_us() != held.catch_up_us()
-        && new.catch_up_us().abs_diff(now_us) > CATCH_UP_WITHIN_US
-    {
+    } else if new.new_catch_up_us(held).is_some_and(|at| at.abs_diff(now_us) > CATCH_UP_WITHIN_US) {
         Err(Refusal::CatchUpNotNow)
     } else {
         Ok(())

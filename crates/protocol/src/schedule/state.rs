@@ -109,6 +109,7 @@ impl ClockState {
             }
             _ => stopped.changed(change, at_us)?,
         };
-        Ok(Schedule { follows_outage: true, ..next.following(agreed) })
+        // With the missed time given up, there is nothing to catch up on.
+        Ok(Schedule { follows_outage: true, catch_up_us: 0, ..next.following(agreed) })
     }
 }

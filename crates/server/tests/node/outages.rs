@@ -149,3 +149,23 @@ fn a_catch_up_that_was_abandoned_is_refused_once_its_time_has_passed() {
     council.run_ms(3_000);
     assert_eq!((council.node(1).schedule().number(), interrupted(&council)), (0, 8));
 }
+
+#[test]
+fn a_catch_up_that_a_resume_or_a_pause_has_overtaken_does_not_play_the_next_outage() {
+    for is_interrupted in [true, false] {
+        let mut council = Council::new();
+        if is_interrupted {
+            outage(&mut council);
+        }
+        council.submit(&Request::Schedule(council.agreed(CatchUp, 100_000_000)));
+        let changes = if is_interrupted { &[Resume(None)][..] } else { &[Pause, Resume(None)] };
+        for change in changes {
+            council.run_ms(1_000);
+            council.change(*change);
+        }
+        council.run_ms(1_000);
+        outage(&mut council);
+        council.run_ms(40_000);
+        assert_eq!(interrupted(&council), 8);
+    }
+}
