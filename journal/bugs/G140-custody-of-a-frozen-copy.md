@@ -9,8 +9,8 @@ In a recording that began there, `baton custody` said that the source owned it. 
 
 **Cause.** A custody takes a frozen copy for a tenure, and then asks the timeline whether the entity existed when every region's recording had begun. It did not ask if the copy was in the latest checkpoint.
 
-**Fix.** It asks then too (`audit/src/custody.rs`).
+**Fix.** It asks about every frozen copy (`audit/src/custody.rs`). At first it asked about that checkpoint's residents too, and so failed if another region's recording ended earlier, which a second tester found.
 
-**Cost.** For an entity of the latest checkpoint, the recording's start is read once more. A recording that begins at genesis pays nothing.
+**Cost.** For such a copy, the recording's start is read once more.
 
-**Tests.** `a_frozen_copy_in_the_latest_checkpoint_gives_no_title_to_what_had_been_accepted`.
+**Tests.** `a_frozen_copy_in_the_latest_checkpoint_gives_no_title_to_what_had_been_accepted`, `a_resident_of_the_latest_checkpoint_has_its_custody_though_another_region_ends_before_that`.

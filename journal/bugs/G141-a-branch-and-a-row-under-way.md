@@ -11,7 +11,9 @@ If it had, the entity was there, but every row that named it was skipped. Promis
 
 **Fix.** It looks in the recording for the answer to each such row, and to each that the player had left `unknown` (`baton/src/injects/inheritance.rs`). One that had none by the branch's tick is played again.
 A row stays `unknown` only if it was sent before the recording begins. The player's own search of a recording is the same code.
+It reads only the blocks that the recording's own chain vouches for, and stops at damage. Before that, a second tester had retired keys splice in an empty chain, so that a branch played a row twice.
 
 **Cost.** If there are such rows, the recording is read twice more for each agency that has them.
 
-**Tests.** `a_branch_finds_in_the_recording_what_came_of_a_row_that_was_under_way`, `a_branch_plays_again_a_row_that_was_under_way_and_had_not_applied`.
+**Tests.** `a_branch_finds_in_the_recording_what_came_of_a_row_that_was_under_way`, `a_branch_plays_again_a_row_that_was_under_way_and_had_not_applied`,
+`the_vouched_blocks_are_those_of_the_recordings_own_chain_as_far_as_it_is_believed`.

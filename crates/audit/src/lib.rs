@@ -51,7 +51,7 @@ pub use findings::*;
 pub use recording::*;
 pub use schedules::{Schedules, recorded_schedule};
 pub use timeline::*;
-pub use vouched::Unvouched;
+pub use vouched::{Unvouched, vouched_blocks};
 
 fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
     use rayon::prelude::*;

@@ -74,6 +74,25 @@ impl Vouched {
     }
 }
 
+/// The blocks of a recording that retired keys cannot have forged, each region's in order. Their
+/// signatures are still to be checked. They end where the recording is damaged.
+pub fn vouched_blocks(
+    world: &World,
+    dir: &Path,
+) -> Result<impl Iterator<Item = CertifiedBlock> + use<>, RecordingError> {
+    let (vouched, mut lineages) = (Vouched::of(world, dir)?, Lineages::default());
+    let entries = Recording::open(world, dir)?.map_while(Result::ok);
+    let blocks =
+        entries.filter(move |entry| lineages.take(entry)).filter_map(|entry| match entry {
+            Entry::Block(block) => Some(block),
+            _ => None,
+        });
+    Ok(blocks.filter(move |block| {
+        let Header { region, last_tick, .. } = **block.header();
+        vouched.until(region).is_ok_and(|until| last_tick <= until)
+    }))
+}
+
 impl Lineages {
     /// Returns whether the entry begins or extends one of them.
     pub fn take(&mut self, entry: &Entry) -> bool {

@@ -175,3 +175,15 @@ fn a_fork_that_retired_keys_could_have_forged_is_counted_as_lapsed_and_convicts_
     };
     assert_eq!([0, 1].map(found), [(true, (1, 0, 0)), (false, (0, 1, 0))]);
 }
+
+#[test]
+fn the_vouched_blocks_are_those_of_the_recordings_own_chain_as_far_as_it_is_believed() {
+    let story = retiring(20, 1);
+    let decoy = retiring(END, 1).block(WEST, 20);
+    let entries = [&[Entry::Block(decoy)], &story.entries()[..]].concat();
+    let dir = story.record(&entries);
+    let blocks = vouched_blocks(&story.fixture.world, dir.path()).unwrap();
+    let mut due = story.blocks(WEST);
+    due.pop();
+    assert_eq!(Vec::from_iter(blocks.filter(|it| it.header().region == WEST)), due);
+}

@@ -78,7 +78,7 @@ fn settle(
                 continue;
             }
             Showing::Gap => Fate::Unknown {
-                reason: "it was under way in the parent world before the recording begins".into(),
+                reason: "it was under way in the parent world, and the recording does not show its answer".into(),
             },
         };
         fates.insert(row.clone(), fate);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path, slice, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use baton_audit::{Entry, Recording};
+use baton_audit::vouched_blocks;
 use baton_client::{Client, Error, Issued};
 use baton_protocol::*;
 
@@ -76,11 +76,10 @@ impl Inquiry {
 /// Reads a recording once for all of them, and no further than they need.
 pub fn consult(world: &Arc<World>, recording: &Path, inquiries: &mut [Inquiry]) -> Result<()> {
     let mut verifier = Verifier::new(world.clone());
-    for entry in Recording::open(world, recording)? {
+    for block in vouched_blocks(world, recording)? {
         if !inquiries.iter().any(|it| matches!(it.showing(), Showing::Gap)) {
             break;
         }
-        let Entry::Block(block) = entry? else { continue };
         let wanting = Vec::from_iter(inquiries.iter_mut().filter(|it| it.wants(block.header())));
         if wanting.is_empty() {
             continue;
