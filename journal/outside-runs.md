@@ -364,7 +364,7 @@ It repeats with no fault. Of commands for aircraft that patrol over a border, 4 
 ## The report of seed 14202
 
 A server got an empty disk in a pause, while two of its mates were down. So its regions stood at tick 2176, and the pause was at 2504. When the mates returned, those regions played the rest, and the server rejoined meanwhile.
-The witness waited 60 s for it to say `rejoining`, while it voted and every server said `ok`. The present witness's `empty_disk_in_a_pause` has the same wait. The seed was not run again.
+The witness waited 60 s for it to say `rejoining`, while it voted and every server said `ok`. The present witness's `empty_disk_in_a_pause` had the same wait, which was [W48](bugs/W48-rejoined-on-the-way-to-a-pause.md). The seed was not run again.
 
 ## A run that a suspended machine spoilt
 

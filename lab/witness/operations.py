@@ -139,6 +139,11 @@ def _only_waits_to_rejoin(server):
     return "rejoining" in page and "catching" not in page
 
 
+def _has_caught_up(server):
+    """A group that had yet to reach the pause may have let it rejoin already."""
+    return _only_waits_to_rejoin(server) or set(server.standings()) == {"voting"}
+
+
 def give_an_empty_disk(stage, server):
     _swap_disk(stage, server, "empty disk", lambda: shutil.rmtree(server.data))
 
@@ -160,7 +165,7 @@ def empty_disk_in_a_pause(stage, rng):
         stage.eventually(
             33,
             f"catching up by {server.name}",
-            lambda: _only_waits_to_rejoin(server),
+            lambda: _has_caught_up(server),
             in_a_pause=True,
         )
         time.sleep(2)

@@ -1,0 +1,15 @@
+# W48. The witness waited for a server to be rejoining when it had rejoined
+
+**State:** fixed
+
+**Found by.** A tester of the promises, in a run of the witness of `b7cb232`.
+
+**How it showed.** Seed 14202 reported promise 33 broken, while the server voted and every server said `ok`. [The log of runs](../outside-runs.md#the-report-of-seed-14202) has the story. The present witness had the same wait.
+
+**Cause.** `empty_disk_in_a_pause` took it that nothing commits after a pause is signed. But a group that is behind still plays up to the pause, and lets a new disk rejoin on the way.
+
+**Fix.** The wait also ends once all the server's replicas vote. What is demanded after the step is as it was.
+
+**Cost.** None.
+
+**Tests.** None of its own, since it is a wait and not a check. The self-test's `stay_out_of_one_group_after_a_step` shows that a server which does not rejoin is still caught.
