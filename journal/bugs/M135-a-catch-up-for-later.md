@@ -17,3 +17,6 @@ A client that puts one in force for now waits until the servers say that they go
 
 **Tests.** `a_catch_up_that_is_planned_for_later_plays_nothing_before_its_time`, `a_catch_up_that_is_planned_for_later_excuses_no_outage_meanwhile`, `a_catch_up_that_was_abandoned_is_refused_once_its_time_has_passed`,
 `a_catch_up_that_a_resume_or_a_pause_has_overtaken_does_not_play_the_next_outage`.
+
+**Attacked.** On real processes a catch-up for later waits, and one that is signed 11 s late is refused. A power cut across its time puts it off until the servers are back, and it lapses if they stay off for `outage_s` after it.
+Four resumes just before its time all won. But a resume did not call it off: it stayed in the later schedules, unseen by `baton clock`, and at its time played out a second outage.

@@ -21,3 +21,6 @@ Beside a fork it may have applied in that unseen tick. That would be a breach to
 
 **Tests.** `a_command_that_applied_after_its_first_answer_is_not_lost`, `a_later_answer_bears_out_only_the_acknowledgement_of_that_order_in_that_region_and_tick`,
 and the seed, in `a_command_that_only_a_forked_region_rejected_is_not_taken_for_lost`. Four planted bugs.
+
+**Attacked.** The seed fails without the fix and passes with it. Reading found no lost command that now passes: the wait ends in the same report, unless a later answer that is itself a breach bears it out.
+The judge has only lost an excuse, so it is stricter.

@@ -15,3 +15,6 @@ It takes more than f colluders or a bug in the region, and harms only the region
 
 **Tests.** `an_entity_that_has_records_is_accepted_only_while_the_bucket_has_some_left`, and a planted bug.
 Real regions that empty their buckets still pass: `refusals_for_dedup_counters_pass_from_genesis_and_from_any_checkpoint`.
+
+**Attacked.** On real processes, vehicles with guests aboard crossed to and fro with `records_max` at 150, through a kill of every server: 82 handoffs were done and 181 refused.
+The audit passed from genesis and from five later starts. Reading found no difference between its rule and the region's.
