@@ -17,3 +17,7 @@ It goes by certified ticks and not by hops, so a forgery that was retired earlie
 An entity that a stale region still has as its own is shown under that region as before, and marked stale, even if it has been retired elsewhere.
 
 **Tests.** `one_that_returns_from_a_stale_region_is_gone_when_it_is_retired`, and the other stories of `live/tests/departures.rs`. Two planted bugs in `lab/planted/pictures.toml`.
+
+**Attacked.** The first case was run again on real processes, and passes. Then watches and GeoJSON with random filters were compared with snapshots, while entities crossed, boarded and were retired: in a calm world,
+and with regions cut off, paused and killed. In 1,286 comparisons, 362 of them with a stale region, no entity of a current region was missing, doubled or shown by an old copy, and none that a current region had retired was shown under a current one.
+The code before the fix failed 56 times in one such run. By reading only: more than f colluders who forge an id and retire it can hide its open release, while the destination is stale or outside the picture.

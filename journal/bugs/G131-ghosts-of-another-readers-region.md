@@ -16,3 +16,6 @@ It keeps the tick at which it reached the border, so GeoJSON and the map mark th
 **Cost.** None.
 
 **Tests.** `one_that_has_left_for_a_stale_region_is_shown_only_to_its_readers_and_as_stale`. A planted bug in `lab/planted/pictures.toml`.
+
+**Attacked.** Both first cases were run again on real processes, and pass for GeoJSON and Cursor-on-Target. In the random runs of [G130](G130-a-retired-entity-comes-back.md), readers with different filters shared one picture.
+None lacked an entity of a current region, and no entity was marked stale unless its region or its destination was named. Nothing was found.

@@ -13,3 +13,8 @@
 **Cost.** None.
 
 **Tests.** `a_region_that_its_colluders_halt_before_they_fork_it_fails_no_seed`.
+
+**Attacked.** A second reader traced both seeds, and agrees that the judge was wrong. In each, f is 2. The three colluders restart at once, just after one of them has proposed, and the four honest members are cut in two, so every quorum needs all three.
+The proposer has lost its block, and the other two ask it for the inputs, since each sees only f other prevotes. The restart takes 0.9 s and the wait for inputs 1.5 s, and the region commits again by itself within 3 s.
+So the halt needs no lie: it is what those crashes and that cut cost, and a storm's timeouts were always excused. With only f restarted and no cut, the others would have held the block and been a quorum.
+By reading, the new excuse covers only the roaming client, in a fork seed, for a timeout that names the colluders' region alone. The other clients' errors, every check of an answer and the checks of recovery are unchanged.
