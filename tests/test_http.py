@@ -76,6 +76,15 @@ def test_a_snapshot_is_filtered_and_can_be_of_the_past(gateway):
     assert ids("kind=fire&agency=agency-1") == ids("kind=fire&bbox_m=0,0,1001,1001") == []
 
 
+def test_a_place_may_have_all_four_numbers_only_if_they_agree(gateway):
+    middle = gateway.json("/v1/world")["regions"][0]["bounds"]["north_east"]
+    person = gateway.send(spawn={"kind": "person", "at": middle})
+    entity = gateway.json(f"/v1/entities/{person}")["entity"]
+    assert {name: entity[name] for name in middle} == middle
+    status, reply = post(gateway, {"spawn": {"kind": "person", "at": {**middle, "x_m": 999}}})
+    assert status == 400 and "give one pair" in reply["error"]["message"]
+
+
 def test_each_command_in_bulk_gets_its_own_answer(world, gateway):
     theirs = world.gateway(agency="agency-1").spawn("vehicle", 50, 50)
     assert post(gateway, {"retire": {"id": theirs}})[0] == 403
@@ -97,6 +106,8 @@ def test_each_command_in_bulk_gets_its_own_answer(world, gateway):
         ({"spawn": {"kind": "horse", "at": HERE}}, 400, "spawn.kind"),
         ({"spawn": {"kind": "person", "at": HERE, "sped": 1}}, 400, "unknown field `sped`"),
         ({"spawn": {"kind": "person", "at": {"x_m": 2500, "y_m": 40}}}, 400, "2000 by 2000 m"),
+        ({"spawn": {"kind": "person", "at": [150.11, 33.49]}}, 400, "spawn.at: invalid type"),
+        ({"spawn": {"kind": "person", "at": {**HERE, "lon": 150.11}}}, 400, "at: give numbers"),
         ({"drive": {"id": 0, "plan": {"goto": HERE}}}, 400, "drive.speed_mps"),
         ({"retire": {}}, 400, "retire.id"),
         ({"retire": {"id": 0, "hops": 0}}, 400, "retire.region: give all of"),

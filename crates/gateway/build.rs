@@ -20,6 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .enum_attribute(".", "#[serde(rename_all = \"snake_case\")]")
         .message_attribute(".baton.v1.Command", "#[serde(transparent)]")
         .message_attribute(".baton.v1.Plan", "#[serde(transparent)]")
+        .message_attribute(".baton.v1.Place", "#[serde(remote = \"Self\")]")
         .field_attribute("Update.set_aside", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
         .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]")
         .field_attribute("CHANGE_UNSPECIFIED", "#[serde(skip_deserializing)]");

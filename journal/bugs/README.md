@@ -226,6 +226,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G130](G130-a-retired-entity-comes-back.md): A retired entity came back in watches and pictures, as crossing
 - [G131](G131-ghosts-of-another-readers-region.md): A read of one region showed entities that had left it, with nothing stale
 - [G132](G132-stale-for-good-after-one-stall.md): After one stall, a gateway on a fast clock or a long link called its regions stale for good
+- [G145](G145-a-place-misread.md): A place was misread if it was an array, or had four numbers that disagreed
 
 ## Members and the clock
 

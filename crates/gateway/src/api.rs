@@ -4,6 +4,7 @@ pub mod columns;
 pub mod incoming;
 mod optional_hex;
 pub mod outgoing;
+mod place;
 mod words;
 
 tonic::include_proto!("baton.v1");

@@ -10,6 +10,9 @@ use crate::{
     error::{Error, Result},
 };
 
+/// How far a place's degrees may be from its metres, if it has both. Six decimal places are enough.
+const PLACE_SLACK_M: f64 = 0.1;
+
 pub fn order(world: &World, command: api::Command) -> Result<Order> {
     use command::Order as Api;
     let on = |id: Option<u64>, action| Ok(Order::Entity(entity("id", id)?, action));
@@ -170,14 +173,24 @@ fn point(world: &World, field: &str, place: Option<&api::Place>) -> Result<Point
 
 /// Metres east and north, in the world or not.
 pub fn position(world: &World, field: &str, place: Option<&api::Place>) -> Result<[f64; 2]> {
-    match *required(field, place)? {
-        api::Place { x_m: Some(x), y_m: Some(y), .. } if x.is_finite() && y.is_finite() => {
-            Ok([x, y])
-        }
-        api::Place { lon: Some(lon), lat: Some(lat), x_m: None, y_m: None } => {
-            within(&format!("{field}.lon"), lon, -360.0, 360.0, "degrees")?;
-            within(&format!("{field}.lat"), lat, -90.0, 90.0, "degrees")?;
-            Ok(Projection::new(world.origin()).east_north([lon, lat]))
+    let by_degrees = |lon, lat| -> Result<[f64; 2]> {
+        within(&format!("{field}.lon"), lon, -360.0, 360.0, "degrees")?;
+        within(&format!("{field}.lat"), lat, -90.0, 90.0, "degrees")?;
+        Ok(Projection::new(world.origin()).east_north([lon, lat]))
+    };
+    let api::Place { x_m, y_m, lon, lat } = *required(field, place)?;
+    match (x_m, y_m, lon, lat) {
+        (Some(x), Some(y), None, None) if x.is_finite() && y.is_finite() => Ok([x, y]),
+        (None, None, Some(lon), Some(lat)) => by_degrees(lon, lat),
+        // The gateway gives all four, and such a place may come back.
+        (Some(x), Some(y), Some(lon), Some(lat)) => {
+            let [east, north] = by_degrees(lon, lat)?;
+            ((east - x).hypot(north - y) <= PLACE_SLACK_M).then_some([x, y]).ok_or_else(|| {
+                Error::invalid(format!(
+                    "{field}: lon and lat are at ({east:.1}, {north:.1}) m, and not at x_m and \
+                     y_m: give one pair"
+                ))
+            })
         }
         _ => Err(Error::invalid(format!("{field}: give numbers for x_m and y_m, or lon and lat"))),
     }
