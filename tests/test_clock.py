@@ -232,3 +232,26 @@ def test_a_layer_of_geoparquet_is_loaded_and_can_be_read_before_the_start(make_w
     assert feature["geometry"]["coordinates"] == pytest.approx([150.101, -33.499], abs=1e-7)
     assert (shown["name"], shown["agency"], shown["speed_mps"]) == ("Bus 1", "agency-2", 12.5)
     assert (shown["time"], shown["exercise_s"]) == (None, 0)
+
+
+def test_a_planned_pause_is_still_shown_once_its_resume_is_planned(make_world):
+    world = make_world()
+    gateway = world.gateway()
+    planned = json.loads(world.run("clock", "pause", "--at", "+8h", "--json"))
+    at_night = json.loads(world.run("clock", "resume", "--at", "+20h", "--json"))
+    assert planned["last_tick"] and at_night["last_tick"] == planned["last_tick"]
+    assert f"it pauses at tick {planned['last_tick']}" in world.run("clock")
+    pauses_at = gateway.json("/v1/time")["clock"]["pauses_at_unix_ms"]
+    assert pauses_at // 1000 == datetime.fromisoformat(planned["stops_at"]).timestamp()
+
+
+def test_an_interrupted_world_says_when_it_will_catch_up(make_world):
+    world = make_world("--grid", "1x1", "--start", "2020-01-01T00:00:00Z")
+    gateway = world.gateway()
+    eventually(lambda: "is interrupted" in world.run("clock"), "the interruption")
+    assert gateway.json("/v1/time")["clock"]["runs_from_unix_ms"] is None
+    planned = json.loads(world.run("clock", "catch-up", "--at", "+8h", "--json"))
+    assert planned["state"] == "interrupted" and planned["runs_from"]
+    assert f"it runs from {planned['runs_from']}" in world.run("clock")
+    runs_from = eventually(lambda: gateway.json("/v1/time")["clock"]["runs_from_unix_ms"], "a time")
+    assert runs_from // 1000 == datetime.fromisoformat(planned["runs_from"]).timestamp()

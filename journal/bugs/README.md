@@ -227,6 +227,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G131](G131-ghosts-of-another-readers-region.md): A read of one region showed entities that had left it, with nothing stale
 - [G132](G132-stale-for-good-after-one-stall.md): After one stall, a gateway on a fast clock or a long link called its regions stale for good
 - [G145](G145-a-place-misread.md): A place was misread if it was an array, or had four numbers that disagreed
+- [G146](G146-a-hidden-pause.md): A planned pause was hidden once its resume was planned, and a planned catch-up was never shown
 
 ## Members and the clock
 

@@ -110,7 +110,10 @@ pub fn describe(client: &Client, tick: Tick, phase: Phase) -> api::Clock {
     let (edition, schedule) = (client.world().edition(), client.schedule());
     let signed = client.signed_schedule();
     let signers = signed.iter().flat_map(|signed| signed.signers());
-    let pause = schedule.last_tick().filter(|last| *last > tick);
+    let runs_from_us = match phase {
+        Phase::Interrupted => client.clock().runs_from_us(client.world(), client.time().unix_us),
+        _ => phase.ends_us(),
+    };
     let word = match phase {
         Phase::NotStarted { .. } => api::Phase::NotStarted,
         Phase::Running { .. } => api::Phase::Running,
@@ -120,8 +123,8 @@ pub fn describe(client: &Client, tick: Tick, phase: Phase) -> api::Clock {
     api::Clock {
         phase: word.into(),
         speed: schedule.speed_at(tick.next()).as_f64(),
-        runs_from_unix_ms: phase.ends_us().map(in_ms),
-        pauses_at_unix_ms: pause.and_then(|last| schedule.due(last)).map(in_ms),
+        runs_from_unix_ms: runs_from_us.map(in_ms),
+        pauses_at_unix_ms: schedule.next_pause(tick).and_then(|last| schedule.due(last)).map(in_ms),
         signers: signers.map(|agency| edition.agency(agency).name.clone()).collect(),
     }
 }

@@ -23,7 +23,8 @@ pub struct ClockView {
     speed: f64,
     /// When a clock that stands still will move, if that has been agreed.
     runs_from: Option<String>,
-    /// The tick after which nothing is due, and when it is or was due.
+    /// The last tick before the next pause, or else the tick after which nothing is due; and when it is
+    /// or was due.
     last_tick: Option<Tick>,
     stops_at: Option<String>,
     /// The schedule's number. Number 0 is the world file's own, and has no signers.
@@ -38,7 +39,8 @@ impl ClockView {
 
     pub fn new(world: &World, clock: &ClockState, unix_us: i64) -> Self {
         let (schedule, phase) = (clock.in_force(world), clock.phase_at(world, unix_us));
-        let (tick, last_tick) = (schedule.tick_at(unix_us), schedule.last_tick());
+        let tick = schedule.tick_at(unix_us);
+        let last_tick = schedule.next_pause(tick).or(schedule.last_tick());
         let signers = clock.schedule.iter().flat_map(|signed| signed.signers());
         Self {
             state: phase.name(),
@@ -46,7 +48,7 @@ impl ClockView {
             tick,
             exercise_s: f64::from(tick.0) / f64::from(world.tick_hz()),
             speed: schedule.speed_at(tick.next()).as_f64(),
-            runs_from: phase.ends_us().map(utc),
+            runs_from: clock.runs_from_us(world, unix_us).map(utc),
             last_tick,
             stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),
             schedule: schedule.number(),
@@ -74,7 +76,10 @@ impl fmt::Display for ClockView {
             seconds % 60
         )?;
         if let Some(from) = &self.runs_from {
-            write!(f, "\nit runs from {from}, at {}x", self.speed)?;
+            match phase {
+                Phase::Interrupted => write!(f, "\nit runs from {from}, and catches up")?,
+                _ => write!(f, "\nit runs from {from}, at {}x", self.speed)?,
+            }
         }
         match (phase, last_tick.zip(stops_at.as_ref())) {
             (_, Some((last, at))) if last > *tick => {

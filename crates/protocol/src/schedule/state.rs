@@ -38,6 +38,14 @@ impl ClockState {
             .map_or_else(|| self.agreed(world).phase_at(unix_us), |_| Phase::Interrupted)
     }
 
+    /// When a clock that stands still will move, if that has been agreed.
+    pub fn runs_from_us(&self, world: &World, unix_us: i64) -> Option<i64> {
+        match self.phase_at(world, unix_us) {
+            Phase::Interrupted => Some(self.agreed(world).catch_up_us()).filter(|at| *at > unix_us),
+            phase => phase.ends_us(),
+        }
+    }
+
     /// Checks, apart from signatures, that a schedule may be put in force now.
     pub fn check_new(
         &self,
