@@ -148,7 +148,8 @@ class World:
         self.cleanup = cleanup
         # Hundreds of megabytes, which pytest would keep for three runs. The logs stay.
         cleanup.callback(shutil.rmtree, self.folder / "data", ignore_errors=True)
-        init = ["init", self.folder, "--port", free_ports(), "--origin", "150.1,-33.5", *options]
+        init = ["init", self.folder, "--port", free_ports(), *options]
+        init += [] if "--origin" in options else ["--origin", "150.1,-33.5"]
         init += [] if waits or "--start" in options else ["--start", "now"]
         subprocess.run([BATON, *map(str, init)], check=True, stdout=subprocess.DEVNULL)
         self.servers: dict[int, Process] = {}

@@ -228,6 +228,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G132](G132-stale-for-good-after-one-stall.md): After one stall, a gateway on a fast clock or a long link called its regions stale for good
 - [G145](G145-a-place-misread.md): A place was misread if it was an array, or had four numbers that disagreed
 - [G146](G146-a-hidden-pause.md): A planned pause was hidden once its resume was planned, and a planned catch-up was never shown
+- [G147](G147-map-across-the-date-line.md): The map of a world across the date line was empty
 
 ## Members and the clock
 

@@ -4,7 +4,7 @@ import type { FeatureCollection } from "geojson";
 import type { MapLibreMap } from "maplibre-gl";
 import type { Region } from "../gateway/types";
 import { CONDITION_WORDS } from "../model/condition";
-import { type Box, boxOf, degreesOf, overlap, type Pair } from "../model/geometry";
+import { type Box, boxOf, degreesOf, overlap, unwrapped } from "../model/geometry";
 import type { Picture } from "../model/picture";
 import { figure, lag } from "../model/words";
 import { ServerTag } from "../panels/ServerTag";
@@ -26,7 +26,8 @@ export function Labels({ picture, map, backdrop }: Props & { backdrop: FeatureCo
   const shown = picture.world.regions.filter(({ bounds }) => box && overlap(boxOf(bounds), box));
   const names = backdrop.features.map(({ geometry, properties }) => {
     if (geometry?.type !== "Point" || !properties?.name) return null;
-    const { x, y } = map.project(geometry.coordinates as Pair);
+    const [lon, lat] = geometry.coordinates;
+    const { x, y } = map.project([unwrapped(picture.world, lon), lat]);
     return (
       <span class="place" key={`${geometry.coordinates}`} style={pixels({ left: x, top: y })}>
         {String(properties.name)}
@@ -55,7 +56,7 @@ export function Labels({ picture, map, backdrop }: Props & { backdrop: FeatureCo
 }
 
 function RegionLabel({ picture, map, region: { region, bounds } }: Props & { region: Region }) {
-  const place = onScreen(map, degreesOf(bounds));
+  const place = onScreen(map, degreesOf(picture.world, bounds));
   const condition = picture.conditions.value[region];
   const { leader, lag_ms } = picture.status.value.regions[region];
   const isOwner = picture.found.value?.entity.region === region;

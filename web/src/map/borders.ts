@@ -9,7 +9,7 @@ import { HELD, LIE } from "./palette";
 
 /** Where two regions meet, in degrees: a line, or a point if they share only a corner. */
 export function borderOf(world: World, { between }: Hold): Box {
-  const [a, b] = between.map((region) => degreesOf(world.regions[region].bounds));
+  const [a, b] = between.map((region) => degreesOf(world, world.regions[region].bounds));
   return overlap(a, b) ?? a;
 }
 
@@ -17,7 +17,7 @@ export function outlineLayer(world: World): Layer {
   return new PathLayer<Region>({
     id: "outlines",
     data: world.regions,
-    getPath: ({ bounds }) => outline(degreesOf(bounds)),
+    getPath: ({ bounds }) => outline(degreesOf(world, bounds)),
     getColor: [150, 180, 210, 46],
     widthUnits: "pixels",
   });

@@ -6,14 +6,17 @@ import { computed } from "@preact/signals";
 import type { FeatureCollection } from "geojson";
 import {
   Hash,
+  LngLat,
   MapLibreMap,
+  type MapOptions,
   NavigationControl,
   prewarm,
   ScaleControl,
   setWorkerUrl,
 } from "maplibre-gl";
 import workerUrl from "maplibre-gl/dist/maplibre-gl-worker.mjs?worker&url";
-import { degreesOf, type Pair } from "../model/geometry";
+import type { World } from "../gateway/types";
+import { degreesOf, type Pair, unwrapped } from "../model/geometry";
 import type { Picture } from "../model/picture";
 import { holdLayers, outlineLayer } from "./borders";
 import { densityLayer } from "./density";
@@ -22,6 +25,9 @@ import { groundStyle } from "./ground";
 
 /** How near a click must be to an entity. */
 const REACH_PX = 28;
+const ZOOM_MAX = 20;
+/** Where a web map ends. */
+const LATITUDE_MAX = 85;
 
 setWorkerUrl(workerUrl);
 // This starts the workers now, and keeps them when a map is removed. Later their code would come from
@@ -31,16 +37,18 @@ prewarm();
 export function openMap(container: HTMLElement, picture: Picture, backdrop: FeatureCollection) {
   // The camera is kept in the address, so that a wall can be set to one place.
   const hasCamera = location.hash !== "";
+  const bounds = degreesOf(picture.world, picture.world.bounds);
   const map = new MapLibreMap({
     container,
     style: groundStyle(picture.world, backdrop),
-    ...(hasCamera ? { hash: true } : { bounds: degreesOf(picture.world.bounds) }),
+    ...(hasCamera ? { hash: true } : { bounds }),
     fitBoundsOptions: { padding: 14 },
     attributionControl: false,
     renderWorldCopies: false,
+    ...(bounds[2] > 180 && acrossTheDateLine(picture.world)),
     dragRotate: false,
     maxPitch: 0,
-    maxZoom: 20,
+    maxZoom: ZOOM_MAX,
   });
   // Only now, or the address would at first hold 0°, 0°, and a quick reload would go there.
   if (!hasCamera) {
@@ -71,6 +79,21 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
   return map;
 }
 
+/**
+ * MapLibre shows nothing past 180° unless it repeats the globe. It then wraps the camera's
+ * longitude, which is undone here so that the camera stays by the copy that has the labels.
+ */
+function acrossTheDateLine(world: World): Partial<MapOptions> {
+  const clamp = (value: number, min: number, max: number) => Math.min(Math.max(value, min), max);
+  return {
+    renderWorldCopies: true,
+    transformConstrain: ({ lng, lat }, zoom) => ({
+      center: new LngLat(unwrapped(world, lng), clamp(lat, -LATITUDE_MAX, LATITUDE_MAX)),
+      zoom: clamp(zoom, 0, ZOOM_MAX),
+    }),
+  };
+}
+
 /** Removing a map takes its camera out of the address, where the next one is to find it. */
 export function closeMap(map: MapLibreMap) {
   const address = location.href;
@@ -85,7 +108,9 @@ function animate(map: MapLibreMap, picture: Picture) {
   const overlay = new MapLibreOverlay({ deviceProps: { webgl: { antialias: false } } });
   map.addControl(overlay);
   const moving = entityLayers(picture);
-  const density = computed(() => picture.density.value && densityLayer(picture.density.value));
+  const density = computed(
+    () => picture.density.value && densityLayer(picture.world, picture.density.value),
+  );
   const outlines = outlineLayer(picture.world);
   const held = computed(() => holdLayers(picture.world, picture.holds.value));
   let shown: Layer[] = [];

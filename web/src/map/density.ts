@@ -1,13 +1,15 @@
 /** The world from far away: how many are in each cell, on a logarithmic scale, and the fire. */
 
 import { BitmapLayer } from "@deck.gl/layers";
-import type { Density } from "../gateway/types";
+import type { Density, World } from "../gateway/types";
+import { unwrappedBox } from "../model/geometry";
 import { DENSITY_RAMP, FIRE, type Rgb } from "./palette";
 
 /** Entities in a square kilometre at the ramp's ends. Fixed, so that a colour keeps its meaning. */
 export const DENSITY_SCALE = [1000, 100_000] as const;
 
-export function densityLayer({ bbox, bbox_m, columns, rows, counts, fire }: Density): BitmapLayer {
+export function densityLayer(world: World, density: Density): BitmapLayer {
+  const { bbox, bbox_m, columns, rows, counts, fire } = density;
   const cellKm2 = ((bbox_m[2] - bbox_m[0]) * (bbox_m[3] - bbox_m[1])) / (columns * rows * 1e6);
   const [least, most] = DENSITY_SCALE;
   const image = new ImageData(columns, rows);
@@ -18,7 +20,7 @@ export function densityLayer({ bbox, bbox_m, columns, rows, counts, fire }: Dens
     const fromTop = rows - 1 - Math.floor(cell / columns);
     image.data.set([...colour, 225], 4 * (fromTop * columns + (cell % columns)));
   });
-  return new BitmapLayer({ id: "density", image, bounds: bbox });
+  return new BitmapLayer({ id: "density", image, bounds: unwrappedBox(world, bbox) });
 }
 
 function shade(share: number): Rgb {

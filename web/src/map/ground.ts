@@ -7,7 +7,7 @@ import { degreesOf, outline } from "../model/geometry";
 
 /** A backdrop's features are drawn by their `class`. docs/map.md lists them. */
 export function groundStyle(world: World, backdrop: FeatureCollection): StyleSpecification {
-  const coordinates = [outline(degreesOf(world.bounds))];
+  const coordinates = [outline(degreesOf(world, world.bounds))];
   return {
     version: 8,
     sources: {

@@ -10,8 +10,17 @@ export function boxOf({ south_west: a, north_east: b }: Area): Box {
   return [a.x_m, a.y_m, b.x_m, b.y_m];
 }
 
-export function degreesOf({ south_west: a, north_east: b }: Area): Box {
-  return [a.lon, a.lat, b.lon, b.lat];
+/** The map's longitudes go on past 180, so that a world across the date line is in one piece. */
+export function unwrapped(world: World, lon: number): number {
+  return lon - 360 * Math.round((lon - world.bounds.south_west.lon) / 360);
+}
+
+export function unwrappedBox(world: World, [west, south, east, north]: Box): Box {
+  return [unwrapped(world, west), south, unwrapped(world, east), north];
+}
+
+export function degreesOf(world: World, { south_west: a, north_east: b }: Area): Box {
+  return unwrappedBox(world, [a.lon, a.lat, b.lon, b.lat]);
 }
 
 export function outline([west, south, east, north]: Box): Pair[] {
@@ -37,7 +46,8 @@ export class Projection {
 
   constructor(world: World) {
     const { south_west: a, north_east: b } = world.bounds;
-    this.degreesPerMetre = [(b.lon - a.lon) / (b.x_m - a.x_m), (b.lat - a.lat) / (b.y_m - a.y_m)];
+    const width = unwrapped(world, b.lon) - a.lon;
+    this.degreesPerMetre = [width / (b.x_m - a.x_m), (b.lat - a.lat) / (b.y_m - a.y_m)];
     this.origin = [
       a.lon - a.x_m * this.degreesPerMetre[0],
       a.lat - a.y_m * this.degreesPerMetre[1],
