@@ -85,6 +85,26 @@ def test_a_place_may_have_all_four_numbers_only_if_they_agree(gateway):
     assert status == 400 and "give one pair" in reply["error"]["message"]
 
 
+def test_a_box_across_the_date_line_leaves_nothing_out(make_world):
+    gateway = make_world("--origin", "179.99,-16.8").gateway()
+    west, east = (gateway.spawn("vehicle", x_m, 500) for x_m in (500, 1500))
+
+    def snapshot(box):
+        return curl(f"{gateway.url_for('view')}/v1/snapshot?bbox={box}")
+
+    for box, ids in [
+        ("-180,-90,180,90", [west, east]),
+        ("179,-90,-179,90", [west, east]),
+        ("179,-90,181,90", [west, east]),
+        ("0,-90,180,90", [west]),
+        ("-180,-90,0,90", [east]),
+        ("-179,-90,179.999,90", [west]),
+    ]:
+        assert [it["id"] for it in snapshot(box)[1]["entities"]] == ids, box
+    status, reply = snapshot("-179.999,-90,179.999,90")
+    assert status == 400 and "two pieces" in reply["error"]["message"]
+
+
 def test_each_command_in_bulk_gets_its_own_answer(world, gateway):
     theirs = world.gateway(agency="agency-1").spawn("vehicle", 50, 50)
     assert post(gateway, {"retire": {"id": theirs}})[0] == 403

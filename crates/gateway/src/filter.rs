@@ -72,17 +72,22 @@ fn area(world: &World, given: &api::Area) -> Result<Rect> {
     let [mut east, north] = corner("area.north_east", given.north_east)?;
     let lon = |place: Option<api::Place>| place.and_then(|place| place.lon);
     let span = lon(given.south_west).zip(lon(given.north_east)).map(|(from, to)| to - from);
+    let far = world.bounds().max;
     // A very wide box can cross the meridian opposite the world. Its far corner then wraps round
     // from east of the origin to west of it, or the reverse, so treat that side as unbounded.
     if span.is_some_and(|span| span >= 360.0) {
         (west, east) = (f64::MIN, f64::MAX);
     } else if span.is_some_and(|span| span > 0.0) && west >= east {
+        if east > 0.0 && west < metres(far.x) {
+            return Err(Error::invalid(
+                "area: it goes round the globe, and covers the world in two pieces: ask for each",
+            ));
+        }
         (west, east) = if east > 0.0 { (f64::MIN, east) } else { (west, f64::MAX) };
     }
     if west >= east || south >= north {
         return Err(Error::invalid("area: give the south-west corner first, then the north-east"));
     }
-    let far = world.bounds().max;
     let cut = |length: f64, most: i32| (length.clamp(0.0, metres(most)) * 1e3).round() as i32;
     let corner = |x, y| Point { x: cut(x, far.x), y: cut(y, far.y) };
     Ok(Rect { min: corner(west, south), max: corner(east, north) })
@@ -94,4 +99,24 @@ fn agency(world: &World, name: &str) -> Result<AgencyId> {
             Vec::from_iter(world.edition().agencies().iter().map(|agency| agency.name.as_str()));
         Error::invalid(format!("agencies: there is no {name}: there are {}", names.join(", ")))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_box_that_covers_the_world_in_two_pieces_is_refused() {
+        let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), |_| {}).world;
+        let [lon, _] = world.origin();
+        let corner = |lon, lat| Some(api::Place { lon, lat: Some(lat), x_m: None, y_m: None });
+        // It begins east of the world's west edge, and comes round to end just inside that edge.
+        let [south_west, inside, beyond] = [(-359.9998, -90.0), (0.0001, 90.0), (-0.0001, 90.0)]
+            .map(|(east, lat)| corner(Some(lon + east), lat));
+        let to = |north_east| area(&world, &api::Area { south_west, north_east });
+        assert!(to(inside).unwrap_err().to_string().contains("two pieces"));
+        assert!(!to(beyond).unwrap().is_empty());
+    }
 }
