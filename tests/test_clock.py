@@ -255,3 +255,20 @@ def test_an_interrupted_world_says_when_it_will_catch_up(make_world):
     assert f"it runs from {planned['runs_from']}" in world.run("clock")
     runs_from = eventually(lambda: gateway.json("/v1/time")["clock"]["runs_from_unix_ms"], "a time")
     assert runs_from // 1000 == datetime.fromisoformat(planned["runs_from"]).timestamp()
+
+
+def test_in_a_pause_the_next_tick_is_yet_to_come_and_no_region_is_blamed(make_world):
+    world = make_world(waits=True)
+    world.run("clock", "step", 5)
+    gateway = world.gateway()
+    eventually(lambda: gateway.json("/v1/time")["tick_due"] == 5, "the step")
+    assert gateway.json("/v1/snapshot?tick=5")["tick"] == 5
+    # A region that is slow to say how far it has got is rightly named, since it may be further on.
+    beyond = "/v1/snapshot?tick=6"
+    eventually(lambda: refusal(gateway, beyond, None) == (400, "out_of_range"), "the refusal")
+
+    def complaint():
+        command = [BATON, "snapshot", "--tick", "6"]
+        return subprocess.run(command, cwd=world.folder, capture_output=True, check=False).stderr
+
+    eventually(lambda: b"tick 6 is yet to come: it is now tick 5" in complaint(), "the complaint")

@@ -230,6 +230,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G146](G146-a-hidden-pause.md): A planned pause was hidden once its resume was planned, and a planned catch-up was never shown
 - [G147](G147-map-across-the-date-line.md): The map of a world across the date line was empty
 - [G148](G148-a-box-in-two-pieces.md): A box that covered the world in two pieces left one out
+- [G149](G149-a-tick-after-the-pause.md): A snapshot of a tick that would not come blamed sound regions
 
 ## Members and the clock
 
