@@ -231,6 +231,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G147](G147-map-across-the-date-line.md): The map of a world across the date line was empty
 - [G148](G148-a-box-in-two-pieces.md): A box that covered the world in two pieces left one out
 - [G149](G149-a-tick-after-the-pause.md): A snapshot of a tick that would not come blamed sound regions
+- [G150](G150-a-planned-speed-called-off.md): A change of speed called off a later one, and no document said so
 
 ## Members and the clock
 
