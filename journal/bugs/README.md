@@ -402,6 +402,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T18](T18-the-world-file-before-its-loads.md): `baton init --load` could leave a world file without its loads
 - [T19](T19-a-time-zone-was-dropped.md): A time in another zone was taken for UTC
 - [T20](T20-a-url-for-an-address.md): A URL was accepted as a server's address
+- [T25](T25-wall-time-of-a-row.md): An event list's wall time was described as more than it is
+- [T26](T26-status-and-a-silent-spare.md): `baton status` was said to need an answer from a spare
 
 ## Found by the outside checkers, or in them
 
