@@ -404,6 +404,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T20](T20-a-url-for-an-address.md): A URL was accepted as a server's address
 - [T25](T25-wall-time-of-a-row.md): An event list's wall time was described as more than it is
 - [T26](T26-status-and-a-silent-spare.md): `baton status` was said to need an answer from a spare
+- [T27](T27-a-parents-key-in-a-branch.md): A branch's new server could get a key that its parent had retired
 
 ## Found by the outside checkers, or in them
 

@@ -1,4 +1,4 @@
-//! Marks of what an agency has itself done: enrolled, signed a load, made a branch or a disk.
+//! Marks of what an agency has itself done: enrolled, signed a load, made a branch, a key or a disk.
 //!
 //! They are kept with its keys. Every other file of its folder may be replaced by one that another
 //! agency has sent, and a disk may be lost.
@@ -66,6 +66,21 @@ impl WorldFolder {
     /// It has the whole id, since whoever forges a branch can try many.
     fn branch_mark(&self, branch: &World) -> PathBuf {
         self.keys_folder().join(format!("branch-made-{}", branch.id()))
+    }
+
+    /// Notes that a server's key was made for an amendment of this world.
+    pub fn mark_drafted(&self, world: &World, key: &PublicKey) -> Result<(), FileError> {
+        file::replace(&self.drafted_mark(key), world.id().to_string().as_bytes())
+    }
+
+    /// A branch shares the keys' folder with its parent, so either may find keys that the other made.
+    pub fn was_drafted_elsewhere(&self, world: &World, key: &PublicKey) -> Result<bool, FileError> {
+        let drafted_for = read_if_there(&self.drafted_mark(key))?;
+        Ok(drafted_for.is_some_and(|id| id != world.id().to_string().as_bytes()))
+    }
+
+    fn drafted_mark(&self, key: &PublicKey) -> PathBuf {
+        self.keys_folder().join(format!("drafted-{key}"))
     }
 
     pub fn mark_disk(&self, world: &World, server: ServerId) -> Result<(), FileError> {

@@ -156,8 +156,17 @@ impl ServerKeys<'_> {
         self.made.push(agency);
         // An earlier draft, which was never enacted, may have left one.
         if !path.exists() {
-            write_key(&path, &new_key())?;
+            let key = new_key();
+            folder.mark_drafted(self.world, &key.public())?;
+            write_key(&path, &key)?;
         }
-        Ok(read_key(&path)?.public())
+        let key = read_key(&path)?.public();
+        ensure!(
+            !folder.was_drafted_elsewhere(self.world, &key)?,
+            "{} was made for another world that shares these keys, and may have been retired \
+             there. Move it away, and draft again",
+            path.display()
+        );
+        Ok(key)
     }
 }
