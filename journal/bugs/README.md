@@ -405,6 +405,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T25](T25-wall-time-of-a-row.md): An event list's wall time was described as more than it is
 - [T26](T26-status-and-a-silent-spare.md): `baton status` was said to need an answer from a spare
 - [T27](T27-a-parents-key-in-a-branch.md): A branch's new server could get a key that its parent had retired
+- [T28](T28-replacing-a-spare.md): Replacing a spare did not retire its key
 
 ## Found by the outside checkers, or in them
 

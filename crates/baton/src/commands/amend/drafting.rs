@@ -60,7 +60,7 @@ impl Drafting {
             Self::Replace { servers, addresses } => {
                 ensure!(servers.len() == addresses.len(), "give one --address for each server");
                 let newcomer = |(server, address): (&ServerId, &Address)| {
-                    let key = keys.make(edition.agency_of(active(edition, *server)?))?;
+                    let key = keys.make(edition.agency_of(seated(edition, *server)?))?;
                     Ok((*server, key, address.to_string()))
                 };
                 let newcomers = servers.iter().zip(addresses).map(newcomer);
@@ -97,6 +97,16 @@ impl Drafting {
 fn active(edition: &Edition, server: ServerId) -> Result<ServerId> {
     ensure!(server.index() < edition.servers().len(), AmendmentError::NoSuchServer(server));
     ensure!(!edition.is_retired(server), "server {server} is retired");
+    Ok(server)
+}
+
+/// A key is retired when its server loses its last seat, so a spare's would outlast its replacement.
+fn seated(edition: &Edition, server: ServerId) -> Result<ServerId> {
+    ensure!(
+        edition.hosted_by(active(edition, server)?).next().is_some(),
+        "server {server} has no seat to hand over, so its key would not be retired. Add another \
+         with add-server, and move no seat to this one"
+    );
     Ok(server)
 }
 

@@ -1,0 +1,15 @@
+# T28. Replacing a spare did not retire its key
+
+**State:** fixed
+
+**Found by.** A second reader, from the code.
+
+**How it showed.** `baton amend draft replace` of a server with no seat only added another. The old key stayed good, and could still be given seats, though the command is offered as the way to rotate a key.
+
+**Cause.** A key is retired when its server loses its last seat, and a spare has none to lose.
+
+**Fix.** The draft is refused, with what to do instead.
+
+**Cost.** There is still no way to retire a spare's key. It has no vote until the agencies sign an amendment that gives it a seat.
+
+**Tests.** `a_spare_is_not_replaced_since_its_key_would_not_be_retired`.
