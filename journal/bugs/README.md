@@ -406,6 +406,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T26](T26-status-and-a-silent-spare.md): `baton status` was said to need an answer from a spare
 - [T27](T27-a-parents-key-in-a-branch.md): A branch's new server could get a key that its parent had retired
 - [T28](T28-replacing-a-spare.md): Replacing a spare did not retire its key
+- [T29](T29-a-second-submission.md): A refused second submission seemed to take back the first
 
 ## Found by the outside checkers, or in them
 

@@ -74,7 +74,8 @@ enum Step {
     },
     /// Have an amendment enacted, and wait until every group has made the change
     ///
-    /// Exits with 2 if it is refused, and with 3 if it may yet be enacted.
+    /// Exits with 2 if it is refused, and with 3 if it may yet be enacted. A refusal does not take
+    /// back an earlier submission.
     Submit {
         /// The signed file, or several copies of it that different agencies have signed
         #[arg(required = true)]
