@@ -266,9 +266,3 @@ def test_in_a_pause_the_next_tick_is_yet_to_come_and_no_region_is_blamed(make_wo
     # A region that is slow to say how far it has got is rightly named, since it may be further on.
     beyond = "/v1/snapshot?tick=6"
     eventually(lambda: refusal(gateway, beyond, None) == (400, "out_of_range"), "the refusal")
-
-    def complaint():
-        command = [BATON, "snapshot", "--tick", "6"]
-        return subprocess.run(command, cwd=world.folder, capture_output=True, check=False).stderr
-
-    eventually(lambda: b"tick 6 is yet to come: it is now tick 5" in complaint(), "the complaint")

@@ -13,4 +13,4 @@ Both first ask the regions how far they have got, since one may have run past th
 
 **Cost.** `baton snapshot --tick` no longer waits for a resume that nobody has yet agreed.
 
-**Tests.** `test_in_a_pause_the_next_tick_is_yet_to_come_and_no_region_is_blamed`.
+**Tests.** `test_in_a_pause_the_next_tick_is_yet_to_come_and_no_region_is_blamed`, `a_snapshot_of_a_tick_after_the_pause_blames_no_region`.
