@@ -20,4 +20,4 @@ It cannot be helped, since a server cannot tell those from f+1 right clocks besi
 `a_server_whose_clock_is_slow_does_not_say_that_the_world_has_not_started`, `a_server_with_a_fast_clock_goes_by_the_one_of_its_groups_that_it_hears`.
 
 **Attacked.** On real processes the first case now commits, with the clock slow or fast, and `/healthz` says only `ok`. But a server that sat in two groups went by the time of the first.
-With two of that group down and its own clock an hour fast, it took the world for interrupted, and so halted the second group, in which it heard two right clocks.
+With two of that group down and its own clock an hour fast, it took the world for interrupted, and so halted the second group, in which it heard two right clocks. That is fixed, as above.

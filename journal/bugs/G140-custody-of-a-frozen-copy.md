@@ -16,4 +16,4 @@ In a recording that began there, `baton custody` said that the source owned it. 
 **Tests.** `a_frozen_copy_in_the_latest_checkpoint_gives_no_title_to_what_had_been_accepted`, `a_resident_of_the_latest_checkpoint_has_its_custody_though_another_region_ends_before_that`.
 
 **Attacked.** On real processes the first case now says that the recording has no such entity, and a recording from genesis still gives its whole chain. No wrong answer was found.
-If another region had halted before the latest checkpoint, a custody was refused even for an entity that resided in that checkpoint, where it used to be given.
+If another region had halted before the latest checkpoint, a custody was refused even for an entity that resided in that checkpoint, where it used to be given. That is fixed, as above.

@@ -19,4 +19,4 @@ It reads only the blocks that the recording's own chain vouches for, and stops a
 `the_vouched_blocks_are_those_of_the_recordings_own_chain_as_far_as_it_is_believed`.
 
 **Attacked.** On real processes both first cases now pass. But the search took any block with a good certificate, as in [M41](M41-decoy-in-a-recording.md). Three retired keys signed an empty chain, which was put before a true recording's genesis,
-and the branch played a spawn for the second time. And if a row was older than the recording, damage after the branch's tick made the branch fail.
+and the branch played a spawn for the second time. And if a row was older than the recording, damage after the branch's tick made the branch fail. Both are fixed, as above.

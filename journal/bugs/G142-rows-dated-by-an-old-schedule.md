@@ -19,4 +19,4 @@ A row can still be dated up to five seconds into an outage, and is then that lat
 **Tests.** `no_row_of_the_missed_time_leaves_while_an_outage_is_ending`.
 
 **Attacked.** On real processes both first cases now pass, the stopped player six times of six. So do servers that are all stopped with SIGSTOP for 6 to 25 s.
-But when the servers of two agencies came back after 50 s, and the rest only after `outage_s`, the first two said that the clock ran. Rows that were due at ticks 200 and 400 left at once, and applied at about tick 1,046.
+But when the servers of two agencies came back after 50 s, and the rest only after `outage_s`, the first two said that the clock ran. Rows that were due at ticks 200 and 400 left at once, and applied at about tick 1,046. That was the first fix, which has been replaced.

@@ -19,4 +19,4 @@ A client that puts one in force for now waits until the servers say that they go
 `a_catch_up_that_a_resume_or_a_pause_has_overtaken_does_not_play_the_next_outage`.
 
 **Attacked.** On real processes a catch-up for later waits, and one that is signed 11 s late is refused. A power cut across its time puts it off until the servers are back, and it lapses if they stay off for `outage_s` after it.
-Four resumes just before its time all won. But a resume did not call it off: it stayed in the later schedules, unseen by `baton clock`, and at its time played out a second outage.
+Four resumes just before its time all won. But a resume did not call it off: it stayed in the later schedules, unseen by `baton clock`, and at its time played out a second outage. It is now called off, and shown ([G146](G146-a-hidden-pause.md)).
