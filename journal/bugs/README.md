@@ -233,6 +233,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G149](G149-a-tick-after-the-pause.md): A snapshot of a tick that would not come blamed sound regions
 - [G150](G150-a-planned-speed-called-off.md): A change of speed called off a later one, and no document said so
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
+- [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 
 ## Members and the clock
 

@@ -1,7 +1,7 @@
 //! When and where to dial one server next.
 
 use std::{
-    io,
+    io, mem,
     net::{SocketAddr, ToSocketAddrs},
     thread::{self, JoinHandle},
     time::Duration,
@@ -52,10 +52,15 @@ impl Dial {
         }
     }
 
-    /// Dials this name from the next attempt on.
-    pub fn move_to(&mut self, name: &str) {
-        if self.name != name {
-            *self = Self { attempt: self.attempt, reported: self.reported, ..Self::new(name) };
+    /// Starts afresh if the name has changed, since how the old one fared says nothing of the new.
+    /// Returns the connection that had been made to the old one, if any.
+    pub fn move_to(&mut self, name: &str) -> Option<Token> {
+        if self.name == name {
+            return None;
+        }
+        match mem::replace(self, Self::new(name)).attempt {
+            Attempt::Made(token) => Some(token),
+            Attempt::At(_) => None,
         }
     }
 

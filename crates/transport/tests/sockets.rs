@@ -426,3 +426,41 @@ fn empty_frames_buy_no_more_of_a_poll_than_full_ones() {
     });
     assert!(most <= 2 * FRAMES, "{most} frames in one poll");
 }
+
+/// Gives server 1 another address, as a member does that hears of the amendment.
+fn move_server(stage: &Stage, member: &mut Member, address: &str) {
+    let (fixture, server) = (&stage.fixture, ServerId(1));
+    let moved = Clause::Address { server, address: address.into() };
+    let bill = fixture.bill(Amendment::to(fixture.world.edition(), vec![moved]), &[0, 1, 2, 3]);
+    Verifier::new(fixture.world.clone()).learn(fixture.enact(bill)).unwrap();
+    member.endpoint.keep_connected(server);
+}
+
+#[test]
+fn a_failure_at_a_servers_new_address_is_reported_and_one_at_its_old_address_is_not() {
+    let (stage, mut server) = Stage::listening(1);
+    let mut client = stage.member(&stage.fixture.agency_keys[0]);
+    for nowhere in ["127.0.0.1:1", "127.0.0.1:2"] {
+        move_server(&stage, &mut client, nowhere);
+        until(&mut [&mut client], |all| !all[0].events.is_empty());
+        assert_eq!(client.events.split_off(0), [Down(S1)]);
+    }
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    move_server(&stage, &mut client, &mute.local_addr().unwrap().to_string());
+    client.poll();
+    let unfinished = mute.accept().unwrap();
+    client.events.clear();
+    move_server(&stage, &mut client, &stage.address.to_string());
+    drop(unfinished);
+    until(&mut [&mut client, &mut server], |all| !all[0].events.is_empty());
+    assert_eq!(client.events.split_off(0), [Up(S1)]);
+
+    // A link that is up stays, and its loss is followed by a dial of the new address.
+    move_server(&stage, &mut client, &mute.local_addr().unwrap().to_string());
+    client.endpoint.send(S1, &[Class::BULK_MARK]);
+    until(&mut [&mut client, &mut server], |all| all[1].frames().len() == 1);
+    drop(server);
+    mute.set_nonblocking(true).unwrap();
+    until(&mut [&mut client], |_| mute.accept().is_ok());
+    assert_eq!(client.events, [Down(S1)]);
+}
