@@ -136,3 +136,17 @@ fn a_chase_is_not_starved_by_a_backlog_for_another_entity() {
     bench.run_ticks(600);
     assert_eq!(bench.answers().filter(|answer| ids.contains(&answer.id)).count(), ids.len());
 }
+
+/// A fast world is not sent a list in every tick, and the entity is frozen in some ticks of each ten.
+#[test]
+fn the_tries_in_a_fast_world_do_not_fall_in_step_with_the_crossings() {
+    for (ticks, start) in [5, 10].into_iter().flat_map(|n| (100..120).map(move |at| (n, at))) {
+        let patrol = Plan::Patrol(beside_border(-250 * ticks), beside_border(250 * ticks));
+        let mut bench = Bench::new(row(2, vec![vehicle(99, 10, patrol)], |_| {})).at_speed_10();
+        bench.groups.iter_mut().for_each(|group| group.border_ticks = 3);
+        bench.run_ticks(start);
+        let id = bench.send(set(TRUCK)).id;
+        bench.finish();
+        bench.assert_applied(&[id]);
+    }
+}
