@@ -7,6 +7,7 @@
 //! honest one, have said several times that they have what it does not send.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
@@ -18,7 +19,7 @@ use crate::{
     servers::Servers,
     tuning::{
         ANSWERS_ALONE, ANSWERS_TOGETHER, CATCH_UP_SPEEDUP, CHANGES_REMEMBERED, LONG_TURN,
-        ROLL_CALL_AGAIN, TRIAL_AFTER,
+        RECENT_TICKS, ROLL_CALL_AGAIN, TRIAL_AFTER,
     },
 };
 
@@ -286,17 +287,23 @@ impl Inquiry {
     }
 
     /// A replica that has long been ahead, when too few others are ahead or in reach to bear it out.
+    /// One answer is enough if the source itself says that it is far behind the stream.
     fn lone_claim(
         &mut self,
         reading: Reading,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Option<Finding> {
-        let (server, witness) = self.witnesses.iter_mut().find(|(server, witness)| {
+        let Reading { source, next, patience, .. } = reading;
+        let own_word = self.witnesses.get(&source).and_then(|witness| witness.reached);
+        let is_source_behind = own_word.is_some_and(|tick| tick.plus(RECENT_TICKS) < next);
+        let claims = self.witnesses.iter_mut().filter(|(server, witness)| {
             let times = witness.times_ahead;
-            times >= ANSWERS_ALONE
-                && ROLL_CALL_AGAIN * times >= 2 * reading.patience
-                && allowed(**server)
-        })?;
+            let is_lasting = times >= ANSWERS_ALONE && ROLL_CALL_AGAIN * times >= 2 * patience;
+            let is_better = is_source_behind && times > 0 && witness.reached >= Some(next);
+            (is_lasting || is_better) && allowed(**server)
+        });
+        // The oldest claim comes first, so that a liar's cannot be the one every time.
+        let (server, witness) = claims.min_by_key(|(_, witness)| Reverse(witness.times_ahead))?;
         witness.times_ahead = 0;
         Some(Finding::Try(*server))
     }
