@@ -236,6 +236,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
 - [G128](G128-a-source-that-says-it-is-behind.md): A reader waited for a source that said it was far behind
+- [G120](G120-born-past-a-pause.md): An entity that was born past a pause was said never to have existed
 
 ## Members and the clock
 

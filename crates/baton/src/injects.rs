@@ -4,6 +4,7 @@
 //! command, once its time has come. The command is synced to a [`Journal`] first. After a crash the
 //! very same command is sent again, and the regions apply a command only once.
 
+mod births;
 mod earlier;
 mod inheritance;
 mod inquiry;

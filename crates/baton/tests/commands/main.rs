@@ -13,6 +13,7 @@ mod local_world;
 mod nights;
 mod operating;
 mod outages;
+mod overruns;
 mod recordings;
 mod relay;
 mod servers;

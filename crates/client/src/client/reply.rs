@@ -30,6 +30,11 @@ impl<T> Reply<T> {
         open(receive(news, timeout, &[])?, self.pick)
     }
 
+    /// Whether a wait would end at once.
+    pub fn has_ended(&self) -> bool {
+        !self.news.as_ref().is_ok_and(|news| news.is_empty() && !news.is_disconnected())
+    }
+
     /// As [`wait`](Self::wait), for a request whose timeout is what was left of `patience`. Such a
     /// request says itself what it was still waiting for.
     pub(super) fn wait_unless_cancelled(self, patience: &Patience) -> Result<T, Error> {

@@ -9,7 +9,7 @@ use std::{mem, sync::Arc};
 
 use baton_protocol::*;
 
-use super::Commander;
+use super::{Births, Commander};
 use crate::{Error, News, feed::Feeds, tuning::SET_BACK_SECONDS, update::Updates};
 
 impl Commander {
@@ -35,6 +35,7 @@ impl Commander {
         lost.into_iter().for_each(|id| updates.push(now, News::Unknown(id, Error::ClockSetBack)));
         self.queues.clear();
         self.undated.clear();
+        self.births = Births::default();
         self.given_up_until = self.given_up_until.max(self.watches.last_tick());
         self.watches.clear(feeds);
         self.cadence.furthest = Tick(0);

@@ -1,0 +1,24 @@
+# G120. An entity that was born past a pause was said never to have existed
+
+**State:** fixed
+
+**Found by.** A tester of the core and a tester of the operator's tools, on real processes.
+
+**How it showed.** A group missed a pause that was signed at tick 47, ran on, and acknowledged a spawn at tick 169. After the resume, `baton send`, a gateway and `baton inject` were each told
+"no such entity existed" of it, while `baton where` showed it. The row of the event list was lost. That lasted until the clock had reached tick 169.
+
+**Cause.** A region rejects a command that is valid from before its entity's birth. Since [M24](M24-born-ahead.md) a client dates a command after the entity's last sighting, but one that had
+never seen the entity went by the clock. So did the player of an event list, always.
+
+**Fix.** Once the clock has been changed, a command for an entity that the client has not seen stays unsigned until the client knows a tick by which that entity was born: the ceiling of its birth region, as
+for a read of "now", once that tick is due; or else a sighting, for which it searches after 20 ticks. The command is then valid from the next tick (`client/src/commands/births.rs`).
+Its number and its last tick stay as they were. The player asks the same two questions before it dates a row and writes it down (`baton/src/injects/births.rs`).
+
+Sending a rejected command again under a later date was considered, and not done. A rejection would no longer be final, and the command could apply to whatever had been given that id since.
+
+**Cost.** In a world whose clock has been changed, which includes `baton clock start`, a client's first command for an entity takes a round trip more, and at least a tick. Each row for an entity takes a round trip more.
+If the birth region has no quorum, both wait for a search. A command for an id that is issued while the client is still asking now reaches that entity, where it was rejected before.
+If an entity was born more than five minutes ahead, a client's command for it expires; a row waits.
+
+**Tests.** `an_unseen_entity_that_was_born_ahead_of_the_clock_is_obeyed` and the others in `client/tests/session/births.rs`, and on real processes
+`an_entity_that_was_born_past_a_pause_obeys_a_new_client_and_a_row`.
