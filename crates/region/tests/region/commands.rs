@@ -139,11 +139,41 @@ fn a_dedup_counter_lasts_as_long_as_any_command_that_it_covers() {
 #[test]
 fn an_entity_is_busy_until_some_of_its_64_clients_expire() {
     let mut land = standing();
-    let command = land.command(set(FIRST, 1));
+    let command = Command { number: 2, ..land.command(set(FIRST, 1)) };
     (100..164).for_each(|client| land.queue(A, 0, client, &command));
     assert_eq!(land.send(A, &command), TryAgain(Busy));
     land.run(99);
     assert_eq!(land.order(A, set(FIRST, 2)), Applied(Some(FIRST)));
+}
+
+/// The only command of a client, such as one run of `baton send`.
+fn only_command(land: &mut Land) -> Command {
+    let command = land.command(set(FIRST, 1));
+    Command { number: 1, valid_until: command.valid_from.plus(6_000), ..command }
+}
+
+#[test]
+fn any_number_of_clients_with_one_command_each_are_obeyed_once_and_lock_nobody_out() {
+    let mut land = standing();
+    let (earlier, later) =
+        (only_command(&mut land), Command { number: 2, ..only_command(&mut land) });
+    assert_eq!(land.send_as(A, 0, 7, &later), Applied(Some(FIRST)));
+    let sent = Vec::from_iter((100..300).map(|client| {
+        let command = only_command(&mut land);
+        assert_eq!(land.send_as(A, 0, client, &command), Applied(Some(FIRST)), "{client}");
+        (client, command)
+    }));
+    // A gateway's command may have waited for all that time.
+    assert_eq!(land.send_as(A, 0, 8, &later), Applied(Some(FIRST)));
+    assert_eq!(land.send_as(A, 0, 7, &earlier), Rejected(Replayed));
+    // The second time, the gateways' counters have expired and left room.
+    for wait in [0, 5_600] {
+        land.run(wait);
+        for (client, command) in sent.iter().rev() {
+            let outcome = land.send_as(A, 0, *client, command);
+            assert!(matches!(outcome, TryAgain(Busy) | Rejected(Replayed | Expired)), "{client}");
+        }
+    }
 }
 
 #[test]

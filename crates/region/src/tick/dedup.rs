@@ -1,0 +1,49 @@
+//! Making room among an entity's dedup counters, without forgetting any command.
+//!
+//! Each `baton send` is a new client with one command, so a loop of them soon fills an entity's
+//! counters. The oldest of such counters are then merged into one, which says only when the last of
+//! them expires. Any client's first command that expires by then may be a repeat, and is put off.
+//!
+//! A counter above 1 is never merged, since it also keeps out its client's earlier commands.
+
+use baton_protocol::*;
+use smallvec::SmallVec;
+
+use crate::ranges::DEDUP_COUNTERS_MAX;
+
+/// In order of client.
+pub(super) type DedupCounters = SmallVec<[DedupCounter; 4]>;
+
+/// The merged counter is kept under this id. A client that took it would hold up only its own agency.
+const MERGED: ClientId = ClientId(u64::MAX);
+
+pub(super) fn raise(dedup_counters: &mut DedupCounters, to: DedupCounter) {
+    match dedup_counters.binary_search_by_key(&to.client, |it| it.client) {
+        Ok(at) => {
+            let expires = to.expires.max(dedup_counters[at].expires);
+            dedup_counters[at] = DedupCounter { expires, ..to };
+        }
+        Err(at) => dedup_counters.insert(at, to),
+    }
+}
+
+/// Whether a command whose client has no counter may have been answered all the same.
+pub(super) fn may_be_merged(dedup_counters: &[DedupCounter], command: &Command) -> bool {
+    let merged = dedup_counters.last().filter(|it| it.client == MERGED);
+    command.number == 1 && merged.is_some_and(|it| command.valid_until <= it.expires)
+}
+
+/// Merges counters until one more fits, and says whether it does. The first to expire goes first, so
+/// that as few commands as possible are put off.
+pub(super) fn make_room(dedup_counters: &mut DedupCounters) -> bool {
+    while dedup_counters.len() >= DEDUP_COUNTERS_MAX {
+        let firsts = dedup_counters.iter().enumerate().filter(|(_, it)| it.number == 1);
+        let oldest = firsts.map(|(at, it)| (it.expires, at)).min();
+        let Some((expires, at)) = oldest else {
+            return false;
+        };
+        dedup_counters.remove(at);
+        raise(dedup_counters, DedupCounter { client: MERGED, number: u64::MAX, expires });
+    }
+    true
+}

@@ -1,0 +1,20 @@
+# G121. After 64 runs of `baton send`, an entity took no new client's command for five minutes
+
+**State:** fixed
+
+**Found by.** A tester of the core and a tester of the clients, on real processes.
+
+**How it showed.** A shell loop set one truck's attributes in a calm world. The 65th `baton send` and all after it ended as unknown, and the agency's gateway waited for five minutes.
+
+**Cause.** Each run is a new client, and leaves a dedup counter on the entity for as long as its command is valid. An entity has room for 64, and was `Busy` for every other client.
+
+**Fix.** An entity that is full merges its oldest counters that stand at 1 into one, which keeps only the tick at which the last of them expires (`region/src/tick/dedup.rs`). A first command that expires by then,
+from a client with no counter, may be a repeat and is `Busy`. So none applies twice. A counter above 1 is never merged, since it also keeps a client's commands in order.
+
+Two other ways were considered. With a shorter validity, a loop of 20 runs a second still fills the counters. One client id for all runs needs a number on disk, which a copied folder would repeat.
+
+**Cost.** A region's rules have changed, though no encoding has. A client's very first command is put off until it expires if 63 newer clients overtake it on one entity, which takes that many runs at once.
+An entity is still `Busy` for new clients while 63 others have counters above 1, as that many gateways would.
+
+**Tests.** `any_number_of_clients_with_one_command_each_are_obeyed_once_and_lock_nobody_out`.
+`an_entity_is_busy_until_some_of_its_64_clients_expire` now fills the entity with counters that stand at 2, and asserts what it did before.
