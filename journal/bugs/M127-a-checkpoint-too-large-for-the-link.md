@@ -1,19 +1,38 @@
 # M127. A checkpoint that is deleted before the link can carry it is never fetched
 
-**State:** open
+**State:** fixed
+
+**Found by.** A tester.
 
 **How it showed.** In made-up time. With sound disks, a checkpoint every second and a link of 8 Mbit/s, a new disk did not finish one of 6 MiB in 60 s.
 Nor did it finish 24 MiB on 50 Mbit/s, with `keep_ticks` of two seconds. With the default `keep_ticks` that took 4 s.
 
-**Cause.** Mates delete a checkpoint once the next is `keep_ticks` old, whoever is fetching it. The replica then begins the newest, with nothing carried over, and has about `keep_ticks` for that.
-With `keep_ticks` of ten seconds on 50 Mbit/s, 48 MiB came in 8 s and 96 MiB never. By that rule the defaults allow some 700 MB, which was not run.
-That is about a dozen agencies at their full `held_bytes_max` in one region. `baton check` asks for no larger link then, so promise 30 is broken.
+**Cause.** Mates deleted a checkpoint once the next was `keep_ticks` old, whoever was fetching it. The replica then began the newest, with nothing carried over, and had about `keep_ticks` for that.
+With `keep_ticks` of ten seconds on 50 Mbit/s, 48 MiB came in 8 s and 96 MiB never. By that rule the defaults allowed some 700 MB, which was not run.
+That is about a dozen agencies at their full `held_bytes_max` in one region. `baton check` asked for no larger link then, so promises 30 and 33 were broken.
 
-On 8 Mbit/s, which is far below the least link, it also failed with the default `keep_ticks`. It passed with a checkpoint every two seconds, or on 16 Mbit/s.
-By reading, a download's first chunks are so late there that it counts as starved, and a newer checkpoint replaces it before it has learned to wait longer.
+On 8 Mbit/s it also failed with the default `keep_ticks`, for a second reason. A download whose chunks were merely late counted as starved, and the next checkpoint replaced it.
+A starved download also lost its [turn](S8-all-downloads-at-once.md), so other regions began theirs and made it later still. With only that left, four regions of 9 MiB on 5 Mbit/s had none after 150 s.
 
-**Fix.** None was tried, since it was found too late to test one. Mates could keep a checkpoint, and the blocks after it, while it is being fetched. But that lets a liar fill their disks, so it needs a bound.
+**Fix.**
 
-**Cost.** None.
+- To ask for a chunk *claims* the checkpoint (`server/src/store/claims.rs`). The mate keeps it and the blocks after it for as long as it takes at 4 Mbit/s, and deletes the checkpoints in between as usual.
+  A claim outlasts silence, or a liar could serve the replica until the honest mates had let go.
+- Only a checkpoint that is kept anyway can be claimed, so a claim is not renewed for ever, even over restarts. Each mate has at most f+2 claims in a region, which is what an honest one fetches at once.
+- `baton check` asks for 4 Mbit/s above the mean for each of an agency's servers.
+- Once any chunk has come, a download is replaced only if some mate has refused, and at most f that can be reached have not. It keeps its turn while more than f have not.
+  Since nothing then resets its back-off, a mate's answer that names a newer checkpoint does. Without that, it went on up to 21 s after a long loss of requests, and with it up to 6 s.
 
-**Tests.** `a_new_disk_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`, which is expected to fail.
+Replacing a download only on refusals was tried first. It broke the two tests that give up a checkpoint of which nothing comes, so one that has nothing to lose is replaced as before.
+
+Now 24 MiB on 50 Mbit/s take 4 s, and 96 MiB take 16. On 8 Mbit/s 6 MiB take 7 s, and on 4.2 Mbit/s 12 MiB take 26. On 2.5 Mbit/s, which `baton check` does not accept, they had not come after 90 s.
+All of this is in made-up time, with a link that slows only chunks.
+
+**Cost.** A region's blocks are kept for up to two seconds longer for each MB of its checkpoint, which is 23 minutes for 700 MB, and also after the mate has caught up.
+They are copied within the log every four minutes meanwhile, as a halted region's are. A liar can have that all the time, and f+2 more checkpoints, in each region that it shares.
+An agency with a dozen servers or more may be asked for a larger link. A region whose honest mates are slow to send keeps the others waiting for longer.
+A mate that restarts forgets its claims, and may delete the checkpoint before it is asked again. Clients claim nothing. No format has changed.
+
+**Tests.** `a_new_disk_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`, `a_download_whose_chunks_are_late_is_not_begun_again_with_each_new_checkpoint`, `regions_whose_chunks_are_late_still_take_turns`
+and `a_download_whose_requests_were_lost_for_long_soon_asks_again`. Each fails without its part of the fix, which `lab/planted/claims.toml` takes out.
+The bounds are in `server/src/store/tests/claims.rs`, and the link in `a_link_must_let_all_of_its_servers_catch_up_at_once`.

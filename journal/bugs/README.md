@@ -303,7 +303,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M121](M121-a-liar-serves-an-honest-offer.md): A liar that served an honest mate's deleted offer held up the next
 - [M122](M122-all-offers-at-once.md): A new disk fetched every region's offered checkpoint at once, and finished none
 - [M123](M123-honest-mates-got-one-try.md): One lost answer from each honest mate left a slow liar as the only one that was asked
-- [M127](M127-a-checkpoint-too-large-for-the-link.md): A checkpoint that is deleted before the link can carry it is never fetched (**open**)
+- [M127](M127-a-checkpoint-too-large-for-the-link.md): A checkpoint that is deleted before the link can carry it is never fetched
 - [M128](M128-two-regions-wait-for-each-other.md): Two regions that a liar served slowly waited for each other
 - [M135](M135-a-catch-up-for-later.md): A catch-up took no notice of its time
 - [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs (**open**)

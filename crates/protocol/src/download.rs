@@ -4,7 +4,10 @@
 //! Each chunk is verified when it arrives, so it does not matter who sends it, and nothing that has
 //! arrived is ever fetched again. A [`Requester`] chooses the sources.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -13,6 +16,10 @@ use crate::*;
 /// How many requests may be on their way and not yet overdue. With two, a fast source stays busy
 /// while a slow one is tried. More would only queue bulk ahead of votes.
 const WINDOW: usize = 2;
+
+/// What a server's link must have to spare for catching up. Its mates keep a checkpoint that it fetches
+/// for as long as that takes at this rate. A lower rate would let a liar make them keep more.
+pub const CATCH_UP_BYTES_PER_S: u64 = 500_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a chunk is not part of the checkpoint that was certified")]
@@ -26,6 +33,8 @@ pub struct Download {
     chunks: BTreeMap<u64, Bytes>,
     /// Its requests are for offsets.
     requester: Requester<u64>,
+    /// The sources whose last word was a refusal or a false chunk.
+    lacking: BTreeSet<ServerId>,
 }
 
 impl Download {
@@ -35,7 +44,8 @@ impl Download {
         id: CheckpointId,
         sources: impl IntoIterator<Item = ServerId>,
     ) -> Self {
-        Self { region, id, chunks: BTreeMap::new(), requester: Requester::avoiding_copies(sources) }
+        let requester = Requester::avoiding_copies(sources);
+        Self { region, id, chunks: BTreeMap::new(), requester, lacking: BTreeSet::new() }
     }
 
     pub fn id(&self) -> CheckpointId {
@@ -99,9 +109,11 @@ impl Download {
         }
         if !chunk.is_part_of(&self.id) {
             self.requester.on_lie(now, from);
+            self.lacking.insert(from);
             return Err(FalseChunk);
         }
         self.requester.on_answer(now, from, offset);
+        self.lacking.remove(&from);
         self.chunks.insert(offset, chunk.bytes.clone());
         let is_whole = self.chunks.len() as u64 == self.id.size.div_ceil(CHUNK_BYTES_MAX as u64);
         Ok(is_whole.then(|| self.take_bytes()))
@@ -122,13 +134,30 @@ impl Download {
 
     /// The source says that it does not have the checkpoint.
     pub fn on_refusal(&mut self, now: Moment, from: ServerId) {
+        self.lacking.extend(self.has_asked(from).then_some(from));
         self.requester.on_refusal(now, from);
+    }
+
+    /// The source has answered something else, which ends its back-off.
+    pub fn on_heard(&mut self, from: ServerId) {
+        self.requester.on_offer(from);
     }
 
     /// Whether the sources that still answer are so few that all may be liars. The others have
     /// probably deleted this checkpoint, so the caller should look for a newer one meanwhile.
     pub fn is_starved(&self, f: usize) -> bool {
         self.sound_sources().count() <= f
+    }
+
+    /// Whether an honest source can be reached that has not refused. It may be late, which starves
+    /// the download too, but then a newer checkpoint would come no faster.
+    pub fn has_honest_source(&self, f: usize) -> bool {
+        self.requester.reachable_sources().filter(|it| !self.lacking.contains(it)).count() > f
+    }
+
+    /// Whether to give it up for a newer checkpoint. An outage alone is no reason to lose what has come.
+    pub fn is_lost(&self, f: usize) -> bool {
+        !self.has_honest_source(f) && !self.lacking.is_empty()
     }
 
     /// See [`Requester::sound_sources`].

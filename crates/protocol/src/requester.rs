@@ -260,6 +260,10 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         self.sources.iter().any(|source| source.server == server && source.owed.is_some())
     }
 
+    pub fn reachable_sources(&self) -> impl Iterator<Item = ServerId> {
+        self.sources.iter().filter(|it| it.reachable).map(|it| it.server)
+    }
+
     /// The sources that can be reached, and have not failed since they last answered.
     pub fn sound_sources(&self) -> impl Iterator<Item = ServerId> {
         self.sources.iter().filter(|it| it.reachable && it.failed.is_none()).map(|it| it.server)

@@ -207,6 +207,24 @@ fn a_download_that_only_f_sources_feed_is_starved_and_goes_on() {
     assert!(!run.download.is_starved(1));
 }
 
+#[test]
+fn a_download_is_lost_by_refusals_and_not_by_lateness_or_an_outage() {
+    let mut run = Run::new(CHUNKS, 3);
+    assert!(run.finish(&[SILENT; 3]).is_none());
+    assert!(run.download.is_starved(1) && !run.download.is_lost(1));
+    run.download.on_refusal(run.now, ServerId(0));
+    assert!(!run.download.is_lost(1), "that may be the liar");
+    run.download.on_refusal(run.now, ServerId(1));
+    assert!(run.download.is_lost(1));
+    run.give(1, &run.chunk(0)).unwrap();
+    assert!(!run.download.is_lost(1));
+    run.download.next_request(run.now, TIMEOUT, |source| source != ServerId(1));
+    assert!(run.download.is_lost(1), "only the liar may be left");
+    run.give(0, &run.chunk(1)).unwrap();
+    run.download.next_request(run.now, TIMEOUT, |_| false);
+    assert!(!run.download.is_lost(1));
+}
+
 /// Downloads over one link that takes `chunk_ms` for a chunk, and that the sources share. The network
 /// holds a chunk's worth from each, and a source ignores a request whose answer has yet to get that far.
 /// The first source is silent. Returns the milliseconds that it takes.

@@ -67,6 +67,7 @@ impl Node {
                         let message = Message::NoCheckpoint(*height);
                         self.sender.add([from], Envelope { region, message });
                     }
+                    Message::FetchChunk(request) => self.store.claim(from, region, request.height),
                     _ => {}
                 }
                 return Ok(Some(message));

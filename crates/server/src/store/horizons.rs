@@ -55,6 +55,10 @@ impl Horizons {
         self.note_end(uptime, place);
     }
 
+    pub fn uptime(&self) -> Duration {
+        self.uptime
+    }
+
     /// For how long the newest run has lasted. Until this one is counted, that is the one before.
     pub fn run_length(&self) -> Duration {
         self.uptime - self.run_began

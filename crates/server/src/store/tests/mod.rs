@@ -1,6 +1,7 @@
 //! The store alone, fed with made-up records. It checks no certificates, so these have none.
 
 mod checkpoints;
+mod claims;
 mod damage;
 mod disowning;
 mod entries;
