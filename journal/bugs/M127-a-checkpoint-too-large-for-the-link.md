@@ -19,13 +19,16 @@ A starved download also lost its [turn](S8-all-downloads-at-once.md), so other r
 - To ask for a chunk *claims* the checkpoint (`server/src/store/claims.rs`). The mate keeps it and the blocks after it for as long as it takes at 4 Mbit/s, and deletes the checkpoints in between as usual.
   A claim outlasts silence, or a liar could serve the replica until the honest mates had let go.
 - Only a checkpoint that is kept anyway can be claimed, so a claim is not renewed for ever, even over restarts. Each mate has at most f+2 claims in a region, which is what an honest one fetches at once.
-- `baton check` asks for 4 Mbit/s above the mean for each of an agency's servers.
+- `baton check` asks for 4 Mbit/s above the mean for each of an agency's servers. Small checkpoints share the link, so that their claims are too short: with `keep_ticks` of two seconds,
+  none of 16 regions of 2 MiB came in 80 s on 5 Mbit/s. So it also asks for 16 MiB within `keep_ticks`, which is less by default.
 - Once any chunk has come, a download is replaced only if some mate has refused, and at most f that can be reached have not. It keeps its turn while more than f have not.
   Since nothing then resets its back-off, a mate's answer that names a newer checkpoint does. Without that, it went on up to 21 s after a long loss of requests, and with it up to 6 s.
 
 Replacing a download only on refusals was tried first. It broke the two tests that give up a checkpoint of which nothing comes, so one that has nothing to lose is replaced as before.
 
 Now 24 MiB on 50 Mbit/s take 4 s, and 96 MiB take 16. On 8 Mbit/s 6 MiB take 7 s, and on 4.2 Mbit/s 12 MiB take 26. On 2.5 Mbit/s, which `baton check` does not accept, they had not come after 90 s.
+The 16 regions came on about the least that is asked for: in 5 s with `keep_ticks` of two seconds, in 71 s with twenty, and in 133 s with the default.
+If every mate's disk was also too slow for a checkpoint every second, only 11 of them had come after 80 s on 25 Mbit/s. That run was not continued.
 All of this is in made-up time, with a link that slows only chunks.
 
 **Cost.** A region's blocks are kept for up to two seconds longer for each MB of its checkpoint, which is 23 minutes for 700 MB, and also after the mate has caught up.

@@ -2,8 +2,8 @@
 
 use std::{fmt, num::NonZeroU32};
 
-use baton_group::leading_bytes_per_s;
-use baton_protocol::{CATCH_UP_BYTES_PER_S, World};
+use baton_group::{catching_up_bytes_per_s, leading_bytes_per_s};
+use baton_protocol::World;
 use baton_setup::{Card, LINK_HEADROOM, Load};
 use serde::Serialize;
 
@@ -60,7 +60,8 @@ impl Expected {
             // All of its servers may have lost their disks together.
             let servers = world.edition().seated_servers().into_iter();
             let servers = servers.filter(|it| world.edition().agency_of(*it) == id).count();
-            let to_catch_up = carried + (servers as u64 * CATCH_UP_BYTES_PER_S) as f64 * 8e-6;
+            let to_catch_up =
+                carried + (servers as u64 * catching_up_bytes_per_s(world)) as f64 * 8e-6;
             let needs_mbit_s = to_lead.max(to_catch_up).max(LINK_HEADROOM * carried).ceil() as u64;
             let its_cards = cards.iter().filter(|card| *card.name == agency);
             let has_mbit_s = its_cards.filter_map(|card| card.link_mbit_s).min();
