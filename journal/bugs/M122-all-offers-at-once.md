@@ -16,6 +16,7 @@ A region never waits for its own.
 On an unlimited link, 32 regions of 8 MiB voted within 20 s, where they had within 16.
 
 **Tests.** `a_new_disk_on_a_thin_link_gets_every_region_from_the_offers_of_slow_disks`, which fails without the fix. With it the disk votes in all 16 after 27 s.
+Since mates keep what is being fetched ([M127](M127-a-checkpoint-too-large-for-the-link.md)), it fails only if that is taken out too. In five other worlds this fix no longer made a clear difference.
 
 **Attacked.** A liar could make two regions wait for each other's offers, which is fixed: [M128](M128-two-regions-wait-for-each-other.md). By reading, no turn is kept by a download that is dropped,
 a replica that leaves or a restart, since a turn is held only in memory and lapses after a second. Its test now shares its link with [M127](M127-a-checkpoint-too-large-for-the-link.md)'s, with the same faults and limit.

@@ -28,7 +28,7 @@ Replacing a download only on refusals was tried first. It broke the two tests th
 
 Now 24 MiB on 50 Mbit/s take 4 s, and 96 MiB take 16. On 8 Mbit/s 6 MiB take 7 s, and on 4.2 Mbit/s 12 MiB take 26. On 2.5 Mbit/s, which `baton check` does not accept, they had not come after 90 s.
 The 16 regions came on about the least that is asked for: in 5 s with `keep_ticks` of two seconds, in 71 s with twenty, and in 133 s with the default.
-If every mate's disk was also too slow for a checkpoint every second, only 11 of them had come after 80 s on 25 Mbit/s. That run was not continued.
+If every mate's disk was also too slow for a checkpoint every second, only 11 of them had come after 80 s on 25 Mbit/s. With `keep_ticks` of two seconds as well, 2 of 4 regions of 9 MiB came in 100 s on 8 Mbit/s. Those runs were not continued.
 All of this is in made-up time, with a link that slows only chunks.
 
 **Cost.** A region's blocks are kept for up to two seconds longer for each MB of its checkpoint, which is 23 minutes for 700 MB, and also after the mate has caught up.
