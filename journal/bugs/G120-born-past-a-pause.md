@@ -6,12 +6,14 @@
 
 **How it showed.** A group missed a pause that was signed at tick 47, ran on, and acknowledged a spawn at tick 169. After the resume, `baton send`, a gateway and `baton inject` were each told
 "no such entity existed" of it, while `baton where` showed it. The row of the event list was lost. That lasted until the clock had reached tick 169.
+It took no pause if the id came from another gateway: one that was 60 ms from the servers, with a clock 80 ms slow, was told so of 100 new entities out of 100.
 
 **Cause.** A region rejects a command that is valid from before its entity's birth. Since [M24](M24-born-ahead.md) a client dates a command after the entity's last sighting, but one that had
 never seen the entity went by the clock. So did the player of an event list, always.
 
 **Fix.** Once the clock has been changed, a command for an entity that the client has not seen stays unsigned until the client knows a tick by which that entity was born: the ceiling of its birth region, as
 for a read of "now", once that tick is due; or else a sighting, for which it searches after 20 ticks. The command is then valid from the next tick (`client/src/commands/births.rs`).
+While the clock has never been changed, no region is ahead of it, so the command is simply valid from after the latest tick that the servers' answers allow to be due.
 Its number and its last tick stay as they were. The player asks the same two questions before it dates a row and writes it down (`baton/src/injects/births.rs`).
 
 Sending a rejected command again under a later date was considered, and not done. A rejection would no longer be final, and the command could apply to whatever had been given that id since.

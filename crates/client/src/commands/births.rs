@@ -1,7 +1,8 @@
 //! Dating a command after its entity's birth, when the client has not seen that entity.
 //!
 //! A region rejects a command that is valid from before its entity was born. The clock alone does not
-//! rule that out, because a region that missed a pause has issued ids at ticks that are still to come.
+//! rule that out, because a region that missed a pause has issued ids at ticks that are still to come,
+//! and because our time may be slow by the way to the servers.
 //! So such a command stays unsigned until the entity's birth region has said how far it has got. If
 //! that region is silent or ahead, a search for the entity may settle it sooner.
 //!
@@ -42,6 +43,8 @@ pub(super) struct Births {
     held: Vec<Held>,
     /// What searches have found since the last send.
     sightings: FxHashMap<EntityId, Sighting>,
+    /// How slow our time may be.
+    doubt_us: i64,
 }
 
 impl Births {
@@ -53,6 +56,10 @@ impl Births {
 }
 
 impl Commander {
+    pub fn note_doubt(&mut self, doubt_us: i64) {
+        self.births.doubt_us = doubt_us;
+    }
+
     /// Holds back a command that has just been queued, if it may be dated too early.
     pub(super) fn hold_for_birth(&mut self, now: Now, id: CommandId, key: Key, is_running: bool) {
         let witness = match key.target {
@@ -61,7 +68,9 @@ impl Commander {
             Target::Region(_) => None,
         };
         // Until the clock is known to run, the schedule is not known either.
-        let is_safe = is_running && self.born_by(now, key.target).is_some();
+        let born_by = self.born_by(now, key.target).filter(|_| is_running);
+        let queue = self.queues.get_mut(&key).expect("a queued command has its queue");
+        let is_safe = born_by.is_some_and(|tick| tick < queue.command_mut(id.number).valid_from);
         let Some(witness) = witness.filter(|_| !is_safe) else { return };
         // Nothing is sent during a pause, and the commands that it refuses would pile up here.
         if self.births.held.len() > 2 * self.queued.len() {
@@ -69,18 +78,21 @@ impl Commander {
         }
         let (target, query, ceiling, lapses) = (key.target, None, None, Tick::NEVER);
         self.births.held.push(Held { id, target, witness, query, ceiling, lapses });
-        self.queues.get_mut(&key).expect("a queued command has its queue").hold(id.number);
+        queue.hold(id.number);
     }
 
     /// A tick by which the entity was born, if that is known without asking.
     fn born_by(&self, now: Now, target: Target) -> Option<Tick> {
-        // Only a change of the clock lets a region run far ahead of it.
-        if self.cadence.schedule.number() == self.world.first_schedule().number() {
-            return Some(Tick(0));
-        }
-        let Target::Entity(entity) = target else { return None };
-        let place = self.places.get(entity).filter(|place| place.tick > Tick(0))?;
-        self.believe(now, entity, (place.region, place.tick))
+        let seen = || {
+            let Target::Entity(entity) = target else { return None };
+            let place = self.places.get(entity).filter(|place| place.tick > Tick(0))?;
+            self.believe(now, entity, (place.region, place.tick))
+        };
+        // Only a change of the clock lets a region run ahead of it.
+        let schedule = &self.cadence.schedule;
+        let is_unchanged = schedule.number() == self.world.first_schedule().number();
+        let latest_us = now.unix_us.saturating_add(self.births.doubt_us);
+        seen().or_else(|| is_unchanged.then(|| schedule.tick_at(latest_us)))
     }
 
     /// Lets go of the held commands that can now be dated, and asks about the rest.
@@ -91,7 +103,8 @@ impl Commander {
         servers: &mut Servers,
         updates: &mut Updates,
     ) {
-        let Births { mut held, sightings } = mem::take(&mut self.births);
+        let Births { held, sightings, .. } = &mut self.births;
+        let (mut held, sightings) = (mem::take(held), mem::take(sightings));
         let (present, mut newest) = (self.cadence.present(now, Tick(0)), None);
         let (mut ceilings, mut witnesses) = (BTreeMap::new(), BTreeSet::new());
         held.retain_mut(|it| {

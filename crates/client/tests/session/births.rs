@@ -24,14 +24,19 @@ fn born_ahead() -> (Bench, EntityId) {
     bench.run_ticks(4);
     slow_down(&mut bench, Speed::SLOWEST);
     bench.run_ticks(140);
+    let born = spawn_by_another_client(&mut bench);
+    bench.run_ticks(4);
+    (bench, born)
+}
+
+fn spawn_by_another_client(bench: &mut Bench) -> EntityId {
     let (tick, attributes) = (bench.tick(), Attributes::default());
     let spawn = Spawn { kind: Kind::Person, at: at(5), speed: 0, plan: Plan::Stop, attributes };
     let (valid_from, valid_until, order) = (tick, tick.plus(100), Order::Spawn(Box::new(spawn)));
     let list = vec![Command { number: 1, after: None, valid_from, valid_until, order }];
     let commands = Commands { region: WEST, agency: US, client: ClientId(9), tick, list };
     bench.group(WEST).offer(Hashed::new(commands), 0);
-    bench.run_ticks(4);
-    (bench, EntityId::new(WEST, 0))
+    EntityId::new(WEST, 0)
 }
 
 #[test]
@@ -72,4 +77,17 @@ fn an_id_that_was_never_issued_is_still_unknown_once_the_clock_has_been_changed(
     let mut bench = Bench::new(parked().fixture).at_speed_10();
     let id = bench.send(set(EntityId::new(WEST, 9))).id;
     assert_eq!(bench.answer_to(id), Err(Rejection::UnknownEntity));
+}
+
+/// The servers' answers cannot show that the clock is slow, since they take longer than that.
+#[test]
+fn a_distant_client_with_a_slow_clock_commands_an_entity_that_has_just_been_born() {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    bench.servers.iter_mut().for_each(|server| server.distance_ms = 150);
+    bench.clock_error_ms = -130;
+    bench.confirm_time().unwrap();
+    let born = spawn_by_another_client(&mut bench);
+    bench.run_until(|bench| bench.groups[0].events().any(|it| matches!(it.1, Event::Spawned(_))));
+    let Issued { id, .. } = bench.send(set(born));
+    assert_eq!(bench.answer_to(id), Ok(Some(born)));
 }
