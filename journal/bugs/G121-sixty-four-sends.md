@@ -1,6 +1,6 @@
 # G121. After 64 runs of `baton send`, an entity took no new client's command for five minutes
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of the core and a tester of the clients, on real processes.
 
@@ -13,8 +13,11 @@ from a client with no counter, may be a repeat and is `Busy`. So none applies tw
 
 Two other ways were considered. With a shorter validity, a loop of 20 runs a second still fills the counters. One client id for all runs needs a number on disk, which a copied folder would repeat.
 
-**Cost.** A region's rules have changed, though no encoding has. A client's very first command is put off until it expires if 63 newer clients overtake it on one entity, which takes that many runs at once.
+**Cost.** A region's rules have changed, though no encoding has.
+
+**What is left.** An entity's memory of its clients must be bounded, since it travels with it. So a client's very first command is put off until it expires if 63 newer clients overtake it on one entity, which takes that many runs at once.
 An entity is still `Busy` for new clients while 63 others have counters above 1, as that many gateways would.
 
 **Tests.** `any_number_of_clients_with_one_command_each_are_obeyed_once_and_lock_nobody_out`.
 `an_entity_is_busy_until_some_of_its_64_clients_expire` now fills the entity with counters that stand at 2, and asserts what it did before.
+Expected to fail: `a_clients_first_command_is_obeyed_however_many_others_have_overtaken_it`.

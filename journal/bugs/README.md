@@ -237,7 +237,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
 - [G128](G128-a-source-that-says-it-is-behind.md): A reader waited for a source that said it was far behind
 - [G120](G120-born-past-a-pause.md): An entity that was born past a pause was said never to have existed
-- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes
+- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes (**fixed in part**)
 
 ## Members and the clock
 

@@ -177,6 +177,19 @@ fn any_number_of_clients_with_one_command_each_are_obeyed_once_and_lock_nobody_o
 }
 
 #[test]
+#[should_panic(expected = "known issue G121")]
+fn a_clients_first_command_is_obeyed_however_many_others_have_overtaken_it() {
+    let mut land = standing();
+    let overtaken = only_command(&mut land);
+    for client in 100..170 {
+        let command = only_command(&mut land);
+        assert_eq!(land.send_as(A, 0, client, &command), Applied(Some(FIRST)), "{client}");
+    }
+    let outcome = land.send_as(A, 0, 7, &overtaken);
+    assert_eq!(outcome, Applied(Some(FIRST)), "known issue G121: it is put off until it expires");
+}
+
+#[test]
 fn a_value_out_of_range_is_malformed_for_good() {
     let mut land = standing();
     let plans = [
