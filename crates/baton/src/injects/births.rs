@@ -43,10 +43,6 @@ impl Births {
         let Order::Entity(id, _) = *order else { return true };
         let world = client.world();
         let Some(home) = id.birth().filter(|it| world.has_region(*it)) else { return true };
-        // Only a change of the clock lets a region run far ahead of it.
-        if client.schedule().number() == world.first_schedule().number() {
-            return true;
-        }
         let ask = || Step::Asking(client.confirm_present(&[home], PATIENCE));
         let begin = || Inquiry { step: ask(), born_by: Tick::NEVER };
         let Inquiry { step, born_by } = self.0.entry(place).or_insert_with(begin);
