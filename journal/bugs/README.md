@@ -238,6 +238,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G128](G128-a-source-that-says-it-is-behind.md): A reader waited for a source that said it was far behind
 - [G120](G120-born-past-a-pause.md): An entity that was born past a pause was said never to have existed
 - [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes (**fixed in part**)
+- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes
+- [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
 
 ## Members and the clock
 

@@ -54,6 +54,22 @@ fn a_client_that_was_answered_past_a_pause_is_told_at_once_which_regions_kept_it
 }
 
 #[test]
+fn a_pause_that_a_region_has_run_past_lasts_until_the_resume_that_is_planned() {
+    let (mut bench, tick) = overrun(|bench| {
+        close(bench).unwrap();
+        bench.run_until(|bench| bench.answers().count() == 1);
+    });
+    let (pause, at_us) = (bench.servers[0].clock.clone(), bench.now().unix_us + 25_000_000);
+    let resume = pause.draft(&bench.fixture.world, ClockChange::Resume(None), at_us).unwrap();
+    let planned = ClockState { schedule: Some(bench.fixture.agree(resume)), ..pause };
+    let phase = Phase::Paused { resumes_us: Some(at_us) };
+    assert_eq!(say(&mut bench, 0..4, &planned), phase);
+    assert_eq!(bench.ask(|session, now| session.time(now)).tick, tick);
+    bench.requests.clear();
+    assert_eq!(refusal(&mut bench), Error::NotRunning(phase));
+}
+
+#[test]
 fn a_new_client_reads_each_region_as_far_as_it_has_run_past_a_pause() {
     let (mut bench, tick) = overrun(|_| {});
     assert_eq!(read_now(&mut bench, &[MIDDLE]), Ok(Tick(10)));
