@@ -3,7 +3,8 @@
 use baton_protocol::*;
 
 use crate::tuning::{
-    DEFAULT_PLACES_MAX, DEFAULT_UNRESOLVED_MAX, DEFAULT_UNTAKEN_BYTES_MAX, DEFAULT_VALIDITY_TICKS,
+    DEFAULT_PLACES_MAX, DEFAULT_UNRESOLVED_MAX, DEFAULT_UNTAKEN_BYTES_MAX,
+    DEFAULT_VALIDITY_SECONDS, DEFAULT_VALIDITY_TICKS,
 };
 
 #[derive(Clone, Debug)]
@@ -11,7 +12,9 @@ pub struct Options {
     /// Draw it at random, even to read: two sessions of one agency must never share one, and it
     /// also decides which replicas are asked first.
     pub client: ClientId,
-    /// How long a command stays valid. At most [`COMMAND_LIFETIME_TICKS_MAX`].
+    /// The most seconds of exercise time for which a command stays valid.
+    pub validity_s: u32,
+    /// The most ticks for which it does. At most [`COMMAND_LIFETIME_TICKS_MAX`].
     pub validity_ticks: u32,
     /// With this many commands unanswered, or answers untaken,
     /// [`Session::send`](crate::Session::send) pushes back.
@@ -39,6 +42,7 @@ impl Options {
     pub fn new(client: ClientId) -> Self {
         Self {
             client,
+            validity_s: DEFAULT_VALIDITY_SECONDS,
             validity_ticks: DEFAULT_VALIDITY_TICKS,
             unresolved_max: DEFAULT_UNRESOLVED_MAX,
             untaken_bytes_max: DEFAULT_UNTAKEN_BYTES_MAX,
@@ -46,5 +50,11 @@ impl Options {
             prefer: Vec::new(),
             whole_receipts: false,
         }
+    }
+
+    /// For how many ticks a command stays valid in this world, by whichever limit comes first.
+    pub(crate) fn validity_in(&self, world: &World) -> u32 {
+        let ticks = self.validity_s.saturating_mul(world.tick_hz()).min(self.validity_ticks);
+        ticks.clamp(1, COMMAND_LIFETIME_TICKS_MAX)
     }
 }

@@ -32,6 +32,7 @@ impl Station {
         let options = Options {
             unresolved_max: usize::MAX,
             places_max: usize::MAX,
+            validity_s: u32::MAX,
             validity_ticks: COMMAND_LIFETIME_TICKS_MAX,
             ..Options::new(ClientId(rand::random()))
         };

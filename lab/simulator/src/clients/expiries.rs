@@ -6,7 +6,7 @@ use baton_protocol::*;
 
 use crate::judge::RECOVERY_MAX;
 
-/// For how long a client's commands are valid by default. One that it dates for less has no excuse.
+/// For how long a client's commands are valid in a run. One that it dates for less has no excuse.
 const LIFETIME_TICKS: u32 = 6_000;
 
 pub struct Expiries {
