@@ -18,28 +18,25 @@ const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Playhead {
-    /// `None` until some region has been heard.
-    played: Option<Tick>,
     asked: Option<Instant>,
 }
 
 impl Playhead {
-    /// The tick that is `due`, or an earlier one if the world is not known to be near that.
+    /// The tick that is `due`, or an earlier one if the world is not known to be near that. There is
+    /// none if nothing at all is known, since the world may then be hours on.
     pub fn tick(&mut self, client: &Client, due: Tick) -> Option<Tick> {
-        let may_ask = self.asked.is_none_or(|at| at.elapsed() >= ASK_AGAIN);
-        if self.limit(client) < Some(due) && may_ask {
-            let regions = Vec::from_iter(client.world().region_ids());
-            let present = client.confirm_present(&regions, PATIENCE).wait();
-            if present.is_ok_and(|it| it.unheard.len() < regions.len()) {
-                self.played = self.played.max(Some(client.frontier()));
-            }
+        let world = client.world();
+        if limit(client) < due && self.asked.is_none_or(|at| at.elapsed() >= ASK_AGAIN) {
+            // Only the frontier matters, which takes fewer answers than the present does.
+            _ = client.confirm_present(&Vec::from_iter(world.region_ids()), PATIENCE).wait();
             self.asked = Some(Instant::now());
         }
-        Some(self.limit(client)?.min(due))
+        let is_known = client.frontier() > world.first_tick();
+        Some(limit(client).min(due)).filter(|tick| is_known || *tick == due)
     }
+}
 
-    fn limit(&self, client: &Client) -> Option<Tick> {
-        let (schedule, played) = (client.schedule(), self.played?.max(client.frontier()));
-        Some(schedule.tick_at(schedule.due_us(played.next()).saturating_add(LEAD_US)))
-    }
+fn limit(client: &Client) -> Tick {
+    let schedule = client.schedule();
+    schedule.tick_at(schedule.due_us(client.frontier().next()).saturating_add(LEAD_US))
 }
