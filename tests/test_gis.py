@@ -139,10 +139,11 @@ def test_density_is_counted_from_checkpoints_and_mirrors_only_what_is_viewed(mak
 
     grid = eventually(density, "every region to be counted")
     for source in grid["regions"]:
-        query = f"region={source['region']}&tick={source['tick']}"
-        entities = gateway.json(f"/v1/snapshot?{query}")["entities"]
-        live = [it for it in entities if it["state"] != "crossing"]
-        assert not source["live"] and grid["counts"][source["region"]] == len(live)
+        entities = gateway.json(f"/v1/snapshot?tick={source['tick']}")["entities"]
+        owned = sum(it["region"] == source["region"] for it in entities)
+        # A checkpoint also has those that a neighbour has accepted, until the verdict comes.
+        crossed = sum(it["region"] != source["region"] and it["hops"] > 0 for it in entities)
+        assert not source["live"] and owned <= grid["counts"][source["region"]] <= owned + crossed
     assert sum(grid["counts"]) > 900
 
     def live_regions():

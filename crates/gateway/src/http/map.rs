@@ -140,7 +140,7 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Json<
     let density = blocking(move || {
         let _turn = turn;
         let mut density = Density::new(gateway.world(), &filter, columns, rows);
-        let others = density.add_live(&gateway.atlas.picture(), &filter.regions);
+        let others = density.add_live(&gateway.atlas.picture(), &filter);
         gateway.census.want(&gateway.client, &others);
         for region in others {
             density.add_counted(gateway.world(), &gateway.census, region);

@@ -9,13 +9,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, VerifiedCheckpoint};
+use baton_client::Client;
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 use serde::Serialize;
 
 use super::{Picture, sheet::Sheet};
-use crate::{filter::Filter, work::blocking};
+use crate::{filter::Filter, seen::Seen, work::blocking};
 
 const IDLE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(5);
@@ -32,10 +32,10 @@ struct Entry {
     count: Option<Arc<Count>>,
 }
 
-struct Count {
+pub(super) struct Count {
     tick: Tick,
     /// Each entity's kind and place, in 65,536ths of the region's sides.
-    dots: Vec<(Kind, [u16; 2])>,
+    pub(super) dots: Vec<(Kind, [u16; 2])>,
 }
 
 #[derive(Serialize)]
@@ -83,8 +83,9 @@ impl Census {
                 && let Ok(checkpoint) =
                     client.checkpoint(region, Tick::NEVER, CHECKPOINT_TIME).await
             {
-                let world = world.clone();
-                let count = blocking(move || Count::new(&world, checkpoint)).await;
+                let (world, bounds) = (world.clone(), world.region(region).bounds);
+                let count =
+                    blocking(move || Count::new(bounds, &Sheet::new(&world, checkpoint))).await;
                 next = count.tick.plus(checkpoint_ticks).plus(checkpoint_delay_ticks);
                 self.entries().entry(region).and_modify(|entry| entry.count = Some(count.into()));
             }
@@ -103,13 +104,11 @@ impl Census {
 }
 
 impl Count {
-    fn new(world: &World, checkpoint: VerifiedCheckpoint) -> Self {
-        let Rect { min, max } = world.region(checkpoint.region).bounds;
+    pub(super) fn new(Rect { min, max }: Rect, sheet: &Sheet) -> Self {
         let share = |at: i32, min: i32, max: i32| {
             ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)) as u16
         };
-        let sheet = Sheet::new(world, checkpoint);
-        let dots = sheet.live().map(|seen| {
+        let dots = sheet.all().map(|seen| {
             let Point { x, y } = seen.position;
             (seen.entity.kind, [share(x, min.x, max.x), share(y, min.y, max.y)])
         });
@@ -137,15 +136,17 @@ impl Density {
         }
     }
 
-    /// Counts those of the regions that are live anyway, and returns the others.
-    pub fn add_live(&mut self, picture: &Picture, regions: &[RegionId]) -> Vec<RegionId> {
+    /// Counts those of the filter's regions that are live anyway, and returns the others.
+    pub fn add_live(&mut self, picture: &Picture, filter: &Filter) -> Vec<RegionId> {
+        let mut add = |seen: Seen| self.add(seen.entity.kind, seen.position);
+        picture.visit(filter, &mut add);
+        picture.set_aside(filter).into_iter().for_each(add);
         let mut others = Vec::new();
-        for region in regions.iter().copied() {
+        for region in filter.regions.iter().copied() {
             let Some(sheet) = picture.sheet(region) else {
                 others.push(region);
                 continue;
             };
-            sheet.live().for_each(|seen| self.add(seen.entity.kind, seen.position));
             let live = sheet.tick() == picture.tick();
             self.regions.push(Source { region, tick: sheet.tick(), live });
         }

@@ -171,6 +171,13 @@ impl Picture {
     /// A [`Sample`] of what passes the filter, each entity once, and how many passed.
     pub fn entities(&self, filter: &Filter, limit: usize) -> (Vec<Seen<'_>>, usize) {
         let mut sample = Sample::new(limit);
+        self.visit(filter, |seen| sample.offer(seen));
+        sample.finish()
+    }
+
+    /// Visits the live and the crossing entities that pass the filter. One that a stale region has
+    /// may come twice.
+    pub(super) fn visit<'a>(&'a self, filter: &Filter, mut visit: impl FnMut(Seen<'a>)) {
         let mut frozen = self.frozen(filter);
         for sheet in filter.regions.iter().filter_map(|region| self.sheet(*region)) {
             for seen in sheet.live() {
@@ -181,15 +188,14 @@ impl Picture {
                     frozen.remove(id);
                 }
                 if filter.passes(&seen) {
-                    sample.offer(seen);
+                    visit(seen);
                 }
             }
         }
-        frozen.into_values().filter(|seen| filter.passes(seen)).for_each(|seen| sample.offer(seen));
-        sample.finish()
+        frozen.into_values().filter(|seen| filter.passes(seen)).for_each(visit);
     }
 
-    /// The same, with those that are set aside. Those come last, and in a sample they may take half.
+    /// [`Self::entities`], with those that are set aside. Those come last, and in a sample they may take half.
     pub fn all(&self, filter: &Filter, limit: usize) -> (Vec<Seen<'_>>, usize) {
         let ((mut all, passed), mut aside) = (self.entities(filter, limit), self.set_aside(filter));
         let passed = passed + aside.len();

@@ -187,6 +187,12 @@ impl Sheet {
         self.mirror.set_aside().map(|entity| Seen { is_set_aside: true, ..self.see(entity) })
     }
 
+    /// All that the region holds by its own account: live, set aside, or released with no verdict yet.
+    pub fn all(&self) -> impl Iterator<Item = Seen<'_>> {
+        let crossing = self.mirror.frozen().flat_map(|frozen| self.see_release(frozen));
+        self.live().chain(self.set_aside()).chain(crossing)
+    }
+
     pub fn get(&self, id: EntityId) -> Option<Seen<'_>> {
         self.mirror.get(id).map(|entity| self.see(entity))
     }

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng as Dice;
 use super::{Picture, picture::Delivery, sheet::Sheet, table::Table};
 use crate::{api, filter::Filter, seen::Seen};
 
+mod densities;
 mod departures;
 mod feeds;
 

@@ -1,0 +1,49 @@
+//! The density of a world in which many are crossing at any tick.
+
+use super::*;
+use crate::live::{Density, density::Count};
+
+#[test]
+fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
+    let dice = &mut Dice::seed_from_u64(0);
+    let history = play(dice);
+    let world = &history.fixture.world;
+    let (filter, mut crossing) = (Filter::new(world, None).unwrap(), 0);
+    watch(&history, &filter, 0, dice, |picture, _| {
+        if !picture.stale(&filter.regions).is_empty() {
+            return;
+        }
+        // Each cell is a region.
+        let mut density = Density::new(world, &filter, 2, 2);
+        assert_eq!(density.add_live(picture, &filter), []);
+        let mut owned = [0; 4];
+        let owners = history.owners[picture.tick().0 as usize].values();
+        owners.for_each(|(region, _)| owned[region.index()] += 1);
+        let counts = &serde_json::to_value(density).unwrap()["counts"];
+        assert_eq!(*counts, serde_json::json!(owned), "at tick {}", picture.tick());
+        crossing += picture.frozen(&filter).len();
+    });
+    assert!(crossing > 50, "only {crossing} were crossing");
+}
+
+#[test]
+fn a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has_their_verdicts() {
+    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } =
+        &play(&mut Dice::seed_from_u64(0));
+    let first = VerifiedCheckpoint::genesis(world, RegionId(0), genesis[0].clone()).unwrap();
+    let (mut sheet, mut held, mut crossing) = (Sheet::new(world, first), EACH, 0);
+    for block in &blocks[0] {
+        sheet.apply(block, Tick::NEVER, &mut |_| {}).unwrap();
+        for (_, event) in block.events() {
+            match event {
+                Event::Arrived { .. } => held += 1,
+                Event::Settled { verdict: Verdict::Accept, .. } => held -= 1,
+                _ => {}
+            }
+        }
+        let count = Count::new(world.region(RegionId(0)).bounds, &sheet);
+        assert_eq!(count.dots.len(), held, "at tick {}", sheet.tick());
+        crossing += held - sheet.live().count();
+    }
+    assert!(crossing > 50, "only {crossing} were crossing");
+}
