@@ -1,7 +1,7 @@
 //! Brings a picture its regions' blocks, a tick at a time. It blocks, so it has a thread.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -30,6 +30,7 @@ pub struct Pump {
     client: Arc<Client>,
     loading: BTreeMap<RegionId, Load>,
     feeds: BTreeMap<RegionId, Feed>,
+    arrears: Arrears,
     /// The last tick that was gathered, and when it was due by the schedule of that moment.
     gathered: Option<(Tick, i64)>,
 }
@@ -42,11 +43,24 @@ struct Load {
     _wanted: Arc<()>,
 }
 
+/// How far waiting for blocks has put a picture behind the clock. A watch leaves out no tick, so its
+/// waits add up. Being behind for a reason of its own, such as a slow reader, does not count.
+#[derive(Default)]
+pub(super) struct Arrears {
+    owed: Duration,
+    /// The last tick that was read.
+    tick: Tick,
+}
+
+type Blocks = Result<Vec<Arc<VerifiedBlock>>, Error>;
+
 /// Gives a region's next block, and waits no longer than it is told to.
 type NextBlock = Box<dyn FnMut(Duration) -> Result<Arc<VerifiedBlock>, Error> + Send>;
 
 pub(super) struct Feed {
     next_block: NextBlock,
+    /// What was taken early to see how far the region has got, and is yet to be read.
+    ahead: VecDeque<Result<Arc<VerifiedBlock>, Error>>,
     /// The last block read. It may reach beyond the picture's tick.
     newest: Option<Arc<VerifiedBlock>>,
     read_to: Tick,
@@ -57,7 +71,13 @@ pub(super) struct Feed {
 
 impl Pump {
     pub fn new(client: Arc<Client>) -> Self {
-        Self { client, loading: BTreeMap::new(), feeds: BTreeMap::new(), gathered: None }
+        Self {
+            client,
+            loading: BTreeMap::new(),
+            feeds: BTreeMap::new(),
+            arrears: Arrears::default(),
+            gathered: None,
+        }
     }
 
     /// Starts to load the region as of `tick`, unless it is loading or live already.
@@ -107,31 +127,54 @@ impl Pump {
         }
         absent.retain(|region| !sheets.contains_key(region));
         let nothing = |region| Delivery { region, sheet: None, blocks: Ok(Vec::new()) };
-        let deadline = Instant::now() + PATIENCE;
-        let deliver = |(region, feed): (&RegionId, &mut Feed)| Delivery {
-            region: *region,
-            sheet: sheets.remove(region),
-            blocks: feed.read(&schedule, tick, deadline),
+        let deliver = |(region, blocks)| Delivery { region, sheet: sheets.remove(&region), blocks };
+        let read = self.arrears.read(&mut self.feeds, &schedule, tick, Instant::now);
+        read.into_iter().map(deliver).chain(absent.into_iter().map(nothing)).collect()
+    }
+}
+
+impl Arrears {
+    /// Reads each feed up to `tick`. None is waited for once the waits have held another back by
+    /// [`PATIENCE`]. If all are slow alike, leaving one behind would gain nothing.
+    pub(super) fn read(
+        &mut self,
+        feeds: &mut BTreeMap<RegionId, Feed>,
+        schedule: &Schedule,
+        tick: Tick,
+        now: impl Fn() -> Instant,
+    ) -> Vec<(RegionId, Blocks)> {
+        let due_us = schedule.due_us(tick);
+        let gained = Duration::from_micros(due_us.abs_diff(schedule.due_us(self.tick)));
+        (self.owed, self.tick) = (self.owed.saturating_sub(gained), tick);
+        let later = schedule.tick_at(due_us.saturating_add(PATIENCE.as_micros() as i64));
+        let is_holding_back =
+            self.owed > PATIENCE && feeds.values_mut().any(|feed| feed.has_passed(later));
+        let began = now();
+        let deadline = if is_holding_back { began } else { began + PATIENCE };
+        let read = |(region, feed): (&RegionId, &mut Feed)| {
+            (*region, feed.read(schedule, tick, || deadline - now()))
         };
-        self.feeds.iter_mut().map(deliver).chain(absent.into_iter().map(nothing)).collect()
+        let read = feeds.iter_mut().map(read).collect();
+        self.owed += now() - began;
+        read
     }
 }
 
 impl Feed {
     pub(super) fn new(next_block: NextBlock, read_to: Tick) -> Self {
-        Self { next_block, newest: None, read_to, is_late: false }
+        Self { next_block, ahead: VecDeque::new(), newest: None, read_to, is_late: false }
     }
 
     pub(super) fn read(
         &mut self,
         schedule: &Schedule,
         tick: Tick,
-        deadline: Instant,
-    ) -> Result<Vec<Arc<VerifiedBlock>>, Error> {
+        time_left: impl Fn() -> Duration,
+    ) -> Blocks {
         let nearly = schedule.tick_at(schedule.due_us(tick) - PATIENCE.as_micros() as i64);
         let mut blocks = Vec::from_iter(self.newest.clone());
         while self.read_to < tick && blocks.len() < DELIVERY_BLOCKS_MAX {
-            let wait = if self.is_late { Duration::ZERO } else { deadline - Instant::now() };
+            let wait = if self.is_late { Duration::ZERO } else { time_left() };
             let Some(block) = self.next(wait)? else { break };
             blocks.push(block);
             self.is_late &= self.read_to < nearly;
@@ -140,8 +183,26 @@ impl Feed {
         Ok(blocks)
     }
 
+    /// Whether a block from after `tick` has come. Never waits.
+    fn has_passed(&mut self, tick: Tick) -> bool {
+        loop {
+            let reached = match self.ahead.back() {
+                Some(Ok(block)) => block.header().last_tick,
+                Some(Err(_)) => return false,
+                None => self.read_to,
+            };
+            if reached > tick {
+                return true;
+            }
+            match (self.next_block)(Duration::ZERO) {
+                Err(Error::TimedOut(_)) => return false,
+                block => self.ahead.push_back(block),
+            }
+        }
+    }
+
     fn next(&mut self, wait: Duration) -> Result<Option<Arc<VerifiedBlock>>, Error> {
-        let block = match (self.next_block)(wait) {
+        let block = match self.ahead.pop_front().unwrap_or_else(|| (self.next_block)(wait)) {
             Err(Error::TimedOut(_)) => return Ok(None),
             block => block?,
         };

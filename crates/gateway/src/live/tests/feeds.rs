@@ -8,7 +8,7 @@ use std::{
 use baton_client::Error;
 
 use super::*;
-use crate::live::pump::Feed;
+use crate::live::pump::{Arrears, Feed};
 
 /// The ticks at which the region is behind. Each block takes `way_us` to come, and none comes during
 /// a stall of a second that begins at tick 20.
@@ -32,11 +32,10 @@ fn stale_ticks(history: &History, speed: f64, way_us: i64) -> Vec<u32> {
         next.map(|(_, block)| block).ok_or(Error::TimedOut(Vec::new()))
     };
     let mut feed = Feed::new(Box::new(next_block), Tick(0));
-    let far_off = Instant::now() + Duration::from_secs(3_600);
     let is_stale = |tick: &u32| {
         let due_us = schedule.due_us(Tick(*tick)).max(*now_us.lock().unwrap());
         *now_us.lock().unwrap() = due_us;
-        let blocks = feed.read(&schedule, Tick(*tick), far_off).unwrap();
+        let blocks = feed.read(&schedule, Tick(*tick), || Duration::from_millis(500)).unwrap();
         blocks.last().is_none_or(|block| block.header().last_tick < Tick(*tick))
     };
     (1..=TICKS).filter(is_stale).collect()
@@ -50,5 +49,65 @@ fn a_region_that_has_stalled_once_is_waited_for_again_at_any_speed() {
         let stall_ends = 20 + (20.0 * speed) as u32;
         let at = format!("at {speed}x and {way_ms} ms, it is stale at {stale:?}");
         assert!(stale.first() == Some(&20) && stale.last() < Some(&(stall_ends + 20)), "{at}");
+    }
+}
+
+/// A watch of two regions, which begins at the first tick when the clock is `start_ms` past it.
+/// `comes_ms` gives the time of each region's block for a tick that is due at a given time. Returns for
+/// each tick how late the watch has it, and which regions are behind.
+fn watch_two(start_ms: u64, comes_ms: impl Fn(usize, u64) -> u64) -> Vec<(u64, Vec<usize>)> {
+    let history = play(&mut Dice::seed_from_u64(0));
+    let schedule = history.fixture.world.first_schedule();
+    let due_ms = |tick| (schedule.due_us(tick) - schedule.due_us(Tick(1))) as u64 / 1_000;
+    let (start, now_ms) = (Instant::now(), Arc::new(Mutex::new(start_ms)));
+    let feed = |region: RegionId| {
+        let timed = history.blocks[region.index()].iter().map(|block| {
+            (comes_ms(region.index(), due_ms(block.header().last_tick)), block.clone())
+        });
+        let (mut coming, clock) = (VecDeque::from_iter(timed), now_ms.clone());
+        let next_block = move |wait: Duration| {
+            let mut now_ms = clock.lock().unwrap();
+            let until_ms = *now_ms + wait.as_millis() as u64;
+            let next = coming.pop_front_if(|(at_ms, _)| *at_ms <= until_ms);
+            *now_ms = next.as_ref().map_or(until_ms, |(at_ms, _)| *at_ms.max(&now_ms));
+            next.map(|(_, block)| block).ok_or(Error::TimedOut(Vec::new()))
+        };
+        (region, Feed::new(Box::new(next_block), Tick(0)))
+    };
+    let (mut feeds, mut arrears) = ([0, 1].map(RegionId).map(feed).into(), Arrears::default());
+    let step = |tick| {
+        let now = || *now_ms.lock().unwrap();
+        let from_ms = due_ms(tick).max(now());
+        *now_ms.lock().unwrap() = from_ms;
+        let read =
+            arrears.read(&mut feeds, schedule, tick, || start + Duration::from_millis(now()));
+        let behind = read.into_iter().filter_map(|(region, blocks)| {
+            let reached = blocks.unwrap().last().map(|block| block.header().last_tick);
+            (reached < Some(tick)).then_some(region.index())
+        });
+        (now() - due_ms(tick), behind.collect())
+    };
+    (1..=TICKS).map(Tick).map(step).collect()
+}
+
+#[test]
+fn a_region_whose_blocks_come_ever_later_is_left_behind() {
+    for (slow, percent) in [(0, 110), (1, 110), (0, 200), (1, 200), (1, 900)] {
+        let comes_ms = |region, due| if region == slow { due * percent / 100 } else { due + 30 };
+        let ticks = watch_two(0, comes_ms);
+        let at = format!("with region {slow} taking {percent}% of the time: {ticks:?}");
+        assert!(ticks.iter().all(|(late_ms, _)| *late_ms <= 1_100), "{at}");
+        assert!(ticks.iter().all(|(_, behind)| !behind.contains(&(1 - slow))), "{at}");
+        assert_eq!(ticks[ticks.len() - 1], (30, vec![slow]), "{at}");
+    }
+}
+
+#[test]
+fn no_region_is_left_behind_for_a_long_link_or_history_or_for_being_as_slow_as_the_rest() {
+    let far = watch_two(0, |region, due| due + [5, 450][region]);
+    let resumed = watch_two(20_000, |region, due| 20_000 + [0, 400 + due / 2][region]);
+    let slow_alike = watch_two(0, |region, due| 2 * due + [0, 200][region]);
+    for ticks in [far, resumed, slow_alike] {
+        assert!(ticks.iter().all(|(_, behind)| behind.is_empty()), "{ticks:?}");
     }
 }
