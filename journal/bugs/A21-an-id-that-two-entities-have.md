@@ -22,6 +22,8 @@ A search notes the other regions that had the id live just as lately, and `Clien
 
 **What is left.** A command that gives only the id reaches one of the two, or the tombstone of one, and a search misses a holder whose region is silent or more than ten ticks behind.
 A silent region that has a forgery looks like one that has none. So the only fix is to ask every region before each answer, and then any halted region would stop all commands and searches, which the promises forbid.
+Also, a forgery that is retired or released hides the real entity from a gateway's live picture that includes the colluders' region, while the real one is crossing to a region that is stale or not mirrored.
+[G130](G130-a-retired-entity-comes-back.md) says why that cannot be told from an honest retirement.
 
 **Cost.** A new action, a new rejection and a new answer (`Recalled`). Four bytes for each entity, in memory and in checkpoints. A recall takes a round trip and one record in each region that is asked, and waits while one of those is halted. The player asks only those that it had sent to.
 
@@ -30,7 +32,8 @@ A silent region that has a forgery looks like one that has none. So the only fix
 `a_player_that_was_killed_retires_no_second_entity_with_the_same_id`, `a_retirement_that_never_left_an_earlier_run_applies_after_a_later_row`, `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`,
 `a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards`, `a_recall_waits_for_every_region_and_asks_again_where_it_was_lost`, `a_recalled_retirement_never_applies_in_that_region`, `a_recall_pays_a_record_unless_its_note_lasts_as_long_already`,
 `a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, `a_retirement_that_names_its_entity_takes_only_the_one_that_was_seen`,
-`a_search_does_not_pass_off_one_of_two_entities_as_the_only_one`, `a_search_for_an_id_that_two_entities_have_names_both_regions`. Expected to fail: `a_command_that_goes_to_where_a_forgery_was_retired_still_reaches_the_real_entity`.
+`a_search_does_not_pass_off_one_of_two_entities_as_the_only_one`, `a_search_for_an_id_that_two_entities_have_names_both_regions`. Expected to fail: `a_command_that_goes_to_where_a_forgery_was_retired_still_reaches_the_real_entity`
+and `a_forgerys_retirement_hides_no_open_release_from_a_reader_of_the_colluders_region`.
 
 **Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,
 and a branch starts it at its first tick. The audit now checks the tick and hops of a `RetireSeen` too. The witness sends them and checks both answers. The simulator does not, since that would change every existing seed's run.

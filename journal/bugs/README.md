@@ -234,6 +234,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G150](G150-a-planned-speed-called-off.md): A change of speed called off a later one, and no document said so
 - [G160](G160-density-without-those-crossing.md): The map's density left out every entity that was crossing
 - [G161](G161-a-slow-region-drags-a-watch.md): A slow region held back a watch of sound regions without bound
+- [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**)
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings

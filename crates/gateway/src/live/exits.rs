@@ -3,9 +3,13 @@
 //! A release is still shown while its destination is not heard from. The entity may meanwhile go on
 //! to a region that is heard, and leave that one too. No sheet then has a newer copy, and only the
 //! later exit shows that the release is out of date.
+//!
+//! Each region's exits are kept apart. More than f colluders can forge an id and retire it, and that
+//! must hide nothing from those who do not read their region.
+
+use std::collections::BTreeMap;
 
 use baton_protocol::*;
-use rustc_hash::FxHashMap;
 
 /// The most exits that are kept in case a stale region turns out to have an earlier release.
 const SPARE_MAX: usize = 1 << 18;
@@ -14,19 +18,25 @@ pub type Exit = (EntityId, Tick);
 
 #[derive(Default)]
 pub struct Exits {
-    last: FxHashMap<EntityId, Tick>,
+    last: BTreeMap<(EntityId, RegionId), Tick>,
 }
 
 impl Exits {
-    pub fn note(&mut self, exits: impl IntoIterator<Item = Exit>) {
+    pub fn note(&mut self, region: RegionId, exits: impl IntoIterator<Item = Exit>) {
         for (id, tick) in exits {
-            let last = self.last.entry(id).or_insert(tick);
+            let last = self.last.entry((id, region)).or_insert(tick);
             *last = tick.max(*last);
         }
     }
 
-    pub fn has_later(&self, (id, tick): Exit) -> bool {
-        self.last.get(&id).is_some_and(|last| *last > tick)
+    /// Whether the entity has left one of these regions since.
+    pub fn has_later(&self, exit: Exit, regions: &[RegionId]) -> bool {
+        self.later(exit).any(|((_, region), _)| regions.contains(&region))
+    }
+
+    fn later(&self, (id, tick): Exit) -> impl Iterator<Item = ((EntityId, RegionId), Tick)> {
+        let all = self.last.range((id, RegionId(0))..=(id, RegionId(u16::MAX)));
+        all.map(|(key, last)| (*key, *last)).filter(move |(_, last)| *last > tick)
     }
 
     pub fn is_full(&self) -> bool {
@@ -35,7 +45,6 @@ impl Exits {
 
     /// Forgets all but those that put one of these releases out of date.
     pub fn keep_for(&mut self, releases: impl Iterator<Item = Exit>) {
-        let outdated = releases.filter(|release| self.has_later(*release));
-        self.last = outdated.map(|(id, _)| (id, self.last[&id])).collect();
+        self.last = releases.flat_map(|release| self.later(release)).collect();
     }
 }

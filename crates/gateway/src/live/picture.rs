@@ -5,7 +5,7 @@
 //!
 //! A region that falls behind is *stale*. An entity can then be in two sheets, and the copy with
 //! more hops is shown. It can also be in none, and the source goes on showing it until the
-//! destination's sheet has it, or some sheet has seen it [leave since](super::exits). It does so only
+//! destination's sheet has it, or it has [since left](super::exits) one of the reader's regions. It does so only
 //! for a reader of both regions, who is told that the destination is stale.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
@@ -59,7 +59,9 @@ impl Picture {
             }
             let Some(sheet) = self.sheets.get_mut(&region) else { continue };
             let apply = |block: &Arc<_>| {
-                sheet.apply(block, tick, &mut touch).map(|()| self.exits.note(sheet.new_exits()))
+                sheet
+                    .apply(block, tick, &mut touch)
+                    .map(|()| self.exits.note(region, sheet.new_exits()))
             };
             if let Err(error) = blocks.and_then(|blocks| blocks.iter().try_for_each(apply)) {
                 tracing::warn!(%region, %error, "a mirror must start again");
@@ -69,8 +71,8 @@ impl Picture {
         }
         // A sheet that joins has exits that we have not seen, and may have a release that is older than
         // those that we have forgotten.
-        for sheet in self.sheets.values().filter(|_| is_joined) {
-            self.exits.note(sheet.released().chain(sheet.retired()));
+        for (region, sheet) in self.sheets.iter().filter(|_| is_joined) {
+            self.exits.note(*region, sheet.released().chain(sheet.retired()));
         }
         self.forget_departed(&expected);
         if self.exits.is_full() || expected.iter().all(|region| self.is_current(*region)) {
@@ -160,7 +162,7 @@ impl Picture {
             releases.filter(move |it| !is_taken(it.to, it.number)).flat_map(move |frozen| {
                 // If the destination is current it has not taken them, so a later exit is a forgery's.
                 let is_last_word = move |seen: &Seen| {
-                    !self.exits.has_later((seen.entity.id, frozen.released_at))
+                    !self.exits.has_later((seen.entity.id, frozen.released_at), &filter.regions)
                         || self.is_current(frozen.to)
                 };
                 sheet.see_release(frozen).filter(is_last_word)

@@ -141,19 +141,39 @@ fn a_retirement_counts_though_it_is_heard_of_before_the_release_or_in_a_load() {
     }
 }
 
+/// Colluders in the fourth region forge the truck's id, and retire it at tick 10.
+fn forged() -> Story {
+    let story = Story::new();
+    let bounds = story.history.fixture.world.region(FOURTH).bounds;
+    let forgery = Box::new(Entity { id: TRUCK, hops: 7, ..parked(bounds) });
+    story.and(2, FOURTH, Event::Spawned(forgery)).and(10, FOURTH, Event::Retired(TRUCK))
+}
+
 #[test]
 fn a_forgerys_retirement_hides_no_release_that_is_later_or_is_known_to_be_waiting() {
-    let forged = || {
-        let story = Story::new();
-        let bounds = story.history.fixture.world.region(FOURTH).bounds;
-        let forgery = Box::new(Entity { id: TRUCK, hops: 7, ..parked(bounds) });
-        story.and(2, FOURTH, Event::Spawned(forgery)).and(10, FOURTH, Event::Retired(TRUCK))
-    };
     assert_eq!(forged().drive(15, HOME, UNHEARD).last_shown(&[HOME, UNHEARD, FOURTH]), END);
 
     let mut waiting = forged().send(5, HOME, THIRD);
     waiting.events.retain(|(_, region, _)| *region != THIRD);
     assert_eq!(waiting.last_shown(&[HOME, THIRD, FOURTH]), END);
+}
+
+#[test]
+fn a_forgerys_retirement_hides_nothing_from_a_reader_of_other_regions() {
+    let story = forged().send(5, HOME, UNHEARD);
+    for pictured in [&[HOME, UNHEARD, FOURTH][..], &[HOME, FOURTH]] {
+        let (shared, _) = story.play(pictured);
+        for read in [&[HOME, UNHEARD][..], &[HOME]] {
+            assert_eq!(shared.entities(&story.filter(read), 10).1, 1, "{read:?} of {pictured:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue A21")]
+fn a_forgerys_retirement_hides_no_open_release_from_a_reader_of_the_colluders_region() {
+    let story = forged().send(5, HOME, UNHEARD);
+    assert_eq!(story.last_shown(&[HOME, UNHEARD, FOURTH]), END, "known issue A21");
 }
 
 #[test]
