@@ -325,6 +325,8 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | f5dbbff | witness | 54008 | `--seconds 180` | held, 9 rounds |
 | f5dbbff | witness | 54010 | `--seconds 180 --only move_too_many_disks --only direct_twice_at_once` | held, 10 rounds |
 | f5dbbff | witness | 54009 | `--seconds 180 --only every_disk_in_turn --only old_disk_in_place` | held, 7 rounds |
+| a build with the fix of G127 | witness | 44001 | not recorded | **reported 16 broken**, wrongly, and nothing else in 10 rounds. See [below](#the-second-run-of-seed-44001) |
+| 750d934 | witness | 23001 | `--seconds 90` | held, 6 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -359,7 +361,15 @@ Every server was `ok` 11.2 s after the step, where the present witness allows 20
 At speed 5, with every region on time, a `baton send set` had no outcome in 10 s. Its aircraft crossed a border every five ticks, and was frozen in one of each five.
 The client tried at ticks 2104, 2109, 2114 and so on, each of them that one. At speed s a client sends only in every s-th tick (`commands/cadence.rs`), so spacing its tries unevenly cannot take them out of step.
 
-It repeats with no fault. Of commands for aircraft that patrol over a border, 4 of 298 ended so at speed 5, 3 of 168 at speed 10, and none of 373 at speed 1. The seed was not run again.
+It repeats with no fault. Of commands for aircraft that patrol over a border, 4 of 298 ended so at speed 5, 3 of 168 at speed 10, and none of 373 at speed 1. That was [G127](bugs/G127-tries-in-step-at-speed.md).
+
+## The second run of seed 44001
+
+After that fix, four commands of one batch ended as unknown in round 2, at speed 5, while servers were stopped again and again without a quorum. Someone who had not written the fix traced them in the record.
+They were for a vehicle and its rider, which stayed in region 3. As they were sent, that region stood still for 4.0 s, made 40 ticks, and stood for 3.8 s more. About 780 ticks were due in that time.
+It then caught up, and applied each once and in order, just after the gateway's 10 s had run out.
+
+So their region had stalled, as promise 16 allows. The report is an error of the witness, which knows a stall only as a single gap of more than 5 s (`check_unknowns.py`).
 
 ## The report of seed 14202
 

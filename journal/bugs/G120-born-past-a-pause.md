@@ -24,3 +24,7 @@ If an entity was born more than five minutes ahead, a client's command for it ex
 
 **Tests.** `an_unseen_entity_that_was_born_ahead_of_the_clock_is_obeyed` and the others in `client/tests/session/births.rs`, and on real processes
 `an_entity_that_was_born_past_a_pause_obeys_a_new_client_and_a_row`.
+
+**Attacked.** The first cases pass on real processes. So did 6,000 commands for unseen entities, and 3,000 rows through eight kills of the player, half of each with a server frozen. The rows kept their order.
+A gateway whose clock is 80 ms slow is no longer told "no such entity" of one that was just spawned through another, if the world was begun by `baton clock start`.
+In a world that was made with `--start` it still was, 195 times in 197, since nobody asks until the clock has been changed.

@@ -21,3 +21,10 @@ An entity is still `Busy` for new clients while 63 others have counters above 1,
 **Tests.** `any_number_of_clients_with_one_command_each_are_obeyed_once_and_lock_nobody_out`.
 `an_entity_is_busy_until_some_of_its_64_clients_expire` now fills the entity with counters that stand at 2, and asserts what it did before.
 Expected to fail: `a_clients_first_command_is_obeyed_however_many_others_have_overtaken_it`.
+
+**Attacked.** On real processes, 428 runs of `baton send`, 60 commands of restarted gateways and 90 players went to two aircraft that crossed 350 times, while one or all servers were killed.
+Eight players then lost their journal's last line, and sent their rows again. Nothing applied twice or out of order, every outcome was true, and the audit agreed. Five of those rows waited until they had expired to learn theirs.
+The changed test is as strict as before: it makes the same assertions of an entity that is still full.
+
+Two lock-outs were left. One loop of runs is enough to overtake a first command: a gateway that was cut off for 4 s had its first put off for five minutes, and its later commands for that entity waited behind it.
+And the 90 players, whose rows are valid for longer, left a merged counter that kept `baton send` out.

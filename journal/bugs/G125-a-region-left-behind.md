@@ -22,3 +22,5 @@ Stalls still start at most 16 searches in a tick. Those go to the queues that ha
 A retirement that has already been sent to the halted region still waits for it, as it must.
 
 **Tests.** `crates/client/tests/session/left_behind.rs` has one for each cause, one for a search that must be repeated, and one for the ration. All six failed before the fix.
+
+**Attacked.** Two of the first cases pass on real processes: the truck next door with four servers dead, and three regions away with two. A gateway's first command took 1.1 s and 2.1 s. Reading found no fault in the fix.

@@ -16,3 +16,6 @@ It drops a handshake that is under way at the old one, dials at once, and report
 **Cost.** If nothing answers at the new address, not even with a refusal, `baton status` waits for it, as for any silent server.
 
 **Tests.** `status_reaches_servers_that_have_moved_though_its_folder_lacks_the_amendments`, on real processes, and `a_failure_at_a_servers_new_address_is_reported_and_one_at_its_old_address_is_not`.
+
+**Attacked.** On real processes, a moved server was dead, was silent at its new or its old address, moved twice, and swapped addresses with another. Then all were killed and started.
+Each time `baton status` gave the right exit code, from a folder without the amendments as from one with them.

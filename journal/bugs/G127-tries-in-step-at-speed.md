@@ -15,3 +15,6 @@ Strides that differ by only one tick were tried first. At speed 10 they drift so
 **Cost.** In a fast world a command may wait up to half as long again for its send: 75 ms instead of 50, at 20 ticks a second.
 
 **Tests.** `the_tries_in_a_fast_world_do_not_fall_in_step_with_the_crossings`.
+
+**Attacked.** The first case was run at speeds 2, 3, 5, 7 and 10, with no fault. None of 1,858 commands ended as unknown, and the slowest took 1.3 s.
+The witness's seed 44001 reported promise 16 broken again, but [that region had stalled](../outside-runs.md#the-second-run-of-seed-44001).

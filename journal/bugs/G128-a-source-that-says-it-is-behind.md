@@ -14,3 +14,5 @@ Its source had restarted, two replicas refused it, and it turned to the fourth, 
 **Cost.** While its source is that far behind, a stream may ask another replica for a block a second sooner. It still loses its place if it can reach no replica that has the block for `keep_ticks`.
 
 **Tests.** `a_reader_whose_source_says_that_it_is_far_behind_soon_tries_a_replica_that_has_more`. The seed is in `seeds_that_once_failed_pass`.
+
+**Attacked.** By reading, and not on real processes. A liar that claims to be ahead gains only a request beside the source's, and its blocks are still checked. The seed passes, as do 30 new ones.

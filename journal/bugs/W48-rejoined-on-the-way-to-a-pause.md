@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Tests.** None of its own, since it is a wait and not a check. The self-test's `stay_out_of_one_group_after_a_step` shows that a server which does not rejoin is still caught.
+
+**Attacked.** By reading. The cause is right, and a server with no replicas does not end the wait. But the wait was also a check: it failed a server that votes at once from an empty disk.
+As first changed it lets that pass, even if the group has committed nothing since. To be as strict, it must accept `voting` only where the region has played a tick since the disk was swapped.
