@@ -8,11 +8,11 @@
 
 **Cause.** `empty_disk_in_a_pause` took it that nothing commits after a pause is signed. But a group that is behind still plays up to the pause, and lets a new disk rejoin on the way.
 
-**Fix.** The wait also ends once all the server's replicas vote. What is demanded after the step is as it was.
+**Fix.** The wait also ends once all the server's replicas vote, if each of its regions has committed since the disk was swapped. What is demanded after the step is as it was.
 
 **Cost.** None.
 
 **Tests.** None of its own, since it is a wait and not a check. The self-test's `stay_out_of_one_group_after_a_step` shows that a server which does not rejoin is still caught.
 
 **Attacked.** By reading. The cause is right, and a server with no replicas does not end the wait. But the wait was also a check: it failed a server that votes at once from an empty disk.
-As first changed it lets that pass, even if the group has committed nothing since. To be as strict, it must accept `voting` only where the region has played a tick since the disk was swapped.
+As first changed it lets that pass, even if the group has committed nothing since. To be as strict, it must accept `voting` only where the region has played a tick since the disk was swapped. The condition on its regions was added for that.

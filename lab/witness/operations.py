@@ -139,9 +139,13 @@ def _only_waits_to_rejoin(server):
     return "rejoining" in page and "catching" not in page
 
 
-def _has_caught_up(server):
-    """A group that had yet to reach the pause may have let it rejoin already."""
-    return _only_waits_to_rejoin(server) or set(server.standings()) == {"voting"}
+def _has_caught_up(stage, server, stood):
+    """Groups that had yet to reach the pause may have let it rejoin on their way. Then each of its
+    regions has committed since it `stood` at these ticks.
+    """
+    regions = [region for region, group in stage.groups.items() if server in group]
+    have_moved = all(stage.ticks[region] > stood[region] for region in regions)
+    return _only_waits_to_rejoin(server) or (have_moved and set(server.standings()) == {"voting"})
 
 
 def give_an_empty_disk(stage, server):
@@ -160,12 +164,13 @@ def empty_disk_in_a_pause(stage, rng):
     """clock.md says that `step 20` is enough for it to rejoin. It then fetches its history."""
     server = rng.choice(stage.world.servers)
     if stage.change_clock("pause"):
+        stood = dict(stage.ticks)
         give_an_empty_disk(stage, server)
         stage.calm.wait()
         stage.eventually(
             33,
             f"catching up by {server.name}",
-            lambda: _has_caught_up(server),
+            lambda: _has_caught_up(stage, server, stood),
             in_a_pause=True,
         )
         time.sleep(2)
