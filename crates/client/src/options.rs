@@ -12,6 +12,9 @@ pub struct Options {
     /// Draw it at random, even to read: two sessions of one agency must never share one, and it
     /// also decides which replicas are asked first.
     pub client: ClientId,
+    /// The number of its first command. A crowded entity may put off a command numbered 1 until it
+    /// expires, and the client's later ones with it. So a client that stays should begin at 2.
+    pub first_number: u64,
     /// The most seconds of exercise time for which a command stays valid.
     pub validity_s: u32,
     /// The most ticks for which it does. At most [`COMMAND_LIFETIME_TICKS_MAX`].
@@ -42,6 +45,7 @@ impl Options {
     pub fn new(client: ClientId) -> Self {
         Self {
             client,
+            first_number: 1,
             validity_s: DEFAULT_VALIDITY_SECONDS,
             validity_ticks: DEFAULT_VALIDITY_TICKS,
             unresolved_max: DEFAULT_UNRESOLVED_MAX,
