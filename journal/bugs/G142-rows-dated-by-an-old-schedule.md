@@ -14,7 +14,7 @@ The word of f+1 replicas is enough for that, however late it comes. At first it 
 
 The first fix asked instead for a fresh word from f+1 agencies that the clock runs. A second tester broke it: servers that are back before `outage_s` is over say so truly, though no group has a quorum. It was taken out.
 
-**Cost.** A row that leaves over five seconds after the last answer waits for a round trip, or for up to a second if a group is silent. In a world that is further behind the clock than that, rows wait for it.
+**Cost.** A row that leaves over five seconds after the last answer waits for a round trip. In a world that is further behind the clock than that, rows wait for it.
 A row can still be dated up to five seconds into an outage, and is then that late, as in [G11](G11-row-in-outage.md).
 
 **Tests.** `no_row_of_the_missed_time_leaves_while_an_outage_is_ending`, `the_frontier_is_known_from_f_plus_one_replicas_however_late_they_answer`.
