@@ -8,7 +8,7 @@
 
 **Cause.** A draft takes a key's file that is already there for one left by an earlier draft. But a branch shares `keys/` with its parent, and numbers its servers as the parent did at that tick.
 
-**Fix.** A draft marks each key that it makes with the world's id, before it writes the key (`setup/src/folder/marks.rs`). It refuses a key with another world's mark, and never overwrites one.
+**Fix.** A draft marks each key that it makes with the world's id, before it writes the key (`setup/src/folder/marks.rs`). It refuses a key with another world's mark, and never overwrites one. So does `amend sign`: a second tester had another agency draft with the leaked key.
 
 **Cost.** The operator must move that file away. A key that was put there by hand has no mark, and is taken as before.
 

@@ -1,6 +1,6 @@
 //! The changes that an operator can ask for, and the clauses that make each.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, path::Path};
 
 use anyhow::{Result, ensure};
 use baton_protocol::*;
@@ -142,7 +142,19 @@ pub fn check_own_keys(
              has that key will vote as you. If it is yours, sign with --key-elsewhere",
             path.display()
         );
+        check_is_for(world, folder, &after.server(server).key, &path)?;
     }
+    Ok(())
+}
+
+/// A branch shares its parent's keys, so a key in our folder may be one that the other has retired.
+fn check_is_for(world: &World, folder: &WorldFolder, key: &PublicKey, path: &Path) -> Result<()> {
+    ensure!(
+        !folder.was_drafted_elsewhere(world, key)?,
+        "{} was made for another world that shares these keys, and may have been retired there. \
+         Move it away, and draft again",
+        path.display()
+    );
     Ok(())
 }
 
@@ -171,12 +183,7 @@ impl ServerKeys<'_> {
             write_key(&path, &key)?;
         }
         let key = read_key(&path)?.public();
-        ensure!(
-            !folder.was_drafted_elsewhere(self.world, &key)?,
-            "{} was made for another world that shares these keys, and may have been retired \
-             there. Move it away, and draft again",
-            path.display()
-        );
+        check_is_for(self.world, folder, &key, &path)?;
         Ok(key)
     }
 }
