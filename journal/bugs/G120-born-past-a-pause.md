@@ -19,7 +19,7 @@ Its number and its last tick stay as they were. The player asks the same two que
 Sending a rejected command again under a later date was considered, and not done. A rejection would no longer be final, and the command could apply to whatever had been given that id since.
 
 **Cost.** In a world whose clock has been changed, which includes `baton clock start`, a client's first command for an entity takes a round trip more, and at least a tick. In any other it may wait for about the way to the servers. Each row for an entity takes a round trip more, in every world.
-If the birth region has no quorum, both wait for a search. A command for an id that is issued while the client is still asking now reaches that entity, where it was rejected before.
+If no quorum of the birth region is in reach, both wait for a search, and a row for an id that nobody has waits until one is. A command for an id that is issued while the client is still asking now reaches that entity, where it was rejected before.
 If an entity was born more than five minutes ahead, a client's command for it expires; a row waits.
 
 **Tests.** `an_unseen_entity_that_was_born_ahead_of_the_clock_is_obeyed` and the others in `client/tests/session/births.rs`, and on real processes

@@ -13,8 +13,10 @@ use std::{
 use baton_client::{Client, Error, Present, Reply};
 use baton_protocol::*;
 
-/// How long a region's word is awaited, and how soon a row that still waits asks again.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a region's word is awaited. A client can use no server that is further away.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How soon a row that still waits asks again.
+const REST: Duration = Duration::from_secs(1);
 
 enum Step {
     Asking(Reply<Present>),
@@ -60,7 +62,7 @@ impl Births {
             Step::Searching(reply) => {
                 if let Some(found) = ended(reply) {
                     learn(found.ok().map(|(sighting, _)| sighting.tick));
-                    *step = Step::RestingUntil(Instant::now() + PATIENCE);
+                    *step = Step::RestingUntil(Instant::now() + REST);
                 }
             }
             Step::RestingUntil(until) if *until <= Instant::now() => *step = ask(),
