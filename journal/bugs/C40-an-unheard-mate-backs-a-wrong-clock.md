@@ -21,3 +21,4 @@ It cannot be helped, since a server cannot tell those from f+1 right clocks besi
 
 **Attacked.** On real processes the first case now commits, with the clock slow or fast, and `/healthz` says only `ok`. But a server that sat in two groups went by the time of the first.
 With two of that group down and its own clock an hour fast, it took the world for interrupted, and so halted the second group, in which it heard two right clocks. That is fixed, as above.
+A third tester ran that again with the clock fast and slow, and also had it jump by an hour after the first group's mates had died. The second group went on committing each time.

@@ -17,3 +17,4 @@ In a recording that began there, `baton custody` said that the source owned it. 
 
 **Attacked.** On real processes the first case now says that the recording has no such entity, and a recording from genesis still gives its whole chain. No wrong answer was found.
 If another region had halted before the latest checkpoint, a custody was refused even for an entity that resided in that checkpoint, where it used to be given. That is fixed, as above.
+A third tester ran both cases again, and each gave the right answer.

@@ -20,3 +20,4 @@ It reads only the blocks that the recording's own chain vouches for, and stops a
 
 **Attacked.** On real processes both first cases now pass. But the search took any block with a good certificate, as in [M41](M41-decoy-in-a-recording.md). Three retired keys signed an empty chain, which was put before a true recording's genesis,
 and the branch played a spawn for the second time. And if a row was older than the recording, damage after the branch's tick made the branch fail. Both are fixed, as above.
+A third tester ran both again: the spawn applied once, and the damaged recording gave its branch.

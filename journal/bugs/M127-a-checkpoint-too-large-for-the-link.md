@@ -39,3 +39,10 @@ A mate that restarts forgets its claims, and may delete the checkpoint before it
 **Tests.** `a_new_disk_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`, `a_download_whose_chunks_are_late_is_not_begun_again_with_each_new_checkpoint`, `regions_whose_chunks_are_late_still_take_turns`
 and `a_download_whose_requests_were_lost_for_long_soon_asks_again`. Each fails without its part of the fix, which `lab/planted/claims.toml` takes out.
 The bounds are in `server/src/store/tests/claims.rs`, and the link in `a_link_must_let_all_of_its_servers_catch_up_at_once`.
+
+**Attacked.** On real processes behind a throttled link, with `keep_ticks` of seven seconds, a new disk got 50 MB on 20 Mbit/s and was healthy after 30 s. Without the fix it had nothing after 66 s.
+Mates kept only the claimed checkpoint beyond the usual ones, and let it go. After two of them had restarted, the download began again and finished. A group whose mates hung did not hold up another's download.
+After a kill of every server, the last acknowledged values were all there. No liar was run.
+But a claim allows no time for the blocks after the checkpoint. With 110 MB, 3.8 Mbit/s of commands, a link of 8.8 and `keep_ticks` of 34 s, it lapsed while those were being fetched. The replica began again, and was four minutes behind after 517 s.
+That link had less than three times the mean. A run with half the commands on 6.6 Mbit/s was still minutes behind when its claim was due to lapse, and was not continued.
+[M122](M122-all-offers-at-once.md)'s planted bug is fair: its test passes with only this fix's two parts taken out, and fails once M122's is taken out too. But no test fails for M122 alone.

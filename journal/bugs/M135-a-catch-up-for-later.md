@@ -20,3 +20,4 @@ A client that puts one in force for now waits until the servers say that they go
 
 **Attacked.** On real processes a catch-up for later waits, and one that is signed 11 s late is refused. A power cut across its time puts it off until the servers are back, and it lapses if they stay off for `outage_s` after it.
 Four resumes just before its time all won. But a resume did not call it off: it stayed in the later schedules, unseen by `baton clock`, and at its time played out a second outage. It is now called off, and shown ([G146](G146-a-hidden-pause.md)).
+A third tester ran that again, and it passed. A pause, a resume for later and another catch-up each put an end to the planned one too, also across a restart of every server.
