@@ -18,7 +18,7 @@ use crate::*;
 const WINDOW: usize = 2;
 
 /// What a server's link must have to spare for catching up. Its mates keep a checkpoint that it fetches
-/// for as long as that takes at this rate. A lower rate would let a liar make them keep more.
+/// for long enough at this rate. A lower rate would let a liar make them keep more.
 pub const CATCH_UP_BYTES_PER_S: u64 = 500_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

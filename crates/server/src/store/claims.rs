@@ -2,11 +2,12 @@
 //!
 //! A large checkpoint may take longer on the mate's link than it is kept for clients, and the mate
 //! would then begin again for ever. So to ask for a chunk claims the checkpoint, for as long as a slow
-//! link needs for all of it. The claim outlasts the mate's silence, since a liar may be serving it
+//! link needs to catch up from it. The claim outlasts the mate's silence, since a liar may be serving it
 //! meanwhile, and may stop.
 //!
 //! A liar can claim too. But only a checkpoint that is kept anyway can be claimed, so no claim is
-//! renewed for ever, and each mate has few. Claims are not logged: a mate makes its own again.
+//! renewed for ever, and each mate has few. Claims are not logged, so after a restart the mate may
+//! have to begin again.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,6 +17,10 @@ use std::{
 use baton_protocol::*;
 
 use super::Store;
+
+/// How many times as long as its download a claim lasts. The mate then needs the blocks that were made
+/// meanwhile, and gets those more slowly, beside the new ones.
+const DOWNLOADS_PER_CLAIM: u32 = 3;
 
 struct Claim {
     height: Height,
@@ -55,7 +60,7 @@ impl Store {
         let Some(stored) = self.index.regions.get_mut(&region) else { return };
         let recent = stored.recent_checkpoint(height, self.world.limits().keep_ticks);
         let time = |id: CheckpointId| Duration::from_millis(id.size * 1_000 / CATCH_UP_BYTES_PER_S);
-        let until = recent.map(|id| self.index.horizons.uptime() + time(id));
+        let until = recent.map(|id| self.index.horizons.uptime() + DOWNLOADS_PER_CLAIM * time(id));
         // An honest mate fetches at most the newest checkpoint and f+1 that it was offered.
         stored.claims.note(mate, height, until, self.world.f() + 2);
     }

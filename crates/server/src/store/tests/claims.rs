@@ -8,11 +8,12 @@ const LIAR: ServerId = ServerId(2);
 const CLAIM_STEPS: u32 = 60;
 
 impl Rig {
-    /// The checkpoint is first made to look as large as a slow link carries in `CLAIM_STEPS`.
+    /// The checkpoint is first made to look as large as a slow link carries in a third of
+    /// `CLAIM_STEPS`. The rest is for the blocks after it.
     fn claim(&mut self, mate: ServerId, height: u32) {
         let stored = self.store.index.regions.get_mut(&WEST).unwrap();
         if let Some(vouched) = stored.vouched.get_mut(&Height(height)) {
-            vouched.id.size = CATCH_UP_BYTES_PER_S * (CLAIM_STEPS * STEP).as_secs();
+            vouched.id.size = CATCH_UP_BYTES_PER_S * (CLAIM_STEPS * STEP).as_secs() / 3;
         }
         self.store.claim(mate, WEST, Height(height));
     }
