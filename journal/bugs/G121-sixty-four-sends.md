@@ -29,3 +29,4 @@ The changed test is as strict as before: it makes the same assertions of an enti
 
 Two lock-outs were left. One loop of runs is enough to overtake a first command: a gateway that was cut off for 4 s had its first put off for five minutes, and its later commands for that entity waited behind it. That is fixed for gateways, as above.
 And the 90 players, whose rows are valid for longer, left a merged counter that kept `baton send` out.
+With gateways numbering from 2, the one that was cut off is obeyed as soon as its link is back. In return, each start of a gateway now leaves a counter that is never merged: after 64 starts in 21 s, each with one command for the same entity, the next gateway and `baton send` were kept out. Before, 70 were obeyed.

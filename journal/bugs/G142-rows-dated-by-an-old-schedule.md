@@ -22,4 +22,5 @@ A row can still be dated up to five seconds into an outage, and is then that lat
 **Attacked.** On real processes both first cases now pass, the stopped player six times of six. So do servers that are all stopped with SIGSTOP for 6 to 25 s.
 But when the servers of two agencies came back after 50 s, and the rest only after `outage_s`, the first two said that the clock ran. Rows that were due at ticks 200 and 400 left at once, and applied at about tick 1,046. That was the first fix, which has been replaced.
 With the second fix all three cases pass, and a group that hangs beside a sound one delays no row. But in a healthy world no row left, and nothing was said, if the player could reach only two of the four servers,
-or had a round trip of over a second. It learns of a played tick only from a quorum's answers within a second. Before the fix both played their lists.
+or had a round trip of over a second. It learned of a played tick only from a quorum's answers within a second. Before the fix both played their lists.
+The present fix passes that case, the first two, and a player that reaches only two of four servers or is 600 ms away. Each of 900 rows applied once, in order and not early, through 35 kills of the player and two of every server.

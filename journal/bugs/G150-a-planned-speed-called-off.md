@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `a_change_of_speed_calls_off_another_that_is_planned_for_later` holds the code to the document.
+
+**Attacked.** By reading, no promise of the frozen list is touched: the change that calls off the other needs the same signatures. On real processes, a speed that was planned for after the next pause outlived a change before it, as the document says.

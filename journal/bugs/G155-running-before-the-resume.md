@@ -16,3 +16,5 @@ The client's tick still never goes back behind one that it has shown, so `tick_d
 A group that misses the postponement of a start cannot be told from R8's case, so a client that has read its ticks takes that world to have started.
 
 **Tests.** `a_pause_that_a_region_has_run_past_lasts_until_the_resume_that_is_planned`.
+
+**Attacked.** On real processes the first case now says `paused`, gives the time of the resume, and refuses the command at once. A player that began after one region had run 500 ticks past a pause still played the other region's rows at their times.

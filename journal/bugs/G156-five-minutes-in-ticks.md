@@ -17,3 +17,5 @@ The simulator's and the drills' clients keep their validity in ticks, so that th
 
 **Tests.** `a_command_that_is_cut_off_takes_effect_within_five_minutes_or_never`,
 `no_list_outlives_the_five_minutes_after_the_tick_at_which_the_world_stands`.
+
+**Attacked.** On real processes the first case passes at 5 ticks a second: the command never applied. At one tick a second and ten times the speed, commands were obeyed after 150 idle ticks, and after every server had been killed and restarted. Three that had ended as `unknown` in that outage did not undo the later ones.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** None are new, since no code has changed.
+
+**Attacked.** By reading. The old sentence did say more, but the frozen list promises only the tick, and no certified record holds the time of a commit. So no promise of that list is weaker.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** None are new, since no code has changed.
+
+**Attacked.** On real processes `baton status` exited with 0 while a spare was down. A server with a seat was then killed: the world went on, and the status was 3. Seats for the silent spare were refused. So [promise 39](../../docs/promise-list.md) is as strong as it was.

@@ -13,3 +13,5 @@
 **Cost.** The operator must move that file away. A key that was put there by hand has no mark, and is taken as before.
 
 **Tests.** `a_branch_does_not_seat_a_key_that_was_made_for_its_parent`.
+
+**Attacked.** On real processes the branch's own draft is refused. But `baton amend sign` did not look at the mark. Another agency that had the retired key drafted the same replacement, the owner signed it unwarned because the key was in its folder, and that key then voted in the owner's name.

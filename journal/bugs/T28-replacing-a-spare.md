@@ -13,3 +13,5 @@
 **Cost.** There is still no way to retire a spare's key. It has no vote until the agencies sign an amendment that gives it a seat.
 
 **Tests.** `a_spare_is_not_replaced_since_its_key_would_not_be_retired`.
+
+**Attacked.** On real processes the draft is refused, also when the spare is named beside a server that has seats.

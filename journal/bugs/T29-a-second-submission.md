@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** None are new, since no code has changed.
+
+**Attacked.** On real processes a submission in a pause gave 3, a second with every server frozen gave 2, and the amendment was enacted after the resume, as the document now says. No promise of the frozen list says that a refusal takes back an earlier submission.

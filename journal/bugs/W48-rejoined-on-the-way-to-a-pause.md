@@ -16,3 +16,4 @@
 
 **Attacked.** By reading. The cause is right, and a server with no replicas does not end the wait. But the wait was also a check: it failed a server that votes at once from an empty disk.
 As first changed it lets that pass, even if the group has committed nothing since. To be as strict, it must accept `voting` only where the region has played a tick since the disk was swapped. The condition on its regions was added for that.
+Read again with that condition, it fails such a server if the witness's subscribers had reached the pause when the disk was swapped. In a calm world a subscriber had, ten times of ten. If a fault has left them behind, their catching up counts as a commit, so it is a little less strict there. No doctoring covers the condition.
