@@ -10,9 +10,11 @@ A command that the sound region had acknowledged was not shown for as long.
 **Cause.** A region was waited for half a second at each tick. A watch leaves out no tick, so waits that were each shorter than that added up (`gateway/src/live/pump.rs`).
 
 **Fix.** A watch keeps count of how far its waits have put it behind the clock. While that is over half a second, and some region's blocks have come for half a second ahead, it waits for none.
+A tick pays that off only by the time that the watch has to spare. At first it paid in full, so that a watch of 20,000 people was still dragged along, as another tester found.
 Neither condition would do alone. A resumed watch often has one region's history long before another's. And where all regions are slow alike, leaving them behind would only make every update inexact.
 
 **Cost.** A slow region can still make a watch about a second late, and may go in and out of `stale` until it is further behind than that. A resumed watch leaves a region behind if its history comes more slowly than it was played.
 A watch whose regions are all slow alike, or that has only one, still falls behind with them and names none. Each update's tick shows how far.
 
-**Tests.** `a_region_whose_blocks_come_ever_later_is_left_behind`, and `no_region_is_left_behind_for_a_long_link_or_history_or_for_being_as_slow_as_the_rest`. A planted bug in `lab/planted/pictures.toml`.
+**Tests.** `a_region_whose_blocks_come_ever_later_is_left_behind`, and `no_region_is_left_behind_for_a_long_link_or_history_or_for_being_as_slow_as_the_rest`,
+`a_busy_watch_leaves_a_slow_region_behind_too_and_no_other`. Planted bugs in `lab/planted/pictures.toml`.

@@ -50,6 +50,8 @@ pub(super) struct Arrears {
     owed: Duration,
     /// The last tick that was read.
     tick: Tick,
+    /// When that read ended.
+    ended: Option<Instant>,
 }
 
 type Blocks = Result<Vec<Arc<VerifiedBlock>>, Error>;
@@ -145,7 +147,9 @@ impl Arrears {
     ) -> Vec<(RegionId, Blocks)> {
         let due_us = schedule.due_us(tick);
         let gained = Duration::from_micros(due_us.abs_diff(schedule.due_us(self.tick)));
-        (self.owed, self.tick) = (self.owed.saturating_sub(gained), tick);
+        // A tick pays off only the part of its time that we have not used up since the last.
+        let worked = self.ended.map_or(Duration::ZERO, |at| (now() - at).min(gained));
+        (self.owed, self.tick) = ((self.owed + worked).saturating_sub(gained), tick);
         let later = schedule.tick_at(due_us.saturating_add(PATIENCE.as_micros() as i64));
         let is_holding_back =
             self.owed > PATIENCE && feeds.values_mut().any(|feed| feed.has_passed(later));
@@ -156,6 +160,7 @@ impl Arrears {
         };
         let read = feeds.iter_mut().map(read).collect();
         self.owed += now() - began;
+        self.ended = Some(now());
         read
     }
 }

@@ -56,6 +56,15 @@ fn a_region_that_has_stalled_once_is_waited_for_again_at_any_speed() {
 /// `comes_ms` gives the time of each region's block for a tick that is due at a given time. Returns for
 /// each tick how late the watch has it, and which regions are behind.
 fn watch_two(start_ms: u64, comes_ms: impl Fn(usize, u64) -> u64) -> Vec<(u64, Vec<usize>)> {
+    busy_watch_two(start_ms, 0, comes_ms)
+}
+
+/// The same for a watch that works for so long on each tick.
+fn busy_watch_two(
+    start_ms: u64,
+    work_ms: u64,
+    comes_ms: impl Fn(usize, u64) -> u64,
+) -> Vec<(u64, Vec<usize>)> {
     let history = play(&mut Dice::seed_from_u64(0));
     let schedule = history.fixture.world.first_schedule();
     let due_ms = |tick| (schedule.due_us(tick) - schedule.due_us(Tick(1))) as u64 / 1_000;
@@ -77,7 +86,7 @@ fn watch_two(start_ms: u64, comes_ms: impl Fn(usize, u64) -> u64) -> Vec<(u64, V
     let (mut feeds, mut arrears) = ([0, 1].map(RegionId).map(feed).into(), Arrears::default());
     let step = |tick| {
         let now = || *now_ms.lock().unwrap();
-        let from_ms = due_ms(tick).max(now());
+        let from_ms = due_ms(tick).max(now() + work_ms);
         *now_ms.lock().unwrap() = from_ms;
         let read =
             arrears.read(&mut feeds, schedule, tick, || start + Duration::from_millis(now()));
@@ -109,5 +118,18 @@ fn no_region_is_left_behind_for_a_long_link_or_history_or_for_being_as_slow_as_t
     let slow_alike = watch_two(0, |region, due| 2 * due + [0, 200][region]);
     for ticks in [far, resumed, slow_alike] {
         assert!(ticks.iter().all(|(_, behind)| behind.is_empty()), "{ticks:?}");
+    }
+}
+
+#[test]
+fn a_busy_watch_leaves_a_slow_region_behind_too_and_no_other() {
+    for work_ms in [10, 30, 45] {
+        let ticks = busy_watch_two(0, work_ms, |region, due| [due + 30, due * 110 / 100][region]);
+        assert!(ticks.iter().all(|(late_ms, _)| *late_ms <= 1_100), "{work_ms} ms: {ticks:?}");
+        assert_eq!(ticks[ticks.len() - 1].1, [1], "{work_ms} ms: {ticks:?}");
+    }
+    for work_ms in [10, 45, 200] {
+        let far = busy_watch_two(0, work_ms, |region, due| due + [5, 450][region]);
+        assert!(far.iter().all(|(_, behind)| behind.is_empty()), "{work_ms} ms: {far:?}");
     }
 }
