@@ -28,4 +28,4 @@ If an entity was born more than five minutes ahead, a client's command for it ex
 **Attacked.** The first cases pass on real processes. So did 6,000 commands for unseen entities, and 3,000 rows through eight kills of the player, half of each with a server frozen. The rows kept their order.
 A gateway whose clock is 80 ms slow is no longer told "no such entity" of one that was just spawned through another, if the world was begun by `baton clock start`.
 In a world that was made with `--start` it still was, 195 times in 197, since nobody asks until the clock has been changed.
-That case now passes, 63 times of 63, and so did 756 commands at 100 ticks a second from clocks up to 3 s slow, over links that were slow in one direction. But a row for an id that was never issued went on waiting, where it used to be rejected, if the player reached only two of four servers or was 600 ms away. The other rows went on.
+That case now passes, 63 times of 63, and so did 756 commands at 100 ticks a second from clocks up to 3 s slow, over links that were slow in one direction. But a row for an id that was never issued went on waiting, where it used to be rejected, if the player reached only two of four servers or was 600 ms away. The other rows went on. It now waits long enough for the second, and the first is a cost, as above.

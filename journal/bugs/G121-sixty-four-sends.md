@@ -17,7 +17,7 @@ Two other ways were considered. With a shorter validity, a loop of 20 runs a sec
 **Cost.** A region's rules have changed, though no encoding has.
 
 **What is left.** An entity's memory of its clients must be bounded, since it travels with it. So a client's very first command is put off until it expires if 63 newer clients overtake it on one entity, which takes that many at once, or a loop of them while the first is held up. Players' rows are valid for twice as long, so as many players with one row each keep `baton send` out.
-An entity is still `Busy` for new clients while 63 others have counters above 1, as that many gateways would.
+An entity is still `Busy` for new clients while 63 others have counters above 1, as that many gateways would, or one that is restarted that often in five minutes and commands it each time.
 
 **Tests.** `any_number_of_clients_with_one_command_each_are_obeyed_once_and_lock_nobody_out`.
 `an_entity_is_busy_until_some_of_its_64_clients_expire` now fills the entity with counters that stand at 2, and asserts what it did before. `a_gateway_sends_no_command_that_a_merged_dedup_counter_can_put_off`.

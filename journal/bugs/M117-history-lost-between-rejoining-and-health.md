@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Found by.** Not recorded. A tester of the promises has since shown it on real processes.
+
 **How it showed.** `docs/limits.md` had it as a limit. But a server that has rejoined counts as no fault, so it breaks promise 27. In made-up time, four disks were replaced,
 each as soon as the last voted. No server then had a tick that was well within `keep_ticks`. The world's state is safe, and clients are [told](S5-waiting-for-lost-blocks.md) that the ticks are gone.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A second reader, in made-up time.
+**Found by.** Not recorded. It was filed with the fix of [M128](M128-two-regions-wait-for-each-other.md).
 
 **How it showed.** In made-up time. With sound disks, a checkpoint every second and a link of 8 Mbit/s, a new disk did not finish one of 6 MiB in 60 s.
 Nor did it finish 24 MiB on 50 Mbit/s, with `keep_ticks` of two seconds. With the default `keep_ticks` that took 4 s.

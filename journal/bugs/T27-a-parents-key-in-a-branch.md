@@ -14,4 +14,4 @@
 
 **Tests.** `a_branch_does_not_seat_a_key_that_was_made_for_its_parent`.
 
-**Attacked.** On real processes the branch's own draft is refused. But `baton amend sign` did not look at the mark. Another agency that had the retired key drafted the same replacement, the owner signed it unwarned because the key was in its folder, and that key then voted in the owner's name.
+**Attacked.** On real processes the branch's own draft is refused. But `baton amend sign` did not look at the mark. Another agency that had the retired key drafted the same replacement, the owner signed it unwarned because the key was in its folder, and that key then voted in the owner's name. That is fixed, as above.

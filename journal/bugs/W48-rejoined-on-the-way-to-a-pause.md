@@ -10,7 +10,7 @@
 
 **Fix.** The wait also ends once all the server's replicas vote, if each of its regions has committed since the disk was swapped. What is demanded after the step is as it was.
 
-**Cost.** None.
+**Cost.** It goes by the subscribers' ticks, so if a fault has left those behind, their catching up passes for a commit.
 
 **Tests.** None of its own, since it is a wait and not a check. The self-test's `stay_out_of_one_group_after_a_step` shows that a server which does not rejoin is still caught.
 
