@@ -14,3 +14,6 @@ A place with all four numbers went by `x_m` and `y_m`, whatever its `lon` and `l
 **Cost.** A client that changes one pair of a place that it was given must leave out the other.
 
 **Tests.** `a_place_is_never_read_from_an_array`, `a_place_whose_degrees_and_metres_disagree_is_refused`, `test_a_place_may_have_all_four_numbers_only_if_they_agree`, `test_a_bad_command_says_what_to_change`.
+
+**Attacked.** The first case passes on a real gateway. Arrays were refused in a goto, a route, a patrol and an orbit too. The gateway's own places were taken back, on both sides of the date line,
+also with their degrees rounded to six places. At five places most were refused. A pair with nulls for the other two was taken, and an unknown field is still refused.

@@ -13,3 +13,5 @@
 **Cost.** None for other worlds.
 
 **Tests.** `test_a_world_across_the_date_line_is_drawn_on_both_sides_of_it`.
+
+**Attacked.** The first case passes in a browser. A click found the right vehicle on each side of the line. Zooming in east of it, reloading there, and links with either form of the longitude all asked for the right box.

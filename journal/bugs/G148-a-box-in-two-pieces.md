@@ -13,3 +13,6 @@
 **Cost.** Whoever wants both pieces asks twice.
 
 **Tests.** `a_box_that_covers_the_world_in_two_pieces_is_refused`, `test_a_box_across_the_date_line_leaves_nothing_out`.
+
+**Attacked.** The first case passes. Of 256 boxes with edges from -360 to 360, for a world across the date line, 168 were answered, each with exactly those inside it.
+Six were refused as two pieces, and 82, none with its west edge below its east, for the order of their corners.

@@ -14,3 +14,6 @@ Both first ask the regions how far they have got, since one may have run past th
 **Cost.** `baton snapshot --tick` no longer waits for a resume that nobody has yet agreed.
 
 **Tests.** `test_in_a_pause_the_next_tick_is_yet_to_come_and_no_region_is_blamed`, `a_snapshot_of_a_tick_after_the_pause_blames_no_region`.
+
+**Attacked.** The first cases pass on real processes, and so do ticks before the start. At 0.1x, 1x and 10x a second gateway gave a pause's last tick and refused the next.
+Just after each resume, it and the command both gave the tick of a command that the first had acknowledged. The command waited for a tick that was 2 s away.

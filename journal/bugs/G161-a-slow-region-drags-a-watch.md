@@ -18,3 +18,7 @@ A watch whose regions are all slow alike, or that has only one, still falls behi
 
 **Tests.** `a_region_whose_blocks_come_ever_later_is_left_behind`, and `no_region_is_left_behind_for_a_long_link_or_history_or_for_being_as_slow_as_the_rest`,
 `a_busy_watch_leaves_a_slow_region_behind_too_and_no_other`. Planted bugs in `lab/planted/pictures.toml`.
+
+**Attacked.** The first cases pass on real processes. Resumed watches at 1x and 10x named no sound region as stale, and after a gateway was frozen they were named no more often than before.
+But a watch that has much work at each tick was still dragged, since only its waits are counted against it. With a box over 20,000 people, and a region whose blocks came 0.1 s later each second,
+it fell over 3 s behind and named nothing, twice in two runs. Without the box, or the people, the region was stale within 10 s.

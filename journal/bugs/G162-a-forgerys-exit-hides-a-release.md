@@ -17,3 +17,6 @@ If anybody polled the colluders' region, the truck was missing for all who share
 
 **Tests.** `a_forgerys_retirement_hides_nothing_from_a_reader_of_other_regions`. A planted bug in `lab/planted/pictures.toml`.
 Expected to fail: `a_forgerys_retirement_hides_no_open_release_from_a_reader_of_the_colluders_region`.
+
+**Attacked.** On real processes, with no forgery: a truck went through a region from which the gateway was cut off, and was retired in a third. For four sets of regions, GeoJSON, the density and a watch agreed.
+Only a reader of the first two still had it as crossing, with the second named as stale, and only until the cut was healed.
