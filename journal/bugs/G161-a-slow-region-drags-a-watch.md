@@ -21,4 +21,4 @@ A watch whose regions are all slow alike, or that has only one, still falls behi
 
 **Attacked.** The first cases pass on real processes. Resumed watches at 1x and 10x named no sound region as stale, and after a gateway was frozen they were named no more often than before.
 But a watch that has much work at each tick was still dragged, since only its waits are counted against it. With a box over 20,000 people, and a region whose blocks came 0.1 s later each second,
-it fell over 3 s behind and named nothing, twice in two runs. Without the box, or the people, the region was stale within 10 s.
+it fell over 3 s behind and named nothing, twice in two runs. Without the box, or the people, the region was stale within 10 s. That is fixed, as above.
