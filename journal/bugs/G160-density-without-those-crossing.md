@@ -17,7 +17,7 @@ The count is unchanged: a server cannot tell who owns an entity that it has rele
 **Cost.** A checkpoint does not show whether the neighbour has accepted a release. So an entity can count in both regions while its verdict is on the way, where it used to count in neither until it arrived.
 
 **Tests.** `the_density_of_live_regions_counts_everyone_once_under_their_owner` and `a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has_their_verdicts`. Two planted bugs in `lab/planted/pictures.toml`.
-`test_density_is_counted_from_checkpoints_and_mirrors_only_what_is_viewed` required that those crossing were left out. It now requires that they are counted, and allows for those whose verdicts may be on the way.
+`test_density_is_counted_from_checkpoints_and_mirrors_only_what_is_viewed` required that those crossing were left out. It now allows for them, and for those whose verdicts may be on the way.
 
 **Attacked.** The first cases pass on real processes. Crowds that were held at all four sides and corners of a region were counted in the right cells, from a checkpoint and from a mirror.
 The old test was wrong for any checkpoint but the first: the true count broke its equality at 5 of 24 later ones, and was in the new range at all of them. The test itself ends long before a second checkpoint.
