@@ -83,9 +83,10 @@ fn an_id_that_was_never_issued_is_still_unknown_once_the_clock_has_been_changed(
 #[test]
 fn a_distant_client_with_a_slow_clock_commands_an_entity_that_has_just_been_born() {
     let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
-    bench.servers.iter_mut().for_each(|server| server.distance_ms = 150);
+    bench.servers.iter_mut().for_each(|server| server.conduct = Conduct::Slow(150));
     bench.clock_error_ms = -130;
     bench.confirm_time().unwrap();
+    bench.run_ticks(40);
     let born = spawn_by_another_client(&mut bench);
     bench.run_until(|bench| bench.groups[0].events().any(|it| matches!(it.1, Event::Spawned(_))));
     let Issued { id, .. } = bench.send(set(born));
