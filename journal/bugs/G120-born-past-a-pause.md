@@ -29,3 +29,4 @@ If an entity was born more than five minutes ahead, a client's command for it ex
 A gateway whose clock is 80 ms slow is no longer told "no such entity" of one that was just spawned through another, if the world was begun by `baton clock start`.
 In a world that was made with `--start` it still was, 195 times in 197, since nobody asks until the clock has been changed.
 That case now passes, 63 times of 63, and so did 756 commands at 100 ticks a second from clocks up to 3 s slow, over links that were slow in one direction. But a row for an id that was never issued went on waiting, where it used to be rejected, if the player reached only two of four servers or was 600 ms away. The other rows went on. It now waits long enough for the second, and the first is a cost, as above.
+A further tester saw that row rejected from 600 and from 950 ms away. With the birth region frozen just before, rows for an entity that had left it were applied 2.9 s late, where it had been 2.4 s (one run each). Later rows and other rows were on time.

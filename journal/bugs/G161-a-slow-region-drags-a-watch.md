@@ -22,3 +22,5 @@ A watch whose regions are all slow alike, or that has only one, still falls behi
 **Attacked.** The first cases pass on real processes. Resumed watches at 1x and 10x named no sound region as stale, and after a gateway was frozen they were named no more often than before.
 But a watch that has much work at each tick was still dragged, since only its waits are counted against it. With a box over 20,000 people, and a region whose blocks came 0.1 s later each second,
 it fell over 3 s behind and named nothing, twice in two runs. Without the box, or the people, the region was stale within 10 s. That is fixed, as above.
+A third tester's run of that case had the region stale within 10 s. No sound region was named in steady, slowly read, resumed or paused watches, or in GeoJSON, at 1x with answers 0.4 s late and at 10x with them 0.05 s late.
+Of 29 resumed watches at 10x that had more work than time, one named a sound region for 31 updates, on an overloaded machine; before the change none of 29 did. At 10x with answers 0.45 s late, sound regions were named both before and after it.

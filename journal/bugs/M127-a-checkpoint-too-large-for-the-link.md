@@ -46,3 +46,4 @@ After a kill of every server, the last acknowledged values were all there. No li
 But a claim at first allowed no time for the blocks after the checkpoint. With 110 MB, 3.8 Mbit/s of commands, a link of 8.8 and `keep_ticks` of 34 s, it lapsed while those were being fetched. The replica began again, and was four minutes behind after 517 s.
 That link had less than three times the mean. A run with half the commands on 6.6 Mbit/s was still minutes behind when its claim was due to lapse, and was not continued.
 [M122](M122-all-offers-at-once.md)'s planted bug is fair: its test passes with only this fix's two parts taken out, and fails once M122's is taken out too. But no test fails for M122 alone.
+The longer claim was read by a further tester, who did not run it and found no fault: it is still renewed only while its checkpoint is kept anyway, and a mate still has at most f+2.

@@ -15,3 +15,4 @@
 **Tests.** `a_branch_does_not_seat_a_key_that_was_made_for_its_parent`.
 
 **Attacked.** On real processes the branch's own draft is refused. But `baton amend sign` did not look at the mark. Another agency that had the retired key drafted the same replacement, the owner signed it unwarned because the key was in its folder, and that key then voted in the owner's name. That is fixed, as above.
+A third tester saw that signing refused. Two honest replacements in the parent, and two in the branch once the parent's files had been moved away, were still signed by all four agencies and enacted.
