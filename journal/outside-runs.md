@@ -3,12 +3,15 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
+The latest check had 28 runs on `5ebdd91`: 20 of the witness, 3 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
+26 held, [one](#the-early-ticks-of-seed-15103) broke promise 40, and [one](#the-unknown-outcome-of-seed-55012) reported promise 16 broken.
+
+The check before it had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
 20 held, [one](#the-unknown-outcome-of-seed-44001) broke promise 16, and [one](#the-report-of-seed-14202) met an error of the witness.
 
-The check before it had 10 runs on `e06f546`, which has the fix of [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md): 6 of the witness, 2 of the witness of `b7cb232` and 2 of the outsider. All held.
+An earlier check had 10 runs on `e06f546`, which has the fix of [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md): 6 of the witness, 2 of the witness of `b7cb232` and 2 of the outsider. All held.
 
-An earlier check had 43 runs, 10 on `1daee7c` and 33 on `fef1098`: 20 of the witness, 18 of the witness of `b7cb232` and 5 of the outsider. The machine often had two to four times as much work as cores.
+One before that had 43 runs, 10 on `1daee7c` and 33 on `fef1098`: 20 of the witness, 18 of the witness of `b7cb232` and 5 of the outsider. The machine often had two to four times as much work as cores.
 42 held, and [one](#the-report-of-seed-12202) met a known error of the older witness.
 
 **Attacked.** A second reader tried the witness on records of runs that broke off. One that is cut short gives 2, though if the cut is within a line, nothing in it is checked.
@@ -327,6 +330,34 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | f5dbbff | witness | 54009 | `--seconds 180 --only every_disk_in_turn --only old_disk_in_place` | held, 7 rounds |
 | a build with the fix of G127 | witness | 44001 | not recorded | **reported 16 broken**, wrongly, and nothing else in 10 rounds. See [below](#the-second-run-of-seed-44001) |
 | 750d934 | witness | 23001 | `--seconds 90` | held, 6 rounds |
+| 5ebdd91 | outsider | 15101 | `--duration 60` | held |
+| 5ebdd91 | the witness of b7cb232 | 15201 | `--seconds 180` | held, 13 rounds |
+| 5ebdd91 | witness | 45001 | `--seconds 180` | held, 11 rounds |
+| 5ebdd91 | witness | 55001 | `--seconds 180` | held, 11 rounds |
+| 5ebdd91 | witness | 35001 | `--seconds 180` | held, 9 rounds |
+| 5ebdd91 | outsider | 15102 | `--duration 60` | held |
+| 5ebdd91 | witness | 55002 | `--seconds 180` | held, 12 rounds |
+| 5ebdd91 | witness | 5001 | `--seconds 180` | held, 15 rounds |
+| 5ebdd91 | witness | 15001 | `--seconds 180` | held, 11 rounds |
+| 5ebdd91 | witness | 25001 | `--seconds 180` | held, 14 rounds |
+| 5ebdd91 | outsider | 15103 | `--duration 60` | **broke P4** (promise 40), for six ticks, and nothing else. See [below](#the-early-ticks-of-seed-15103) |
+| 5ebdd91 | witness | 55003 | `--seconds 180` | held, 10 rounds |
+| 5ebdd91 | witness | 35002 | `--seconds 180` | held, 9 rounds |
+| 5ebdd91 | witness | 45002 | `--seconds 180` | held, 9 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15202 | `--seconds 180` | held, 16 rounds |
+| 5ebdd91 | outsider | 15104 | `--duration 60` | held |
+| 5ebdd91 | witness | 55004 | `--seconds 180` | held, 9 rounds |
+| 5ebdd91 | witness | 55005 | `--seconds 180` | held, 8 rounds |
+| 5ebdd91 | witness | 45003 | `--seconds 180` | held, 10 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15203 | `--seconds 180` | held, 13 rounds |
+| 5ebdd91 | outsider | 15105 | `--duration 60` | held |
+| 5ebdd91 | witness | 55006 | `--seconds 180` | held, 10 rounds |
+| 5ebdd91 | witness | 55007 | `--seconds 180` | held, 12 rounds |
+| 5ebdd91 | witness | 55008 | `--seconds 180` | held, 10 rounds |
+| 5ebdd91 | witness | 55009 | `--seconds 180` | held, 9 rounds |
+| 5ebdd91 | witness | 55010 | `--seconds 180` | held, 11 rounds |
+| 5ebdd91 | witness | 55011 | `--seconds 180` | held, 9 rounds |
+| 5ebdd91 | witness | 55012 | `--seconds 180` | **reported 16 broken** once, and nothing else in 9 rounds. See [below](#the-unknown-outcome-of-seed-55012) |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -375,6 +406,22 @@ So their region had stalled, as promise 16 allows. The report is an error of the
 
 A server got an empty disk in a pause, while two of its mates were down. So its regions stood at tick 2176, and the pause was at 2504. When the mates returned, those regions played the rest, and the server rejoined meanwhile.
 The witness waited 60 s for it to say `rejoining`, while it voted and every server said `ok`. The present witness's `empty_disk_in_a_pause` had the same wait, which was [W48](bugs/W48-rejoined-on-the-way-to-a-pause.md). The seed was not run again.
+
+## The early ticks of seed 15103
+
+All four clocks of region 0 were 2 s fast for a second, so its ticks came 2 s early, as they may. But they went on doing so for 1.4 s after every clock was right again.
+The outsider allows half a second. A subscriber that was catching up got the last six of those ticks up to 0.3 s before they were due, once that allowance had run out.
+
+The cause is in the servers. A replica takes the highest of a mate's last eight heartbeats for that mate's clock (`group/src/peers.rs`), and so goes by a clock that was set back for 1.35 to 1.54 s more.
+Meanwhile it takes its own, right, clock to be slow, and puts it forward. `b7cb232` has the same maximum. The seed was not run again.
+
+## The unknown outcome of seed 55012
+
+Six servers ran only in turns, once in 0.9 s, and a `baton send set` had no outcome in 10 s. Its aircraft patrols over a border, whose regions committed in bursts up to 1.9 s apart.
+Each arrival came in the same burst as the next release, two ticks later. So the aircraft was frozen for 9.3 s of the 10, in four handoffs, of which the longest took 4.5 s.
+
+The witness knows only a single freeze or gap of more than 5 s, as in [the second run of seed 44001](#the-second-run-of-seed-44001). But promise 16 did not hold to the letter either:
+the regions moved, and the aircraft was not frozen for the whole timeout. No answer was wrong. The seed was not run again.
 
 ## A run that a suspended machine spoilt
 
