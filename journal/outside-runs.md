@@ -413,7 +413,7 @@ All four clocks of region 0 were 2 s fast for a second, so its ticks came 2 s ea
 The outsider allows half a second. A subscriber that was catching up got the last six of those ticks up to 0.3 s before they were due, once that allowance had run out.
 
 The cause is in the servers. A replica takes the highest of a mate's last eight heartbeats for that mate's clock (`group/src/peers.rs`), and so goes by a clock that was set back for 1.35 to 1.54 s more.
-Meanwhile it takes its own, right, clock to be slow, and puts it forward. `b7cb232` has the same maximum. The seed was not run again.
+Meanwhile it takes its own, right, clock to be slow, and puts it forward. `b7cb232` has the same maximum. It is [C41](bugs/C41-early-after-the-clocks-are-right.md). The seed was not run again.
 
 ## The unknown outcome of seed 55012
 
@@ -421,7 +421,7 @@ Six servers ran only in turns, once in 0.9 s, and a `baton send set` had no outc
 Each arrival came in the same burst as the next release, two ticks later. So the aircraft was frozen for 9.3 s of the 10, in four handoffs, of which the longest took 4.5 s.
 
 The witness knows only a single freeze or gap of more than 5 s, as in [the second run of seed 44001](#the-second-run-of-seed-44001). But promise 16 did not hold to the letter either:
-the regions moved, and the aircraft was not frozen for the whole timeout. No answer was wrong. The seed was not run again.
+the regions moved, and the aircraft was not frozen for the whole timeout. No answer was wrong. It is [G163](bugs/G163-free-for-only-a-moment.md). The seed was not run again.
 
 ## A run that a suspended machine spoilt
 

@@ -34,6 +34,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
 - [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
 - [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
+- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right (**open**)
 
 ## Storage and health
 
@@ -235,6 +236,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G160](G160-density-without-those-crossing.md): The map's density left out every entity that was crossing
 - [G161](G161-a-slow-region-drags-a-watch.md): A slow region held back a watch of sound regions without bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**)
+- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives (**open**)
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings

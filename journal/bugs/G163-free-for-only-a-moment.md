@@ -1,0 +1,17 @@
+# G163. Under overload, a command can miss an entity that crosses again as soon as it arrives
+
+**State:** open
+
+**Found by.** The witness, in the last check.
+
+**How it showed.** In [seed 55012](../outside-runs.md#the-unknown-outcome-of-seed-55012) the servers ran only once in 0.9 s, and a command for an aircraft that patrols over a border ended as `unknown`.
+The aircraft was frozen for 9.3 s of the 10, in four handoffs. Promise 16 allows that outcome only if it is frozen for the whole timeout. No answer was wrong.
+
+**Cause.** A region answers a command in the tick in which it plays it, and keeps none for an entity that has yet to arrive. So some copy must be played in one of the few ticks in which the entity is free.
+Servers that run in bursts play those ticks together, before the client has heard of the arrival. The record does not show the client's tries, so this rests on the test below.
+
+**Fix.** None was tried, since it was found too late. A region could hold a command for an entity that is on its way in, which would change its rules.
+
+**Cost.** None.
+
+**Tests.** Expected to fail: `an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_in_time`.
