@@ -6,7 +6,7 @@ Each [bug's file](bugs/README.md) says what its fix costs in availability, forma
 ## All of them
 
 `b7cb232` and `10fd463` each ran three times, in turn, on a 32-core machine with nothing else on it, without link-time optimisation. `wan` was cut to 20 s. These are medians, with the range in brackets.
-The few fixes after `10fd463` have not been measured.
+The few fixes between that and `f5dbbff` have not been measured, and [the later ones](#the-testers-finds) cost little.
 
 | | cores | memory, MB | network, MB/s | disk, MB/s | p99 handoff, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -18,6 +18,21 @@ The few fixes after `10fd463` have not been measured.
 | after | 10.7 (10.1 to 10.9) | 3,331 | 48 | 47 | 223 (173 to 233) |
 
 In all 18 runs the audit held, and nothing was lost, unanswered or left open. The lead changed equally often on both commits.
+
+## The testers' finds
+
+`f5dbbff` and `1ad035a` each ran three times, in the same way. The first three scenarios ran side by side. These are medians, before and after.
+
+| | cores | memory, MB | p99 handoff, ms | median command, ms |
+| --- | --- | --- | --- | --- |
+| `two-days` | 1.56, 1.63 | 459, 459 | 1,055, 1,106 | 67, 75 |
+| `blackout` | 1.55, 1.67 | 461, 465 | 4,804, 4,937 | 51, 51 |
+| `split` | 7.8, 8.3 | 3,406, 3,403 | 20,233, 20,327 | 74, 81 |
+| `wan` | 9.3, 9.3 | 2,352, 2,357 | 79, 79 | 109, 108 |
+| `stampede` | 11.0, 9.6 | 3,343, 3,343 | 218, 218 | 59, 56 |
+
+The CPU time of all five together did not change. In `two-days`, whose clock is changed, commands took a tenth longer, as [G120](bugs/G120-born-past-a-pause.md) would lead one to expect. But so did those of `split`, beside it.
+In all 30 runs the audit held, and nothing was lost, unanswered or left open.
 
 ## Under faults, up to format 7
 
