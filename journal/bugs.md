@@ -640,7 +640,7 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 
 ### The latest sweeps
 
-New seeds of all six kinds were run while the last fixes were made. Thirteen of 84,300 did not pass, and each has a known cause, with a file in [`bugs/`](bugs/README.md).
+New seeds of all six kinds were run while the last fixes were made. Sixteen of 132,300 did not pass, and each has a known cause, with a file in [`bugs/`](bugs/README.md).
 
 | commit | seeds | did not pass |
 | --- | --- | --- |
@@ -650,6 +650,11 @@ New seeds of all six kinds were run while the last fixes were made. Thirteen of 
 | `1daee7c` | 5,000 | two of R30 |
 | `fef1098` | 19,800 | R134 and R135, since fixed, and one of R30 |
 | `e06f546` | 5,900 | none |
+| `f5dbbff` | 16,000 | one of R30 (92015059) |
+| `2069913` | 14,000 | one of R30 (1000093013037) |
+| `5ebdd91` | 18,000 | one of R30 (2000094000012) |
+
+Another 1,404 seeds, all with forks, showed R141 twice, which has been fixed since.
 
 ### Seeds that still fail
 

@@ -3,8 +3,8 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 28 runs on `5ebdd91`: 20 of the witness, 3 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
-26 held, [one](#the-early-ticks-of-seed-15103) broke promise 40, and [one](#the-unknown-outcome-of-seed-55012) reported promise 16 broken.
+The latest check had 39 runs on `5ebdd91`: 20 of the witness, 14 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
+37 held, [one](#the-early-ticks-of-seed-15103) broke promise 40, and [one](#the-unknown-outcome-of-seed-55012) reported promise 16 broken.
 
 The check before it had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
 20 held, [one](#the-unknown-outcome-of-seed-44001) broke promise 16, and [one](#the-report-of-seed-14202) met an error of the witness.
@@ -358,6 +358,17 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 5ebdd91 | witness | 55010 | `--seconds 180` | held, 11 rounds |
 | 5ebdd91 | witness | 55011 | `--seconds 180` | held, 9 rounds |
 | 5ebdd91 | witness | 55012 | `--seconds 180` | **reported 16 broken** once, and nothing else in 9 rounds. See [below](#the-unknown-outcome-of-seed-55012) |
+| 5ebdd91 | the witness of b7cb232 | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
+| 5ebdd91 | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 5 rounds |
+| 5ebdd91 | the witness of b7cb232 | 7701 | `--seconds 150` | held, 13 rounds |
+| 5ebdd91 | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15204 | `--seconds 180` | held, 12 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15205 | `--seconds 180` | held, 15 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15206 | `--seconds 180` | held, 17 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15207 | `--seconds 180` | held, 11 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15208 | `--seconds 180` | held, 14 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15209 | `--seconds 180` | held, 11 rounds |
+| 5ebdd91 | the witness of b7cb232 | 15210 | `--seconds 180` | held, 13 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
