@@ -31,13 +31,13 @@ export function splitFragment(hash: string): Link | null {
   return kind === "token" ? { token: secret, camera } : { pass: secret, camera };
 }
 
-/** Takes the token out of the address bar, where onlookers could read it. */
-export function takeTokenFromLink(): boolean {
-  const link = splitFragment(location.hash);
+/** Takes a link's token, and removes it from the address bar, where onlookers could read it. */
+export function takeTokenFromLink(opened: string): boolean {
+  const address = new URL(opened);
+  const link = splitFragment(address.hash);
   if (!link) return false;
   if ("token" in link) takeToken(link.token);
   else takePass(link.pass);
-  const address = new URL(location.href);
   address.hash = link.camera;
   history.replaceState(null, "", address);
   return true;
