@@ -34,7 +34,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
 - [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
 - [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
-- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right (**open**)
+- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
 
 ## Storage and health
 

@@ -70,7 +70,6 @@ fn f_wrong_clocks_move_nothing_however_few_mates_have_been_heard() {
 }
 
 #[test]
-#[should_panic(expected = "known issue C41")]
 fn a_right_clock_is_left_alone_as_soon_as_its_mates_say_that_theirs_are_right_again() {
     let mut story = Story::solo(D);
     for ahead_ms in [2_000, 2_000, 0, 0] {
@@ -78,7 +77,17 @@ fn a_right_clock_is_left_alone_as_soon_as_its_mates_say_that_theirs_are_right_ag
         story.measure(D, |_| (0, ahead_ms));
     }
     let early_ms = (story[D].replica.unix_us(story.now) - story.clocks().unix_us) / 1_000;
-    assert_eq!(early_ms, 0, "known issue C41: it still goes by their earlier heartbeats");
+    assert_eq!(early_ms, 0, "it still goes by their earlier heartbeats");
+}
+
+#[test]
+fn heartbeats_that_have_waited_in_a_queue_do_not_pass_for_clocks_that_were_set_back() {
+    let mut story = Story::solo(D);
+    story.run_ms(193);
+    story.measure(D, |_| (0, 0));
+    story.run_ms(1_000);
+    story.measure(D, |_| (800, 0));
+    assert_eq!(story[D].replica.unix_us(story.now), story.clocks().unix_us);
 }
 
 /// On a busy machine one way is often slower than the other, and right clocks then seem to be ahead.
