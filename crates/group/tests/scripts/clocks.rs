@@ -69,6 +69,33 @@ fn f_wrong_clocks_move_nothing_however_few_mates_have_been_heard() {
     }
 }
 
+/// How far `D` has moved its clock, in milliseconds, after each of these spells of three seconds.
+/// In each it hears the mates that have a number, and their clocks are so far ahead of its own.
+fn moved_ms_after<const N: usize>(spells: [[Option<i64>; 3]; N]) -> [i64; N] {
+    let mut story = Story::solo(D);
+    spells.map(|ahead_ms| {
+        for _ in 0..16 {
+            story.run_ms(193);
+            story.measure_some(D, |mate| Some((0, ahead_ms[mate.index()]?)));
+        }
+        (story[D].replica.unix_us(story.now) - story.clocks().unix_us) / 1_000
+    })
+}
+
+#[test]
+fn a_mate_that_has_died_does_not_back_a_clock_that_goes_wrong_later() {
+    for (off_ms, but_the_slack) in [(20_000, 19_998), (-20_000, -19_998)] {
+        let moved_ms = moved_ms_after([[Some(0); 3], [None, Some(off_ms), Some(off_ms)]]);
+        assert_eq!(moved_ms, [0, but_the_slack]);
+    }
+}
+
+#[test]
+fn a_server_that_is_cut_off_keeps_the_time_that_its_mates_gave_it() {
+    let only_one = [None, None, Some(20_000)];
+    assert_eq!(moved_ms_after([[Some(20_000); 3], [None; 3], only_one]), [19_998; 3]);
+}
+
 #[test]
 fn a_right_clock_is_left_alone_as_soon_as_its_mates_say_that_theirs_are_right_again() {
     let mut story = Story::solo(D);
