@@ -35,6 +35,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
 - [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
 - [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
+- [C42](C42-a-dead-mates-clock.md): A dead mate's last clock reading counted for ever, so one wrong clock halted its group
 
 ## Storage and health
 
@@ -238,6 +239,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**)
 - [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives (**open**)
 - [G164](G164-a-link-lost-under-the-camera.md): The map ignored a link that was opened while it wrote its camera
+- [G165](G165-gone-in-a-stale-region.md): A Python watch called living entities `gone` when it began again while their region was stale
+- [G166](G166-two-restarts-in-a-pause.md): A Python watch gave up at once at the second restart of its gateway in one pause
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings

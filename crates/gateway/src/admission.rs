@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A caller may name the world that it means. A branch's gateway has the same tokens as its parent's.
-const WORLD_HEADER: &str = "baton-world";
+pub const WORLD_HEADER: &str = "baton-world";
 
 pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Response {
     let Some(role) = request.extensions().get().copied() else { return next.run(request).await };

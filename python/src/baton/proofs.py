@@ -74,6 +74,10 @@ class _Challenged:
     def cancel(self) -> None:
         self.call.cancel()
 
+    def initial_metadata(self) -> Any:
+        said = self.call.initial_metadata() or ()
+        return said if self._proof in map(tuple, said) else ()
+
     def __iter__(self) -> Iterator[Any]:
         return self
 

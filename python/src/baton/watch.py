@@ -44,6 +44,10 @@ class Watch:
     def __init__(self, line: Line, request: wire.WatchRequest, patience_s: float) -> None:
         self._line, self._request, self._patience_s = line, request, patience_s
         self._table: dict[int, Entity] = {}
+        self._world = ""
+        # Those that a snapshot lacked, and that may only be hidden in a stale region.
+        self._missing: set[int] = set()
+        self._stale: set[int] = set()
         self._closed = threading.Event()
         self._open()
 
@@ -84,7 +88,8 @@ class Watch:
             except StopIteration:
                 failure = UnavailableError(f"the gateway at {self._line.address} ended the watch")
                 is_renewed = False
-            give_up = give_up or time.monotonic() + self._patience_s
+            if give_up is None or self._was_served():
+                give_up = time.monotonic() + self._patience_s
             is_passing = is_renewed or isinstance(failure, UnavailableError)
             # A new pass gets its one try, however little patience is left.
             is_late = time.monotonic() >= give_up and (was_renewed or not is_renewed)
@@ -95,6 +100,10 @@ class Watch:
             was_renewed = is_renewed
         self._call.cancel()
         raise StopIteration
+
+    def _was_served(self) -> bool:
+        """Whether a gateway took up the call that has just ended. In a pause it sends no update."""
+        return "baton-world" in dict(self._call.initial_metadata() or ())
 
     def _read_tick(self) -> list[wire.Update]:
         """A tick that is cut short is dropped whole, so the table never shows half of one."""
@@ -107,15 +116,29 @@ class Watch:
         last, reset = parts[-1], any(part.reset for part in parts)
         changed = [decode_entity(entity) for part in parts for entity in part.entities]
         gone = {entity for part in parts for entity in part.gone}
-        if reset:
-            gone = self._table.keys() - (entity.id for entity in changed)
+        stale = {each.region: each.tick if each.HasField("tick") else None for each in last.stale}
         # If we are interrupted here, the table is of no tick, and only a snapshot mends it.
         self._request.resume = 0
+        if reset:
+            self._missing.update(self._table)
+        self._missing.difference_update((entity.id for entity in changed), gone)
+        if reset or stale.keys() != self._stale:
+            gone |= self._settle_missing(set(stale), last.world)
         self._table.update((entity.id, entity) for entity in changed)
         for entity in gone:
             self._table.pop(entity, None)
         self._request.resume = last.cursor
-        stale = {each.region: each.tick if each.HasField("tick") else None for each in last.stale}
         set_aside = [decode_entity(entity) for part in parts for entity in part.set_aside]
         table = MappingProxyType(self._table)
         return Update(last.tick, table, changed, sorted(gone), stale, reset, set_aside)
+
+    def _settle_missing(self, stale: set[int], world: str) -> set[int]:
+        """Returns those that are known to be gone, which none is while a region could hide it."""
+        # One that has left a region which is heard from must not be shown there meanwhile.
+        for entity in self._missing & self._table.keys():
+            if self._table[entity].region not in stale:
+                del self._table[entity]
+        gone = set() if stale and world == self._world else set(self._missing)
+        self._missing -= gone
+        self._stale, self._world = stale, world
+        return gone
