@@ -25,6 +25,8 @@ pub struct Sheet {
     retired: FxHashMap<EntityId, Tick>,
     /// The exits in the block that was applied last.
     new_exits: Vec<Exit>,
+    /// Those that wait to set off, by the tick at which they will. Some may have had other orders since.
+    starts: BTreeSet<(Tick, EntityId)>,
 }
 
 /// The region's verdicts on those of a neighbour's releases that may still be open.
@@ -44,7 +46,9 @@ impl Sheet {
             let refused = refused.map(|(number, _)| number).collect();
             (border.neighbour, Verdicts { judged: border.judged, refused })
         });
+        let starts = checkpoint.residents.iter().map(|it| (it.entity.motion.since, it.entity.id));
         Self {
+            starts: starts.filter(|(since, _)| *since > checkpoint.id().tick).collect(),
             verdicts: verdicts.collect(),
             open_releases: world.limits().open_releases.into(),
             departed: VecDeque::new(),
@@ -72,10 +76,13 @@ impl Sheet {
             events.iter().for_each(|event| self.note(event));
             self.mirror.apply_until(block, *tick)?;
             events.iter().for_each(|event| self.note_exit(event));
+            events.iter().for_each(|event| self.note_start(event));
             events.iter().for_each(|event| self.name_changed(event, touch));
+            self.name_started(touch);
             self.name_halted(events, touch);
             if tick.0.is_multiple_of(COMMAND_LIFETIME_TICKS_MAX) {
                 self.retired.retain(|_, until| *until >= *tick);
+                self.starts.retain(|start| still_holds(&self.mirror, *start));
             }
         }
         Ok(())
@@ -115,6 +122,18 @@ impl Sheet {
         }
     }
 
+    fn note_start(&mut self, event: &Event) {
+        let (since, id) = match event {
+            Event::Moved { id, motion } => (motion.since, *id),
+            Event::Changed(entity)
+            | Event::Spawned(entity)
+            | Event::Restored(entity)
+            | Event::Arrived { entity, .. } => (entity.motion.since, entity.id),
+            _ => return,
+        };
+        self.starts.extend((since > self.tick()).then_some((since, id)));
+    }
+
     /// Calls `touch` for each entity that the event changes, which includes a vehicle's riders.
     fn name_changed(&self, event: &Event, touch: &mut impl FnMut(EntityId)) {
         let id = match event {
@@ -131,6 +150,19 @@ impl Sheet {
             _ => return,
         };
         self.mirror.riders(id).chain([id]).for_each(touch);
+    }
+
+    /// A leg may begin with a wait, as a load's `depart_s` does, and no event marks the end of that.
+    /// A watcher must be told, or it would go on showing the entity parked.
+    fn name_started(&mut self, touch: &mut impl FnMut(EntityId)) {
+        while let Some(&start @ (since, id)) = self.starts.first()
+            && since <= self.tick()
+        {
+            self.starts.pop_first();
+            if still_holds(&self.mirror, start) {
+                self.mirror.riders(id).chain([id]).for_each(&mut *touch);
+            }
+        }
     }
 
     /// An entity whose agency has no motion budget stops at the end of its leg, and no event names
@@ -227,6 +259,11 @@ impl Sheet {
             is_set_aside: false,
         })
     }
+}
+
+/// Whether the entity is still here, and still to set off at that tick.
+fn still_holds(mirror: &Mirror, (since, id): (Tick, EntityId)) -> bool {
+    mirror.get(id).is_some_and(|entity| entity.motion.since == since)
 }
 
 fn exits(frozen: &Frozen) -> impl Iterator<Item = Exit> {

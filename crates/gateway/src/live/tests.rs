@@ -17,6 +17,7 @@ use crate::{api, filter::Filter, seen::Seen};
 mod densities;
 mod departures;
 mod feeds;
+mod waits;
 
 const TICKS: u32 = 300;
 const EACH: usize = 12;
