@@ -27,6 +27,13 @@ pub fn all_voting(shell: &Shell) -> Value {
     })
 }
 
+/// Plays so many ticks of a world that stands still, and gives the tick at which it has paused again.
+pub fn step(shell: &Shell, ticks: u64) -> u64 {
+    let last = shell.json("clock")["tick"].as_u64().unwrap() + ticks;
+    shell.ok(&format!("clock step {ticks}"));
+    eventually(|| (shell.json("clock")["tick"] == last).then_some(last))
+}
+
 /// The events that a printed certificate proves, checked with the world file alone.
 pub fn proven_by(shell: &Shell, certificate: &Value) -> Vec<Event> {
     let world = WorldFolder::new(shell.path(".")).read_world().unwrap();

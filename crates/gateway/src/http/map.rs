@@ -92,11 +92,15 @@ fn packed(
     let (mut rows, total) = picture.all(filter, limit);
     let tick = picture.tick();
     let (time, schedule) = (client.time(), client.schedule());
-    let (as_of_us, speed) = match time.phase {
-        Phase::Running { speed } => (schedule.due_us(tick).min(time.unix_us), speed.as_f64()),
-        _ => (time.unix_us, 0.0),
+    // The picture's own tick may be the last before a pause.
+    let pause = schedule.next_pause(tick.minus(1)).or(schedule.last_tick());
+    let (as_of_us, speed, ticks_left) = match time.phase {
+        Phase::Running { speed } => {
+            let ticks_left = pause.unwrap_or(Tick::NEVER).since(tick);
+            (schedule.due_us(tick).min(time.unix_us), speed.as_f64(), ticks_left)
+        }
+        _ => (time.unix_us, 0.0, 0),
     };
-    let ticks_left = schedule.last_tick().unwrap_or(Tick::NEVER).since(tick);
     let left_s = ticks_left as f32 / client.world().tick_hz() as f32;
     let stale = picture.stale_at(&filter.regions, present);
     let is_named = |region: RegionId| stale.iter().any(|it| it.region == u32::from(region.0));

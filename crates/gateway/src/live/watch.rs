@@ -144,14 +144,15 @@ impl WatchStream {
         let mut next = last;
         self.wait_until(|| {
             let has_news = vigil.keep(self);
-            let end = self.client.schedule().last_tick().unwrap_or(Tick::NEVER);
-            next = last.plus(self.every_ticks).min(end.max(last.next()));
+            next = last.plus(self.every_ticks);
             if pump.sleep_towards(next) {
                 return true;
             }
-            // A region may have run past the end, and then "now" is there.
-            next = Some(self.client.time().tick).filter(|now| *now > end).unwrap_or(last).max(last);
-            next > last || has_news || pump.has_run_ahead() || (is_stale && end <= last)
+            // "Now" is the pause's tick, or a later one if a region has run past that.
+            let now = self.client.time();
+            let stands = !now.phase.is_running();
+            next = if stands { now.tick.max(last) } else { last };
+            next > last || has_news || pump.has_run_ahead() || (is_stale && stands)
         })?;
         Ok(next)
     }
