@@ -244,6 +244,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G167](G167-a-step-calls-off-a-resume.md): A step called off a planned resume, or the agreed start, and no document said so
 - [G180](G180-parked-for-good.md): A watch never saw a loaded entity set off
 - [G181](G181-no-last-tick-before-the-night.md): In a pause whose resume was planned, a watch never got the last tick
+- [G182](G182-a-cue-before-every-time.md): After the player was down, an earlier timed row undid a later cued one
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings

@@ -12,6 +12,7 @@ mod journal;
 mod list;
 mod player;
 mod playhead;
+mod turn;
 
 pub use inheritance::inherit;
 pub use journal::{Fate, History, Journal};

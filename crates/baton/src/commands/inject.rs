@@ -158,7 +158,9 @@ impl<'a> RowView<'a> {
         let state = match history.fates.get(&row.number) {
             Some(fate) => State::Ended(fate),
             None if history.sent.contains_key(&row.number) => State::Sent,
-            None if row.on_cue && !Journal::is_cued(folder, &row.number) => State::AwaitsCue,
+            None if row.on_cue && Journal::cued_at(folder, &row.number).is_none() => {
+                State::AwaitsCue
+            }
             None => State::Waiting,
         };
         let answered = match state {

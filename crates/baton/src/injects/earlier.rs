@@ -19,12 +19,22 @@ pub struct EarlierRows {
     commanded: BTreeSet<Subject>,
     /// Vehicles that are being boarded. Their riders need not wait for each other.
     boarded: BTreeSet<Subject>,
+    /// The numbers of the spawns that they name, and that have not been sent.
+    awaited: BTreeSet<String>,
 }
 
 impl EarlierRows {
     pub fn add(&mut self, order: &Order) {
         self.commanded.extend(commanded_by(order));
         self.boarded.extend(boarded_by(order));
+    }
+
+    pub fn await_spawn(&mut self, number: &str) {
+        self.awaited.insert(number.into());
+    }
+
+    pub fn have_awaited(&self, number: &str) -> bool {
+        self.awaited.contains(number)
     }
 
     pub fn hold_back(&self, order: &Order) -> bool {

@@ -8,6 +8,7 @@ use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -206,15 +207,25 @@ impl Journal {
         self.history.take(self.world, line)
     }
 
-    /// A controller's word is a file, so that it needs no player to be running.
+    /// A controller's word is a file, so that it needs no player to be running. The file's time says
+    /// when the word was first given.
     pub fn cue(folder: &Path, row: &str) -> Result<()> {
         fs::create_dir_all(folder)?;
-        File::create(cue_file(folder, row))?;
+        match File::create_new(cue_file(folder, row)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            made => {
+                // The file system's own clock is coarser, and may be another machine's.
+                let file = made?;
+                file.set_modified(SystemTime::now())?;
+                file.sync_all()?;
+            }
+        }
         Ok(File::open(folder)?.sync_all()?)
     }
 
-    pub fn is_cued(folder: &Path, row: &str) -> bool {
-        cue_file(folder, row).exists()
+    /// When the row was given its cue, by this machine's clock.
+    pub fn cued_at(folder: &Path, row: &str) -> Option<SystemTime> {
+        fs::metadata(cue_file(folder, row)).and_then(|file| file.modified()).ok()
     }
 
     pub fn folder(&self) -> &Path {
