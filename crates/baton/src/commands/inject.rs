@@ -94,7 +94,8 @@ impl Inject {
         let agency = agency_with(&world, &key)?;
         let folder = self.identity.world()?.1.injects_folder(&agency_name(&world, agency));
         let rows = read_list(&self.list, &world, agency)?;
-        let history = History::read(&world, &folder)?;
+        let mut history = History::read(&world, &folder)?;
+        history.reopen_mended(&world, &rows);
         self.check_unchanged(&rows, &history)?;
         let view = |row, history| RowView::new(&world, row, history, &folder);
         if self.report {
@@ -115,9 +116,10 @@ impl Inject {
 
         // A branch that was made without the parent's journal cannot tell which of its past rows
         // were played. They are taken to have been.
-        let past = rows.iter().filter(|row| !row.on_cue && row.due < Some(world.first_tick()));
+        let past = rows.iter().filter(|row| row.is_before_branch(&world));
         let past = past.map(|row| (row.number.clone(), Fate::before_branch()));
-        let journal = Journal::open(&world, &folder, past)?;
+        let mut journal = Journal::open(&world, &folder, past)?;
+        journal.reopen_mended(&world, &rows);
         let stopping = stop::flag()?;
         let mut player = Player::start((world.clone(), key), &rows, journal, self.recording)?;
         while !player.is_done() && !stopping.load(Ordering::Relaxed) {

@@ -11,9 +11,11 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::*;
 use serde::{Deserialize, Serialize};
+
+use super::Inject;
 
 const FILE: &str = "journal.jsonl";
 const NEXT_FILE: &str = "journal.next";
@@ -34,7 +36,7 @@ pub enum Fate {
         tick: Tick,
         reason: String,
     },
-    /// It was never sent, and will not be.
+    /// It was never sent, and will not be unless the list is mended.
     Skipped {
         reason: String,
     },
@@ -94,6 +96,34 @@ impl History {
         Ok(history)
     }
 
+    /// The entity that a row has made, or `None` while it has yet to end.
+    pub fn spawned_by(&self, number: &str) -> Result<Option<EntityId>> {
+        match self.fates.get(number) {
+            Some(Fate::Applied { entity: Some(entity), .. }) => Ok(Some(*entity)),
+            Some(_) => bail!("row {number} is not known to have made an entity"),
+            None => Ok(None),
+        }
+    }
+
+    /// Lets each skipped row wait again if the reason is not true of it as the list now stands.
+    /// One pass is enough, since a row names only rows above it.
+    pub fn reopen_mended(&mut self, world: &World, rows: &[Inject]) {
+        for row in rows {
+            let Some(fate @ Fate::Skipped { reason }) = self.fates.get(&row.number) else {
+                continue;
+            };
+            let still_holds = if *fate == Fate::before_branch() {
+                row.is_before_branch(world)
+            } else {
+                let named = |number: &str| self.spawned_by(number).map(Option::unwrap_or_default);
+                row.verb.clone().into_order(world, named).is_err_and(|it| it.to_string() == *reason)
+            };
+            if !still_holds {
+                self.fates.remove(&row.number);
+            }
+        }
+    }
+
     fn take(&mut self, ours: Hash, line: Line) -> Result<()> {
         match line {
             Line::Begun { world, client } => {
@@ -103,6 +133,8 @@ impl History {
             Line::Sent { row, command: written, signed, regions } => {
                 let command: Command = decode(&hex::decode(signed)?)?;
                 self.permits.extend((!regions.is_empty()).then_some((command.number, regions)));
+                // It may have been skipped before it was mended.
+                self.fates.remove(&row);
                 self.sent.insert(row, (written, command));
             }
             Line::Ended { row, fate } => _ = self.fates.insert(row, fate),
@@ -173,6 +205,11 @@ impl Journal {
 
     pub fn history(&self) -> &History {
         &self.history
+    }
+
+    /// See [`History::reopen_mended`].
+    pub fn reopen_mended(&mut self, world: &World, rows: &[Inject]) {
+        self.history.reopen_mended(world, rows);
     }
 
     pub fn client(&self) -> ClientId {

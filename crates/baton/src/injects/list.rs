@@ -26,6 +26,12 @@ pub struct Inject {
     pub verb: Verb,
 }
 
+impl Inject {
+    pub fn is_before_branch(&self, world: &World) -> bool {
+        !self.on_cue && self.due < Some(world.first_tick())
+    }
+}
+
 #[derive(Parser)]
 #[command(no_binary_name = true, disable_help_flag = true, disable_help_subcommand = true)]
 struct Typed {
@@ -87,6 +93,15 @@ fn is_yes(text: &str) -> bool {
     ["yes", "y", "true", "x"].iter().any(|yes| text.eq_ignore_ascii_case(yes))
 }
 
+/// Splits a command as a shell does, except that `#` begins no comment: that would drop the rest of
+/// `--attributes Engine #7 --to 9,9` unnoticed. No command can have a NUL, so that stands in for it.
+fn words_of(command: &str) -> Result<Vec<String>> {
+    ensure!(!command.contains('\0'), "it has a NUL character");
+    let words =
+        shlex::split(&command.replace('#', "\0")).context("a quotation mark is not closed")?;
+    Ok(words.iter().map(|word| word.replace('\0', "#")).collect())
+}
+
 /// A cue is a file of this name.
 fn is_number(text: &str) -> bool {
     let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
@@ -125,7 +140,7 @@ impl List<'_> {
     }
 
     fn read_command(&self, text: &str) -> Result<Verb> {
-        let words = shlex::split(text).context("a quotation mark is not closed")?;
+        let words = words_of(text)?;
         ensure!(!words.is_empty(), "it is empty");
         let Typed { verb } = Typed::try_parse_from(words).map_err(|error| {
             // The rest of the message is about the command line.

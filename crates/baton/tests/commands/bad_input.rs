@@ -291,6 +291,21 @@ fn two_ditto_marks_are_found_in_whichever_column_they_are() {
 }
 
 #[test]
+fn a_hash_sign_does_not_drop_the_rest_of_a_rows_command() {
+    let shell = with_world("");
+    let write = |name: &str| {
+        let row = format!("1,5,\"spawn vehicle --at 5,5 --attributes {name} --to 9,9\"");
+        fs::write(shell.path("e.csv"), format!("number,time,command\n{row}\n")).unwrap();
+    };
+    write("Engine #7");
+    shell.fails("inject e.csv --report", "'#7'");
+    for name in ["'Engine #7'", "#7"] {
+        write(name);
+        shell.ok("inject e.csv --report");
+    }
+}
+
+#[test]
 fn a_note_with_a_line_of_numbers_is_not_taken_for_a_row() {
     let shell = with_world("");
     let list = "number,time,command,description\n1,5,open 0,\"Engines\n12,14,15,16\"\n";

@@ -1,0 +1,16 @@
+# G168. A row that had been skipped was never played after it was mended
+
+**State:** fixed
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** A spawn was rejected, so the row that named it was skipped. The director added another spawn, and made the row name that. The player took the list, did not play the row, and exited with 0. Its report still gave the old reason.
+
+**Cause.** The journal's word that a row had ended was final, though only a row that has been sent is tied to its command (`baton/src/injects/journal.rs`).
+
+**Fix.** A skip holds only while its reason is true of the row as the list now stands: it names the same row that made no entity, or its time is still before the branch.
+That is worked out at every start, so a power cut changes nothing. Once the row has been sent, it is like any other.
+
+**Cost.** In a branch, a row that was taken to have been played in the parent is played if it is given a later time or a cue.
+
+**Tests.** `a_skipped_row_is_played_once_when_it_has_been_mended`. A planted bug in `lab/planted/tools.toml`.
