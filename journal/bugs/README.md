@@ -242,9 +242,13 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G165](G165-gone-in-a-stale-region.md): A Python watch called living entities `gone` when it began again while their region was stale
 - [G166](G166-two-restarts-in-a-pause.md): A Python watch gave up at once at the second restart of its gateway in one pause
 - [G167](G167-a-step-calls-off-a-resume.md): A step called off a planned resume, or the agreed start, and no document said so
+- [G168](G168-a-mended-row-stays-skipped.md): A row that had been skipped was never played after it was mended
+- [G169](G169-regions-across-the-date-line.md): A region across the date line went round the wrong side of the globe
 - [G180](G180-parked-for-good.md): A watch never saw a loaded entity set off
 - [G181](G181-no-last-tick-before-the-night.md): In a pause whose resume was planned, a watch never got the last tick
 - [G182](G182-a-cue-before-every-time.md): After the player was down, an earlier timed row undid a later cued one
+- [G185](G185-an-old-status.md): The gateway's status was a second older than promised while a server hung
+- [G186](G186-a-hash-sign-in-a-row.md): A `#` in a row's command silently dropped the rest of it
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
@@ -429,6 +433,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T27](T27-a-parents-key-in-a-branch.md): A branch's new server could get a key that its parent had retired
 - [T28](T28-replacing-a-spare.md): Replacing a spare did not retire its key
 - [T29](T29-a-second-submission.md): A refused second submission seemed to take back the first
+- [T33](T33-a-watch-from-before-a-branch.md): `baton watch --from` a tick before a branch silently began later
 
 ## Found by the outside checkers, or in them
 

@@ -71,7 +71,9 @@ fn area(world: &World, given: &api::Area) -> Result<Rect> {
     let [mut west, south] = corner("area.south_west", given.south_west)?;
     let [mut east, north] = corner("area.north_east", given.north_east)?;
     let lon = |place: Option<api::Place>| place.and_then(|place| place.lon);
-    let span = lon(given.south_west).zip(lon(given.north_east)).map(|(from, to)| to - from);
+    // A box that goes from an eastern longitude to a western one crosses the date line.
+    let width = |(from, to)| if from > 0.0 && to < 0.0 { to + 360.0 - from } else { to - from };
+    let span = lon(given.south_west).zip(lon(given.north_east)).map(width);
     let far = world.bounds().max;
     // A very wide box can cross the meridian opposite the world. Its far corner then wraps round
     // from east of the origin to west of it, or the reverse, so treat that side as unbounded.
@@ -106,6 +108,23 @@ mod tests {
     use baton_protocol::testing::Fixture;
 
     use super::*;
+
+    #[test]
+    fn a_wide_box_may_cross_the_date_line() {
+        let at_150_east = |charter: &mut Charter| charter.origin = [150.1, -33.5];
+        let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), at_150_east).world;
+        let corner =
+            |lon, lat| Some(api::Place { lon: Some(lon), lat: Some(lat), x_m: None, y_m: None });
+        let from = |west, east| {
+            area(
+                &world,
+                &api::Area { south_west: corner(west, -60.0), north_east: corner(east, 0.0) },
+            )
+        };
+        assert_eq!(from(100.0, -20.0).unwrap(), world.bounds());
+        assert!(from(160.0, -20.0).unwrap().is_empty());
+        assert!(from(160.0, 100.0).is_err());
+    }
 
     #[test]
     fn a_box_that_covers_the_world_in_two_pieces_is_refused() {

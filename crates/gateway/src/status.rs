@@ -17,7 +17,7 @@ use crate::{
     error::Result,
 };
 
-/// Everyone who asks within this time shares one survey.
+/// Everyone who asks within this time of a survey's beginning shares it.
 const FRESH: Duration = Duration::from_millis(500);
 /// How long a silent server is waited for.
 const SURVEY_TIME: Duration = Duration::from_secs(1);
@@ -36,8 +36,9 @@ struct Memory {
 
 impl Surveyor {
     pub async fn status(&self, client: &Client) -> Result<Arc<api::Status>> {
+        let wanted = Instant::now();
         let mut memory = self.0.lock().await;
-        if let Some((_, status)) = memory.last.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
+        if let Some((_, status)) = memory.last.as_ref().filter(|(at, _)| wanted < *at + FRESH) {
             return Ok(status.clone());
         }
         let (world, asked) = (client.world(), Instant::now());
@@ -68,7 +69,7 @@ impl Surveyor {
             unreachable: silent.map(|(server, _)| outgoing::server(world, *server)).collect(),
             evidence: evidence.collect(),
         });
-        memory.last = Some((Instant::now(), status.clone()));
+        memory.last = Some((asked, status.clone()));
         Ok(status)
     }
 }
@@ -144,9 +145,31 @@ fn region(world: &World, (due, phase): (Tick, Phase), group: &GroupReport) -> ap
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use baton_protocol::testing::{Fixture, replica_status};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_survey_that_has_waited_for_silent_servers_serves_only_those_who_waited_with_it() {
+        // They take connections and never answer, as servers that hang do.
+        let hung = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let at_those = |charter: &mut Charter| {
+            for (server, listener) in charter.servers.iter_mut().zip(&hung) {
+                server.address = listener.local_addr().unwrap().to_string();
+            }
+        };
+        let fixture = Fixture::with(1, 1, 1, |_, _| Vec::new(), at_those);
+        let client = Client::connect(fixture.world, &fixture.agency_keys[0]).unwrap();
+        let surveyor = Surveyor::default();
+        // Both ask before the survey begins.
+        let held = surveyor.0.lock().await;
+        let (first, beside, ()) = tokio::join!(biased; surveyor.status(&client), surveyor.status(&client), async { drop(held) });
+        let later = surveyor.status(&client).await.unwrap();
+        assert!(!Arc::ptr_eq(first.as_ref().unwrap(), &later));
+        assert!(Arc::ptr_eq(&first.unwrap(), &beside.unwrap()));
+    }
 
     fn says(tick: u32, leader: u8, entities: u64, held: u64) -> Option<Report> {
         let replica =

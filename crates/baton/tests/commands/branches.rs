@@ -8,7 +8,7 @@ use baton_setup::WorldFolder;
 use serde_json::{Value, json};
 
 use crate::{
-    exercise::await_recorded,
+    exercise::{await_recorded, branch_after_a_retirement},
     relay::Relay,
     shell::{Background, Shell, eventually, list},
     world::{all_voting, with_world},
@@ -230,4 +230,14 @@ fn a_branch_is_the_way_out_when_a_group_has_lost_its_disks_and_keys() {
     shell.fails("init-disks twice", "has had a disk in this world already");
     shell.ok(&format!("branch kept renamed {options} --name second-try"));
     shell.ok("init-disks renamed");
+}
+
+#[test]
+fn a_watch_from_before_a_branch_is_refused() {
+    let shell = with_world("--grid 1x1");
+    let (_, first) = branch_after_a_retirement(&shell);
+    let _up = shell.up("again");
+    shell.ok("clock start -w again");
+    shell.fails("watch 0 -w again --from 0 --ticks 1", "before this branch");
+    shell.ok(&format!("watch 0 -w again --from {first} --ticks 1"));
 }

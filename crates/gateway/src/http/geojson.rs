@@ -6,7 +6,7 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use baton_protocol::{Point, Rect, Schedule, Tick, World};
+use baton_protocol::{Rect, Schedule, Tick, World};
 use baton_setup::{ExerciseTime, Projection, wall_time};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -99,7 +99,7 @@ pub async fn regions(State(gateway): Shared, params: Params) -> Result<Response>
         let held = status.held_borders.iter();
         Feature {
             id: Some(status.region.into()),
-            geometry: json!({"type": "Polygon", "coordinates": [ring(world, world.region(region).bounds)]}),
+            geometry: outline(&Projection::new(world.origin()), world.region(region).bounds),
             properties: json!({
                 "region": status.region,
                 "steward": world.edition().agency(world.edition().steward(region)).name,
@@ -118,8 +118,38 @@ pub async fn regions(State(gateway): Shared, params: Params) -> Result<Response>
     Ok(([(CONTENT_TYPE, GEOJSON)], Json(body)).into_response())
 }
 
-/// A rectangle as a GeoJSON ring: closed, and anticlockwise.
-fn ring(world: &World, Rect { min, max }: Rect) -> [[f64; 2]; 5] {
-    let corners = [min, Point { x: max.x, y: min.y }, max, Point { x: min.x, y: max.y }, min];
-    corners.map(|corner| Projection::new(world.origin()).lon_lat(corner))
+/// A rectangle, with closed and anticlockwise rings. One that lies across the date line is cut there, as
+/// RFC 7946 asks, or a GIS would draw it round the other side of the globe.
+fn outline(projection: &Projection, Rect { min, max }: Rect) -> Value {
+    let [[west, south], [east, north]] = [min, max].map(|corner| projection.lon_lat(corner));
+    let polygon = |(west, east): (f64, f64)| {
+        [[[west, south], [east, south], [east, north], [west, north], [west, south]]]
+    };
+    let spans = if west < east { vec![(west, east)] } else { vec![(west, 180.0), (-180.0, east)] };
+    match &Vec::from_iter(spans.into_iter().filter(|(west, east)| west < east).map(polygon))[..] {
+        [whole] => json!({"type": "Polygon", "coordinates": whole}),
+        parts => json!({"type": "MultiPolygon", "coordinates": parts}),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Point;
+
+    use super::*;
+
+    #[test]
+    fn a_region_across_the_date_line_is_cut_there() {
+        let kilometre =
+            Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1_000_000, y: 1_000_000 } };
+        let from = |west| outline(&Projection::new([west, 0.0]), kilometre);
+        assert_eq!([179.0, 180.0].map(|west| from(west)["type"].clone()), ["Polygon"; 2]);
+        let cut = from(179.995);
+        let longitude = |part: usize, corner: usize| {
+            (cut["coordinates"][part][0][corner][0].as_f64().unwrap() * 1e3).round() / 1e3
+        };
+        assert_eq!(cut["type"], "MultiPolygon");
+        assert_eq!([longitude(0, 0), longitude(0, 1)], [179.995, 180.0]);
+        assert_eq!([longitude(1, 0), longitude(1, 1)], [-180.0, -179.996]);
+    }
 }
