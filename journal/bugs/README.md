@@ -258,6 +258,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes
 - [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
 - [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
+- [G175](G175-a-find-waits-for-other-crossings.md): An entity could not be found while another was crossing to a dead region
 
 ## Members and the clock
 

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
+use baton_transport::now;
 
+use super::snapshot_in;
 use crate::*;
 
 /// An entity under its owner at one tick, from a snapshot.
@@ -48,8 +50,8 @@ impl Client {
                 Presence::Live { .. } => {}
             }
             regions.extend(bound_for.iter().chain(&rivals));
-            let snapshot = self.snapshot(&regions, None, patience.left());
-            let snapshot = snapshot.wait_unless_cancelled(patience)?;
+            let ask = |it: &mut Session| it.snapshot_for(now(), id, &regions, patience.left());
+            let snapshot = self.ask(ask, snapshot_in).wait_unless_cancelled(patience)?;
             let holders = Vec::from_iter(snapshot.find_all(id).map(|(region, _)| region));
             if holders.len() > 1 {
                 return Err(Error::Ambiguous { id, regions: holders, tick: snapshot.tick });
