@@ -435,6 +435,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T28](T28-replacing-a-spare.md): Replacing a spare did not retire its key
 - [T29](T29-a-second-submission.md): A refused second submission seemed to take back the first
 - [T33](T33-a-watch-from-before-a-branch.md): `baton watch --from` a tick before a branch silently began later
+- [T30](T30-unknown-though-nothing-was-sent.md): `baton send` called the outcome unknown though it had sent nothing
 
 ## Found by the outside checkers, or in them
 

@@ -218,11 +218,11 @@ def check_refusals(record, history, commands, complain):
                 15, f"{what} was answered `{code}`, but the world had been running for 3 s", it
             )
         elif (
-            code == "unknown"
+            code in ("unknown", "unsent")
             and history.ran(it["sent"] - 3, it["at"], all)
             and keeps_a_quorum(record, it)
         ):
-            complain(16, f"{what} ended as unknown while every region ran: {it['message']}", it)
+            complain(16, f"{what} ended as {code} while every region ran: {it['message']}", it)
 
 
 def keeps_a_quorum(record, entry):

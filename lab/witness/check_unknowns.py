@@ -87,7 +87,8 @@ def check(record, history, complain):
     given_up = _next(record["stuck"], 0)  # such a run ends its gateways under their users
     batches, sizes = {}, Counter()
     for it in record["command"]:
-        if it["outcome"] == "unknown" and it["at"] < given_up:
+        # One that timed out before it was sent needs a cause just as much.
+        if (it["outcome"] == "unknown" or it.get("code") == "unsent") and it["at"] < given_up:
             key = it["user"], it["sent"], it["entity"], it["code"]
             batches.setdefault(key, it)
             sizes[key] += 1

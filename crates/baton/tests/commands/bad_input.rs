@@ -65,7 +65,7 @@ fn a_client_says_what_is_wrong_or_missing() {
     shell.fails("status --key keys/agency-0.server-0.key", "not the key of any agency");
     shell.fails("send spawn dragon --at 1,1", "person, vehicle, aircraft, fire");
     shell.fails("snapshot 2 --timeout 0.2", "waiting for region 2");
-    shell.is_unknown("send spawn fire --at 1,1 --timeout 0.2", "may have taken effect");
+    shell.fails("send spawn fire --at 1,1 --timeout 0.2", "nothing was sent");
     shell.fails("audit .", "entries.bin");
     assert!(shell.ends_with(1, "status").out.contains("unreachable: server 0 (agency-0)"));
 }

@@ -212,5 +212,5 @@ fn a_slow_clock_does_not_make_a_halted_region_look_alive() {
     for read in ["snapshot", "watch 0"] {
         town.shell.fails(&format!("{read} --timeout 2"), "to tell what time it is");
     }
-    town.shell.is_unknown("send spawn person --at 5,5 --timeout 2", "to tell what time it is");
+    town.shell.fails("send spawn person --at 5,5 --timeout 2", "to tell what time it is");
 }

@@ -50,3 +50,19 @@ fn a_command_that_is_given_up_after_a_copy_was_applied_unseen_is_told_as_applied
     let told = Vec::from_iter(bench.answers().map(|answer| (answer.id, answer.result)));
     assert_eq!((told, failures(&bench)), (vec![(id, Ok(Some(TRUCK)))], vec![]));
 }
+
+#[test]
+fn a_session_has_signed_nothing_until_a_server_may_have_its_command() {
+    let mut bench = Bench::new(row(1, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+    (1..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
+    let order = Order::Entity(EntityId(0), Action::Retire);
+    bench.ask(|session, now| session.send(now, US, order)).unwrap();
+    let has_sent =
+        |bench: &Bench| bench.count_requests(|it| matches!(it, Request::Commands(_))) > 0;
+    bench.run_ticks(40);
+    assert!(!has_sent(&bench) && !bench.ask(|session, _| session.has_signed()));
+
+    bench.set(ServerId(1), Conduct::Honest);
+    bench.run_until(has_sent);
+    assert!(bench.ask(|session, _| session.has_signed()));
+}
