@@ -34,7 +34,7 @@ All of this is in made-up time, with a link that slows only chunks.
 **Cost.** A region's blocks are kept for up to six seconds longer for each MB of its checkpoint, which is 70 minutes for 700 MB, and also after the mate has caught up.
 They are copied within the log every four minutes meanwhile, as a halted region's are. A liar can have that all the time, and f+2 more checkpoints, in each region that it shares.
 An agency with a dozen servers or more may be asked for a larger link. A region whose honest mates are slow to send keeps the others waiting for longer.
-A mate that restarts forgets its claims, and deletes a checkpoint that is by then older than `keep_ticks`. Clients claim nothing. No format has changed.
+A mate that restarts forgets its claims, and deletes a checkpoint that is by then older than `keep_ticks`. Clients claim nothing, which is [G176](G176-a-checkpoint-too-slow-for-a-client.md). No format has changed.
 
 **Tests.** `a_new_disk_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`, `a_download_whose_chunks_are_late_is_not_begun_again_with_each_new_checkpoint`, `regions_whose_chunks_are_late_still_take_turns`
 and `a_download_whose_requests_were_lost_for_long_soon_asks_again`. Each fails without its part of the fix, which `lab/planted/claims.toml` takes out.

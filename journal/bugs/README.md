@@ -259,6 +259,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
 - [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
 - [G175](G175-a-find-waits-for-other-crossings.md): An entity could not be found while another was crossing to a dead region
+- [G176](G176-a-checkpoint-too-slow-for-a-client.md): A client never gets a checkpoint that takes too long on its link (**open**)
 
 ## Members and the clock
 
