@@ -16,7 +16,7 @@ That is part of [C23](C23-a-slow-leader-among-overloaded-mates.md).
 
 **Cost.** In a group whose round trip is over 30 ms, an honest leader that takes more than two round trips over each of many full blocks is replaced sooner.
 
-**Tests.** `a_leader_cannot_fall_ever_further_behind_with_full_blocks`.
+**Tests.** `a_leader_cannot_fall_ever_further_behind_with_full_blocks`. Expected to fail, as C23: `a_leader_of_a_distant_group_cannot_fall_ever_further_behind_with_full_blocks`.
 
 **Attacked.** Honest leaders caught up after outages of 10 and 20 s, at speeds 1 and 10 and round trips of 30 to 250 ms, also with a liar that withheld its votes or gave lists to the leader alone.
 With the rule and without it, the lead changed equally often. It changed only where a server was far from the rest, nearly always as in [L21](L21-quorum-left-to-a-slow-mate.md). Blocks that are full of heavy ticks were not tried.

@@ -17,7 +17,7 @@ It is not known whether the liar in that record would now be replaced.
 
 **Cost.** In an overload, an honest leader that is steadily much slower than its mates is replaced sooner.
 
-**Tests.** `a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded`. `a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced` is expected to fail.
+**Tests.** `a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded`. `a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced` and `a_leader_of_a_distant_group_cannot_fall_ever_further_behind_with_full_blocks` are expected to fail.
 `a_leader_can_be_later_when_its_mates_are_overloaded` pins the lower figures.
 
 **Attacked.** 513 runs of 30 s in simulated time, at f = 1, each with this rule and C21's and without them: servers that stall at random for 20 to 400 ms on average, steadily or in spells, unequal distances, outages, speed 10, and a liar that withholds its votes.

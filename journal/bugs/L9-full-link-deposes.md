@@ -14,5 +14,6 @@ What its mates forwarded to it then waited on that link for longer than they all
 **Cost.** See R9.
 
 **Tests.** `long_lists_that_fill_a_sound_link_depose_no_honest_leader`, `an_agency_and_its_server_cannot_fill_the_least_link_that_a_world_must_have`.
+Expected to fail, as R30: `no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_need`.
 
 **Attacked.** With R9. No attack on the deposing of leaders was tried apart from that.

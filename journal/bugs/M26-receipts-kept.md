@@ -19,6 +19,7 @@ A group in which f+1 have pledged, and the rest are down or silent about it, sto
 **Tests.** `a_pause_that_two_servers_took_while_they_were_cut_off_cannot_be_brought_out_later`, `two_pledges_hold_their_region_back_through_a_power_cut_until_a_third_server_hears`,
 `a_server_that_has_pledged_alone_is_freed_when_its_region_goes_on`, `however_a_liar_times_its_pledge_the_honest_servers_agree_and_none_is_left_bound`,
 `a_world_whose_every_region_has_run_far_past_a_pause_can_be_resumed`, `another_groups_pledges_bind_no_server_that_lacks_the_receipts`, `pledges_count_only_for_their_own_region_and_only_from_its_servers`.
+The expected failures of M60 stand for what is left.
 
 At first every open pledge was sent again whenever it gained a signature, and in seed 3000000900119 a dozen rivals kept a restarted server busy. Now only a region's highest is sent, twice a second:
 `rivals_that_wait_for_a_quorum_cost_no_more_messages_than_one`.

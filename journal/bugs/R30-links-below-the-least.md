@@ -25,5 +25,6 @@ A leader could slow an agency whenever a mate is behind, but any liar can say th
 
 **Cost.** While a replica is behind, its groups bear one fault less.
 
-**Tests.** `an_agency_and_its_server_cannot_fill_a_sound_link` and `worlds_outlast_attacks_on_links_that_are_smaller_than_they_need` are expected to fail.
+**Tests.** `an_agency_and_its_server_cannot_fill_a_sound_link`, `worlds_outlast_attacks_on_links_that_are_smaller_than_they_need`
+and `no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_need` are expected to fail.
 `worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have` shows that the links are the cause. `a_full_link_is_not_widened_if_it_is_as_large_as_its_world_must_have` tests the simulator.

@@ -21,6 +21,7 @@ A mate that never answers a fetch of long blocks wastes up to 4 s, once. No form
 **Tests.** `a_replica_keeps_up_though_long_lists_fill_its_link`, `a_long_list_that_must_be_asked_for_crosses_the_link_once`, `a_server_that_is_behind_in_many_regions_fetches_each_long_block_once`,
 `a_leader_makes_a_mate_ask_for_only_so_much_of_one_agencys_commands`, `an_agency_and_its_server_cannot_fill_the_least_link_that_a_world_must_have`,
 and for honest mates `all_that_an_honest_mate_forwards_is_backed_though_its_link_holds_it_up_for_three_seconds`.
+Expected to fail, as R30: `an_agency_and_its_server_cannot_fill_a_sound_link`.
 
 **Attacked.** A second reader got an honest agency held back by asking for its lists early ([R51](R51-asking-before-a-list-is-named.md)), and five copies of each list with a false size ([R52](R52-a-leader-understates-its-blocks.md)).
 A liar that asks for every list and withholds its votes left the agency 0.5 MB a second for each of three leaders. The cost had said 0.9, but what mates forward is charged too. By reading only: an outline that is passed on makes a replica slower to ask again, but not to ask first,

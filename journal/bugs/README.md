@@ -25,8 +25,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
 - [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
 - [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
-- [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**)
-- [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine (**fixed in part**)
+- [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**: the rest is known issue C23)
+- [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine (**fixed in part**: the rest is known issue C23)
 - [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**fixed in part**)
 - [C30](C30-a-retired-proof-of-a-fork.md): A proof of a fork that was retired on its way halted a sound group
 - [C31](C31-an-old-disk-behind-a-slow-clock.md): An old disk went unnoticed if the clock was behind its numbers
@@ -127,7 +127,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
 - [L7](L7-room-one-commit-ahead.md): A leader dropped a forwarded list, and was deposed as a censor
 - [L8](L8-slow-replica-blames.md): A replica that was slow itself found the leader's next block late
-- [L9](L9-full-link-deposes.md): An attack that filled a small link deposed an honest leader (**fixed in part**)
+- [L9](L9-full-link-deposes.md): An attack that filled a small link deposed an honest leader (**fixed in part**: the rest is known issue R30)
 - [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
 - [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
 - [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
@@ -236,7 +236,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G150](G150-a-planned-speed-called-off.md): A change of speed called off a later one, and no document said so
 - [G160](G160-density-without-those-crossing.md): The map's density left out every entity that was crossing
 - [G161](G161-a-slow-region-drags-a-watch.md): A slow region held back a watch of sound regions without bound
-- [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**)
+- [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**: the rest is known issue A21)
 - [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives (**open**)
 - [G164](G164-a-link-lost-under-the-camera.md): The map ignored a link that was opened while it wrote its camera
 - [G165](G165-gone-in-a-stale-region.md): A Python watch called living entities `gone` when it began again while their region was stale
@@ -255,7 +255,6 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G128](G128-a-source-that-says-it-is-behind.md): A reader waited for a source that said it was far behind
 - [G120](G120-born-past-a-pause.md): An entity that was born past a pause was said never to have existed
 - [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes (**fixed in part**)
-- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes
 - [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
 - [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
 - [G175](G175-a-find-waits-for-other-crossings.md): An entity could not be found while another was crossing to a dead region
@@ -286,7 +285,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M23](M23-refusal-not-final.md): A change of the clock that was said to have failed could still take effect
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
 - [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
-- [M26](M26-receipts-kept.md): Receipts that were signed in a split could be completed long afterwards (**fixed in part**)
+- [M26](M26-receipts-kept.md): Receipts that were signed in a split could be completed long afterwards (**fixed in part**: the rest is known issue M60)
 - [M27](M27-lone-holder.md): A schedule stayed with its one holder if a receipt's signer was retired
 - [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
 - [M30](M30-swapped-closings.md): Whoever passed an amendment on could swap its closings
@@ -340,7 +339,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
 - [R7](R7-an-old-request-to-rejoin.md): An old request to rejoin costs its seat every round of a height
 - [R8](R8-not-started.md): A running world was called "not started"
-- [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked (**fixed in part**)
+- [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked (**fixed in part**: the rest is known issue R30)
 - [R10](R10-old-departure.md): An old departure kept commands and searches astray
 - [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
 - [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link

@@ -317,6 +317,15 @@ fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
 }
 
 #[test]
+#[should_panic(expected = "known issue R30")]
+fn no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_need() {
+    for seed in [40_021_530, 7_007_673, 40_165_286, 88_000_290] {
+        let failure = simulate(seed, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
+        assert!(!failure.contains("was deposed"), "known issue R30: in seed {seed}, {failure}");
+    }
+}
+
+#[test]
 fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
     pass_on(AsDemanded, ON_SMALL_LINKS);
 }

@@ -28,15 +28,16 @@ fn a_leader_cannot_have_the_time_for_commands_twice_at_one_height() {
     assert!(shown.iter().all(|it| story[*it].has_signed(nil(precommit(0, &block)))));
 }
 
-/// The clock runs at ten times real time, so a full block lasts 200 ms. The round trip is 70 ms, and the
-/// leader makes each height take this long. Returns how far behind it is after 30 s, if it still leads.
-fn ticks_behind_with_full_blocks(height_ms: u64) -> Option<u32> {
+/// The clock runs at ten times real time, so a full block lasts 200 ms. The leader makes each height take
+/// `height_ms`. Returns how far behind it is after 30 s, if it still leads.
+fn ticks_behind_with_full_blocks(round_trip_ms: u64, height_ms: u64) -> Option<u32> {
     let mut story = Story::solo(D);
     let mut chain = story.branch(HOME);
     story.lead(&chain.push(A, idle()), 0);
     story.cast(&[A, B, C], precommit(0, chain.block(1)));
-    story.run_ms(30);
-    story.measure(D, |_| (70, 0));
+    // No echo can be older than the story.
+    story.run_ms(round_trip_ms - 40);
+    story.measure(D, |_| (round_trip_ms, 0));
     let faster = ClockChange::Speed(Speed::times(10.0).unwrap());
     let schedule = F1.world.first_schedule().changed(faster, story.clocks().unix_us).unwrap();
     let (now, schedule) = (story.now, Arc::new(schedule));
@@ -62,9 +63,17 @@ fn ticks_behind_with_full_blocks(height_ms: u64) -> Option<u32> {
 
 #[test]
 fn a_leader_cannot_fall_ever_further_behind_with_full_blocks() {
-    let lags = [100, 230, 270].map(ticks_behind_with_full_blocks);
+    let lags = [100, 230, 270].map(|height_ms| ticks_behind_with_full_blocks(70, height_ms));
     assert!(lags[0].is_some(), "it keeps up, and is refused: {lags:?}");
     assert!(lags.iter().all(|lag| *lag <= Some(2 * BLOCK_TICKS_MAX)), "it leads: {lags:?}");
+}
+
+/// A height needs one round trip, which is less than a full block lasts. This leader takes two.
+#[test]
+#[should_panic(expected = "known issue C23")]
+fn a_leader_of_a_distant_group_cannot_fall_ever_further_behind_with_full_blocks() {
+    let lag = ticks_behind_with_full_blocks(120, 240);
+    assert!(lag <= Some(2 * BLOCK_TICKS_MAX), "known issue C23: it leads, {lag:?} ticks behind");
 }
 
 /// Each block has one tick and takes 60 ms. `D` must ask for every outline, and sees f+1 prevotes first.
