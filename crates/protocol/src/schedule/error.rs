@@ -26,9 +26,9 @@ pub enum ScheduleError {
     NotStarted,
     #[error("the world has started already")]
     Started,
-    #[error("the world is paused")]
+    #[error("the world is paused, or will be by then")]
     Paused,
-    #[error("the world is running")]
+    #[error("the world is running, or will be by then")]
     Running,
     #[error("it is for going on after an outage, and the world is not interrupted")]
     NotInterrupted,

@@ -19,7 +19,7 @@ pub struct Wording {
     hash: Hash,
     does: Vec<String>,
     signed_by: Vec<String>,
-    /// `None` once it has enough signatures.
+    /// `None` once it has enough signatures, unless a rival is known to have been enacted.
     needs: Option<String>,
 }
 
@@ -31,12 +31,18 @@ impl Wording {
         let after = amendment.outcome(world).context(REFUSED)?;
         check_none_returns(before, &after).context(REFUSED)?;
         let signers = BTreeSet::from_iter(seals.keys().copied());
+        let enacted = world.amendments_after(amendment.amends).next();
+        let needs = if enacted.is_some_and(|it| it.bill.amendment.hash() != amendment.hash()) {
+            Some("it must be drafted again, since another amendment has taken its number".into())
+        } else {
+            amendment.check_signers(world, &signers).err().map(|why| why.to_string())
+        };
         Ok(Self {
             number: amendment.number(),
             hash: amendment.hash(),
             does: differences(world, before, &after),
             signed_by: signers.iter().map(|agency| agency_name(world, *agency)).collect(),
-            needs: amendment.check_signers(world, &signers).err().map(|why| why.to_string()),
+            needs,
         })
     }
 }
