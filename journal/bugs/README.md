@@ -249,6 +249,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G182](G182-a-cue-before-every-time.md): After the player was down, an earlier timed row undid a later cued one
 - [G185](G185-an-old-status.md): The gateway's status was a second older than promised while a server hung
 - [G186](G186-a-hash-sign-in-a-row.md): A `#` in a row's command silently dropped the rest of it
+- [G187](G187-running-though-paused.md): A paused world was said to be running when its planned resume was put off
+- [G188](G188-a-row-for-the-long-retired.md): A row for an entity whose retirement is forgotten is rejected only after ten minutes (**open**)
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
@@ -328,6 +330,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M128](M128-two-regions-wait-for-each-other.md): Two regions that a liar served slowly waited for each other
 - [M135](M135-a-catch-up-for-later.md): A catch-up took no notice of its time
 - [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs (**open**)
+- [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
 
 ## Recovery
 
@@ -435,6 +438,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T28](T28-replacing-a-spare.md): Replacing a spare did not retire its key
 - [T29](T29-a-second-submission.md): A refused second submission seemed to take back the first
 - [T33](T33-a-watch-from-before-a-branch.md): `baton watch --from` a tick before a branch silently began later
+- [T34](T34-an-outdated-draft.md): A draft whose number had been taken was said to be ready to submit
 - [T30](T30-unknown-though-nothing-was-sent.md): `baton send` called the outcome unknown though it had sent nothing
 
 ## Found by the outside checkers, or in them

@@ -13,7 +13,9 @@ pub enum AmendmentError {
     OtherPredecessor,
     #[error("it changes nothing")]
     Empty,
-    #[error("it takes more than {BILL_BYTES_MAX} bytes with its proofs, so split it in two")]
+    #[error(
+        "it takes more than {BILL_BYTES_MAX} bytes with its proofs, so split it: in place of `replace`, use `add-server` and then `move` fewer regions at a time"
+    )]
     TooLarge,
     #[error("the world has no room for another server or edition")]
     Full,
