@@ -46,6 +46,8 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
     liar = eventually(lambda: re.search(r"lie: equivocate, server (\d)", log.read_text()), "a lie")
     agency = ["council", "fire", "police", "ambulance"][int(liar[1]) % 4]
     expect(page.locator(".liars b")).to_have_text([f"server {liar[1]} ({agency})"])
+    # The page may hear of the proof before it hears of the lie, and still offer a second fault.
+    eventually(lambda: "fault 2 is undone" in log.read_text(), "the lie to end")
 
     page.get_by_role("button", name="Cut the network").click()
     expect(page.locator(".headline")).to_have_text(re.compile(r"\d borders? held"))
