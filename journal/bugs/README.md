@@ -462,3 +462,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W47](W47-a-meter-that-began-before-the-throttle.md): A drill's meter began before the fault that it was to measure
 - [W48](W48-rejoined-on-the-way-to-a-pause.md): The witness waited for a server to be rejoining when it had rejoined
 - [W50](W50-a-test-pressed-a-button-too-soon.md): The demo's test could press a button that was about to be disabled
+- [W51](W51-a-doctoring-that-told-the-truth.md): One of the witness's falsifications was sometimes true

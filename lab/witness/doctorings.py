@@ -2,6 +2,8 @@
 
 from itertools import pairwise
 
+from .history import History
+
 
 def _events(record, kind):
     """Each event of a kind in the history, with the tick that holds it."""
@@ -69,7 +71,13 @@ def drop_an_entity_from_a_snapshot(record):
 
 
 def keep_an_entity_in_the_region_that_it_left(record):
-    tick, event = next(_events(record, "settled"))
+    """One that is still away. On a busy machine it may be back by the time of the verdict."""
+    history = History(record, complain=lambda *_: None)
+    tick, event = next(
+        (tick, event)
+        for tick, event in _events(record, "settled")
+        if (owner := history.owner(event["id"], tick["tick"])) and owner[0] != tick["region"]
+    )
     tick["events"].append({"event": "moved", "id": event["id"]})
     return 1
 
