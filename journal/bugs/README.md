@@ -463,3 +463,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W48](W48-rejoined-on-the-way-to-a-pause.md): The witness waited for a server to be rejoining when it had rejoined
 - [W50](W50-a-test-pressed-a-button-too-soon.md): The demo's test could press a button that was about to be disabled
 - [W51](W51-a-doctoring-that-told-the-truth.md): One of the witness's falsifications was sometimes true
+- [W52](W52-no-contact-before-the-last-answer.md): A test of the map took "No contact" for the end of a gateway's answers
