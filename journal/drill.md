@@ -17,7 +17,8 @@ agencies, one for each 10,000 commands a second. That costs the servers no signa
 of each block for each commander. The gain has not been measured on a quiet machine.
 
 **The start time** is part of the world's id, which is on every disk, so it must be chosen before the
-disks are written. Entities are made first, and the time that took scales the head start. For
+disks are written. Entities are made first, and the time that took scales the head start. So does
+the time that a sync takes ([W55](bugs/W55-a-drill-began-before-its-servers.md)). For
 evacuation.toml the last of 40 servers was listening 2.0 s after the command began, and 1.4 s before
 tick 0. One share of cinderline.toml makes and hashes all 40 million entities, and writes its own disk,
 in 1.8 s (15.5 s of CPU).

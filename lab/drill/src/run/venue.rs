@@ -1,6 +1,8 @@
 //! Where a run's servers are when they are all on this machine: on loopback, or behind links.
 
 use std::{
+    fs,
+    io::{self, Write},
     net::SocketAddr,
     path::Path,
     sync::Arc,
@@ -22,6 +24,10 @@ use crate::{
 
 /// Behind links, a server listens on this port plus its place among its agency's.
 const FIRST_PORT: u16 = 7_400;
+
+/// About so many syncs follow one another while a small world's keys and disks are written, its
+/// recording is begun and its servers start.
+const SYNCS_BEFORE_THE_START: u32 = 60;
 
 pub(super) struct Venue {
     /// By server.
@@ -52,7 +58,10 @@ impl Venue {
     ) -> Result<(Arc<Stage>, Vec<Bytes>)> {
         let began = Instant::now();
         let (draft, genesis) = draft()?;
-        let head_start = head_start(self.addresses.len() as u32, began.elapsed());
+        let making = began.elapsed();
+        let sync =
+            time_a_sync(root).with_context(|| format!("cannot write in {}", root.display()))?;
+        let head_start = head_start(self.addresses.len() as u32, making, sync);
         let start_us = now_us() + head_start.as_micros() as i64;
         let addresses = self.addresses.iter().map(ToString::to_string).collect();
         let stage = Arc::new(draft.open(start_us as u64 / 1_000, addresses)?);
@@ -81,7 +90,24 @@ impl Venue {
 }
 
 /// The start is part of the world's id, and so must be chosen before the disks are written and
-/// the servers load them. The time that the entities took to make says how long that will take.
-fn head_start(servers: u32, making: Duration) -> Duration {
-    Duration::from_secs(1) + Duration::from_millis(10) * servers + 6 * making
+/// the servers load them. The time that the entities took to make, and the time that a sync takes,
+/// say how long that will take.
+fn head_start(servers: u32, making: Duration, sync: Duration) -> Duration {
+    let work = Duration::from_secs(1) + Duration::from_millis(10) * servers + 6 * making;
+    work + SYNCS_BEFORE_THE_START * sync
+}
+
+/// The median of a few, so that one slow sync does not put the start off for long.
+fn time_a_sync(folder: &Path) -> io::Result<Duration> {
+    fs::create_dir_all(folder)?;
+    let mut file = tempfile::tempfile_in(folder)?;
+    let mut times = [Duration::ZERO; 5];
+    for time in &mut times {
+        let began = Instant::now();
+        file.write_all(&[0])?;
+        file.sync_all()?;
+        *time = began.elapsed();
+    }
+    times.sort();
+    Ok(times[times.len() / 2])
 }
