@@ -465,3 +465,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W51](W51-a-doctoring-that-told-the-truth.md): One of the witness's falsifications was sometimes true
 - [W52](W52-no-contact-before-the-last-answer.md): A test of the map took "No contact" for the end of a gateway's answers
 - [W55](W55-a-drill-began-before-its-servers.md): On a slow disk a drill began before its servers did
+- [W57](W57-a-recording-of-two-blocks.md): A test left out the last block of a recording, and expected that to show

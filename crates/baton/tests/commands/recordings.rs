@@ -6,7 +6,7 @@ use std::{
 };
 
 use baton_audit::{Coverage, Entry, Recorder, Recording};
-use baton_protocol::{Event, Tick};
+use baton_protocol::{BLOCK_TICKS_MAX, Event, Tick};
 use baton_setup::WorldFolder;
 use serde_json::json;
 
@@ -113,7 +113,8 @@ fn what_cannot_be_recorded_or_exported_is_said_and_nothing_is_overwritten() {
 fn an_export_does_not_take_a_spoilt_block_for_the_end_of_its_recording() {
     let shell = with_world("--grid 1x1 --population 10");
     let _up = shell.up(".");
-    shell.ok("record kept --until 60");
+    // Only a third block shows that the second is left out, and servers that start late make long ones.
+    shell.ok(&format!("record kept --until {}", 2 * BLOCK_TICKS_MAX + 1));
     let world = WorldFolder::new(shell.path(".")).read_world().unwrap();
     for name in ["left-out", "altered"] {
         let mut copy = Recorder::create(&world, &shell.path(name), Coverage::Passive).unwrap();
