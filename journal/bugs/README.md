@@ -466,3 +466,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W52](W52-no-contact-before-the-last-answer.md): A test of the map took "No contact" for the end of a gateway's answers
 - [W55](W55-a-drill-began-before-its-servers.md): On a slow disk a drill began before its servers did
 - [W57](W57-a-recording-of-two-blocks.md): A test left out the last block of a recording, and expected that to show
+- [W56](W56-tests-raced-their-own-start.md): Three tests started the clock before their disks were written

@@ -28,8 +28,11 @@ fn with_faults(more: &str) -> Shell {
 #[test]
 fn guests_are_served_and_audited_until_they_say_that_they_are_done() {
     let shell = with_faults("");
-    shell.ok(&format!("init town --port {} --grid 2x1 --population 100 --start now", shell.port()));
+    // The disks are written after the start is chosen, and the drill refuses to begin late.
+    let town = "--grid 2x1 --population 100 --start +20s";
+    shell.ok(&format!("init town --port {} {town}", shell.port()));
     let run = shell.start("run faults.toml --world town --record kept --report report.json");
+    eventually(|| (shell.json("clock --world town")["state"] == "running").then_some(()));
     let spawn = "send --world town spawn vehicle --at 990,500 --speed 20 --to 1010,500";
     let after_the_scenario = |sent: &Value| sent["certificate"]["tick"].as_u64() > Some(120);
     let mut trucks = 0;
