@@ -14,3 +14,5 @@ No answer was wrong, since a draft lists all that it plans.
 **Cost.** None.
 
 **Tests.** `a_step_calls_off_a_planned_resume` holds the code to the document.
+
+**Attacked.** A second reader agreed that the document was what was wrong, since no promise says that a plan outlives a step.

@@ -15,3 +15,6 @@ And if the entity leaves its region between the search and the snapshot, the fin
 **Cost.** None.
 
 **Tests.** `a_snapshot_for_one_entity_waits_only_for_the_verdict_on_that_one`, and with real servers `an_entity_is_found_while_another_is_crossing_to_a_dead_region`. Three planted bugs in `lab/planted/present.toml`.
+
+**Attacked.** While others were crossing to a dead region, a parked vehicle, its rider and an earlier arrival were found, by `baton where` and by the gateway. Two aircraft on a sound border were found 24 times of 24, and 10 of 24 before the fix.
+A find that is also asked for handoffs needs the regions that they came from, and times out if one is down. `--handoffs 0` does not, and the help now says so.

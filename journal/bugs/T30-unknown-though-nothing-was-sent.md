@@ -17,3 +17,6 @@ A gateway's client goes on after a timeout, and may still sign the command, so t
 **Tests.** `a_client_says_what_is_wrong_or_missing` and `a_slow_clock_does_not_make_a_halted_region_look_alive` expected 3 where too few servers were up to tell the time, and now expect 2.
 `a_command_that_an_outage_overtakes_is_not_reported_as_failed` still expects 3 for one that was signed. `a_session_has_signed_nothing_until_a_server_may_have_its_command` is new. Two planted bugs in `lab/planted/client.toml`.
 The witness demands a cause for such a failure, as it did for the unknown outcome, and now also that the command never applies.
+
+**Attacked.** 893 sends had timeouts of 0.5 ms to 1 s, while servers were frozen and killed and the clock was paused. None of the 690 that said that nothing was sent took effect, and each of the 78 unknown ones did so once.
+A second reader found the two changed tests as strict, and the witness stricter. It had also judged reads whose gateway was down, which had the same code, so the new one is now `unsigned`.

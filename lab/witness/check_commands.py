@@ -218,7 +218,7 @@ def check_refusals(record, history, commands, complain):
                 15, f"{what} was answered `{code}`, but the world had been running for 3 s", it
             )
         elif (
-            code in ("unknown", "unsent")
+            code in ("unknown", "unsigned")
             and history.ran(it["sent"] - 3, it["at"], all)
             and keeps_a_quorum(record, it)
         ):

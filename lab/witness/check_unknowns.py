@@ -88,7 +88,7 @@ def check(record, history, complain):
     batches, sizes = {}, Counter()
     for it in record["command"]:
         # One that timed out before it was sent needs a cause just as much.
-        if (it["outcome"] == "unknown" or it.get("code") == "unsent") and it["at"] < given_up:
+        if (it["outcome"] == "unknown" or it.get("code") == "unsigned") and it["at"] < given_up:
             key = it["user"], it["sent"], it["entity"], it["code"]
             batches.setdefault(key, it)
             sizes[key] += 1

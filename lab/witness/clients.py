@@ -317,7 +317,7 @@ def _code_of(message):
     """The gateway's code for what the command line says in words."""
     words = {
         "may have taken effect": "unknown",
-        "nothing was sent": "unsent",
+        "nothing was sent": "unsigned",
         "is paused": "paused",
         "not started": "not_started",
         "not been started": "not_started",

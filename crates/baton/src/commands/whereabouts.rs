@@ -23,7 +23,7 @@ Handoffs go back as far as the servers keep ticks, which is minutes.")]
 pub struct Where {
     /// The entity's id
     id: EntityId,
-    /// How many handoffs to show, newest first
+    /// How many handoffs to show, newest first. Each needs the region that it came from to be up
     #[arg(long, default_value_t = 5, value_name = "N")]
     handoffs: usize,
     #[command(flatten)]
