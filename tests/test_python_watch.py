@@ -68,6 +68,16 @@ def test_those_that_never_turn_up_leave_the_table_and_are_gone_once_no_region_is
     ) == [([1, 2], []), ([2], []), ([], [0, 1, 2]), ([], [])]
 
 
+def test_a_stale_region_that_is_known_as_of_a_tick_has_only_the_entities_of_that_tick():
+    as_of_a_tick = [Stale(region=1, tick=119)]
+    assert tables_and_gone(
+        Update(world="a", reset=True, stale=stale(1)),
+        Update(world="a", stale=as_of_a_tick),
+        Update(world="a", entities=[truck(1, 1)], stale=as_of_a_tick),
+        Update(world="a", reset=True, stale=as_of_a_tick),
+    ) == [([1], []), ([], []), ([1], []), ([], [])]
+
+
 def test_the_entities_of_another_world_are_gone_at_once():
     branch = Update(world="b", reset=True, entities=[truck(0, 0)], stale=stale(1))
     assert tables_and_gone(branch) == [([0], [1, 2])]

@@ -8,7 +8,7 @@
 
 **Cause.** The journal's word that a row had ended was final, though only a row that has been sent is tied to its command (`baton/src/injects/journal.rs`).
 
-**Fix.** A skip holds only while its reason is true of the row as the list now stands: it names the same row that made no entity, or its time is still before the branch.
+**Fix.** A skip holds only while there is a reason for it as the list now stands: the row names one that made no entity, or its time is still before the branch.
 That is worked out at every start, so a power cut changes nothing. Once the row has been sent, it is like any other.
 
 **Cost.** In a branch, a row that was taken to have been played in the parent is played if it is given a later time or a cue.

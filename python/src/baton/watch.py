@@ -47,7 +47,7 @@ class Watch:
         self._world = ""
         # Those that a snapshot lacked, and that may only be hidden in a stale region.
         self._missing: set[int] = set()
-        self._stale: set[int] = set()
+        self._stale: dict[int, int | None] = {}
         self._closed = threading.Event()
         self._open()
 
@@ -122,8 +122,8 @@ class Watch:
         if reset:
             self._missing.update(self._table)
         self._missing.difference_update((entity.id for entity in changed), gone)
-        if reset or stale.keys() != self._stale:
-            gone |= self._settle_missing(set(stale), last.world)
+        if reset or stale != self._stale:
+            gone |= self._settle_missing(dict(stale), last.world)
         self._table.update((entity.id, entity) for entity in changed)
         for entity in gone:
             self._table.pop(entity, None)
@@ -132,11 +132,12 @@ class Watch:
         table = MappingProxyType(self._table)
         return Update(last.tick, table, changed, sorted(gone), stale, reset, set_aside)
 
-    def _settle_missing(self, stale: set[int], world: str) -> set[int]:
+    def _settle_missing(self, stale: dict[int, int | None], world: str) -> set[int]:
         """Returns those that are known to be gone, which none is while a region could hide it."""
-        # One that has left a region which is heard from must not be shown there meanwhile.
+        # One is still shown only if the gateway knows nothing of its region, and so cannot list it.
+        unknown = {region for region, tick in stale.items() if tick is None}
         for entity in self._missing & self._table.keys():
-            if self._table[entity].region not in stale:
+            if self._table[entity].region not in unknown:
                 del self._table[entity]
         gone = set() if stale and world == self._world else set(self._missing)
         self._missing -= gone

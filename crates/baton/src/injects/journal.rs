@@ -105,22 +105,22 @@ impl History {
         }
     }
 
-    /// Lets each skipped row wait again if the reason is not true of it as the list now stands.
-    /// One pass is enough, since a row names only rows above it.
+    /// Lets each skipped row wait again unless there is still a reason to skip it as the list now
+    /// stands. One pass is enough, since a row names only rows above it.
     pub fn reopen_mended(&mut self, world: &World, rows: &[Inject]) {
         for row in rows {
-            let Some(fate @ Fate::Skipped { reason }) = self.fates.get(&row.number) else {
+            let Some(fate @ Fate::Skipped { .. }) = self.fates.get(&row.number) else { continue };
+            if *fate == Fate::before_branch() && row.is_before_branch(world) {
                 continue;
-            };
-            let still_holds = if *fate == Fate::before_branch() {
-                row.is_before_branch(world)
-            } else {
-                let named = |number: &str| self.spawned_by(number).map(Option::unwrap_or_default);
-                row.verb.clone().into_order(world, named).is_err_and(|it| it.to_string() == *reason)
-            };
-            if !still_holds {
-                self.fates.remove(&row.number);
             }
+            let named = |number: &str| self.spawned_by(number).map(Option::unwrap_or_default);
+            match row.verb.clone().into_order(world, named) {
+                Ok(_) => self.fates.remove(&row.number),
+                Err(problem) => {
+                    let reason = problem.to_string();
+                    self.fates.insert(row.number.clone(), Fate::Skipped { reason })
+                }
+            };
         }
     }
 
