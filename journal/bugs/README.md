@@ -34,7 +34,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
 - [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
 - [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
-- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
+- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right (**fixed in part**)
 - [C42](C42-a-dead-mates-clock.md): A dead mate's last clock reading counted for ever, so one wrong clock halted its group
 
 ## Storage and health
@@ -330,6 +330,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M128](M128-two-regions-wait-for-each-other.md): Two regions that a liar served slowly waited for each other
 - [M135](M135-a-catch-up-for-later.md): A catch-up took no notice of its time
 - [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs (**open**)
+- [M137](M137-two-outages-count-as-one.md): Two short outages with one block between them count as one (**open**)
 - [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
 
 ## Recovery

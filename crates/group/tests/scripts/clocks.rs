@@ -90,6 +90,22 @@ fn a_mate_that_has_died_does_not_back_a_clock_that_goes_wrong_later() {
     }
 }
 
+/// Its clock has gained 100 s, which only the second group, if it is heard, is there to tell it.
+#[test]
+fn a_server_goes_by_a_group_that_it_still_hears() {
+    let moved_s = |silent_ms| {
+        let mut groups = [Story::solo(D), Story::solo(D)];
+        groups[0].measure(D, |_| (0, 0));
+        groups.iter_mut().for_each(|story| story.run_ms(silent_ms));
+        groups[1].measure(D, |_| (0, -100_002));
+        let replicas = groups.iter().map(|story| &story[D].replica);
+        let unix_us = baton_group::Replica::unix_us_by_any(replicas, groups[1].now).unwrap();
+        (unix_us - groups[1].clocks().unix_us) / 1_000_000
+    };
+    // It does not change groups for every heartbeat, since their times differ a little.
+    assert_eq!([200, 3_000].map(moved_s), [0, -100]);
+}
+
 #[test]
 fn a_server_that_is_cut_off_keeps_the_time_that_its_mates_gave_it() {
     let only_one = [None, None, Some(20_000)];
@@ -105,6 +121,20 @@ fn a_right_clock_is_left_alone_as_soon_as_its_mates_say_that_theirs_are_right_ag
     }
     let early_ms = (story[D].replica.unix_us(story.now) - story.clocks().unix_us) / 1_000;
     assert_eq!(early_ms, 0, "it still goes by their earlier heartbeats");
+}
+
+#[test]
+#[should_panic(expected = "known issue C41")]
+fn a_block_that_was_prevoted_by_fast_clocks_waits_for_its_ticks_once_they_are_right() {
+    let mut story = Story::solo(D);
+    story.measure(D, |_| (0, 2_000));
+    let block = story.branch(HOME).draft(A, idle_for(40));
+    story.propose(A, proposal(0, &block), &block);
+    story.cast(&[A, B, C], prevote(0, &block));
+    story.measure(D, |_| (0, 0));
+    story.run_until(|story| story[D].has_sent(precommit(0, &block)));
+    let early_us = F1.world.first_schedule().due_us(Tick(40)) - story.clocks().unix_us;
+    assert!(early_us <= 0, "known issue C41: its precommit has left {early_us} us early");
 }
 
 #[test]
