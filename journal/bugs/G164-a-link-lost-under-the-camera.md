@@ -15,3 +15,5 @@ But the map keeps its camera in that same fragment. If it opened or moved in tha
 **Cost.** None.
 
 **Tests.** `test_a_link_is_taken_though_the_map_writes_its_camera_over_it` forces the order. The test that failed is unchanged.
+
+**Attacked.** In the first case none of 100 links is now lost. A tester's eight tries included two links at once and a change back to the view token. The map took each, and left no token in the tab's history. Before the fix it failed four.

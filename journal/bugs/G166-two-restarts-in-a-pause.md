@@ -13,3 +13,5 @@
 **Cost.** One header more on a gRPC watch.
 
 **Tests.** `test_each_restart_of_the_gateway_in_one_pause_gets_the_whole_patience`, `test_a_real_gateway_shows_that_it_has_taken_up_a_watch`, and for the other side `test_a_gateway_that_stays_away_uses_the_patience_up`.
+
+**Attacked.** A watch outlasted four restarts in one pause, and still gave up in time when the gateway stayed away. By reading, it tries for ever if a gateway takes up each call and then cuts it before an update.

@@ -13,3 +13,5 @@
 **Cost.** Near Greenwich, a box with only its longitudes swapped is read as RFC 7946 reads it, as going round the globe. It used to be refused.
 
 **Tests.** `a_region_across_the_date_line_is_cut_there`, `a_wide_box_may_cross_the_date_line`.
+
+**Attacked.** Of 2,000 random boxes at four origins none got a wrong answer, and GDAL put all 32 places in the right region. A box whose west is beyond its east within one hemisphere is still refused.

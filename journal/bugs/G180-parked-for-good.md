@@ -15,3 +15,6 @@ The other readers had no such hole. The map's view, GeoJSON, TAK, snapshots and 
 **Cost.** A sheet keeps a tick and an id for each entity that waits. An entry that another order has made void stays for up to 6,000 ticks.
 
 **Tests.** `a_watcher_is_told_when_a_loaded_entity_sets_off` and `a_watcher_is_told_when_a_wait_ends_that_an_event_began`. A planted bug in `lab/planted/pictures.toml`.
+
+**Attacked.** 240 loaded entities waited to set off, many at a border, while people boarded and alighted. Up to ten watches were compared with snapshots at 21 pauses whose resume was planned.
+Each reached the pause's tick, and none of 39,384 comparisons differed. Before the fixes of G180 and G181, 3,834 did in one run.

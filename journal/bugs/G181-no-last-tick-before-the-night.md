@@ -15,3 +15,6 @@ The view counts to `Schedule::next_pause`, and gives zero while the clock stands
 **Cost.** The update that a pause cuts short can come a tenth of a second later than it did.
 
 **Tests.** `a_watch_and_the_map_stop_at_a_pause_whose_resume_is_planned`. A planted bug in `lab/planted/pictures.toml`.
+
+**Attacked.** 240 loaded entities waited to set off, many at a border, while people boarded and alighted. Up to ten watches were compared with snapshots at 21 pauses whose resume was planned.
+Each reached the pause's tick, and none of 39,384 comparisons differed. Before the fixes of G180 and G181, 3,834 did in one run.

@@ -18,3 +18,5 @@ No test fails without that: the later row first asks about its entity's birth, a
 If the machine's clock is stepped between a cue and its playing, or the folder is copied without its files' times, that row's turn is off by as much. It is still played, and only once.
 
 **Tests.** `a_rows_turn_comes_at_its_time_or_its_cue_whichever_is_later_on_any_clock`, `a_late_player_keeps_the_order_in_which_times_came_and_cues_were_given`. A planted bug in `lab/planted/tools.toml`.
+
+**Attacked.** Random timed and cued rows were played through nine kills of the player, with repeated cues, and cues before the start and in a pause. All 1,149 pairs of rows for one entity applied in their turn.

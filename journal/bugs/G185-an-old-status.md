@@ -13,3 +13,6 @@
 **Cost.** While a server hangs, a request can take a second and a half, where it took up to one.
 
 **Tests.** `a_survey_that_has_waited_for_silent_servers_serves_only_those_who_waited_with_it`.
+
+**Attacked.** With a server hung, `tick_due` was never more than 10 ticks behind an acknowledged command in 755 reads. The slowest request took 1.32 s.
+A region's own tick was up to 15 behind, against 11 with no server hung. The machine was very busy, and the cause was not found.

@@ -11,5 +11,8 @@
 **Fix.** `#` is a letter like any other. So that row is refused for its stray word, and `'Engine #7'` is taken as before.
 
 **Cost.** A command cannot end in a comment. No document said that it could, and a list has a column for descriptions.
+A row with a comment that an older program has sent must be taken out of the list.
 
 **Tests.** `a_hash_sign_does_not_drop_the_rest_of_a_rows_command`.
+
+**Attacked.** The stray word is refused, and `#r7` arrives as it was written.

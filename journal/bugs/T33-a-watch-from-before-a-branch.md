@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `a_watch_from_before_a_branch_is_refused`.
+
+**Attacked.** On a branch at 100, `--from 99` is refused, and so are ticks that the servers have dropped. `--from 100` begins at 101, as `--from 0` begins at 1 in a new world.

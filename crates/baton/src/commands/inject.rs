@@ -116,8 +116,8 @@ impl Inject {
 
         // A branch that was made without the parent's journal cannot tell which of its past rows
         // were played. They are taken to have been.
-        let past = rows.iter().filter(|row| row.is_before_branch(&world));
-        let past = past.map(|row| (row.number.clone(), Fate::before_branch()));
+        let past = rows.iter().filter(|row| row.is_before(world.first_tick()));
+        let past = past.map(|row| (row.number.clone(), Fate::before_branch(world.first_tick())));
         let mut journal = Journal::open(&world, &folder, past)?;
         journal.reopen_mended(&world, &rows);
         let stopping = stop::flag()?;
@@ -194,7 +194,7 @@ impl fmt::Display for RowView<'_> {
             State::Ended(Fate::Rejected { reason, .. }) => {
                 writeln!(f, "REJECTED at {at}: {reason}")
             }
-            State::Ended(Fate::Skipped { reason }) => writeln!(f, "skipped: {reason}"),
+            State::Ended(Fate::Skipped { reason, .. }) => writeln!(f, "skipped: {reason}"),
             State::Ended(Fate::Unknown { reason }) => writeln!(f, "UNKNOWN: {reason}"),
         }
     }

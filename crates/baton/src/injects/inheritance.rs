@@ -38,7 +38,7 @@ pub fn inherit(
             journal.end(&row, fate)?;
         }
         // What an earlier branch had skipped is in this one's past too.
-        fates.retain(|_, fate| *fate == Fate::before_branch());
+        fates.retain(|_, fate| matches!(fate, Fate::Skipped { before: Some(_), .. }));
         fates.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
     }
     Ok(())

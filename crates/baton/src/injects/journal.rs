@@ -39,6 +39,9 @@ pub enum Fate {
     /// It was never sent, and will not be unless the list is mended.
     Skipped {
         reason: String,
+        /// The first tick of a branch, if the reason is that its time was before that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        before: Option<Tick>,
     },
     /// It was sent, and the blocks that would say what came of it are gone. It is not sent again.
     Unknown {
@@ -109,17 +112,14 @@ impl History {
     /// stands. One pass is enough, since a row names only rows above it.
     pub fn reopen_mended(&mut self, world: &World, rows: &[Inject]) {
         for row in rows {
-            let Some(fate @ Fate::Skipped { .. }) = self.fates.get(&row.number) else { continue };
-            if *fate == Fate::before_branch() && row.is_before_branch(world) {
+            let Some(Fate::Skipped { before, .. }) = self.fates.get(&row.number) else { continue };
+            if before.is_some_and(|first| row.is_before(first)) {
                 continue;
             }
             let named = |number: &str| self.spawned_by(number).map(Option::unwrap_or_default);
             match row.verb.clone().into_order(world, named) {
                 Ok(_) => self.fates.remove(&row.number),
-                Err(problem) => {
-                    let reason = problem.to_string();
-                    self.fates.insert(row.number.clone(), Fate::Skipped { reason })
-                }
+                Err(problem) => self.fates.insert(row.number.clone(), Fate::skipped(&problem)),
             };
         }
     }
@@ -260,6 +260,16 @@ impl Journal {
         Ok(File::open(folder)?.sync_all()?)
     }
 
+    /// A cue was for the command that could not be sent, and not for whatever is put in its place.
+    /// It goes first, so that a crash leaves the row awaiting another.
+    pub fn skip(&mut self, row: &Inject, problem: &anyhow::Error) -> Result<()> {
+        if row.on_cue {
+            fs::remove_file(cue_file(&self.folder, &row.number))?;
+            File::open(&self.folder)?.sync_all()?;
+        }
+        self.end(&row.number, Fate::skipped(problem))
+    }
+
     /// When the row was given its cue, by this machine's clock.
     pub fn cued_at(folder: &Path, row: &str) -> Option<SystemTime> {
         fs::metadata(cue_file(folder, row)).and_then(|file| file.modified()).ok()
@@ -275,7 +285,14 @@ fn cue_file(folder: &Path, row: &str) -> PathBuf {
 }
 
 impl Fate {
-    pub fn before_branch() -> Self {
-        Self::Skipped { reason: "its time is before this branch begins".into() }
+    pub fn skipped(problem: &anyhow::Error) -> Self {
+        Self::Skipped { reason: problem.to_string(), before: None }
+    }
+
+    pub fn before_branch(first: Tick) -> Self {
+        Self::Skipped {
+            reason: "its time is before this branch begins".into(),
+            before: Some(first),
+        }
     }
 }

@@ -27,8 +27,9 @@ pub struct Inject {
 }
 
 impl Inject {
-    pub fn is_before_branch(&self, world: &World) -> bool {
-        !self.on_cue && self.due < Some(world.first_tick())
+    /// Whether it is played by its time alone, and that is before this tick.
+    pub fn is_before(&self, tick: Tick) -> bool {
+        !self.on_cue && self.due < Some(tick)
     }
 }
 
