@@ -332,6 +332,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs (**open**)
 - [M137](M137-two-outages-count-as-one.md): Two short outages with one block between them count as one (**open**)
 - [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
+- [M145](M145-up-leaves-out-a-leaver.md): `baton up` did not start a leaver that still had its vote
+- [M146](M146-status-reads-the-wrong-roster.md): `baton status` read a group by a roster that did not sit yet
 
 ## Recovery
 

@@ -1,5 +1,7 @@
 //! One server's answer to a question about its status, with its evidence checked.
 
+use std::collections::BTreeSet;
+
 use baton_protocol::*;
 
 use crate::tuning::EVIDENCE_MAX;
@@ -7,8 +9,8 @@ use crate::tuning::EVIDENCE_MAX;
 /// One server's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// What the server says of its replicas, unproven. Regions in which it has no seat are left
-    /// out.
+    /// What the server says of its replicas, unproven. A region is left out unless the server has a
+    /// seat in one of its rosters that may be open. [`GroupReport`](crate::GroupReport) says which counts.
     pub replicas: Vec<ReplicaStatus>,
     /// The server's evidence that passed verification.
     pub convictions: Vec<Conviction>,
@@ -30,11 +32,14 @@ impl Report {
         mut status: ServerStatus,
         verifier: &mut Verifier,
     ) -> Self {
-        status.replicas.retain(|r| verifier.world().edition().seat_of(r.region, server).is_some());
+        status.replicas.retain(|ReplicaStatus { region, .. }| {
+            verifier.world().has_region(*region)
+                && verifier.open_servers(*region).any(|it| it == server)
+        });
         for replica in &mut status.replicas {
             // Keep only the group's own servers, once each. Otherwise a liar could fill the
             // reader's screen, or blame a server that does not exist.
-            let group = verifier.world().edition().group(replica.region);
+            let group = BTreeSet::from_iter(verifier.open_servers(replica.region));
             let stalled = replica.stall.iter_mut().map(|stall| &mut stall.servers);
             for servers in stalled.chain([&mut replica.unheard]) {
                 *servers = group.iter().copied().filter(|it| servers.contains(it)).collect();

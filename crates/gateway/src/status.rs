@@ -42,8 +42,9 @@ impl Surveyor {
             return Ok(status.clone());
         }
         let (world, asked) = (client.world(), Instant::now());
-        let reports =
+        let mut reports =
             client.status(&Vec::from_iter(world.edition().active_servers()), SURVEY_TIME).await?;
+        reports.extend(client.ask_leavers(&reports, SURVEY_TIME).await?);
         // The first survey is also what tells the client the time.
         let time = client.time().earlier(&client.schedule(), asked.elapsed());
         let due = time.tick;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_client::{Alarms, Client, Report};
+use baton_client::{Alarms, Client};
 use baton_protocol::{AgencyId, Party, ServerId, World};
 use baton_setup::WorldFolder;
 
@@ -29,6 +29,8 @@ const GLANCE: Duration = Duration::from_millis(50);
 const SURVEY_TIME: Duration = Duration::from_secs(1);
 /// How long servers get to stop by themselves.
 const GRACE: Duration = Duration::from_secs(10);
+const LEAVER_ADVICE: &str = "has been replaced, and runs in case it still has its vote. \
+    Destroy its key once `baton amend status` says that every group is whole";
 
 /// Run all the servers whose keys are in a world's folder, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -38,7 +40,8 @@ Example:
 
 Each server is a process of its own, and logs to logs/server-N.log. One that ends is reported and
 not restarted, so you can kill a leader and watch the rest go on. None outlives this command.
-A second `baton up` starts the servers that are not running. A region that stalls is reported.")]
+A second `baton up` starts the servers that are not running. A region that stalls is reported.
+A server that has been replaced may still have its vote, so it runs while its key and disk are here.")]
 pub struct Up {
     /// The world's folder
     #[arg(default_value = ".")]
@@ -49,29 +52,42 @@ impl Up {
     pub fn run(self) -> Result<ExitCode> {
         let (world, folder) = open_world(&self.world)?;
         let mut servers = folder.own_servers(&world);
+        servers.extend(own_leavers(&world, &folder));
         ensure!(!servers.is_empty(), "{} has no server's key", self.world.display());
         let surveyor = Surveyor::new(&world, &folder);
-        for (server, _) in surveyor.survey().into_iter().filter(|(_, report)| report.is_some()) {
-            if servers.extract_if(.., |own| *own == server).count() > 0 {
-                say(format!("{} is running already", ServerView::new(&world, server)))?;
-            }
+        for server in surveyor.answering(&servers) {
+            servers.retain(|own| *own != server);
+            say(format!("{} is running already", ServerView::new(&world, server)))?;
         }
         ensure!(!servers.is_empty(), "every server is running already");
         let (stop, stopped) = mpsc::channel();
         stop::on_signal(move || _ = stop.send(()))?;
 
         let mut running = Running(Vec::new());
+        let leavers = Vec::from_iter(servers.extract_if(.., |it| world.edition().is_retired(*it)));
         for server in servers {
             running.0.push(Process::start(&self.world, &world, &folder, server)?);
         }
         for process in &mut running.0 {
-            say(format!("{}, as process {}", process.await_ready()?, process.child.id()))?;
+            say(process.await_ready()?)?;
         }
+        // They go last, so that none takes a port from the others. One that cannot start is no
+        // reason to stop the rest, since it may have handed its seats over long ago.
+        for leaver in leavers {
+            match running.add(Process::start(&self.world, &world, &folder, leaver)?) {
+                Ok(ready) => {
+                    say(ready)?;
+                    remark(format!("{} {LEAVER_ADVICE}", ServerView::new(&world, leaver)));
+                }
+                Err(why) => remark(format!("{why}. It has been replaced, and is left out")),
+            }
+        }
+        ensure!(!running.0.is_empty(), "no server has started");
         say(match running.0.len() {
             1 => "The server is up. Ctrl-C stops it.".to_owned(),
             count => format!("All {count} servers are up. Ctrl-C stops them."),
         })?;
-        thread::spawn(move || surveyor.report_stalls(&world));
+        thread::spawn(move || surveyor.report_stalls());
 
         while stopped.recv_timeout(GLANCE).is_err() {
             running.0.retain_mut(|process| match process.child.try_wait() {
@@ -88,6 +104,23 @@ impl Up {
     }
 }
 
+/// Our retired servers that may still have a vote. Each keeps it until its regions adopt the amendment,
+/// and while the other servers are down too, nobody can say whether they have.
+///
+/// One that has lost its disk could not vote before its group had a quorum without it.
+fn own_leavers(world: &World, folder: &WorldFolder) -> Vec<ServerId> {
+    let edition = world.edition();
+    let address = |server| &edition.server(server).address;
+    let may_vote = |server: &ServerId| {
+        edition.is_retired(*server)
+            && world.region_ids().any(|region| edition.former_group(region).contains(server))
+            && folder.key_file(world, Party::Server(*server)).exists()
+            && folder.data_folder(*server).exists()
+            && edition.active_servers().all(|other| address(other) != address(*server))
+    };
+    edition.server_ids().filter(may_vote).collect()
+}
+
 /// Asks the servers how they are. It learns nothing if the folder has no agency's key to ask with.
 struct Surveyor(Option<Client>);
 
@@ -100,10 +133,9 @@ impl Surveyor {
         Self(folder.own_agencies(world).first().and_then(connect))
     }
 
-    fn survey(&self) -> Vec<(ServerId, Option<Report>)> {
-        let Some(client) = &self.0 else { return Vec::new() };
-        let servers = Vec::from_iter(client.world().edition().active_servers());
-        client.status(&servers, SURVEY_TIME).wait().unwrap_or_default()
+    fn answering(&self, servers: &[ServerId]) -> Vec<ServerId> {
+        let reports = self.0.as_ref().and_then(|it| it.status(servers, SURVEY_TIME).wait().ok());
+        reports.into_iter().flatten().filter_map(|(id, report)| report.map(|_| id)).collect()
     }
 
     /// Says so if the servers are up and nothing will happen.
@@ -116,12 +148,15 @@ impl Surveyor {
         }
     }
 
-    fn report_stalls(&self, world: &World) {
-        let mut alarms = Alarms::default();
+    fn report_stalls(&self) {
+        let Some(client) = &self.0 else { return };
+        let (world, mut alarms) = (client.world(), Alarms::default());
         self.report_clock();
-        while self.0.is_some() {
+        loop {
             thread::sleep(Alarms::survey_gap(world));
-            alarms.update(world, &self.survey()).iter().for_each(remark);
+            let mut reports = client.survey(SURVEY_TIME).unwrap_or_default();
+            reports.extend(client.ask_leavers(&reports, SURVEY_TIME).wait().unwrap_or_default());
+            alarms.update(world, &reports).iter().for_each(remark);
         }
     }
 }
@@ -153,11 +188,11 @@ impl Process {
         Ok(Self { name: ServerView::new(world, server), log, child })
     }
 
-    /// Waits for the line that the server prints when it is listening, and returns it.
+    /// Waits for the line that the server prints when it is listening, and adds its process id.
     fn await_ready(&mut self) -> Result<String> {
         let output = self.child.stdout.take().expect("its output is piped");
         if let Some(line) = BufReader::new(output).lines().next() {
-            return Ok(line?);
+            return Ok(format!("{}, as process {}", line?, self.child.id()));
         }
         let log = fs::read_to_string(&self.log)?;
         let last_words = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
@@ -167,6 +202,18 @@ impl Process {
 
 /// Stops the servers however `up` ends.
 struct Running(Vec<Process>);
+
+impl Running {
+    /// Keeps a server if it gets as far as listening, and returns the line that says so.
+    fn add(&mut self, mut process: Process) -> Result<String> {
+        let ready = process.await_ready();
+        match ready {
+            Ok(_) => self.0.push(process),
+            Err(_) => _ = process.child.kill().and_then(|()| process.child.wait()),
+        }
+        ready
+    }
+}
 
 impl Drop for Running {
     fn drop(&mut self) {

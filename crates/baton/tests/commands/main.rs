@@ -8,6 +8,7 @@ mod clocks;
 mod exercise;
 mod gateways;
 mod injects;
+mod leavers;
 mod loads;
 mod local_world;
 mod nights;

@@ -53,7 +53,8 @@ impl Client {
             let mut there = BTreeMap::<_, BTreeSet<_>>::new();
             for (server, report) in reports {
                 let replicas = report.into_iter().flat_map(|report| report.replicas);
-                for replica in replicas.filter(|replica| replica.tick >= tick) {
+                let seated = replicas.filter(|it| edition.seat_of(it.region, server).is_some());
+                for replica in seated.filter(|replica| replica.tick >= tick) {
                     there.entry(replica.region).or_default().insert(server);
                 }
             }

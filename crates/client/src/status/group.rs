@@ -15,6 +15,9 @@ pub struct GroupReport<'a> {
     pub region: RegionId,
     /// By server, so that one which repeats itself still counts once.
     pub replicas: BTreeMap<ServerId, &'a ReplicaStatus>,
+    /// The roster that votes, by seat. Only its members' word counts for the group's figures, or an
+    /// agency would have two voices while it replaces a server.
+    sitting: Vec<ServerId>,
     learners: Vec<ServerId>,
 }
 
@@ -45,20 +48,43 @@ pub struct GroupStall {
 impl<'a> GroupReport<'a> {
     /// Sorts servers' reports into one for each region of the world, in order.
     pub fn all(world: &World, reports: &'a [(ServerId, Option<Report>)]) -> Vec<Self> {
-        let silent = |region| Self { region, replicas: BTreeMap::new(), learners: Vec::new() };
-        let mut groups = Vec::from_iter(world.region_ids().map(silent));
+        let mut said = vec![BTreeMap::new(); world.regions().len()];
         for (server, report) in reports {
             for replica in report.iter().flat_map(|report| &report.replicas) {
-                let (group, edition) = (&mut groups[replica.region.index()], world.edition());
-                group.replicas.insert(*server, replica);
-                if replica.edition < edition.roster_since(replica.region)
-                    && !edition.former_group(replica.region).contains(server)
-                {
-                    group.learners.push(*server);
-                }
+                said[replica.region.index()].insert(*server, replica);
             }
         }
-        groups
+        world.region_ids().zip(said).map(|(region, said)| Self::new(world, region, said)).collect()
+    }
+
+    fn new(
+        world: &World,
+        region: RegionId,
+        mut replicas: BTreeMap<ServerId, &'a ReplicaStatus>,
+    ) -> Self {
+        let edition = world.edition();
+        let (newest, former) = (edition.group(region), edition.former_group(region));
+        // The former roster sits if more than f of the newest say so, and at most f deny it. Leavers
+        // have no say, since their keys may have leaked. Nor has a replica with no block yet.
+        let is_vouched = |age| {
+            let said = newest.iter().filter_map(|server| replicas.get(server));
+            let editions = said.filter(|it| it.height > Height(0)).map(|it| it.edition);
+            editions.filter(|it| edition.roster_age(region, *it) == age).count() > world.f()
+        };
+        let is_changing = is_vouched(RosterAge::Changed) && !is_vouched(RosterAge::Present);
+        let sitting = if is_changing { former } else { newest }.to_vec();
+        replicas.retain(|server, _| sitting.contains(server) || newest.contains(server));
+        let learners = replicas.iter().filter(|(server, said)| {
+            said.edition < edition.roster_since(region) && !former.contains(server)
+        });
+        let learners = learners.map(|(server, _)| *server).collect();
+        Self { region, replicas, sitting, learners }
+    }
+
+    /// The servers that an amendment has unseated, and that vote until the region adopts it.
+    pub fn leavers(&self, world: &World) -> impl Iterator<Item = ServerId> {
+        let newest = world.edition().group(self.region);
+        self.sitting.iter().copied().filter(|server| !newest.contains(server))
     }
 
     /// A newcomer is still catching up until the region has handed it its seat, however ready it is.
@@ -77,7 +103,8 @@ impl<'a> GroupReport<'a> {
     /// a [`ReplicaTrouble`], or does not hear a mate that has answered: the two of them might be needed for
     /// the same quorum.
     pub fn unfit(&self, world: &World) -> impl Iterator<Item = ServerId> {
-        world.edition().group(self.region).iter().copied().filter(|server| {
+        let newest = world.edition().group(self.region).iter().copied();
+        newest.chain(self.leavers(world)).filter(|server| {
             !self.replicas.contains_key(server)
                 || self.trouble(world, *server).is_some()
                 || self.unheard_by(*server).next().is_some()
@@ -91,7 +118,7 @@ impl<'a> GroupReport<'a> {
     }
 
     pub fn voting(&self) -> usize {
-        self.replicas.keys().filter(|it| self.standing(**it) == Some(Standing::Voting)).count()
+        self.sitting.iter().filter(|it| self.standing(**it) == Some(Standing::Voting)).count()
     }
 
     /// `None` if so few answered that all of them may be liars.
@@ -115,25 +142,30 @@ impl<'a> GroupReport<'a> {
     /// liars and one honest replica that is cut off make f+1.
     pub fn stall(&self, world: &World) -> Option<GroupStall> {
         let seconds = self.vouched(world, |it| it.stall.as_ref().map(|stall| stall.seconds))??;
-        let reasons = || self.replicas.values().filter_map(|it| Some(it.stall.as_ref()?.reason));
-        let is_denied = self.replicas.len() - reasons().count() > world.f();
+        let reasons = || self.said().filter_map(|it| Some(it.stall.as_ref()?.reason));
+        let is_denied = self.said().count() - reasons().count() > world.f();
         (!is_denied).then(|| GroupStall { seconds, reason: commonest(world, reasons().collect()) })
     }
 
+    /// What the members of the sitting roster said.
+    fn said(&self) -> impl Iterator<Item = &'a ReplicaStatus> {
+        self.sitting.iter().filter_map(|server| self.replicas.get(server).copied())
+    }
+
     fn vouched<T: Ord>(&self, world: &World, figure: impl Fn(&ReplicaStatus) -> T) -> Option<T> {
-        let mut figures = Vec::from_iter(self.replicas.values().map(|it| Reverse(figure(it))));
+        let mut figures = Vec::from_iter(self.said().map(|it| Reverse(figure(it))));
         figures.sort();
         figures.into_iter().nth(world.f()).map(|Reverse(figure)| figure)
     }
 
     fn leader(&self, world: &World) -> Option<ServerId> {
-        let named = self.replicas.values().map(|replica| replica.leader);
-        world.edition().server_at(self.region, commonest(world, named.collect())?)
+        let named = self.said().map(|replica| replica.leader);
+        self.sitting.get(commonest(world, named.collect())?.index()).copied()
     }
 
     fn throttled(&self, world: &World) -> Vec<Throttle> {
         let mut backers = BTreeMap::<Throttle, usize>::new();
-        for replica in self.replicas.values() {
+        for replica in self.said() {
             for throttle in BTreeSet::from_iter(&replica.throttled) {
                 *backers.entry(*throttle).or_default() += 1;
             }

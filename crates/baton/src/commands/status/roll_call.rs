@@ -28,7 +28,8 @@ impl RollCall {
     pub fn take(client: &Client, timeout: Duration) -> Result<Self> {
         let mut first_answered = None;
         loop {
-            let (asked, reports) = (Instant::now(), client.survey(timeout)?);
+            let (asked, mut reports) = (Instant::now(), client.survey(timeout)?);
+            reports.extend(client.ask_leavers(&reports, timeout).wait()?);
             let waited =
                 asked.saturating_duration_since(*first_answered.get_or_insert_with(Instant::now));
             let is_unconfirmed = only_seems_whole(client.world(), &reports, waited);
@@ -46,8 +47,9 @@ fn only_seems_whole(
     reports: &[(ServerId, Option<Report>)],
     waited: Duration,
 ) -> bool {
-    let mut replicas = reports.iter().flat_map(|(_, report)| report).flat_map(|it| &it.replicas);
+    let groups = GroupReport::all(world, reports);
+    let mut replicas = groups.iter().flat_map(|group| group.replicas.values());
     let is_recent = |ms: u32| u128::from(ms) < waited.as_millis();
-    GroupReport::all(world, reports).iter().all(|group| group.unfit(world).next().is_none())
+    groups.iter().all(|group| group.unfit(world).next().is_none())
         && !replicas.all(|replica| replica.heard_all_within_ms.is_some_and(is_recent))
 }

@@ -181,3 +181,41 @@ fn one_replica_that_cannot_be_counted_on_is_named_and_makes_the_exit_code_3() {
         assert!(survey.to_string().contains(&format!("server 3 (agency-3) {words}")), "{survey}");
     }
 }
+
+/// Server 4 is to replace server 0, which leads. Each server that answers has adopted this edition.
+fn while_replacing(editions: [Option<u16>; 5]) -> Survey {
+    let mut fixture = Fixture::grid(1, 1, 1);
+    let amendment = fixture.replacement(ServerId(0), 50);
+    let enacted = fixture.enact(fixture.bill(amendment, &[0, 1]));
+    Verifier::new(fixture.world.clone()).learn(enacted).unwrap();
+    let says = |edition| {
+        let mut report = report(Standing::Voting, 100, 0);
+        (report.replicas[0].edition, report.replicas[0].leader) = (EditionId(edition), Seat(0));
+        report
+    };
+    let reports = fixture.world.edition().server_ids().zip(editions.map(|it| it.map(says)));
+    Survey::new(&fixture.world, Tick(100), &Vec::from_iter(reports))
+}
+
+#[test]
+fn a_leaver_votes_and_leads_until_its_region_has_adopted_the_amendment() {
+    let survey = while_replacing([Some(0), None, Some(0), Some(0), None]);
+    let row = "server 0 (agency-0)\t0\t3/4\tserver 0 (agency-0) has yet to hand over";
+    assert!(survey.regions[0].to_string().ends_with(row), "{survey}");
+    assert_eq!((survey.ok, survey.is_whole), (true, false));
+
+    let survey = while_replacing([None, None, Some(0), Some(0), Some(0)]);
+    assert!(survey.regions[0].to_string().contains("2/4\tNO QUORUM; server 0 "), "{survey}");
+    let boasting_newcomer = while_replacing([None, Some(0), Some(0), Some(0), Some(1)]);
+    assert!(!boasting_newcomer.is_whole);
+}
+
+#[test]
+fn a_leavers_key_and_a_liar_do_not_bring_back_a_roster_that_is_over() {
+    let survey = while_replacing([Some(0), None, Some(0), Some(1), None]);
+    assert!(survey.regions[0].to_string().ends_with("2/4\tNO QUORUM"), "{survey}");
+    // Nor does a mate that lags help them, if more than f have made the change.
+    let survey = while_replacing([Some(0), Some(1), Some(0), Some(0), Some(1)]);
+    assert!(survey.regions[0].to_string().ends_with("server 4 (agency-0)\t0\t4/4\t"), "{survey}");
+    assert!(while_replacing([None, Some(1), Some(1), Some(1), Some(1)]).is_whole);
+}

@@ -1,0 +1,49 @@
+//! The operator's tools while a server that has been replaced still has its vote.
+
+use std::{fs, net::TcpListener};
+
+use crate::{
+    amendments::{address, signed},
+    servers::Servers,
+    shell::{Shell, eventually, list},
+    world::with_world,
+};
+
+/// Server 4 is to replace server 0, and cannot be started here. Nothing is left running.
+fn awaiting_a_newcomer() -> Shell {
+    let shell = with_world("--grid 1x1");
+    let mut servers = Servers::start(&shell, 4);
+    let file = signed(&shell, &format!("replace 0 --address {}", address(&shell, 4)), &[0, 1]);
+    shell.ok(&format!("amend submit {file} --no-wait"));
+    (0..4).for_each(|server| servers.stop(server));
+    drop(servers);
+    fs::remove_file(shell.path("keys/agency-0.server-1.key")).unwrap();
+    shell
+}
+
+#[test]
+fn up_starts_a_leaver_that_its_group_needs_and_status_counts_its_vote() {
+    let shell = awaiting_a_newcomer();
+    fs::remove_file(shell.path("keys/agency-1.server-0.key")).unwrap();
+    let (_up, started) = shell.up(".");
+    assert_eq!(started.len(), 3);
+    let status = eventually(|| Some(shell.run("status --json")).filter(|it| it.code == Some(3)));
+    let region = &status.json()["regions"][0];
+    assert_eq!((&region["voting"], &region["leavers"][0]["server"]), (&3.into(), &0.into()));
+    assert_eq!(list(&status.json()["unreachable"]).len(), 2);
+    shell.ok("send spawn fire --at 5,5 --agency agency-0");
+}
+
+#[test]
+fn up_does_without_a_leaver_whose_port_or_disk_is_gone() {
+    let shell = awaiting_a_newcomer();
+    let squatter = TcpListener::bind(address(&shell, 0)).unwrap();
+    let (up, started) = shell.up(".");
+    assert_eq!(started.len(), 3);
+    assert!(up.end("TERM").success());
+
+    drop(squatter);
+    fs::remove_dir_all(shell.path("data/server-0")).unwrap();
+    assert_eq!(shell.up(".").1.len(), 3);
+    assert!(!shell.path("data/server-0").exists());
+}
