@@ -334,6 +334,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
 - [M145](M145-up-leaves-out-a-leaver.md): `baton up` did not start a leaver that still had its vote
 - [M146](M146-status-reads-the-wrong-roster.md): `baton status` read a group by a roster that did not sit yet
+- [M147](M147-no-resume-with-a-leaver.md): A resume was refused though a quorum of the sitting roster had stopped
 
 ## Recovery
 

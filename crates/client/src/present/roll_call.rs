@@ -119,6 +119,23 @@ impl RollCall {
         adopted.is_some_and(|it| it.roster_since(region) == world.edition().roster_since(region))
     }
 
+    /// The members of the region's former roster that say it still sits. There are none once it is
+    /// closed, or more than f of the newest roster say that it is over.
+    pub fn former_voters(&self, region: RegionId, verifier: &Verifier) -> Vec<ServerId> {
+        let (world, edition) = (verifier.world(), verifier.world().edition());
+        let say = |roster: &Edition, age| {
+            let says = |server: &ServerId| {
+                let reach = self.witnesses.get(server).and_then(|it| it.reaches.get(&region));
+                reach.is_some_and(|reach| edition.roster_age(region, reach.edition) == age)
+            };
+            Vec::from_iter(roster.group(region).iter().copied().filter(says))
+        };
+        if say(edition, RosterAge::Present).len() > world.f() {
+            return Vec::new();
+        }
+        say(verifier.oldest_open(region), RosterAge::Changed)
+    }
+
     /// Whether it has kept us waiting for so long that we do not count on it.
     pub fn is_silent(&self, now: Now, server: ServerId) -> bool {
         let since = self.witnesses.get(&server).and_then(|witness| witness.owes_since);
