@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tomllib
 from types import SimpleNamespace
 
 import numpy as np
@@ -18,6 +19,7 @@ sys.path.append(str(EXAMPLES))
 
 from evacuation import made_up  # noqa: E402
 from evacuation.fire import Fire  # noqa: E402
+from evacuation.local_world import LocalWorld  # noqa: E402
 from evacuation.matsim import Network  # noqa: E402
 from evacuation.reading import FileError  # noqa: E402
 from evacuation.roads import WAYPOINTS_MAX, Roads  # noqa: E402
@@ -115,6 +117,18 @@ def test_another_town_is_evacuated_on_plain_servers(old_town, tmp_path):
     options = ["--crs", "EPSG:31468", "--hours", 1, "--speed-up", 900, "--bus-share", 0]
     outcome = evacuate(tmp_path, old_town, *options)
     assert (outcome.at_refuge, outcome.rode_buses) == (2, 1)
+
+
+def test_a_world_does_not_start_before_its_disks_are_made(old_town, tmp_path):
+    slow, made = tmp_path / "slow-baton", tmp_path / "made"
+    slow.write_text(f"""#!/bin/sh
+        "{BATON}" "$@" || exit
+        if [ "$1" = init-disks ]; then [ -e "{made}" ] || sleep 4; touch "{made}"; fi""")
+    slow.chmod(0o700)
+    LocalWorld(str(slow), tmp_path, Town.read(TownFiles.find(old_town), "GK4"), regions=2)
+    shutil.rmtree(tmp_path / "world" / "data")
+    world = tomllib.loads((tmp_path / "world" / "world.toml").read_text())
+    assert made.stat().st_mtime < world["start_unix_ms"] / 1000
 
 
 @pytest.mark.parametrize(

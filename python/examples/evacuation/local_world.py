@@ -19,8 +19,10 @@ from .town import Town
 
 AGENCIES = ("aviation", "council", "fire", "transport")
 SERVERS_EACH = 2
-# Time to write the disks before the world starts, and then to spawn before the fire does.
-HEAD_START_S, WARM_UP_S = 3, 5
+# Time to write the disks before the world starts. If one proves too short, the next is tried.
+HEAD_STARTS_S = (3, 10, 30, 90)
+# Time to spawn before the fire starts.
+WARM_UP_S = 5
 # A command for an entity that is crossing a cut border is answered when the cut heals.
 COMMAND_TIMEOUT_S = 280
 FAULTS = Path(__file__).with_name("faults.toml")
@@ -45,15 +47,7 @@ class LocalWorld:
         rows = [f"{lon},{lat},1" for lon, lat in town.people.homes]
         homes = folder / "homes.csv"
         homes.write_text("\n".join(["lon,lat,people", *rows, f"{east},{north},0\n"]))
-        start = datetime.fromtimestamp(time.time() + HEAD_START_S, UTC)
-        self._do(
-            "assemble",
-            *self._world.glob("*.card.toml"),
-            *("--out", self._world, "--name", "evacuation", "--start", f"{start:%FT%T.%fZ}"),
-            *("--cut", regions, "--population-file", homes, f"--origin={west},{south}"),
-            *("--patches-per-server", 4),
-        )
-        self._do("init-disks", self._world)
+        self._assemble("--cut", regions, "--population-file", homes, f"--origin={west},{south}")
 
     def __enter__(self) -> Self:
         return self
@@ -89,6 +83,25 @@ class LocalWorld:
         """Stops the servers. A drill then prints its report; false if that is not a pass."""
         self._servers.terminate()
         return self._servers.wait() == 0
+
+    def _assemble(self, *the_map: object) -> None:
+        """The world file names its start, and the disks can only be made afterwards."""
+        for head_start_s in HEAD_STARTS_S:
+            start = datetime.fromtimestamp(time.time() + head_start_s, UTC)
+            self._do(
+                "assemble",
+                *self._world.glob("*.card.toml"),
+                *("--out", self._world, "--name", "evacuation", "--start", f"{start:%FT%T.%fZ}"),
+                *(*the_map, "--patches-per-server", 4),
+            )
+            self._do("init-disks", self._world)
+            if (left_s := start.timestamp() - time.time()) > 0:
+                # The agencies spawn at once, and must not be long before the start.
+                time.sleep(max(0, left_s - HEAD_STARTS_S[0]))
+                return
+            shutil.rmtree(self._world / "data")
+            (self._world / "world.toml").unlink()
+        raise WorldError(f"the disks in {self._world} took over {HEAD_STARTS_S[-1]} s to make")
 
     def _find_lab(self) -> Path:
         lab = Path(shutil.which(self._program) or self._program).absolute().with_name("baton-lab")
