@@ -473,3 +473,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W56](W56-tests-raced-their-own-start.md): Three tests started the clock before their disks were written
 - [W58](W58-a-test-needed-a-quick-disk.md): A test needed its servers to keep up with 1,000 ticks a second
 - [W53](W53-evacuation-started-late.md): The evacuation example failed when its disks took too long to make
+- [W59](W59-drills-held-each-other-up.md): The drills held each other up on a machine with many cores

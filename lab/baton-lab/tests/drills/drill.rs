@@ -1,6 +1,11 @@
 //! Runs a scenario, and reads back its report and its recording.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{
+    fs,
+    path::PathBuf,
+    process::Command,
+    sync::{Condvar, Mutex},
+};
 
 use baton_audit::{Entry, Recording};
 use baton_protocol::{CertifiedBlock, Event, RegionId, Tick};
@@ -47,20 +52,47 @@ regions_each = 4
 slow_share = 0.5
 "#;
 
+/// The drills share one disk, however many cores there are. Every server syncs many times a second,
+/// so more at once hold each other up for as long as their faults last.
+const AT_ONCE_MAX: usize = 8;
+
+static UNDER_WAY: Mutex<usize> = Mutex::new(0);
+static ONE_HAS_ENDED: Condvar = Condvar::new();
+
+/// One of the places among the drills that are under way.
+struct Place;
+
+impl Place {
+    fn wait_for_one() -> Self {
+        let is_full = |count: &mut usize| *count == AT_ONCE_MAX;
+        *ONE_HAS_ENDED.wait_while(UNDER_WAY.lock().unwrap(), is_full).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        *UNDER_WAY.lock().unwrap() -= 1;
+        ONE_HAS_ENDED.notify_one();
+    }
+}
+
 pub struct Drill {
     pub folder: TempDir,
     program: &'static str,
     sets: Vec<String>,
+    _place: Place,
 }
 
 impl Drill {
     /// The town, with more tables and some keys overridden.
     pub fn new(tables: &str, sets: &[&str]) -> Self {
-        // This may build `baton`, which must be over before a test chooses when its world starts.
-        let program = programs::lab();
+        // Building `baton` and waiting for a place must be over before a test chooses when its
+        // world starts.
+        let (program, _place) = (programs::lab(), Place::wait_for_one());
         let folder = TempDir::new().unwrap();
         fs::write(folder.path().join("town.toml"), format!("{TOWN}{tables}")).unwrap();
-        Self { folder, program, sets: sets.iter().map(ToString::to_string).collect() }
+        Self { folder, program, sets: sets.iter().map(ToString::to_string).collect(), _place }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
