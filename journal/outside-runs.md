@@ -3,10 +3,13 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 39 runs on `5ebdd91`: 20 of the witness, 14 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
+The latest check had 18 runs on `5ebdd91`: 12 of the witness and 6 of the outsider. The machine had 5 to 15 times as much work as cores, and its disk was saturated.
+11 held, and [seven failed](#seven-failures-on-an-overloaded-machine). All seven were delays or halts. None showed lost data or a wrong answer.
+
+The check before it had 39 runs on the same commit: 20 of the witness, 14 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
 37 held, [one](#the-early-ticks-of-seed-15103) broke promise 40, and [one](#the-unknown-outcome-of-seed-55012) reported promise 16 broken.
 
-The check before it had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
+Another had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
 20 held, [one](#the-unknown-outcome-of-seed-44001) broke promise 16, and [one](#the-report-of-seed-14202) met an error of the witness.
 
 An earlier check had 10 runs on `e06f546`, which has the fix of [R134](bugs/R134-a-snapshot-waited-for-a-trailing-stream.md): 6 of the witness, 2 of the witness of `b7cb232` and 2 of the outsider. All held.
@@ -369,6 +372,24 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 5ebdd91 | the witness of b7cb232 | 15208 | `--seconds 180` | held, 14 rounds |
 | 5ebdd91 | the witness of b7cb232 | 15209 | `--seconds 180` | held, 11 rounds |
 | 5ebdd91 | the witness of b7cb232 | 15210 | `--seconds 180` | held, 13 rounds |
+| 5ebdd91 | witness | 65001 | `--seconds 180` | held, 7 rounds |
+| 5ebdd91 | witness | 65002 | `--seconds 180` | held, 7 rounds |
+| 5ebdd91 | witness | 65003 | `--seconds 180` | held, 8 rounds |
+| 5ebdd91 | witness | 65004 | `--seconds 180` | held, 7 rounds |
+| 5ebdd91 | witness | 65005 | `--seconds 180` | held, 7 rounds |
+| 5ebdd91 | witness | 65006 | `--seconds 180` | **reported 29 broken** once: a search timed out. See [below](#seven-failures-on-an-overloaded-machine) |
+| 5ebdd91 | witness | 65007 | `--seconds 180` | **broke 30** once: the groups were whole only after 37 s. See [below](#seven-failures-on-an-overloaded-machine) |
+| 5ebdd91 | witness | 65008 | `--seconds 180` | held, 6 rounds |
+| 5ebdd91 | witness | 65009 | `--seconds 180` | held, 7 rounds |
+| 5ebdd91 | witness | 65010 | `--seconds 180` | held, 7 rounds |
+| 5ebdd91 | witness | 65011 | `--seconds 180` | held, 5 rounds |
+| 5ebdd91 | witness | 65012 | `--seconds 180` | held, 9 rounds |
+| 5ebdd91 | outsider | 16101 | `--duration 180` | **broke P7**: 257 commands were late ([G163](bugs/G163-free-for-only-a-moment.md)) |
+| 5ebdd91 | outsider | 16102 | `--duration 180` | **broke P7**: 47 commands were late (G163) |
+| 5ebdd91 | outsider | 16103 | `--duration 180` | **broke P7** 150 times, mostly with late commands (G163). One line was untried |
+| 5ebdd91 | outsider | 16104 | `--duration 180` | **did not finish**: one world was interrupted ([M137](bugs/M137-two-outages-count-as-one.md)). Another **broke P7 and G6**. See [below](#seven-failures-on-an-overloaded-machine) |
+| 5ebdd91 | outsider | 16105 | `--duration 180` | **broke P7** 806 times, about half by G163, and **L3** 5 times. Two lines were untried. See [below](#seven-failures-on-an-overloaded-machine) |
+| 5ebdd91 | outsider | 16106 | `--duration 180` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -433,6 +454,44 @@ Each arrival came in the same burst as the next release, two ticks later. So the
 
 The witness knows only a single freeze or gap of more than 5 s, as in [the second run of seed 44001](#the-second-run-of-seed-44001). But promise 16 did not hold to the letter either:
 the regions moved, and the aircraft was not frozen for the whole timeout. No answer was wrong. It is [G163](bugs/G163-free-for-only-a-moment.md). The seed was not run again.
+
+## Seven failures on an overloaded machine
+
+A second reader traced these in their records. In the outsider's failed runs, a thread waited for a core for up to 30 to 55% of the time. No seed was run again.
+
+**Late commands (16101 to 16105).** In 16101 and 16102 every late command was for a vehicle that circles the corner of four regions, and so were 115 of 143 in 16103 and 432 of 805 in 16105. That is [G163](bugs/G163-free-for-only-a-moment.md).
+Most of the others fell in stretches in which a region was 6 to 16 s behind.
+
+**A lying leader was not replaced (16104, 16105).** In the siege of 16104, region 2 stayed in its first round under a liar for 33 s, and moved only when the lie ended. Region 1, on the same seven servers, made 40 blocks meanwhile.
+Under `grind` and `hoard`, regions 4 and 5 stood for 21 and 19 s under the attackers' leaders, and so fell 23 and 32 s behind. In the siege of 16105, region 1 stood for 10 s under a liar.
+
+A replica starts its wait for a leader afresh whenever its own server has been held up for over 300 ms (`Peers::note_lag`). Under load that wait is several seconds, so it never ends if hold-ups come more often.
+That is a bug, and it was staged on real processes. With each server stopped for 0.45 to 0.8 s at least once a second, a silent leader kept its region still for all 30 s, in 5 runs of 5.
+With stops of 0.25 s for as large a share of the time, it was replaced within 3 s, in both runs. That the four halts above had this cause is inferred, since servers do not log their hold-ups.
+
+**L3 in 16105.** Region 1 stayed 6 to 12 s behind for the rest of that siege, and each of the five commands was turned away there. Three applied 1 to 5 s too late.
+The other two were for aircraft that were frozen at a border when their tries came. They applied once, but only after the three minutes of faults that followed, in which regions were often 20 s or more behind.
+After their first seconds, no block of those minutes has a try of either, though some have other commands of their clients. Why was not found out.
+
+**The other lines of 16104.** Its besieged world was interrupted at tick 1123, and the outsider never resumes a clock, so it gave up. It notes the lies only at the end of a run, so the record has none.
+Judged all the same, that record has these breaches, besides those which only say that the world did not go on:
+
+| line | breaches | what they are |
+| --- | --- | --- |
+| P6 | 64 | Expired commands that a rogue sent under its own key, as `flood` does. All were rejected. |
+| S2 | 2 | Convictions of server 10, which was a rogue's, and had lied. |
+| G1 | 13,204 | Commands that the gateway refused as `interrupted` or `unavailable`, which the outsider does not expect. None is in any block. |
+| P5 | 1,912 | 1,900 of those refusals, and 12 snapshots of ticks that were yet to come. |
+| G2 | 7 | GeoJSON that bore the tick that was due, which the world never reached. Each named every region as stale. |
+
+G6 failed in its attacked world. After `bloat` that had 13,937 entities, and 54 snapshots of them all ran out of the one second that the outsider gives its gateway, while no region was much over 2 s behind.
+Commands and searches worked again. That the machine was the cause is inferred.
+
+**65006.** One search ran out of its 10 s during a flood of commands, and another just after. Every region committed in every second, so no group had stopped, and no answer was wrong.
+The flood went through the other gateway, whose searches took a median of 1.3 s, against 4.3 s on this one. The machine then had 15 times as much work as cores. Why this gateway was slower was not found out.
+
+**65007.** The groups were whole 37 s after a replacement and a resume, where the witness allows 20 s. The seats had passed after 6 s, and every region went on committing.
+The newcomer logged 393 slow writes and syncs in that time, with a median of 139 ms. It is inferred that it was still fetching its history: staged, that took 42 s with syncs of 140 ms, and 10 s without.
 
 ## A run that a suspended machine spoilt
 
