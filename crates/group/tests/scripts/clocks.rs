@@ -320,6 +320,29 @@ fn a_replica_tells_its_groups_time_and_not_its_own() {
     assert_eq!(story[D].replica.unix_us(story.now), story.clocks().unix_us + 1_000_000);
 }
 
+/// After how many of its own pauses, of at most 50, `D` gives up on a silent leader. It runs for too
+/// short a time between them to have waited long enough. It notes each pause this many times, as it
+/// does a long sync.
+fn gives_up_after_pauses(notes: u64) -> Option<u32> {
+    let mut story = Story::solo(D);
+    (1..=50).find(|_| {
+        for note in 0..notes {
+            let held_ms = if note == 0 { 400 } else { 200 };
+            story.now = story.now + std::time::Duration::from_millis(held_ms);
+            let now = story.now;
+            story[D].peers.note_lag(now, std::time::Duration::from_millis(400 + 200 * note));
+            story.measure(D, |_| (0, 0));
+            story.run_ms(10);
+        }
+        !story[D].signed.is_empty()
+    })
+}
+
+#[test]
+fn a_silent_leader_is_given_up_on_though_our_server_pauses_again_and_again() {
+    assert_eq!([1, 20].map(gives_up_after_pauses), [Some(6); 2]);
+}
+
 #[test]
 fn a_leader_is_not_blamed_for_our_own_pause() {
     let mut story = Story::solo(D);
