@@ -13,6 +13,7 @@ That broke promise 40. No tick was earlier than those clocks had been, and nothi
 A replica still goes by what it last heard, so it can be early until the next heartbeats come, within a fifth of a second. Nothing could tell it sooner.
 
 **What is left.** One block that was prevoted while the clocks were fast can still be committed early, up to 1.1 s after they are right. A precommit waits no longer than that for its tick (`PRECOMMIT_HOLD_MAX`).
+A tester once saw a block that was under way at an interruption committed up to 1 s before the times that the resume gave its ticks. That it had the same cause is inferred, since the logs have no votes.
 No fix was tried. Mates may have sent theirs already, and a read of "now" would wait for the block as long as the clocks had been wrong.
 
 **Cost.** For a moment after a mate has started again or its clock has been set, that clock is judged from fewer heartbeats. A late one makes it seem slow, never fast.

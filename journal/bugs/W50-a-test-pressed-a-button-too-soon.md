@@ -15,3 +15,6 @@ But the page asks for the world's status and for the demo's apart, and may hear 
 **Cost.** None.
 
 **Tests.** That one. With the same late answer it now passes.
+
+**Attacked.** A second reader agreed that the test was wrong and the demo right to refuse. The wait reads the whole log, so it cannot miss the line.
+The test still needs its world to keep up with the clock. With 2 to 15 times as much work as cores it failed for that in 3 runs of 43, and the demo's other test in 1 of 12. No replacement was found that is as strict.

@@ -14,3 +14,5 @@ But the entity patrols over the border. When the border was slow, it came back i
 **Cost.** None.
 
 **Tests.** The self-test. It now passes on both records that it had failed on.
+
+**Attacked.** A second reader agreed that the old falsification could be true. The new one is always false, and so stricter.

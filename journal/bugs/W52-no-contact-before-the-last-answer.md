@@ -16,3 +16,5 @@ The times in the logs fit this, and with those answers held back the test failed
 **Cost.** None.
 
 **Tests.** Those two. The first now passes with the answers held back, and still fails if the map does not name its world in its requests.
+
+**Attacked.** A second reader agreed that the test was wrong, and found it as strict.

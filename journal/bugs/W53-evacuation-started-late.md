@@ -13,3 +13,5 @@
 **Cost.** On a slow disk the example starts later.
 
 **Tests.** `test_a_world_does_not_start_before_its_disks_are_made`. The test that had failed passes with the first disks held up for 22 s.
+
+**Attacked.** A second reader agreed that the fault was the example's, and that the faults keep their timing.

@@ -13,6 +13,9 @@ At 100 ms each they outlast the head start and the warm-up together. With `strac
 **Fix.** The drill times a few syncs in its folder, and adds 60 times their median to the head start. With 100 or 200 ms added to every sync, the first fault now begins within 0.1 s of its time, in a world that is ticking.
 
 **Cost.** A drill starts later by those 60 syncs. Only the lab changed, and no test's faults, limits or workload did.
+The two in `drills/machines.rs` still choose their own start, 3 s ahead and with 5 s of warm-up, so a very slow disk can fail them.
 The drills still need a disk that is quick at times: a region counts as healed only within 3 ticks of the clock, and at 100 ms a sync it stays about 12 behind.
 
 **Tests.** The drills. No lasting test slows the disk at just that point.
+
+**Attacked.** A second reader found that only the time before tick 0 changed. Faults and limits are still counted from the start.

@@ -10,8 +10,11 @@ With `strace` adding 50 ms to every sync the first fails, and with 150 ms so doe
 **Cause.** The tests were wrong. `baton init --start now` chooses the start, and then writes the keys and the disks. Two of the worlds count 5 or 10 s without a tick as an outage, so their servers rightly found them interrupted. The drill has a warm-up of 2 s, and rightly refused to begin after it.
 
 **Fix.** The two start the clock once their servers are healthy. The guests' world starts 20 s after it is made, and they wait for that. Every fault and assertion is the same.
+The first also waits for one command to apply, so that its groups have committed before the disks are lost.
 The two now pass with 150 ms added to every sync, and the guests' with 100.
 
 **Cost.** The guests' test takes 20 s longer.
 
 **Tests.** Those three.
+
+**Attacked.** A second reader agreed that the tests raced their own set-up, and found their faults and assertions the same.

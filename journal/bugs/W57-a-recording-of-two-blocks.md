@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** That one.
+
+**Attacked.** A second reader agreed that the test was wrong, and that the block which is left out is now never the last.

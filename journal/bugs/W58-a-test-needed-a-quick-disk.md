@@ -9,9 +9,11 @@
 **Cause.** The test was wrong. It ran the clock at 1,000 ticks a second, so that a command would expire in 12 s. A block holds at most 40 ticks, so a group that takes over 40 ms for one falls further behind for ever.
 The player rejects the row only once a search has shown that its entity is gone, and a region that is far behind answers none in time.
 
-**Fix.** The clock runs fast only for the life of the command. The test then waits while the region plays those ticks, and for the row. It now passes with 100 ms added to every sync.
+**Fix.** The clock runs fast only for a little longer than the life of the command. The test then waits while the region plays those ticks, and for the row. It now passes with 100 ms added to every sync.
 It allows the row to be sent once, where it had allowed twice.
 
 **Cost.** None.
 
 **Tests.** That one.
+
+**Attacked.** A second reader agreed that the speed served only to make the command expire, and found the test stricter.

@@ -14,3 +14,5 @@ The head start cannot allow for that, since the disk is still quick when they al
 **Cost.** On 32 cores the drills take about 70 s, where they took 43. With eight cores or fewer nothing changes. No drill's faults, limits, workload or seed changed.
 
 **Tests.** The drills.
+
+**Attacked.** A second reader found no drill changed, and no deadlock: no test holds two places, and a panic frees its place.
