@@ -15,3 +15,4 @@ Giving up on a round is always safe, and the waits of later rounds grow.
 **Cost.** An honest leader whose block does not come within five of its mates' pauses and a whole wait is now replaced.
 
 **Tests.** `a_silent_leader_is_given_up_on_though_our_server_pauses_again_and_again`, and for the other side `a_leader_is_not_blamed_for_our_own_pause`. A planted bug in `lab/planted/leaders.toml`.
+In the staged case the stall is now 4 to 8 s, in three runs.

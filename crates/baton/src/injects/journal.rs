@@ -39,8 +39,9 @@ pub enum Fate {
     /// It was never sent, and will not be unless the list is mended.
     Skipped {
         reason: String,
-        /// The first tick of a branch, if the reason is that its time was before that.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
+        /// The first tick of a branch, if the reason is that its time was before that. A line
+        /// that leaves this out is refused, since its row could be taken for mended and played again.
+        #[serde(deserialize_with = "Option::deserialize")]
         before: Option<Tick>,
     },
     /// It was sent, and the blocks that would say what came of it are gone. It is not sent again.
