@@ -19,3 +19,4 @@ A server with several groups goes by the first that it has heard about as lately
 
 **Attacked.** Both first cases now commit within 0.1 s. But a server with two groups still went by the first, though that had died, and with its clocks 100 s fast it halted the sound one. That is fixed, as above, and the case passes.
 The cost is real: with one server dead and two clocks 10 s fast, the group ticks 10 s early, where it used to stay on time.
+A second tester had the first group dead, and the server's clocks fast, slow or frozen. The sound group committed, paused and resumed each time.

@@ -16,3 +16,4 @@ The entities of another world, such as a branch's parent, are gone at once.
 **Tests.** `test_nobody_is_gone_because_a_new_snapshot_lacks_a_stale_region`, `test_those_that_never_turn_up_leave_the_table_and_are_gone_once_no_region_is_stale`, and for the other side `test_a_stale_region_that_is_known_as_of_a_tick_has_only_the_entities_of_that_tick` and `test_the_entities_of_another_world_are_gone_at_once`.
 
 **Attacked.** The first case passes. But the first fix kept an entity that had been retired while the gateway was away, though its stale region was known as of a later tick. That is fixed, as above, and the case passes.
+A second tester found that it now drops such an entity, and calls none gone while the gateway knows nothing of the region.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `a_planned_resume_is_put_off_by_a_pause_and_another_resume`.
+
+**Attacked.** The documented way to put a resume off works on real processes.

@@ -14,3 +14,5 @@ Such a server is started last, and if it cannot start, `baton up` says so and go
 **Cost.** A leaver that is no longer needed is started too, until its key is destroyed, as the procedure demands. After a power cut no server is there to say that the change is over. The others do not talk to it.
 
 **Tests.** `up_starts_a_leaver_that_its_group_needs_and_status_counts_its_vote`, `up_does_without_a_leaver_whose_port_or_disk_is_gone`.
+
+**Attacked.** `baton up` came through kills before and after the adoption, a second `up`, and two replacements. It says that a leaver which still votes has "0 regions", which was left.

@@ -15,3 +15,8 @@ A leaver's word on its clock is kept apart, and counts for nothing else. Once th
 A leaver still tells no client the time. So if it is needed for a quorum, a command in a pause is refused as `unavailable`, and not as `paused`. Either way it is not sent.
 
 **Tests.** `a_leaver_that_still_votes_completes_the_quorum_that_proves_an_outage`, `a_leavers_key_proves_no_outage_once_its_roster_is_over`.
+
+**Attacked.** The first case resumes. With honest servers, 32 resumes were tried with three servers back, after lagging servers, nine splits around an adoption, and two amendments in a row. Eleven went on, none from before the last acknowledged write, and the rest were refused.
+One liar on an old disk got no resume signed, nor did a liar with the leaver's key once the group was whole. That evidence is thin: the liar had a vote in only four runs. f = 2 was not tried.
+The fix has a further cost. **Before the group is whole, the leaver's key and one liar can now have acknowledged writes given up,** in 2 runs of 2, where the resume used to be refused. That is two faults in an open roster, which [the promises](../../docs/promises.md) exclude.
+By reading, a leaver's old word that it has not adopted is still counted later. The region's ceiling must be fresh all the same, and that is what protects acknowledged writes.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** An assertion in `an_unsound_amendment_is_refused_with_the_reason`.
+
+**Attacked.** `show` and `sign` tell the truth of a rival draft. One that has itself been enacted is still said to be ready to submit, which was left.

@@ -108,6 +108,10 @@ impl Inject {
             let row =
                 row.with_context(|| format!("{} has no row {number}", self.list.display()))?;
             ensure!(row.on_cue, "row {number} does not wait for a cue");
+            // The cue would be kept, and set off whatever command the row was given later.
+            if let Some(Fate::Skipped { reason, .. }) = history.fates.get(number) {
+                bail!("row {number} was skipped, since {reason}: mend it before you cue it");
+            }
             Journal::cue(&folder, number)?;
             say(format!("Row {number} has its cue: {}", row.description))?;
             return Ok(ExitCode::SUCCESS);
