@@ -466,7 +466,7 @@ Most of the others fell in stretches in which a region was 6 to 16 s behind.
 Under `grind` and `hoard`, regions 4 and 5 stood for 21 and 19 s under the attackers' leaders, and so fell 23 and 32 s behind. In the siege of 16105, region 1 stood for 10 s under a liar.
 
 A replica started its wait for a leader afresh whenever its own server had been held up for over 300 ms (`Peers::note_lag`). Under load that wait is several seconds, so it never ended if hold-ups came more often.
-That is [L51](bugs/L51-a-silent-leader-among-mates-that-pause.md), since fixed, and it was staged on real processes. With each server stopped for 0.45 to 0.8 s at least once a second, a silent leader kept its region still for all 30 s, in 5 runs of 5.
+That is [L51](bugs/L51-a-silent-leader-among-mates-that-pause.md), since fixed for a silent leader, and it was staged on real processes. With each server stopped for 0.45 to 0.8 s at least once a second, a silent leader kept its region still for all 30 s, in 5 runs of 5.
 With stops of 0.25 s for as large a share of the time, it was replaced within 3 s, in both runs. That the four halts above had this cause is inferred, since servers do not log their hold-ups.
 
 **L3 in 16105.** Region 1 stayed 6 to 12 s behind for the rest of that siege, and each of the five commands was turned away there. Three applied 1 to 5 s too late.

@@ -151,7 +151,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L41](L41-refusals-in-turns.md): A leader had its mates refuse in turns, and each was overruled
 - [L42](L42-a-censor-that-fell-for-lateness.md): The drill of a censor passed without the check for censorship
 - [L50](L50-a-refusal-renewed-by-long-lists.md): A liar renewed an honest replica's refusal for good, with long lists
-- [L51](L51-a-silent-leader-among-mates-that-pause.md): A silent leader was never replaced while its mates paused again and again
+- [L51](L51-a-silent-leader-among-mates-that-pause.md): A silent leader was never replaced while its mates paused again and again (**fixed in part**)
 
 ## Clients, the gateway and the tools
 

@@ -343,6 +343,30 @@ fn a_silent_leader_is_given_up_on_though_our_server_pauses_again_and_again() {
     assert_eq!([1, 20].map(gives_up_after_pauses), [Some(6); 2]);
 }
 
+/// Whether `D` ever refuses a leader that takes 450 ms over each single tick, for a minute.
+fn refuses_a_slow_leader(pauses_at_each_height: bool) -> bool {
+    let mut story = Story::solo(D);
+    let (mut chain, pause) = (story.branch(HOME), std::time::Duration::from_millis(450));
+    (0..130).any(|_| {
+        story.now = story.now + pause;
+        let (now, block) = (story.now, chain.push(A, idle()));
+        if pauses_at_each_height {
+            story[D].peers.note_lag(now, pause);
+        }
+        story.measure(D, |_| (0, 0));
+        story.propose(A, proposal(0, &block), &block);
+        story.cast(&[A, B, C], precommit(0, &block));
+        story[D].took(Path::LeaderLate) > 0
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue L51")]
+fn a_slow_leader_is_refused_though_our_server_pauses_at_every_height() {
+    assert!(refuses_a_slow_leader(false));
+    assert!(refuses_a_slow_leader(true), "known issue L51: each pause excuses it");
+}
+
 #[test]
 fn a_leader_is_not_blamed_for_our_own_pause() {
     let mut story = Story::solo(D);
