@@ -469,9 +469,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W50](W50-a-test-pressed-a-button-too-soon.md): The demo's test could press a button that was about to be disabled
 - [W51](W51-a-doctoring-that-told-the-truth.md): One of the witness's falsifications was sometimes true
 - [W52](W52-no-contact-before-the-last-answer.md): A test of the map took "No contact" for the end of a gateway's answers
-- [W55](W55-a-drill-began-before-its-servers.md): On a slow disk a drill began before its servers did
-- [W57](W57-a-recording-of-two-blocks.md): A test left out the last block of a recording, and expected that to show
-- [W56](W56-tests-raced-their-own-start.md): Three tests started the clock before their disks were written
-- [W58](W58-a-test-needed-a-quick-disk.md): A test needed its servers to keep up with 1,000 ticks a second
 - [W53](W53-evacuation-started-late.md): The evacuation example failed when its disks took too long to make
+- [W54](W54-a-newcomer-with-no-folder.md): The witness crashed when it emptied the disk of a newcomer that had none yet
+- [W55](W55-a-drill-began-before-its-servers.md): On a slow disk a drill began before its servers did
+- [W56](W56-tests-raced-their-own-start.md): Three tests started the clock before their disks were written
+- [W57](W57-a-recording-of-two-blocks.md): A test left out the last block of a recording, and expected that to show
+- [W58](W58-a-test-needed-a-quick-disk.md): A test needed its servers to keep up with 1,000 ticks a second
 - [W59](W59-drills-held-each-other-up.md): The drills held each other up on a machine with many cores

@@ -149,7 +149,12 @@ def _has_caught_up(stage, server, stood):
 
 
 def give_an_empty_disk(stage, server):
-    _swap_disk(stage, server, "empty disk", lambda: shutil.rmtree(server.data))
+    def empty():
+        # A newcomer that is killed at once has yet to make its folder.
+        if server.data.exists():
+            shutil.rmtree(server.data)
+
+    _swap_disk(stage, server, "empty disk", empty)
 
 
 def empty_disk(stage, rng):
