@@ -3,10 +3,13 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 18 runs on `5ebdd91`: 12 of the witness and 6 of the outsider. The machine had 5 to 15 times as much work as cores, and its disk was saturated.
+The latest check had 29 runs on `9da38e9`: 20 of the witness, 4 of the witness of `b7cb232` and 5 of the outsider. The machine had up to five times as much work as cores.
+26 held, and [three](#the-missing-disks-of-seeds-66009-to-66011) broke off with no verdict, all by one error of the witness.
+
+The check before it had 18 runs on `5ebdd91`: 12 of the witness and 6 of the outsider. The machine had 5 to 15 times as much work as cores, and its disk was saturated.
 11 held, and [seven failed](#seven-failures-on-an-overloaded-machine). All seven were delays or halts. None showed lost data or a wrong answer.
 
-The check before it had 39 runs on the same commit: 20 of the witness, 14 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
+The one before that had 39 runs on `5ebdd91` too: 20 of the witness, 14 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
 37 held, [one](#the-early-ticks-of-seed-15103) broke promise 40, and [one](#the-unknown-outcome-of-seed-55012) reported promise 16 broken.
 
 Another had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
@@ -390,6 +393,35 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 5ebdd91 | outsider | 16104 | `--duration 180` | **did not finish**: one world was interrupted ([M137](bugs/M137-two-outages-count-as-one.md)). Another **broke P7 and G6**. See [below](#seven-failures-on-an-overloaded-machine) |
 | 5ebdd91 | outsider | 16105 | `--duration 180` | **broke P7** 806 times, about half by G163, and **L3** 5 times. Two lines were untried. See [below](#seven-failures-on-an-overloaded-machine) |
 | 5ebdd91 | outsider | 16106 | `--duration 180` | held |
+| 9da38e9 | witness | 66001 | `--seconds 180` | held, 9 rounds |
+| 9da38e9 | witness | 66002 | `--seconds 180` | held, 8 rounds |
+| 9da38e9 | witness | 66003 | `--seconds 180` | held, 12 rounds |
+| 9da38e9 | witness | 66004 | `--seconds 180` | held, 11 rounds |
+| 9da38e9 | witness | 66005 | `--seconds 180` | held, 8 rounds |
+| 9da38e9 | witness | 66006 | `--seconds 180` | held, 11 rounds |
+| 9da38e9 | witness | 66007 | `--seconds 180` | held, 10 rounds |
+| 9da38e9 | witness | 66008 | `--seconds 180` | held, 11 rounds |
+| 9da38e9 | witness | 66009 | `--seconds 180` | **no verdict**: the witness's error in round 8. See [below](#the-missing-disks-of-seeds-66009-to-66011) |
+| 9da38e9 | witness | 66010 | `--seconds 180` | **no verdict**: the witness's error in round 4. See [below](#the-missing-disks-of-seeds-66009-to-66011) |
+| 9da38e9 | witness | 66011 | `--seconds 180` | **no verdict**: the witness's error in round 2. See [below](#the-missing-disks-of-seeds-66009-to-66011) |
+| 9da38e9 | witness | 66012 | `--seconds 180` | held, 10 rounds |
+| 9da38e9 | witness | 66013 | `--seconds 180` | held, 9 rounds |
+| 9da38e9 | witness | 66014 | `--seconds 180` | held, 9 rounds |
+| 9da38e9 | witness | 66015 | `--seconds 180` | held, 9 rounds |
+| 9da38e9 | witness | 66016 | `--seconds 180` | held, 10 rounds |
+| 9da38e9 | witness | 66017 | `--seconds 180` | held, 8 rounds |
+| 9da38e9 | witness | 66018 | `--seconds 180` | held, 8 rounds |
+| 9da38e9 | witness | 66019 | `--seconds 180` | held, 11 rounds |
+| 9da38e9 | witness | 66020 | `--seconds 180` | held, 10 rounds |
+| 9da38e9 | the witness of b7cb232 | 16301 | `--seconds 180` | held, 15 rounds |
+| 9da38e9 | the witness of b7cb232 | 16302 | `--seconds 180` | held, 12 rounds |
+| 9da38e9 | the witness of b7cb232 | 16303 | `--seconds 180` | held, 11 rounds |
+| 9da38e9 | the witness of b7cb232 | 16304 | `--seconds 180` | held, 12 rounds |
+| 9da38e9 | outsider | 16201 | `--duration 180` | held |
+| 9da38e9 | outsider | 16202 | `--duration 180` | held |
+| 9da38e9 | outsider | 16203 | `--duration 180` | held |
+| 9da38e9 | outsider | 16204 | `--duration 180` | held |
+| 9da38e9 | outsider | 16205 | `--duration 180` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -492,6 +524,13 @@ The flood went through the other gateway, whose searches took a median of 1.3 s,
 
 **65007.** The groups were whole 37 s after a replacement and a resume, where the witness allows 20 s. The seats had passed after 6 s, and every region went on committing.
 The newcomer logged 393 slow writes and syncs in that time, with a median of 139 ms. It is inferred that it was still fetching its history: staged, that took 42 s with syncs of 140 ms, and 10 s without.
+
+## The missing disks of seeds 66009 to 66011
+
+In `lose_a_disk_in_an_amendment`, each of these seeds drew the newcomer to lose its disk, and no wait before it. So the witness killed a server that it had only just started, and that had not yet made its data folder.
+`give_an_empty_disk` then failed to delete that folder, and the run broke off. That is an error of the witness, which has not been mended. The self-test does not play this round.
+
+The records were checked as far as they go. Those of 66009 and 66010 drew no complaint. That of 66011 has promise 16 broken three times, by commands that were under way when the witness gave up and killed its gateways. No seed was run again.
 
 ## A run that a suspended machine spoilt
 
