@@ -658,8 +658,10 @@ Another 1,404 seeds, all with forks, showed R141 twice, which has been fixed sin
 
 ### Seeds that still fail
 
-The 72 seeds that this section named at `b7cb232` were run again, with fifteen that have failed since. Twenty-one of the 87 still fail, or need a larger link. None reports a breach of the audit.
-All twenty-one are [R30](bugs/R30-links-below-the-least.md). In each, an attacker hoards, bloats or frames, and an honest server's link is smaller than [a world needs](../docs/sizing.md#the-link).
+The 72 seeds that this section named at `b7cb232` were run again, with eighteen that have failed since. Twenty-four of the 90 still fail, or need a larger link. None reports a breach of the audit.
+One is [L52](bugs/L52-a-small-lateness-counted-twice.md): in 10096007187 an honest leader is deposed on a fast clock, though no link is limited.
+
+The other twenty-three are [R30](bugs/R30-links-below-the-least.md). In each, an attacker hoards, bloats or frames, and an honest server's link is smaller than [a world needs](../docs/sizing.md#the-link).
 Each passes with `--demanded-links`, which gives the links that are too small exactly the demanded size, and draws everything else as before.
 
 | seed | what happens | the small link, MB/s | demanded |
@@ -670,9 +672,11 @@ Each passes with `--demanded-links`, which gives the links that are too small ex
 | 1000000000434 | the same | 2.4 | 6.25 |
 | 1000086005001 | the same | 2.7 | 6.25 |
 | 1000089014039 | the same | 2.0 | 6.25 |
+| 1000095004005 | the same | 3.6, for two servers | 6.25 |
 | 1000080005007 | the same | 2.1 | 12.5 |
 | 1000085014017 | the same | 2.4 and 2.9 | 12.5 |
 | 1000000032701 | a replica stays behind | 2.2, for it and another server | 6.25 |
+| 1000096000004 | the same | 2.1 | 6.25 |
 | 1000000030581 | the same | 2.3 | 12.5 |
 | 2000000128934 | the same | 3.2 | 18.75 |
 | 7007673 | an honest leader is deposed | 2.1, its own | 6.25 |
@@ -686,7 +690,7 @@ Each passes with `--demanded-links`, which gives the links that are too small ex
 | 1000000007338 | a town's car waits at a border | 3.3, for two servers | 6.25 |
 | 1000080015037 | a read times out | 2.2 to 5.6, each for two servers | 6.25 |
 
-A replica stays behind, where the others get a larger link, if first copies fill less than three quarters of its link. In those three they fill 63 to 73%.
+A replica stays behind, where the others get a larger link, if first copies fill less than three quarters of its link. In those four they fill 63 to 73%.
 Which seeds with such links fail shifts with every change. 10001102352 (2.7 MB/s of 18.75) and 1000085010012 (3.6 of 6.25) lately failed and now pass, which is no fix. Both pass on the demanded links too, and so did 200 new towns.
 
 The other 66 pass, but a seed takes another course after any change, so that alone proves little. Where a seed's cause was found and fixed, the bug's file names a test that does not depend on a seed.

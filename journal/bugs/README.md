@@ -152,6 +152,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L42](L42-a-censor-that-fell-for-lateness.md): The drill of a censor passed without the check for censorship
 - [L50](L50-a-refusal-renewed-by-long-lists.md): A liar renewed an honest replica's refusal for good, with long lists
 - [L51](L51-a-silent-leader-among-mates-that-pause.md): A silent leader was never replaced while its mates paused again and again (**fixed in part**)
+- [L52](L52-a-small-lateness-counted-twice.md): A small, steady lateness counts twice, and an honest leader is deposed on a fast clock (**open**)
 
 ## Clients, the gateway and the tools
 

@@ -330,6 +330,16 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
     pass_on(AsDemanded, ON_SMALL_LINKS);
 }
 
+/// At ten times real time each block takes a checkpoint, so none is proposed ahead. They reach one
+/// mate some 12 ms late, which is within its allowance, but it counts that twice.
+#[test]
+#[should_panic(expected = "known issue L52")]
+fn no_honest_leader_is_deposed_for_being_a_little_late_with_every_block() {
+    let failure = simulate(10_096_007_187, AsDemanded).err().map(|it| it.to_string());
+    let failure = failure.unwrap_or_default();
+    assert!(!failure.contains("was deposed"), "known issue L52: {failure}");
+}
+
 /// An entity lives in a forked region and next door, where a command applies that the first rejects.
 #[test]
 fn a_command_that_only_a_forked_region_rejected_is_not_taken_for_lost() {
