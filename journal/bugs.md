@@ -640,7 +640,7 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 
 ### The latest sweeps
 
-New seeds of all six kinds were run while the last fixes were made. Sixteen of 132,300 did not pass, and each has a known cause, with a file in [`bugs/`](bugs/README.md).
+New seeds of all six kinds were run while the last fixes were made. Twenty of 155,300 did not pass, and each has a known cause, with a file in [`bugs/`](bugs/README.md).
 
 | commit | seeds | did not pass |
 | --- | --- | --- |
@@ -653,6 +653,8 @@ New seeds of all six kinds were run while the last fixes were made. Sixteen of 1
 | `f5dbbff` | 16,000 | one of R30 (92015059) |
 | `2069913` | 14,000 | one of R30 (1000093013037) |
 | `5ebdd91` | 18,000 | one of R30 (2000094000012) |
+| `ca21413` | 9,000 | one of R30 (1000095004005) |
+| `f027fd4` | 14,000 | L52 (10096007187), and two of R30 (1000096000004 and 1000096013012) |
 
 Another 1,404 seeds, all with forks, showed R141 twice, which has been fixed since.
 

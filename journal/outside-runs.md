@@ -528,9 +528,9 @@ The newcomer logged 393 slow writes and syncs in that time, with a median of 139
 ## The missing disks of seeds 66009 to 66011
 
 In `lose_a_disk_in_an_amendment`, each of these seeds drew the newcomer to lose its disk, and no wait before it. So the witness killed a server that it had only just started, and that had not yet made its data folder.
-`give_an_empty_disk` then failed to delete that folder, and the run broke off. That is an error of the witness, which has not been mended. The self-test does not play this round.
+`give_an_empty_disk` then failed to delete that folder, and the run broke off. That is an error of the witness, [W54](bugs/W54-a-newcomer-with-no-folder.md), since mended. The self-test does not play this round.
 
-The records were checked as far as they go. Those of 66009 and 66010 drew no complaint. That of 66011 has promise 16 broken three times, by commands that were under way when the witness gave up and killed its gateways. No seed was run again.
+The records were checked as far as they go. Those of 66009 and 66010 drew no complaint. That of 66011 has promise 16 broken three times, by commands that were under way when the witness gave up and killed its gateways. With the witness mended, the three seeds were run again on the same program, and held.
 
 ## A run that a suspended machine spoilt
 
