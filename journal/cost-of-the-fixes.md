@@ -34,6 +34,18 @@ In all 18 runs the audit held, and nothing was lost, unanswered or left open. Th
 The CPU time of all five together did not change. In `two-days`, whose clock is changed, commands took a tenth longer, as [G120](bugs/G120-born-past-a-pause.md) would lead one to expect. But so did those of `split`, beside it.
 In all 30 runs the audit held, and nothing was lost, unanswered or left open.
 
+## The last fixes
+
+`049760e` and `3e7be00` each ran three times, in the same way, with the first two scenarios side by side. The host was busy during one run of each. These are medians, before and after.
+
+| | cores | memory, MB | p99 handoff, ms | median command, ms |
+| --- | --- | --- | --- | --- |
+| `two-days` | 1.33, 1.32 | 433, 434 | 1,054, 1,055 | 49, 50 |
+| `blackout` | 1.27, 1.31 | 443, 444 | 4,359, 4,407 | 47, 47 |
+| `stampede` | 8.9, 9.0 | 3,304, 3,312 | 175, 151 | 55, 56 |
+
+No cost shows beyond the spread of the runs. All 18 passed, and nothing was lost, unanswered or left open.
+
 ## Under faults, up to format 7
 
 `b7cb232` and `f53ebba` each ran three times, in turn, on a 32-core machine with nothing else on it, without link-time optimisation. The host was busy during the first pair, so these are the other two.
