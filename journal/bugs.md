@@ -409,7 +409,7 @@ These bugs were found before `b7cb232`, and each entry describes the code of its
 - **Fix.** A server that votes again fetches the blocks and checkpoints of the last `keep_ticks` from its mates (`server/src/backfill.rs`), and until then
   says that it lacks them, not that they are gone. Starting from an old checkpoint instead would have needed no new messages, but two minutes of
   ticks to execute before it could vote.
-- **Tests.** `crates/server/tests/history.rs`.
+- **Tests.** `crates/server/tests/servers/history.rs`.
 
 ## An agency could make its commands collide in the pool's table
 

@@ -43,7 +43,7 @@ again, in their old places, and the CRC in each commit says which are lost. (It 
 
 Once segments are recycled this saves no bytes. Each sync for a prevote is then still some 12 KB shorter.
 
-`server/tests/lost_events.rs` starts a server on what a power loss could leave after each operation on its disk, and asks it for every block. The store's older tests
+`server/tests/servers/lost_events.rs` starts a server on what a power loss could leave after each operation on its disk, and asks it for every block. The store's older tests
 make up their blocks, which nothing can execute, so most of them run with the events in the log.
 
 ## Events that cannot be made again

@@ -55,7 +55,7 @@ In a world of 24 regions on imitated links, with every link cut to 2 Mbit/s for 
 
 ## How much to allow for queues
 
-`server/tests/overload.rs` starves two servers of four, and demands no change of leader. The first design failed it. We ran it with several streams of dice, so as not to
+`server/tests/servers/overload.rs` starves two servers of four, and demands no change of leader. The first design failed it. We ran it with several streams of dice, so as not to
 fit one seed. We also ran the test of how late a liar can be among overloaded mates, which gave 340 and 740 ms before.
 
 | delays in the allowance | in the credit | repaid by a good block | the delay fades by | runs without a change | a liar can be late by, ms |

@@ -44,7 +44,7 @@ All runs are single, on imitated links on one heavily loaded machine, in an opti
    Freezing the rate after a rest was worse: 13 and 17 for the first two. Letting the brake also speed a flow up gave 8, 10 and 35, and a lower gain 7, 9 and 32.
 4. **A payer in debt kept the server awake.** It was served as soon as it could pay for anything, which is at every step. The simulator's seeds 31, 310 and 1080119 failed as spinning. It now waits until it can pay for a whole turn.
 5. **A limit in bytes cannot be a price in time.** To save a bucket, we priced a download's bytes so that the share of CPU came to 10 MB/s. But then the burst was one chunk, and an honest download of three
-   waited (`server/tests/downloads.rs`). The second bucket stays.
+   waited (`server/tests/servers/downloads.rs`). The second bucket stays.
 6. **Requests that were filed were refused too late** for the simulator to see the forgeries `WantLength` and `SenderIsMate` refused. A stranger's request is now refused when it is read, and an urgent one is answered then.
 
 ## Figures

@@ -37,7 +37,7 @@ The data folder has one more small file, written at each start, and the log has 
 
 ## Tests
 
-All of `crates/server/tests/rollbacks.rs`, `a_replica_waits_a_moment_for_the_mates_that_have_not_answered` and `moving_every_server_to_a_new_volume_at_once`.
+All of `crates/server/tests/servers/rollbacks.rs`, `a_replica_waits_a_moment_for_the_mates_that_have_not_answered` and `moving_every_server_to_a_new_volume_at_once`.
 `a_liar_and_an_old_disk_that_no_mate_knows_of_do_not_fork_the_chain` is expected to fail.
 
 **Attacked.** The argument stands: witnesses outside the group are more seats by another name, and a world of four servers has none, while waiting for every mate or for an operator halts the second run.

@@ -5,7 +5,7 @@
 //!
 //! A server that finds its disk slow hands the sync to another thread, and meanwhile sends what is
 //! on disk already. Here we can then see only that the sync comes before the next write. That the
-//! new votes wait for it is shown in `server/tests/slow_disks.rs`.
+//! new votes wait for it is shown in `server/tests/servers/slow_disks.rs`.
 
 use std::{collections::BTreeMap, env, fs, process::Command};
 

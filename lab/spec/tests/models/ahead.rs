@@ -1,9 +1,9 @@
 //! Two heights in flight cost no safety and halt nothing, and each rule is needed for that.
 
-mod search;
-
 use baton_spec::ahead::*;
 use stateright::{Checker, Model};
+
+use crate::search;
 
 const fn group(rounds: &'static [u8], wipe: bool) -> Ahead {
     Ahead { rounds, wipe, reserves: 1, flaw: None }

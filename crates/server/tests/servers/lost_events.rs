@@ -1,8 +1,6 @@
 //! Events are written a while after their blocks. Whenever the power fails, a server that starts
 //! alone must have the events of every block that it has.
 
-mod cached;
-
 use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{testing::Fixture, *};
@@ -11,7 +9,8 @@ use baton_server::{
     Disk, Machine, Node,
     testing::{self, CachedDisk, Sent, TestNet},
 };
-use cached::{Servers, new_disk};
+
+use crate::cached::{Servers, new_disk};
 
 const SECOND: Duration = Duration::from_secs(1);
 const REGION: RegionId = RegionId(0);
@@ -21,7 +20,7 @@ const CLIENT: Link = Link::Client { agency: AgencyId(0), connection: 0 };
 
 impl Servers {
     /// Its walkers turn so often that every block has events of its own.
-    fn new() -> Self {
+    fn with_walkers() -> Self {
         let walkers = |_, bounds: Rect| {
             let still = Entity::still(Kind::Person, AgencyId(0), bounds.min);
             let walker = Entity { speed: 1_000, plan: Plan::Wander { turn_ticks: 2 }, ..still };
@@ -77,7 +76,7 @@ fn event_files(disk: &CachedDisk) -> Vec<Vec<u8>> {
 
 #[test]
 fn no_power_loss_loses_events_and_nor_does_another_during_the_start() {
-    let mut group = Servers::new();
+    let mut group = Servers::with_walkers();
     group.testnet.run_for(8 * SECOND, |_, _, _| {});
     let disk = group.disks[WATCHED.index()].clone();
     disk.take_crashes();
@@ -95,7 +94,7 @@ fn no_power_loss_loses_events_and_nor_does_another_during_the_start() {
 
 #[test]
 fn a_file_of_events_goes_with_its_segment() {
-    let mut group = Servers::new();
+    let mut group = Servers::with_walkers();
     let disk = group.disks[WATCHED.index()].clone();
     disk.write_at("events-00009999", 0, b"of a segment that is gone").unwrap();
     group.testnet.machines[WATCHED.index()] =
@@ -109,7 +108,7 @@ fn a_file_of_events_goes_with_its_segment() {
 
 #[test]
 fn a_replaced_disk_keeps_events_beside_its_log_once_it_has_a_checkpoint_of_its_own() {
-    let mut group = Servers::new();
+    let mut group = Servers::with_walkers();
     group.testnet.run_for(8 * SECOND, |_, _, _| {});
     let blank = Arc::new(CachedDisk::default());
     group.testnet.machines[WATCHED.index()] =
@@ -127,7 +126,7 @@ fn a_replaced_disk_keeps_events_beside_its_log_once_it_has_a_checkpoint_of_its_o
 #[test]
 fn events_that_no_replay_can_make_again_come_from_mates() {
     for has_damaged_log in [false, true] {
-        let mut group = Servers::new();
+        let mut group = Servers::with_walkers();
         group.testnet.run_for(8 * SECOND, |_, _, _| {});
         let disk = group.disks[WATCHED.index()].after_power_loss();
         let names = disk.list().unwrap();

@@ -1,9 +1,9 @@
 //! H1-H6 give each entity one owner at every tick, and each rule is needed for that.
 
-mod search;
-
 use baton_spec::handoff::{Flaw, Handoff, ONE_OWNER};
 use stateright::{Checker, Model};
+
+use crate::search;
 
 const ONE_ENTITY: Handoff =
     Handoff { entities: 1, ticks: 6, open_releases: 2, open_ticks: 3, flaw: None };

@@ -1,9 +1,9 @@
 //! A seat changes hands safely with a liar, a laggard and a lost disk, and each rule is needed.
 
-mod search;
-
 use baton_spec::reseat::*;
 use stateright::{Checker, Model};
+
+use crate::search;
 
 const fn group(rounds: &'static [u8], wipes: u8, leak: Leak) -> Reseat {
     Reseat { rounds, wipes, leak, flaw: None }

@@ -1,9 +1,9 @@
 //! Restarts, wipes and exposed rollbacks cost none of the f faults, and each rule is needed for that.
 
-mod search;
-
 use baton_spec::rejoin::*;
 use stateright::{Checker, Model};
+
+use crate::search;
 
 const fn group(rounds: &'static [u8], wipes: u8, rollbacks: u8) -> Rejoin {
     Rejoin { rounds, wipes, rollbacks, flaw: None }

@@ -1,7 +1,5 @@
 //! Whole servers with several regions, on disks that know what has been synced.
 
-mod cached;
-
 use std::{collections::BTreeSet, time::Duration};
 
 use baton_group::{Envelope, LogRecord, Message, Path};
@@ -10,7 +8,8 @@ use baton_server::{
     PeerFrame,
     testing::{self, CachedDisk},
 };
-use cached::Servers;
+
+use crate::cached::Servers;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HALTED: RegionId = RegionId(1);

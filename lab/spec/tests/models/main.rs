@@ -1,0 +1,7 @@
+//! Each model is searched whole, and again with each of its rules left out.
+
+mod ahead;
+mod handoff;
+mod rejoin;
+mod reseat;
+mod search;
