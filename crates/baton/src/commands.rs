@@ -21,6 +21,7 @@ mod snapshot;
 mod status;
 mod trust_disk;
 mod up;
+mod upgrade;
 mod watch;
 mod whereabouts;
 
@@ -55,6 +56,7 @@ pub enum Command {
     InitDisks(init_disks::InitDisks),
     TrustDisk(trust_disk::TrustDisk),
     Amend(amend::Amend),
+    Upgrade(upgrade::Upgrade),
 }
 
 impl Command {
@@ -93,6 +95,7 @@ impl Command {
             Self::InitDisks(command) => command.run(),
             Self::TrustDisk(command) => command.run(),
             Self::Amend(command) => command.run(),
+            Self::Upgrade(command) => command.run(),
         }
     }
 }

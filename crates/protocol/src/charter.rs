@@ -13,6 +13,7 @@ pub const START_UNIX_MS_MAX: u64 = 1 << 48;
 /// A world as written down, not yet checked.
 #[derive(Clone, Debug, PartialEq, BorshSerialize)]
 pub struct Charter {
+    /// The format in which the world was made. The world's id hashes it, so an upgrade leaves it.
     pub format: Format,
     pub name: String,
     /// When it was made. This only gives two worlds of the same members and map different ids.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use baton_protocol::{AnotherFormat, Hash, PublicKey, RegionId, ServerId};
+use baton_protocol::{AnotherFormat, Format, Hash, PublicKey, RegionId, ServerId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
@@ -12,6 +12,10 @@ pub enum ServerError {
     AnotherWorld(Hash),
     #[error("the data folder was left as it is, because {0}")]
     AnotherFormat(AnotherFormat),
+    #[error(
+        "the data folder has format {0}, and was left as it is: stop the world's servers, and run `baton upgrade` on its folder"
+    )]
+    NotUpgraded(Format),
     #[error("the data folder belongs to server {0}")]
     AnotherServer(ServerId),
     #[error("the log was written by a version of Baton that this one cannot read")]

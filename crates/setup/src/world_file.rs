@@ -77,7 +77,7 @@ pub fn read_world(path: &Path) -> Result<World, FileError> {
 
 pub fn parse_world(file: &TomlFile) -> Result<World, FileError> {
     let format = file.parse::<WrittenFormat>()?.format.unwrap_or(Format(1));
-    FORMAT.require_same(format).map_err(|error| file.error_at("format", error))?;
+    format.require_readable().map_err(|error| file.error_at("format", error))?;
     let charter = file.parse::<Written>()?.into_charter();
     charter.and_then(World::new).map_err(|error| file.error_at(&error.key, error.problem))
 }

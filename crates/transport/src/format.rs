@@ -4,7 +4,7 @@
 //! listener reads the dialler's format from the hello, and writes its own after the alert. Neither
 //! is authenticated: they only word the complaint about a connection that has failed already.
 
-use baton_protocol::{AnotherFormat, Format, World};
+use baton_protocol::{AnotherFormat, FORMAT, Format, World};
 use rustls::{AlertDescription, Connection, Error, server::Acceptor};
 
 const PROTOCOL_PREFIX: &str = "baton/";
@@ -13,7 +13,7 @@ const NOTE: &[u8] = b"baton format";
 
 /// The name of the application protocol (ALPN).
 pub fn protocol(world: &World) -> Vec<u8> {
-    format!("{PROTOCOL_PREFIX}{}/{}", world.edition().format(), world.id()).into_bytes()
+    format!("{PROTOCOL_PREFIX}{FORMAT}/{}", world.id()).into_bytes()
 }
 
 /// What to send when `error` has ended a session, so that the other operator learns what is wrong.

@@ -13,6 +13,8 @@ use crate::Coverage;
 
 /// The first line is this, the format and a newline, in every format.
 const MAGIC: &[u8] = b"baton recording ";
+// A recorder that goes on with an older recording writes its own first line over the old one.
+const _: () = assert!(OLDEST_FORMAT.0.ilog10() == FORMAT.0.ilog10());
 /// A frame's length and CRC.
 const HEAD_BYTES: u64 = 12;
 pub const BUFFER_BYTES: usize = 1 << 20;
@@ -31,17 +33,26 @@ pub struct Preamble {
 
 impl Preamble {
     /// With the first line.
-    pub fn to_bytes(self, format: Format) -> io::Result<Vec<u8>> {
+    pub fn to_bytes(self) -> io::Result<Vec<u8>> {
         let mut bytes = MAGIC.to_vec();
-        writeln!(bytes, "{format}")?;
-        write_frame(&mut bytes, &encode(&self))?;
+        writeln!(bytes, "{FORMAT}")?;
+        write_salted(&mut bytes, &encode(&self), salt(FORMAT))?;
         Ok(bytes)
     }
 }
 
+/// Goes into the preamble's CRC, so that a damaged first line cannot name another format that we read.
+fn salt(format: Format) -> u32 {
+    (format.0 - OLDEST_FORMAT.0).into()
+}
+
 /// Returns how many bytes it has written.
 pub fn write_frame(file: &mut impl Write, bytes: &[u8]) -> io::Result<u64> {
-    borsh::to_writer(&mut *file, &(bytes.len() as u64, crc32fast::hash(bytes)))?;
+    write_salted(file, bytes, 0)
+}
+
+fn write_salted(file: &mut impl Write, bytes: &[u8], salt: u32) -> io::Result<u64> {
+    borsh::to_writer(&mut *file, &(bytes.len() as u64, crc32fast::hash(bytes) ^ salt))?;
     file.write_all(bytes)?;
     Ok(HEAD_BYTES + bytes.len() as u64)
 }
@@ -71,8 +82,14 @@ impl Frames {
         Ok(())
     }
 
-    /// Reads the file's first line.
-    pub fn read_format(&mut self) -> Result<Format, RecordingProblem> {
+    /// Reads the file's first line and its first frame.
+    pub fn read_preamble(&mut self) -> Result<Preamble, RecordingProblem> {
+        let format = self.read_format()?;
+        format.require_readable()?;
+        self.read_salted(salt(format))?.ok_or(RecordingProblem::NotARecording)
+    }
+
+    fn read_format(&mut self) -> Result<Format, RecordingProblem> {
         if self.read_bytes(MAGIC.len() as u64)? != MAGIC {
             return Err(RecordingProblem::NotARecording);
         }
@@ -88,9 +105,17 @@ impl Frames {
 
     /// `None` for the last frame.
     pub fn read<T: BorshDeserialize>(&mut self) -> Result<Option<T>, RecordingProblem> {
+        self.read_salted(0)
+    }
+
+    fn read_salted<T: BorshDeserialize>(
+        &mut self,
+        salt: u32,
+    ) -> Result<Option<T>, RecordingProblem> {
         let head = self.read_bytes(HEAD_BYTES)?;
         let damaged = RecordingProblem::Damaged(self.entries_read);
         let Ok((length, sum)) = decode::<(u64, u32)>(&head) else { return Err(damaged) };
+        let sum = sum ^ salt;
         if length > self.file.limit() && !self.is_part_of::<T>(sum) {
             return Err(damaged);
         }

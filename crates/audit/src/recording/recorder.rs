@@ -24,7 +24,6 @@ pub struct Recorder {
     path: PathBuf,
     file: BufWriter<File>,
     scratch: Vec<u8>,
-    format: Format,
     genesis: Tick,
     /// As it will be after the next sync.
     preamble: Preamble,
@@ -45,7 +44,7 @@ impl Recorder {
             let (file, unfinished) = builder.tempfile_in(dir)?.into_parts();
             let mut file = locked(file)?;
             let preamble = Preamble { world: world.id(), coverage, synced: 0, bookmark: 0 };
-            file.write_all(&preamble.to_bytes(world.edition().format())?)?;
+            file.write_all(&preamble.to_bytes()?)?;
             let preamble = Preamble { synced: file.stream_position()?, ..preamble };
             let recorder = Self::begin(world, &path, file, preamble, Spans::new())?;
             unfinished.persist_noclobber(&path).map_err(io::Error::from)?;
@@ -59,6 +58,9 @@ impl Recorder {
 
     /// Opens a passive recording to add to it, whether it was finished or cut short. Whatever
     /// follows its last whole entry is dropped.
+    ///
+    /// The entries of an older format stay as they are. The first line names our format before any
+    /// is added, so that an older Baton refuses the file, and does not take new entries for damage.
     pub fn resume(world: &World, dir: &Path) -> Result<(Self, Spans), RecordingError> {
         let path = dir.join(ENTRIES_FILE);
         let mut file = at(&path, || locked(File::options().read(true).write(true).open(&path)?))?;
@@ -98,7 +100,6 @@ impl Recorder {
             path: path.into(),
             file: BufWriter::with_capacity(BUFFER_BYTES, file),
             scratch: Vec::new(),
-            format: world.edition().format(),
             genesis: world.first_tick(),
             preamble,
             spans,
@@ -145,7 +146,7 @@ impl Recorder {
         self.file.flush()?;
         let file = self.file.get_ref();
         file.sync_all()?;
-        file.write_all_at(&self.preamble.to_bytes(self.format)?, 0)?;
+        file.write_all_at(&self.preamble.to_bytes()?, 0)?;
         file.sync_data()
     }
 

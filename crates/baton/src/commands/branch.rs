@@ -83,6 +83,7 @@ impl Branch {
         let retired = members.server_ids().filter(|it| members.is_retired(*it)).collect();
         let mut charter = parent.charter_with(members);
         charter.parent = Some(Parent { world: parent.id(), tick, retired });
+        charter.format = FORMAT;
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
         let (enrolled, mut has_new_keys) = (parent_folder.enrolled()?, false);

@@ -11,11 +11,7 @@ fn require(holds: bool, key: impl ToString, problem: impl ToString) -> Result<()
 }
 
 pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
-    require(
-        charter.format == FORMAT,
-        "format",
-        AnotherFormat { theirs: charter.format, ours: FORMAT },
-    )?;
+    charter.format.require_readable().or_else(|problem| require(false, "format", problem))?;
     require((1..=1_000).contains(&charter.tick_hz), "tick_hz", "must be from 1 to 1000")?;
     require((1..=F_MAX).contains(&charter.f), "f", format_args!("must be from 1 to {F_MAX}"))?;
     let starts_in_time = charter.start_unix_ms < Some(START_UNIX_MS_MAX);

@@ -26,21 +26,37 @@ pub(crate) fn server_with(world: &World, key: &SecretKey) -> Result<ServerId, Se
 /// Refuses a disk of another format, world or server. If the identity file is missing or damaged,
 /// it writes ours.
 pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), ServerError> {
+    match disk_format(disk, world, me)? {
+        None => Ok(mark_format(disk, world, me)?),
+        Some(FORMAT) => Ok(()),
+        Some(older) => Err(ServerError::NotUpgraded(older)),
+    }
+}
+
+/// The format that a disk is marked with, or `None` if its identity file is missing or damaged.
+/// Refuses a disk of another world or server, or of a format that we cannot read.
+pub fn disk_format(
+    disk: &dyn Disk,
+    world: &World,
+    me: ServerId,
+) -> Result<Option<Format>, ServerError> {
     let bytes = read_if_there(disk, IDENTITY, 0, 1 << 10)?;
-    let ours = world.edition().format();
-    let Some((id, server, format)) = read_mark(&bytes) else {
-        let mark = encode(&(world.id(), me, ours));
-        let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
-        return Ok(write_whole(disk, IDENTITY, parts.into_iter(), &mut || {})?);
-    };
-    ours.require_same(format).map_err(ServerError::AnotherFormat)?;
+    let Some((id, server, format)) = read_mark(&bytes) else { return Ok(None) };
+    format.require_readable().map_err(ServerError::AnotherFormat)?;
     if id != world.id() {
         return Err(ServerError::AnotherWorld(id));
     }
     if server != me {
         return Err(ServerError::AnotherServer(server));
     }
-    Ok(())
+    Ok(Some(format))
+}
+
+/// Marks a disk with our format, in one step. No older Baton opens it afterwards.
+pub fn mark_format(disk: &dyn Disk, world: &World, me: ServerId) -> io::Result<()> {
+    let mark = encode(&(world.id(), me, FORMAT));
+    let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
+    write_whole(disk, IDENTITY, parts.into_iter(), &mut || {})
 }
 
 /// Parses the identity file. That begins with the world, the server and the format, and ends with a

@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, mem, time::Duration};
 
-use baton_protocol::{CLIENT_FRAME_BYTES_MAX, Link, Moment, Party, ServerId};
+use baton_protocol::{CLIENT_FRAME_BYTES_MAX, FORMAT, Link, Moment, Party, ServerId};
 use mio::{Interest, Token};
 
 use super::{Endpoint, LISTENER, WAKER, line_up};
@@ -176,7 +176,7 @@ impl Endpoint {
     fn take_in(&mut self, token: Token, mut wire: &[u8]) -> Result<(), Ending> {
         let mut connection = self.connections.get_mut(&token).expect("it was just read");
         while !wire.is_empty() {
-            let spoke = connection.decrypt(&mut wire, self.world.edition().format())?;
+            let spoke = connection.decrypt(&mut wire, FORMAT)?;
             let proven = match connection.phase {
                 Phase::Stranger { .. } => !connection.session.is_handshaking(),
                 Phase::Dialled { .. } => spoke,

@@ -59,7 +59,7 @@ fn ask_status(
         .with_custom_certificate_verifier(Arc::new(Anyone))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
     config.alpn_protocols =
-        vec![format!("baton/{}/{}", world.edition().format(), world.id()).into_bytes()];
+        vec![format!("baton/{}/{}", baton_protocol::FORMAT, world.id()).into_bytes()];
 
     let socket = TcpStream::connect(&world.edition().server(server).address)?;
     socket.set_read_timeout(Some(Duration::from_millis(500)))?;

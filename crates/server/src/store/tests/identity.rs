@@ -101,3 +101,22 @@ fn a_disk_of_another_format_is_refused_with_both_numbers_and_left_as_it_is() {
         assert!(*rig.disk.cache.files() == before);
     }
 }
+
+#[test]
+fn an_older_disk_is_refused_until_it_is_marked_with_our_format() {
+    let mut rig = Rig::new();
+    rig.run(3, &[WEST]);
+    let fixture = rig.fixture.clone();
+    let Fixture { world, server_keys, .. } = &*fixture;
+    let mark = encode(&(world.id(), ServerId(0), OLDEST_FORMAT));
+    let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
+    files::write_whole(&*rig.disk, "identity", parts.into_iter(), &mut || {}).unwrap();
+
+    let before = rig.disk.cache.files().clone();
+    let error = Store::open(world.clone(), &server_keys[0], rig.disk.clone(), SEGMENT).err();
+    assert!(error.unwrap().to_string().contains("`baton upgrade`"));
+    assert!(*rig.disk.cache.files() == before);
+
+    mark_format(&*rig.disk, world, ServerId(0)).unwrap();
+    assert_eq!(rig.after_power_loss().store.fence(WEST), Fence::Above(Height(0)));
+}
