@@ -1,0 +1,179 @@
+"""A world that a release has stored, unpacked and driven through the command line.
+
+Its addresses are part of its id, so it runs in a network namespace of its own.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import tarfile
+import time
+from pathlib import Path
+
+from conftest import BATON, PATIENCE_S, lacking, need
+
+STORED = Path(__file__).with_name("stored")
+
+
+def until(attempt):
+    """Repeats an attempt until none of its assertions fails."""
+    end = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return attempt()
+        except AssertionError:
+            if time.monotonic() > end:
+                raise
+            time.sleep(0.1)
+
+
+def pick(value, keys):
+    return {key: value.get(key) for key in keys.split()}
+
+
+@contextlib.contextmanager
+def own_network():
+    """Yields the words that make a command run where only a fresh loopback device exists."""
+    script = f"{need('ip')} link set lo up && echo up && read end"
+    command = [need("unshare"), "--map-root-user", "--net", "sh", "-c", script]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not holder.stdout.readline():
+            lacking("a network namespace cannot be made")
+        target = f"--target={holder.pid}"
+        yield [need("nsenter"), target, "--user", "--net", "--preserve-credentials"]
+
+
+@contextlib.contextmanager
+def unpacked(case, into):
+    """Yields the world of `stored/CASE.tar.xz`, and stops and deletes it afterwards."""
+    expected = json.loads((STORED / f"{case}.json").read_text())
+    with tarfile.open(STORED / f"{case}.tar.xz") as tar:
+        tar.extraction_filter = getattr(tarfile, "tar_filter", None)
+        tar.extractall(into)
+    with own_network() as network:
+        world = StoredWorld(into / "world", expected, network)
+        try:
+            yield world
+        finally:
+            for child in reversed(world.children):
+                world.stop(child)
+            # Hundreds of megabytes, which pytest would keep for three runs. The logs stay.
+            for data in list(into.glob("*/data")):
+                shutil.rmtree(data)
+
+
+class StoredWorld:
+    """`expected` is what the release said of the world before it was stored."""
+
+    def __init__(self, folder, expected, network):
+        self.folder, self.expected, self.network = folder, expected, network
+        self.recording, self.events = folder / "recording", folder / "events.csv"
+        self.scratch = folder.parent / "scratch"
+        self.scratch.mkdir()
+        self.env = {k: v for k, v in os.environ.items() if not k.startswith("BATON_")}
+        self.env.update(BATON_WORLD=str(folder), BATON_TIMEOUT=str(PATIENCE_S))
+        self.children = []
+
+    def call(self, *args, under=()):
+        command = [*self.network, *under, BATON, *map(str, args)]
+        return subprocess.run(
+            command, env=self.env, capture_output=True, text=True, timeout=3 * PATIENCE_S
+        )
+
+    def run(self, *args):
+        done = self.call(*args)
+        assert done.returncode == 0, f"`baton {args[0]}`: {done.stderr or done.stdout}"
+        return done.stdout
+
+    def json(self, *args):
+        return json.loads(self.run(*args, "--json").splitlines()[-1])
+
+    def start(self, *args):
+        with (self.scratch / f"{args[0]}-{len(self.children)}.log").open("w") as log:
+            child = subprocess.Popen(
+                [*self.network, BATON, *map(str, args)], env=self.env, stdout=log, stderr=log
+            )
+        child.log = Path(log.name)
+        self.children.append(child)
+        return child
+
+    @staticmethod
+    def stop(child):
+        child.terminate()
+        try:
+            child.wait(PATIENCE_S)
+        except subprocess.TimeoutExpired:
+            child.kill()
+        return child.wait()
+
+    def send(self, agency, *command):
+        return self.json("send", "--agency", agency, *command)["entity"]
+
+    # The readers below give what `expected` holds.
+
+    def description(self):
+        found = self.json("check", self.folder)
+        agencies = [
+            pick(a, "name key servers seats steward_of entities_max") for a in found["agencies"]
+        ]
+        parent = found["parent"] and pick(found["parent"], "tick")
+        return pick(found, "name tick_hz f regions size_m") | {
+            "parent": parent,
+            "agencies": agencies,
+        }
+
+    def clock(self):
+        return pick(self.json("clock"), "state tick exercise_s speed signers")
+
+    def snapshot(self, *args):
+        found = self.json("snapshot", *args)
+        fields = "id agency kind region at_m speed_mps attributes hops status vehicle"
+        entities = sorted((pick(e, fields) for e in found["entities"]), key=lambda e: e["id"])
+        for entity in entities:
+            entity["riders"] = [e["id"] for e in entities if e["vehicle"] == entity["id"]]
+        return found["tick"], entities
+
+    def audit(self):
+        found = self.json("audit", self.recording, "--world", self.folder)
+        fields = "ok violations coverage cut_short start_tick ticks_checked"
+        fields += " entities handoffs commands reused_ids evidence"
+        return pick(found, fields)
+
+    def custody(self, entity):
+        def plain(value):
+            if isinstance(value, dict) and "header" in value:
+                return pick(value, "region tick")
+            return value
+
+        found = self.json("custody", entity, self.recording)
+        owners = [{key: plain(value) for key, value in owner.items()} for owner in found["owners"]]
+        return pick(found, "id kind agency") | {"owners": owners}
+
+    def export(self, every):
+        file = self.scratch / "export.geojson"
+        self.run("export", self.recording, file, "--every", every)
+        columns = ["tick", "time", "exercise_s", "entity", "kind", "agency", "region", "x_m", "y_m"]
+        columns += ["hops", "status", "aboard", "attributes"]
+        features = json.loads(file.read_text())["features"]
+        rows = [
+            [f["properties"][c] for c in columns] + f["geometry"]["coordinates"] for f in features
+        ]
+        return {"every": every, "columns": [*columns, "lon", "lat"], "rows": rows}
+
+    def branches_at(self):
+        again = self.json(
+            "branch",
+            self.recording,
+            self.scratch / "again",
+            "--world",
+            self.folder,
+            "--name",
+            "again",
+        )
+        return again["parent"]["tick"]
+
+    def injects(self):
+        rows = self.json("inject", self.events, "--report")["rows"]
+        return [pick(row, "number state tick entity exercise_time wall_time") for row in rows]
