@@ -9,6 +9,9 @@ scrape_configs:
   - job_name: baton-server
     static_configs: [{ targets: ["127.0.0.1:9400"] }]
   - job_name: baton-gateway
-    # A copy of the gateway's view.token, beside this file, that only Prometheus can read.
+    # Copies of the gateway's certificate.pem and view.token, beside this file. Only Prometheus may
+    # be able to read the token.
+    scheme: https
+    tls_config: { ca_file: baton-certificate.pem }
     authorization: { credentials_file: baton-view.token }
     static_configs: [{ targets: ["127.0.0.1:8400"] }]

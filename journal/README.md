@@ -62,6 +62,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [window](window.md): one window in the client, sized by how long its lists wait, and repeats that cost no budget.
 - [gateway](gateway.md): the gateway shows its regions at one tick, and waits half a second for one that stops.
 - [tokens](tokens.md): the gateway always needs a token, with separate ones to view, command and control.
+- [gateway-tls](gateway-tls.md): the gateway takes a lasting token only over TLS, with a certificate of its own, and its map is built in.
 - [countersigning](countersigning.md): drafts of the clock wait on the servers for other agencies' gateways, which sign only what a button could ask.
 - [branches](branches.md): a branch is a new world whose ticks count on from its parent's, and open handoffs are taken back.
 - [injects-and-loads](injects-and-loads.md): signed loads go into genesis, and an inject is written down before it is sent.

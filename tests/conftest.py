@@ -14,6 +14,7 @@ import random
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -29,6 +30,7 @@ ROOT = Path(__file__).resolve().parent.parent
 BATON = os.environ.get("BATON") or str(ROOT / "target" / "debug" / "baton")
 BATON_LAB = str(Path(shutil.which(BATON) or BATON).with_name("baton-lab"))
 MAP = ROOT / "web" / "dist"
+IN_SOFTWARE = ["--use-angle=swiftshader", "--enable-unsafe-swiftshader"]
 # Long, because it bounds only how long a failing test takes.
 PATIENCE_S = 60
 
@@ -40,6 +42,7 @@ def own_state_folder(tmp_path_factory: pytest.TempPathFactory) -> None:
     """Gateways link to their tokens from here, and not from the home of whoever runs the tests."""
     os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
     os.environ.pop("BATON_TOKEN", None)
+    os.environ.pop("BATON_CA_FILE", None)
 
 
 def eventually(check: Callable[[], T | None], what: str) -> T:
@@ -66,7 +69,7 @@ class Process:
     """A `baton` command that runs until it is stopped, and never outlives the tests."""
 
     def __init__(self, log: Path, *arguments: object) -> None:
-        self.log = log
+        self.log, self.said = log, ""
         with log.open("a") as errors:
             self.child = subprocess.Popen(
                 [BATON, *map(str, arguments), "--until-end-of-input"],
@@ -80,6 +83,7 @@ class Process:
         assert self.child.stdout
         line = self.child.stdout.readline()
         assert line, f"it did not start: {self.log.read_text()}"
+        self.said += line
         return line.strip()
 
     def pause(self) -> None:
@@ -105,6 +109,18 @@ class Gateway(Process):
             host, _, port = self.line().split()[-1].partition(":")
             self.cot = (host, int(port))
         self.tokens = Path(self.line().removeprefix("its tokens are in "))
+        self.certificate = self.tokens / "certificate.pem"
+        while not (last := self.line()).startswith("the live map: "):
+            pass
+        links = Path(last.removeprefix("the live map: its links are in ")).read_text()
+        self.printed_links = dict(map(str.split, links.splitlines()))
+
+    def connect(self, timeout: float = PATIENCE_S) -> ssl.SSLSocket:
+        plain = socket.create_connection(self.address.split(":"), timeout)
+        return self.trust().wrap_socket(plain, server_hostname="127.0.0.1")
+
+    def trust(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cafile=self.certificate)
 
     def token(self, role: str) -> str:
         return (self.tokens / f"{role}.token").read_text().strip()
@@ -122,7 +138,9 @@ class Gateway(Process):
         token = self.token("view" if body is None else "command")
         headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
         request = urllib.request.Request(self.url + path, data, headers)
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        direct = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.trust())
+        )
         return direct.open(request, timeout=PATIENCE_S)
 
     def json(self, path: str, body: object = None) -> Any:
@@ -222,14 +240,16 @@ def gateway(world: World) -> Gateway:
 
 @pytest.fixture
 def page() -> Iterator[Page]:
-    """A tab in headless Chromium, which draws in software. An error on the page fails the test."""
+    """A tab in headless Chromium, which draws in software. An error on the page fails the test.
+
+    It takes any certificate, as if each had been imported. `page.context.browser` gives others.
+    """
     if not (MAP / "index.html").exists():
         lacking("the map is not built: run `make web`")
     browser = need(os.environ.get("CHROMIUM", "chromium"))
     with sync_playwright() as playwright:
-        in_software = ["--use-angle=swiftshader", "--enable-unsafe-swiftshader"]
-        chromium = playwright.chromium.launch(executable_path=browser, args=in_software)
-        tab = chromium.new_page(viewport={"width": 1280, "height": 800})
+        chromium = playwright.chromium.launch(executable_path=browser, args=IN_SOFTWARE)
+        tab = chromium.new_page(viewport={"width": 1280, "height": 800}, ignore_https_errors=True)
         tab.set_default_timeout(PATIENCE_S * 1000)
         expect.set_options(timeout=PATIENCE_S * 1000)
         errors = []

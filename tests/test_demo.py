@@ -30,6 +30,7 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
     url = eventually(lambda: re.search(r"The live map: (\S+)\n", log.read_text()), "the address")[1]
     page.goto(url)
     url, _, token = url.partition("/#pass=")
+    url = "https://" + page.request.get(f"{url}/demo").json()["run"].partition("/")[0]
     view = {"Authorization": f"Bearer {baton.local_token(url, 'view')}"}
     command = {"Authorization": f"Bearer {baton.local_token(url, 'command')}"}
     assert page.request.get(f"{url}/demo").status == 401

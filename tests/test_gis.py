@@ -35,24 +35,25 @@ def cast(gateway):
     }
 
 
-def ogrinfo(url, *options):
-    command = [need("ogrinfo"), "-ro", "-al", *options, url]
+def ogrinfo(gateway, path, *options):
+    trust = ["--config", "CURL_CA_BUNDLE", gateway.certificate]
+    command = [need("ogrinfo"), "-ro", "-al", *trust, *options, gateway.url_for("view") + path]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 0, done.stderr
     return done.stdout
 
 
 def test_gdal_opens_entities_and_regions_by_url(gateway, cast):
-    summary = ogrinfo(f"{gateway.url_for('view')}/v1/entities.geojson", "-so")
+    summary = ogrinfo(gateway, "/v1/entities.geojson", "-so")
     assert "Geometry: Point" in summary and "Feature Count: 403" in summary and "WGS 84" in summary
-    engine = ogrinfo(f"{gateway.url_for('view')}/v1/entities.geojson?kind=vehicle")
+    engine = ogrinfo(gateway, "/v1/entities.geojson?kind=vehicle")
     assert f"OGRFeature(entities):{cast['vehicle']}" in engine
     assert f"name (String) = {NAME}" in engine and "time (DateTime)" in engine
     point = re.search(r"POINT \((\S+) (\S+)\)", engine).groups()
     assert tuple(map(float, point)) == pytest.approx((150.115, -33.485), abs=1e-7)
 
     around_it = ["-spat", "150.1149", "-33.4851", "150.1151", "-33.4849"]
-    regions = ogrinfo(f"{gateway.url_for('view')}/v1/regions.geojson", *around_it)
+    regions = ogrinfo(gateway, "/v1/regions.geojson", *around_it)
     assert re.findall(r"region \(Integer\) = (\d+)", regions) == ["3"] and "POLYGON" in regions
 
 

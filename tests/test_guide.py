@@ -16,7 +16,7 @@ def test_every_command_of_the_directors_guide_does_what_it_says(tmp_path):
     script = "\n".join(re.findall(r"```sh\n(.*?)```", guide, re.DOTALL))
     first = free_ports()
     for written, port in [("7400", first), ("8400", first + 8), ("8401", first + 9)]:
-        script = re.sub(rf"(?<=[=:]){written}\b", str(port), script)
+        script = re.sub(rf"(?<=[=:-]){written}\b", str(port), script)
     # A job that has ended by itself makes `kill` fail, which a reader would not notice.
     script = script.replace("2> /dev/null; wait;", "2> /dev/null || true; wait;")
     path = f"{Path(BATON).parent}:{os.environ['PATH']}"

@@ -2,19 +2,34 @@
 
 import contextlib
 import json
+import os
+import shutil
 import signal
-import socket
 import subprocess
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
-from conftest import BATON, PATIENCE_S, eventually, need
+from conftest import BATON, MAP, PATIENCE_S, eventually, lacking, need
 
 HERE = {"x_m": 100, "y_m": 100}
+# Newer versions of OpenSSL no longer make such a certificate.
+VERSION_1 = """\
+-----BEGIN CERTIFICATE-----
+MIHYMIGLAhRqAwqpgYXmvAZVGiqcL/Lxr1IXgjAFBgMrZXAwDjEMMAoGA1UEAwwD
+b2xkMCAXDTI3MDEwODEyNTE0NloYDzIxMjYxMjE1MTI1MTQ2WjAOMQwwCgYDVQQD
+DANvbGQwKjAFBgMrZXADIQCyo+oZ53q4sYZDAvdA74z2yrMqLgkZJQbjqGuB0hYR
+DTAFBgMrZXADQQDrlISuIpu8C/rLk3y5G8qKIhy6d12LlG9Y6Sa+yF/r0M2j3aWR
+uOdJ2e6V36VhBc92tRETWlsVO4LSZK+/0gAK
+-----END CERTIFICATE-----
+"""
 
 
 def curl(url, *options):
     """The status, and the body as JSON if it is."""
+    own = Path(os.environ["XDG_STATE_HOME"], "baton", "gateways", f"127.0.0.1:{urlsplit(url).port}")
+    options = options if "--cacert" in options else ("--cacert", own / "certificate.pem", *options)
     command = [need("curl"), "-sS", "--noproxy", "*", "-w", "\n%{http_code}", *options, url]
     done = subprocess.run(command, capture_output=True, text=True, check=True, timeout=PATIENCE_S)
     body, _, status = done.stdout.rpartition("\n")
@@ -211,6 +226,25 @@ def test_the_maps_files_are_served_and_nothing_beside_them(world, tmp_path):
     assert curl(f"{url}/../secret", "--path-as-is")[0] == 404
 
 
+def test_the_map_is_built_in_and_no_folder_near_the_program_is_served(world, tmp_path, monkeypatch):
+    if not (MAP / "index.html").exists():
+        lacking("the map is not built: run `make web`")
+    (tmp_path / "web" / "dist").mkdir(parents=True)
+    for name in ["index.html", "planted.js"]:
+        (tmp_path / "web" / "dist" / name).write_text("another user's page")
+    program = Path(shutil.copy(shutil.which(BATON), tmp_path))
+    monkeypatch.setattr("conftest.BATON", program)
+    monkeypatch.chdir(tmp_path)
+    gateway = world.gateway()
+    program.unlink()
+    assert curl(gateway.url) == (200, (MAP / "index.html").read_text())
+    assert curl(f"{gateway.url}/planted.js")[0] == 404
+    for script in MAP.glob("assets/*.js"):
+        with gateway.open(f"/assets/{script.name}") as served:
+            assert served.headers["Content-Type"] == "text/javascript"
+            assert served.read() == script.read_bytes()
+
+
 def test_promtool_accepts_the_metrics(world):
     gateway = world.gateway()
     gateway.spawn("person", 1, 1)
@@ -241,7 +275,7 @@ def test_searches_whose_callers_hang_up_do_not_hold_up_other_reads(make_world):
     bus = gateway.spawn("vehicle", 20, 20)
 
     def ask(path):
-        call = socket.create_connection(gateway.address.split(":"), timeout=10)
+        call = gateway.connect(timeout=10)
         token = gateway.token("view")
         call.sendall(f"GET /v1/{path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
         return call
@@ -261,3 +295,36 @@ def test_searches_whose_callers_hang_up_do_not_hold_up_other_reads(make_world):
             callers.enter_context(ask(f"entities/{bus}"))
         eventually(lambda: not is_read(), "the searches to take every permit")
     assert is_read()
+
+
+def test_a_key_or_a_certificate_that_cannot_be_used_is_refused_with_the_cause(
+    world, credentials, tmp_path
+):
+    def openssl(line):
+        command = [need("openssl"), *line.split()]
+        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+
+    openssl("pkey -in key.pem -aes256 -passout pass:atakatak -out pkcs8.pem")
+    openssl("ec -in key.pem -aes256 -passout pass:atakatak -out traditional.pem")
+    openssl("genpkey -algorithm ed25519 -out other.pem")
+    (tmp_path / "version-1.pem").write_text(VERSION_1)
+    for certificate, key, words in [
+        ("cert.pem", "pkcs8.pem", "pkcs8.pem: the key is encrypted"),
+        ("cert.pem", "traditional.pem", "traditional.pem: the key is encrypted"),
+        ("cert.pem", "cert.pem", "cert.pem: it has no private key"),
+        ("key.pem", "key.pem", "key.pem: it has no certificate"),
+        ("cert.pem", "other.pem", "cert.pem: it is not the certificate of that key"),
+        ("version-1.pem", "key.pem", "version-1.pem: it is not of X.509 version 3"),
+    ]:
+        command = [BATON, "gateway", "--world", world.folder, "--listen", "127.0.0.1:0"]
+        command += ["--tls-cert", certificate, "--tls-key", key, "--until-end-of-input"]
+        done = subprocess.run(command, cwd=tmp_path, input="", capture_output=True, text=True)
+        assert done.returncode == 2 and words in done.stderr, done.stderr
+
+
+def test_a_backdrop_may_begin_with_a_byte_order_mark(world, tmp_path):
+    point = {"type": "Point", "coordinates": [150.1, -33.5]}
+    backdrop = {"type": "FeatureCollection", "features": [{"type": "Feature", "geometry": point}]}
+    (tmp_path / "roads.geojson").write_text(json.dumps(backdrop), encoding="utf-8-sig")
+    gateway = world.gateway("--backdrop", tmp_path / "roads.geojson")
+    assert gateway.json("/v1/backdrop.geojson") == backdrop

@@ -57,7 +57,8 @@ def test_silent_endless_and_garbled_requests_do_not_stop_the_metrics(metrics_url
 
 def test_promtool_passes_the_alerts(tmp_path):
     shutil.copytree(DEPLOY, tmp_path, dirs_exist_ok=True)
-    (tmp_path / "baton-view.token").touch()
+    for name in ["baton-view.token", "baton-certificate.pem"]:
+        (tmp_path / name).touch()
     check("promtool", "check", "config", tmp_path / "prometheus.yml")
     check("promtool", "test", "rules", DEPLOY / "alerts.test.yml")
 

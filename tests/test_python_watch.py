@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import baton
 import pytest
+from baton.line import is_taken_up
 from baton.v1 import entity_pb2, gateway_pb2
 from baton.v1.gateway_pb2 import Stale, Update
 from baton.watch import Watch
@@ -103,4 +104,4 @@ def test_a_gateway_that_stays_away_uses_the_patience_up(a_minute_passes):
 def test_a_real_gateway_shows_that_it_has_taken_up_a_watch(gateway):
     with baton.connect(gateway.address) as ours, ours.watch() as watch:
         next(watch)
-        assert watch._was_served()
+        assert is_taken_up(watch._call)

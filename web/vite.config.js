@@ -1,6 +1,6 @@
 import { defineConfig } from "vite";
 
-// `npm run dev` shows the world of this gateway.
+// `npm run dev` shows the world of this gateway, given the `#pass=` of its link.
 const gateway = process.env.BATON_GATEWAY ?? "http://127.0.0.1:8400";
 const forward = { target: gateway, changeOrigin: false };
 

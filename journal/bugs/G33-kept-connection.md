@@ -20,3 +20,5 @@ A page cannot choose its connection. So a gateway without TLS does not start whi
 
 **Attacked.** Another user's client or proxy does not stop a restart (`test_another_users_client_or_proxy_does_not_keep_a_gateway_from_restarting`). To keep a gateway down a user must get its address while it is free, and could then as well go on listening.
 Linux does not give the table in one piece, so a user who opens and closes many sockets might get a line skipped. That was not tried.
+
+**Later.** [TLS](../gateway-tls.md) replaced this fix, but for the map's printed link. That entry names the tests that took over.

@@ -1,6 +1,6 @@
 # G34. A link, curl or QGIS gives the lasting token to an impostor
 
-**State:** fixed in part
+**State:** fixed, by [TLS as the default](../gateway-tls.md), which also lists the tests. What follows is the first, partial fix.
 
 **Found by.** A second reader, attacking the fix of [G8](G8-dead-gateways-port.md).
 

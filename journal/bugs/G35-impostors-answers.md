@@ -23,3 +23,5 @@ and the impostor of `test_an_open_map_gives_an_impostor_nothing_and_outlasts_a_r
 A gateway that was stopping could be made to give proofs: [G50](G50-proofs-while-stopping.md).
 The map's part, by reading: an impostor that names a run gets only a pass for that name, which must begin with the gateway's address, so it gets neither a proof nor a run's own token. The tests that changed are [as strict](../changed-tests-gateway.md).
 With a real browser, an impostor on `::1` was asked in place of a gateway that was running: [G70](G70-impostor-on-the-other-loopback.md).
+
+**Later.** [TLS](../gateway-tls.md) replaced this fix, but for the map's printed link. That entry names the tests that took over.

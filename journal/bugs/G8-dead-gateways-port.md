@@ -27,3 +27,5 @@ Python refuses a plain relay that a third user runs, and a plain proxy cannot sp
 `a_gateway_that_is_stopping_begins_no_request`.
 
 **Attacked.** A second reader got a working pass by keeping a connection ([G33](G33-kept-connection.md)), and the token from the printed link ([G34](G34-token-in-a-link.md)). An impostor's answers were believed too ([G35](G35-impostors-answers.md)).
+
+**Later.** [TLS](../gateway-tls.md) replaced this fix, but for the map's printed link. That entry names the tests that took over.

@@ -181,7 +181,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G23](G23-cursor-of-another-world.md): A watch that resumes on a branch keeps its parent's entities
 - [G24](G24-clock-change-unknown.md): A change of the clock is said to have failed when it may have been made
 - [G33](G33-kept-connection.md): An impostor that kept a connection was sent the pass of the next run
-- [G34](G34-token-in-a-link.md): A link, curl or QGIS gives the lasting token to an impostor (**fixed in part**)
+- [G34](G34-token-in-a-link.md): A link, curl or QGIS gives the lasting token to an impostor
 - [G35](G35-impostors-answers.md): An impostor's answers are believed
 - [G36](G36-batches-held-up.md): One caller can hold up every other's batches
 - [G37](G37-a-branchs-cursor-on-the-parent.md): A branch's cursor that names no world is resumed on the parent
@@ -197,6 +197,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G65](G65-map-hides-what-is-set-aside.md): The map hid entities that were set aside
 - [G66](G66-far-time-wraps.md): A time that was far too late was taken for a near one
 - [G67](G67-up-dies-of-its-own-log.md): `baton up` stopped all its servers if it could not tell of one
+- [G230](G230-a-map-that-was-lying-about.md): The gateway served any `web/dist` near its program
+- [G231](G231-unsent-and-unknown.md): Python called a command unknown that had reached no gateway
 - [G68](G68-old-gateway-takes-the-link.md): A gateway that was stopping removed the next one's link to its tokens
 - [G69](G69-cot-without-a-region.md): `/v1/cot` left out a region that it could not reach, and did not say so
 - [G70](G70-impostor-on-the-other-loopback.md): Another user could answer for `localhost` while the gateway ran

@@ -7,6 +7,7 @@ found later.
 import http.client
 import itertools
 import json
+import ssl
 import subprocess
 import time
 import zlib
@@ -50,9 +51,14 @@ def authorization(gateway, role):
     return {"Authorization": "Bearer " + (gateway.tokens / f"{role}.token").read_text().strip()}
 
 
+def connection_to(gateway, timeout):
+    trust = ssl.create_default_context(cafile=gateway.tokens / "certificate.pem")
+    return http.client.HTTPSConnection("127.0.0.1", gateway.port, timeout=timeout, context=trust)
+
+
 def request(gateway, path, body=None, role="control", timeout=HANG_S):
     headers = {"Content-Type": "application/json", **(authorization(gateway, role) if role else {})}
-    connection = http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=timeout)
+    connection = connection_to(gateway, timeout)
     connection.request("POST" if body else "GET", f"/v1/{path}", body and json.dumps(body), headers)
     return connection.getresponse()
 

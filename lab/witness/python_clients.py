@@ -30,9 +30,10 @@ def _error(error):
 def _connect(stage, gateway):
     """One connection serves for the whole run, however often the gateway restarts."""
     token = (gateway.tokens / "command.token").read_text().strip()
+    certificate = gateway.tokens / "certificate.pem"
     while not stage.load_ends.is_set():
         try:
-            return baton.connect(f"127.0.0.1:{gateway.port}", token=token)
+            return baton.connect(f"127.0.0.1:{gateway.port}", token=token, ca_file=certificate)
         except baton.UnavailableError:
             time.sleep(0.2)
 

@@ -4,13 +4,12 @@ Most end in a *spell*: a stretch with no other fault, in which the world must se
 """
 
 import contextlib
-import http.client
 import socket
 import threading
 import time
 
 from . import disturbances, network
-from .clients import FILTER, GatewayUser, authorization
+from .clients import FILTER, GatewayUser, authorization, connection_to
 from .hardships import await_health
 
 FIRST_SEED = 30_000  # lower seeds keep the plans that they drew before these rounds existed
@@ -182,7 +181,7 @@ def flood_with_commands(stage, rng):
 
 
 def _hang_up(gateway, path, after_s):
-    connection = http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=5)
+    connection = connection_to(gateway, 5)
     with contextlib.suppress(OSError), contextlib.closing(connection):
         connection.request("GET", f"/v1/{path}", headers=authorization(gateway, "view"))
         time.sleep(after_s)

@@ -10,6 +10,7 @@ use hyper_util::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
     task::JoinSet,
     time::timeout,
 };
@@ -17,40 +18,61 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_http::add_extension::AddExtension;
 
-use crate::door::{Badge, Door};
+use crate::{
+    door::{Badge, Door},
+    guard::Channel,
+};
 
 /// How long the requests that are in hand get to finish.
 const LAST_ORDERS: Duration = Duration::from_secs(3);
 /// The longest head of a request, which is also the most that a stranger can make us keep.
 const HEAD_BYTES_MAX: usize = 64 << 10;
 
+/// The first byte of a TLS handshake. No HTTP request begins with it.
+const TLS_HANDSHAKE: u8 = 22;
+
+/// What may be spoken at a door.
+#[derive(Clone)]
+pub enum Protocols {
+    Tls(TlsAcceptor),
+    Plain,
+    /// Either, told apart by the first byte. A connection without TLS counts as this channel.
+    Both(TlsAcceptor, Channel),
+}
+
 /// Returns once the gateway is stopping, and the requests in hand are done.
-pub async fn serve(
-    mut door: Door,
-    tls: Option<TlsAcceptor>,
-    app: Router,
-    stopping: CancellationToken,
-) {
+pub async fn serve(mut door: Door, protocols: Protocols, app: Router, stopping: CancellationToken) {
     let mut connections = JoinSet::new();
     while let Some(visit) = stopping.run_until_cancelled(door.next()).await {
         while connections.try_join_next().is_some() {}
-        let (tls, app, stopping) = (tls.clone(), app.clone(), stopping.clone());
+        let (protocols, app, stopping) = (protocols.clone(), app.clone(), stopping.clone());
         connections.spawn(visit.serve(async move |socket, badge| {
-            let app = AddExtension::new(app, badge);
-            match tls {
-                Some(tls) => converse(tls.accept(socket).await?, app, stopping).await,
-                None => converse(socket, app, stopping).await,
+            let over = |channel| AddExtension::new(AddExtension::new(app, badge), channel);
+            match protocols {
+                Protocols::Plain => converse(socket, over(Channel::Plain), stopping).await,
+                Protocols::Both(_, plain) if !begins_tls(&socket, &stopping).await? => {
+                    converse(socket, over(plain), stopping).await
+                }
+                Protocols::Tls(tls) | Protocols::Both(tls, _) => {
+                    converse(tls.accept(socket).await?, over(Channel::Private), stopping).await
+                }
             }
         }));
     }
-    tracing::info!("the gateway is stopping");
     drop(door);
     _ = timeout(LAST_ORDERS, async { while connections.join_next().await.is_some() {} }).await;
 }
 
+async fn begins_tls(socket: &TcpStream, stopping: &CancellationToken) -> io::Result<bool> {
+    let mut first = [0];
+    let peeked = stopping.run_until_cancelled(socket.peek(&mut first)).await;
+    peeked.unwrap_or(Err(io::ErrorKind::ConnectionAborted.into()))?;
+    Ok(first == [TLS_HANDSHAKE])
+}
+
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    app: AddExtension<Router, Badge>,
+    app: AddExtension<AddExtension<Router, Badge>, Channel>,
     stopping: CancellationToken,
 ) -> io::Result<()> {
     let mut builder = Builder::new(TokioExecutor::new());

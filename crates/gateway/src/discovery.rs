@@ -1,4 +1,4 @@
-//! How the user's own tools find a gateway's tokens without being told where they are.
+//! How the user's own tools find a gateway's tokens and its certificate, and how the user finds its map.
 //!
 //! While a gateway runs, `~/.local/state/baton/gateways/IP:PORT` is a symbolic link to its folder of
 //! tokens. The link gives nothing away, since the tokens' own permissions still apply.
@@ -10,6 +10,8 @@ use std::{
     os::unix::fs::{DirBuilderExt, symlink},
     path::{Path, PathBuf},
 };
+
+use crate::{Role, Server, private_file};
 
 /// Removes the link when it is dropped.
 pub struct TokenLink(PathBuf);
@@ -42,6 +44,28 @@ impl TokenLink {
 }
 
 impl Drop for TokenLink {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.0);
+    }
+}
+
+/// A private file with a link to the map for each role. It is removed when this is dropped.
+pub struct MapLinks(PathBuf);
+
+impl MapLinks {
+    pub fn publish(server: &Server, tokens: &Path) -> io::Result<Self> {
+        let path = tokens.join(format!("map-{}.links", server.address().port()));
+        let lines = Role::ALL.map(|role| format!("{} {}\n", role.name(), server.map_link(role)));
+        private_file::replace(&path, &lines.concat())?;
+        Ok(Self(path))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl Drop for MapLinks {
     fn drop(&mut self) {
         _ = fs::remove_file(&self.0);
     }

@@ -204,7 +204,7 @@ impl Door {
     }
 }
 
-/// A gateway has two doors, and keeps half of its files for the servers and for those with tokens.
+/// A gateway has up to three doors, and keeps at least a quarter of its files for the servers and for those with tokens.
 fn places() -> usize {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     (files / 4).clamp(1, PLACES_MAX) as usize

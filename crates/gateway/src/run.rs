@@ -1,12 +1,12 @@
-//! Passes, which stand in for the tokens during one run of one gateway.
+//! Passes, which stand in for the tokens on a connection without TLS, during one run of one gateway.
 //!
-//! Without TLS a tool cannot tell who is listening on the gateway's port, and any user of the
-//! machine may be, once the gateway has stopped. So Python and the map keep their token to
-//! themselves, and send a pass that they make from it and from the name of the gateway's run. Nobody
-//! can know the name of a run that has yet to begin, so a pass that goes astray opens nothing.
+//! A browser does not trust the gateway's own certificate, so the printed link opens the map without
+//! TLS. Any user of the machine may answer there, once the gateway has stopped. So the link has a
+//! token of the run's own, and the page sends only a pass that it makes from that and from the run's
+//! name. The token that it keeps back lets it check the gateway's proofs.
 //!
-//! A link to the map must not have a lasting token either. Nor can it have a pass: the page needs a secret
-//! that it never sends, to check the gateway's proofs with. So each run also has tokens of its own.
+//! A tool that has no TLS can make a pass from a lasting token in the same way. Nobody can know the
+//! name of a run that has yet to begin, so a pass that goes astray opens nothing.
 
 use std::net::SocketAddr;
 

@@ -1,10 +1,16 @@
 //! Why a gateway could not start.
 
-use std::{io, net::SocketAddr, path::PathBuf};
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    #[error("{0} is not loopback, so tokens would cross the network in the clear: give TLS")]
+    #[error(
+        "{0} is not loopback, so other machines must know it by its name: give its TLS certificate"
+    )]
     Exposed(SocketAddr),
     #[error("{0} is not loopback: give TLS, and the authority of TAK's client certificates")]
     CotExposed(SocketAddr),
@@ -19,15 +25,16 @@ pub enum StartError {
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
     #[error(
-        "user {user} has listened on {address}, and keeps a connection through which it could be \
-         sent a pass: have that process ended, or choose another port"
-    )]
-    Squatter { address: SocketAddr, user: u32 },
-    #[error(
-        "another program has {0}, and would be sent the tokens of those who ask for `localhost`: \
+        "another program has {0}, and would be sent the requests of those who ask for `localhost`: \
          have it ended, or choose another port"
     )]
     LocalhostTaken(SocketAddr),
     #[error("cannot start: {0}")]
     Io(#[from] io::Error),
+}
+
+impl StartError {
+    pub(crate) fn about<E: ToString>(path: &Path) -> impl FnOnce(E) -> Self {
+        move |error| Self::File { path: path.into(), problem: error.to_string() }
+    }
 }

@@ -1,26 +1,55 @@
 //! TLS towards the agency's own tools, with ordinary certificates.
 
 use std::{
+    fs, io,
+    net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
 use rustls::{
-    RootCertStore, ServerConfig,
+    CertificateError, RootCertStore, ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     server::WebPkiClientVerifier,
 };
 
-use crate::StartError;
+use crate::{StartError, private_file};
 
-/// PEM files.
+/// A certificate chain and its key, as PEM files.
 #[derive(Clone, Debug)]
 pub struct Tls {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
+    certificate: PathBuf,
+    key: PathBuf,
+    is_self_signed: bool,
 }
 
 impl Tls {
+    /// With the operator's own certificate.
+    pub fn given(certificate: PathBuf, key: PathBuf) -> Self {
+        Self { certificate, key, is_self_signed: false }
+    }
+
+    /// With the certificate for loopback in this folder, which it makes if there is none. That is no
+    /// authority's, so whoever trusts it trusts nothing but the gateway.
+    pub fn self_signed(folder: &Path, listen: IpAddr) -> Result<Self, StartError> {
+        let (certificate, key) = (folder.join("certificate.pem"), folder.join("tls.key"));
+        let generate = || Ok(KeyPair::generate().map_err(io::Error::other)?.serialize_pem());
+        let pair = KeyPair::from_pem(&private_file::read_or_create(&key, generate)?);
+        let pair = pair.map_err(StartError::about(&key))?;
+        // It is no secret, so its user may let others read it.
+        if !certificate.exists() {
+            let sign = || sign_for_loopback(&pair, listen).map_err(io::Error::other);
+            private_file::read_or_create(&certificate, sign)?;
+        }
+        Ok(Self { certificate, key, is_self_signed: true })
+    }
+
+    /// The file that tools must be told to trust, unless the operator has given the certificate.
+    pub fn self_signed_certificate(&self) -> Option<&Path> {
+        self.is_self_signed.then_some(&self.certificate)
+    }
+
     /// With `client_ca`, only those who hold a certificate that it has issued may connect.
     pub(crate) fn config(&self, client_ca: Option<&Path>) -> Result<ServerConfig, StartError> {
         #[allow(deprecated, reason = "ring builds anywhere, and the servers use it too")]
@@ -32,23 +61,57 @@ impl Tls {
                 roots.add_parsable_certificates(certificates(path)?);
                 let builder =
                     WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-                builder.build().map_err(about(path))?
+                builder.build().map_err(StartError::about(path))?
             }
         };
-        let key = PrivateKeyDer::from_pem_file(&self.key).map_err(about(&self.key))?;
         ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("ring has the default versions")
             .with_client_cert_verifier(clients)
-            .with_single_cert(certificates(&self.certificate)?, key)
-            .map_err(about(&self.certificate))
+            .with_single_cert(certificates(&self.certificate)?, private_key(&self.key)?)
+            .map_err(|error| StartError::about(&self.certificate)(in_plain_words(&error)))
     }
 }
 
-fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, StartError> {
-    CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(about(path))
+fn sign_for_loopback(key: &KeyPair, listen: IpAddr) -> Result<String, rcgen::Error> {
+    let mut names = Vec::from(["localhost", "127.0.0.1", "::1"].map(String::from));
+    if listen.is_loopback() && !names.contains(&listen.to_string()) {
+        names.push(listen.to_string());
+    }
+    let mut params = CertificateParams::new(names)?;
+    // A store that trusts several finds each by its name.
+    let name = format!("Baton gateway {:08x}", rand::random::<u32>());
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    Ok(params.self_signed(key)?.pem())
 }
 
-fn about<E: ToString>(path: &Path) -> impl FnOnce(E) -> StartError {
-    move |error| StartError::File { path: path.into(), problem: error.to_string() }
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, StartError> {
+    let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let all = Some(all.map_err(StartError::about(path))?).filter(|all| !all.is_empty());
+    all.ok_or("it has no certificate in PEM").map_err(StartError::about(path))
+}
+
+fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, StartError> {
+    let pem = fs::read(path).map_err(StartError::about(path))?;
+    PrivateKeyDer::from_pem_slice(&pem).map_err(|error| {
+        // Both of OpenSSL's forms have this word: PKCS #8 in its label, and the older in a header.
+        StartError::about(path)(if String::from_utf8_lossy(&pem).contains("ENCRYPTED") {
+            "the key is encrypted: decrypt it with `openssl pkey -in OLD -out NEW`".to_owned()
+        } else {
+            format!("it has no private key in PEM: {error}")
+        })
+    })
+}
+
+fn in_plain_words(error: &rustls::Error) -> String {
+    match error {
+        rustls::Error::InvalidCertificate(CertificateError::Other(cause))
+            if cause.0.downcast_ref() == Some(&webpki::Error::UnsupportedCertVersion) =>
+        {
+            "it is not of X.509 version 3: have it issued again, with a subjectAltName".to_owned()
+        }
+        rustls::Error::InconsistentKeys(_) => "it is not the certificate of that key".to_owned(),
+        other => other.to_string(),
+    }
 }

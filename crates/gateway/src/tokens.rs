@@ -1,16 +1,12 @@
 //! The three tokens, what each allows, and the files in which they are kept.
 
-use std::{
-    fs,
-    io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use crate::{
     StartError,
     api::{self, command::Order},
     error::{Code, Result},
+    private_file,
 };
 
 const TOKEN_CHARACTERS_MIN: usize = 16;
@@ -100,14 +96,9 @@ impl Tokens {
     /// that a tool can be given one without the others.
     pub fn load_or_create(folder: &Path) -> Result<Self, StartError> {
         let [view, command, control] = Role::ALL.map(|role| {
-            let path = role.file_in(folder);
-            let token = match read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    create(folder, &path).and_then(|()| read(&path))
-                }
-                token => token,
-            };
-            token.map_err(|error| StartError::File { path, problem: error.to_string() })
+            let generate = || Ok(hex::encode(rand::random::<[u8; 24]>()) + "\n");
+            private_file::read_or_create(&role.file_in(folder), generate)
+                .map(|text| text.trim().to_owned())
         });
         Self::new([view?, command?, control?])
     }
@@ -121,27 +112,6 @@ impl Tokens {
     pub(crate) fn role_of(&self, offered: &[u8]) -> Option<Role> {
         let offered = blake3::hash(offered);
         Role::ALL.into_iter().find(|role| blake3::hash(self.get(*role).as_bytes()) == offered)
-    }
-}
-
-fn read(path: &Path) -> io::Result<String> {
-    // The file's group may read it, since that is how service managers hand over credentials.
-    if fs::metadata(path)?.permissions().mode() & 0o006 != 0 {
-        return Err(io::Error::other("every user can read or change this token: `chmod 600` it"));
-    }
-    Ok(fs::read_to_string(path)?.trim().to_owned())
-}
-
-/// Generates a token file unless one exists. The file appears complete or not at all, so gateways
-/// that start together agree on one token.
-fn create(folder: &Path, path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    writeln!(file, "{}", hex::encode(rand::random::<[u8; 24]>()))?;
-    file.as_file().sync_all()?;
-    match file.persist_noclobber(path) {
-        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
-        _ => Ok(()),
     }
 }
 

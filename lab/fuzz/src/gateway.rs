@@ -3,13 +3,13 @@
 
 use std::{
     io::{Read, Write},
-    net::TcpStream,
+    net::{SocketAddr, TcpStream},
     sync::{Arc, LazyLock},
     time::Duration,
 };
 
 use baton_client::Client;
-use baton_gateway::{Gateway, Server, Settings, Tokens};
+use baton_gateway::{Gateway, Server, Settings, Tls, Tokens};
 use baton_protocol::testing::Fixture;
 
 use crate::Seeds;
@@ -33,7 +33,10 @@ fn start() -> Server {
     let client = Client::connect(Arc::clone(&nowhere.world), &nowhere.agency_keys[0]).unwrap();
     let gateway = Gateway::new(client, Duration::from_millis(1));
     let tokens = Tokens::new(TOKENS.map(String::from)).unwrap();
-    Server::start(gateway, Settings::new(([127, 0, 0, 1], 0).into(), tokens)).unwrap()
+    let (folder, listen) = (tempfile::tempdir().unwrap(), SocketAddr::from(([127, 0, 0, 1], 0)));
+    let tls = Tls::self_signed(folder.path(), listen.ip()).unwrap();
+    let settings = Settings { allows_plain_tokens: true, ..Settings::new(listen, tokens, tls) };
+    Server::start(gateway, settings).unwrap()
 }
 
 /// The first line is the request's method and path, then any headers, each after a tab. The rest is

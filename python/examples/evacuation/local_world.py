@@ -120,7 +120,9 @@ class LocalWorld:
         assert process.stdout
         if not (words := process.stdout.readline().split()):
             raise WorldError(f"{agency}'s gateway did not start: {log.read_text()}")
-        self.map_links[agency] = f"{words[-1]}/#token={baton.local_token(words[-1], 'view')}"
+        last = next(line for line in process.stdout if line.startswith("the live map: "))
+        links = Path(last.removeprefix("the live map: its links are in ").strip()).read_text()
+        self.map_links[agency] = dict(map(str.split, links.splitlines()))["view"]
         self.gateways[agency] = self._running.enter_context(baton.connect(words[-1]))
 
     def _do(self, *arguments: object) -> None:

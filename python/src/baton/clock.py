@@ -58,7 +58,7 @@ class Clock:
         with encoding("tick"):
             line, request = self._line, GetTimeRequest(tick=tick)
         with plainly(line.address):
-            return _decode(line.call(lambda auth: line.stub.GetTime(request, metadata=auth)))
+            return _decode(line.stub.GetTime(request, metadata=line.metadata))
 
     def start(self, *, speed: float | None = None, at: datetime | None = None) -> Time:
         return self._change(_at_speed(wire.CHANGE_START, speed), at)
@@ -94,9 +94,9 @@ class Clock:
         line = self._line
         # Asked first, so that a gateway which was never reached is not taken for one that died.
         with plainly(line.address):
-            line.call(lambda auth: line.stub.GetWorld(GetWorldRequest(), metadata=auth))
+            line.stub.GetWorld(GetWorldRequest(), metadata=line.metadata)
         try:
-            return _decode(line.call(lambda auth: line.stub.ChangeClock(change, metadata=auth)))
+            return _decode(line.stub.ChangeClock(change, metadata=line.metadata))
         except grpc.RpcError as error:
             if is_gateways_word(error):
                 raise from_call(error, line.address) from None

@@ -1,96 +1,67 @@
-"""The line to a gateway, and what is shown on it in place of a token where there is no TLS.
+"""The line to a gateway: a channel over TLS, and what each call bears."""
 
-Once a gateway has stopped, any user of its machine may listen on its port. So without TLS the token
-stays here, and each call bears a pass that is good only for one run of one gateway.
-"""
-
-import hmac
 import threading
-from collections.abc import Callable
-from typing import TypeVar
+import time
+from collections.abc import Iterator, Sequence
+from typing import Any
 
 import grpc
 
-from .errors import ForbiddenError, Metadata, said_with
-from .proofs import Challenger
-from .tokens import is_another_users_port
+from .errors import Metadata
+from .v1.command_pb2 import Commands
 from .v1.gateway_pb2_grpc import GatewayStub
 
-T = TypeVar("T")
-Dial = Callable[[], grpc.Channel]
-"""Makes a channel that shares its connections with no other."""
+WORLD_HEADER = "baton-world"
+# gRPC waits up to a second between tries to connect, and meanwhile fails every call at once.
+RECONNECT_S = 2
+RETRY_S = 0.1
 
 
 class Line:
     def __init__(self, channel: grpc.Channel, address: str, token: str | None) -> None:
-        self._channels, self.stub, self.address = [channel], GatewayStub(channel), address
-        self.auth: Metadata = _bearing(token) if token else ()
-        self._meant: Metadata = ()
+        self._channel, self.stub, self.address = channel, GatewayStub(channel), address
+        self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
+        self.metadata: Metadata = self.auth
 
     def close(self) -> None:
-        for channel in self._channels:
-            channel.close()
+        self._channel.close()
 
     def keep_to(self, world: str) -> None:
-        """Has a gateway of any other world refuse each `call`. A branch's has the same tokens."""
-        self._meant = (("baton-world", world),)
+        """Has a gateway of any other world refuse `metadata`. A branch's has the same tokens."""
+        self.metadata = (*self.auth, (WORLD_HEADER, world))
 
-    def call(self, request: Callable[[Metadata], T]) -> T:
-        """Makes a call, and makes it again if it was refused for want of a new pass."""
-        shown = self.auth
+    def send_many(self, batches: Sequence[Commands]) -> Any:
+        """Begins a call of `SendMany`. If this raises gRPC's error, no command has been sent."""
+        give_up = time.monotonic() + RECONNECT_S
+        while True:
+            try:
+                return self._send_once_heard(batches)
+            except grpc.RpcError as error:
+                if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() > give_up:
+                    raise
+            time.sleep(RETRY_S)
+
+    def _send_once_heard(self, batches: Sequence[Commands]) -> Any:
+        decided, is_heard = threading.Event(), False
+
+        def held_back() -> Iterator[Commands]:
+            decided.wait()
+            yield from batches if is_heard else ()
+
+        call = self.stub.SendMany(held_back(), metadata=self.metadata)
         try:
-            return request(shown + self._meant)
-        except grpc.RpcError as error:
-            if not self.renew(shown, error):
-                raise
-        return request(self.auth + self._meant)
-
-    def renew(self, shown: Metadata, error: grpc.RpcError) -> bool:
-        """Whether there is now something better to show than what was refused with this error."""
-        return False
-
-
-class PlainLine(Line):
-    """A line to `local`, a loopback address. With `is_direct`, the gateway itself listens there."""
-
-    def __init__(
-        self, dial: Dial, address: str, token: str | None, local: str, is_direct: bool
-    ) -> None:
-        channel = dial()
-        if token:
-            channel = grpc.intercept_channel(channel, Challenger(token, run=""))
-        super().__init__(channel, address, None)
-        self._dial, self._token, self._local = dial, token, local
-        self._renewing = threading.Lock()
-        self._listens_on = local if is_direct else None
-
-    def renew(self, shown: Metadata, error: grpc.RpcError) -> bool:
-        run = said_with(error, "baton-run")
-        if not run or not self._token:
-            return False
-        # An impostor could pass on the run of a gateway that has our token and another port.
-        listens_on = run.rpartition("/")[0]
-        if self._listens_on is None and (
-            listens_on == self._local or not is_another_users_port(self._local)
-        ):
-            self._listens_on = listens_on
-        if listens_on != self._listens_on:
-            raise ForbiddenError(
-                f"what answers at {self.address} speaks for a gateway at {listens_on}, "
-                "and may be an impostor: connect to the gateway's own address, or over TLS"
-            )
-        auth = _bearing(hmac.digest(self._token.encode(), run.encode(), "sha256").hex())
-        with self._renewing:
-            if auth != self.auth:
-                # An impostor may have kept our connection, and given the port back to the gateway.
-                # A new one leads to that run, or else the run is over. The stub changes first, so
-                # that no thread sends the new pass the old way. Calls may still be open there.
-                channel = grpc.intercept_channel(self._dial(), Challenger(self._token, run))
-                self._channels.append(channel)
-                self.stub = GatewayStub(channel)
-                self.auth = auth
-        return auth != shown
+            is_heard = is_taken_up(call)
+        except BaseException:
+            call.cancel()
+            raise
+        finally:
+            decided.set()
+        if not is_heard:
+            # Reading a call that has failed raises its error.
+            next(call, None)
+        return call
 
 
-def _bearing(secret: str) -> Metadata:
-    return (("authorization", f"Bearer {secret}"),)
+def is_taken_up(call: Any) -> bool:
+    """Whether a gateway serves a stream. It waits for the stream's header, or for its end."""
+    return WORLD_HEADER in dict(call.initial_metadata() or ())

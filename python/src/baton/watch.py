@@ -11,7 +11,7 @@ import grpc
 
 from .entities import Entity, decode_entity
 from .errors import UnavailableError, from_call
-from .line import Line
+from .line import Line, is_taken_up
 from .v1 import gateway_pb2 as wire
 
 RETRY_S = 0.25
@@ -52,8 +52,7 @@ class Watch:
         self._open()
 
     def _open(self) -> None:
-        self._shown = self._line.auth
-        self._call = self._line.stub.Watch(self._request, metadata=self._shown)
+        self._call = self._line.stub.Watch(self._request, metadata=self._line.auth)
         self._is_mid_tick = False
 
     def __enter__(self) -> Self:
@@ -75,7 +74,7 @@ class Watch:
         if self._is_mid_tick and not self._closed.is_set():
             self._call.cancel()
             self._open()
-        give_up, was_renewed = None, False
+        give_up = None
         while not self._closed.is_set():
             try:
                 self._is_mid_tick = True
@@ -84,26 +83,18 @@ class Watch:
                 return update
             except grpc.RpcError as error:
                 failure = from_call(error, self._line.address)
-                is_renewed = self._line.renew(self._shown, error)
             except StopIteration:
                 failure = UnavailableError(f"the gateway at {self._line.address} ended the watch")
-                is_renewed = False
-            if give_up is None or self._was_served():
+            if give_up is None or is_taken_up(self._call):
                 give_up = time.monotonic() + self._patience_s
-            is_passing = is_renewed or isinstance(failure, UnavailableError)
-            # A new pass gets its one try, however little patience is left.
-            is_late = time.monotonic() >= give_up and (was_renewed or not is_renewed)
+            is_passing = isinstance(failure, UnavailableError)
+            is_late = time.monotonic() >= give_up
             if (is_late or not is_passing) and not self._closed.is_set():
                 raise failure
             if not self._closed.wait(RETRY_S):
                 self._open()
-            was_renewed = is_renewed
         self._call.cancel()
         raise StopIteration
-
-    def _was_served(self) -> bool:
-        """Whether a gateway took up the call that has just ended. In a pause it sends no update."""
-        return "baton-world" in dict(self._call.initial_metadata() or ())
 
     def _read_tick(self) -> list[wire.Update]:
         """A tick that is cut short is dropped whole, so the table never shows half of one."""

@@ -1,6 +1,6 @@
 /** Requests to the gateway that served the page. */
 
-import { credentials, meetRun, usesPasses } from "./token";
+import { credentials, lacksTls, meetRun } from "./token";
 
 /** Longer than the gateway waits before it names a region as unreachable. */
 const TIMEOUT_MS = 15_000;
@@ -41,7 +41,7 @@ export const ANY_WORLD: Init = { headers: {} };
 export async function request(path: string, init: Init = { headers: meant }): Promise<Response> {
   // A page that was opened as `user:token@host` may not name the credentials again.
   const url = new URL(path, location.origin + location.pathname);
-  const caution = usesPasses() ? WITHOUT_TLS : {};
+  const caution = lacksTls() ? WITHOUT_TLS : {};
   for (let isFirstTry = true; ; isFirstTry = false) {
     const shown = await credentials();
     const headers = { ...init.headers, ...shown.headers };
@@ -50,7 +50,7 @@ export async function request(path: string, init: Init = { headers: meant }): Pr
     const isProven = shown.isProven(response);
     if (response.ok && isProven) return response;
     const body = await response.json().catch(() => null);
-    if (isFirstTry && typeof body?.run === "string" && (await meetRun(body.run))) continue;
+    if (isFirstTry && typeof body?.run === "string" && meetRun(body.run)) continue;
     // This one cannot have a proof. Its words are not shown, since they may be an impostor's.
     if (response.status === 401) throw new Refusal("unauthenticated", "It needs a token.");
     if (!isProven) throw new Error("the answer does not prove that it is the gateway's");

@@ -1,27 +1,24 @@
 /**
- * The token that came in the page's link: `#token=TOKEN`, perhaps followed by `&` and a camera.
+ * The secret that came in the page's link, perhaps followed by `&` and a camera.
  *
- * On loopback without TLS, any user of the machine may take the gateway's port once it has stopped.
- * That user would get our requests, and after a reload our storage too. So there the token stays in
- * this module. Requests bear a pass, and the storage has a token of the run's own: both are good only
- * for one run of one gateway. The link that such a gateway prints has that token too, as `#pass=`,
- * since it may be opened when the gateway has gone.
+ * `#token=` has a lasting token, which each request bears. The gateway takes that only over TLS.
  *
- * That user could also make up answers. So we believe only one that proves that it comes from a holder
- * of our token, which we never send.
+ * `#pass=` is in the link that a gateway prints, which has no TLS, so any user of the machine may
+ * answer once the gateway has stopped. Its secret ends with that run, and is never sent. A request
+ * bears a pass that is made from it, and we believe only an answer that proves that it knows it too.
  */
 
-const KEY = "baton-token";
+const TOKEN = "baton-token";
+const RUNS_SECRET = "baton-pass";
 
-let token: string | null = null;
-/** Where the gateway that served the page listens, which behind a proxy is not the page's address. */
-let listensOn: string | null = null;
 let run: string | null = null;
 
-/** A page that has come over plain HTTP is a secure context only if it has come from loopback. */
-export function usesPasses(): boolean {
-  return location.protocol === "http:" && isSecureContext;
-}
+/** Nothing tells such a page who served it. So it never asks for a token: nobody should get used to that. */
+export const lacksTls = () => location.protocol !== "https:";
+
+export const endsWithRun = () => sessionStorage.getItem(RUNS_SECRET) !== null;
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 
 type Link = ({ token: string } | { pass: string }) & { camera: string };
 
@@ -37,24 +34,20 @@ export function takeTokenFromLink(opened: string): boolean {
   const link = splitFragment(address.hash);
   if (!link) return false;
   if ("token" in link) takeToken(link.token);
-  else takePass(link.pass);
+  else keep(RUNS_SECRET, link.pass);
   address.hash = link.camera;
   history.replaceState(null, "", address);
   return true;
 }
 
-/** It goes by this tab's storage. A cookie would be sent to every port of its host. */
 export function takeToken(given: string) {
-  token = given;
-  // The next refusal names the run again, and its own token is stored then.
-  run = null;
-  if (usesPasses()) sessionStorage.removeItem(KEY);
-  else sessionStorage.setItem(KEY, given);
+  keep(TOKEN, given);
 }
 
-function takePass(given: string) {
-  token = null;
-  sessionStorage.setItem(KEY, given);
+/** In this tab's storage. A cookie would be sent to every port of its host. */
+function keep(name: string, secret: string) {
+  for (const old of [TOKEN, RUNS_SECRET]) sessionStorage.removeItem(old);
+  sessionStorage.setItem(name, secret);
 }
 
 /** What one request bears, and whether an answer to it is to be believed. */
@@ -64,11 +57,10 @@ export interface Credentials {
 }
 
 export async function credentials(): Promise<Credentials> {
-  const stored = sessionStorage.getItem(KEY);
-  if (!usesPasses()) return { headers: stored ? bearing(stored) : {}, isProven: () => true };
-  const secret = token ?? stored;
-  // The first request is to be refused, so that we learn the address while the gateway still has it.
-  if (!secret || run === null) return { headers: {}, isProven: () => false };
+  const [token, secret] = [sessionStorage.getItem(TOKEN), sessionStorage.getItem(RUNS_SECRET)];
+  if (!secret) return { headers: token ? bearing(token) : {}, isProven: () => true };
+  // The first request is to be refused, so that we learn the name of the run.
+  if (run === null) return { headers: {}, isProven: () => false };
   const challenge = hex(crypto.getRandomValues(new Uint8Array(16)));
   const [pass, proof] = await Promise.all([
     keyedHash(secret, run),
@@ -80,15 +72,10 @@ export async function credentials(): Promise<Credentials> {
   };
 }
 
-/** Learns of a run, whose name is `ADDRESS/NONCE`. Returns whether to ask again. */
-export async function meetRun(name: string): Promise<boolean> {
-  const address = name.slice(0, name.lastIndexOf("/"));
-  listensOn ??= address;
-  // An impostor could pass on the run of a gateway that has our token and another port.
-  if (!usesPasses() || address !== listensOn) return false;
+/** Learns the name of the gateway's run. Returns whether to ask again. */
+export function meetRun(name: string): boolean {
   run = name;
-  if (token) sessionStorage.setItem(KEY, await keyedHash(token, `token of ${name}`));
-  return true;
+  return endsWithRun();
 }
 
 const bearing = (secret: string) => ({ authorization: `Bearer ${secret}` });

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_gateway::{Cot, CotClients, Role, Server, Settings, Tls, TokenLink, Tokens};
+use baton_gateway::{Cot, CotClients, MapLinks, Role, Server, Settings, Tls, TokenLink, Tokens};
 
 use crate::{connection::Connection, output::say, stop, view::agency_name};
 
@@ -24,28 +24,29 @@ Examples:
   baton gateway --world ours --listen 0.0.0.0:8400 --tls-cert c.pem --tls-key k.pem
 
 Every request needs a token: one views, one also commands the agency's entities, and one also
-controls the exercise. They are generated at the first start, and Python on this machine finds them
-by itself. docs/gateway.md has the API.")]
+controls the exercise. They are generated at the first start, with a TLS certificate for loopback,
+and Python on this machine finds them by itself. docs/gateway.md has the API.")]
 pub struct Gateway {
-    /// For HTTP and gRPC both. Beyond loopback it needs TLS
+    /// For HTTP and gRPC both. Beyond loopback it needs --tls-cert
     #[arg(long, default_value = "127.0.0.1:8400", value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Holds view.token, command.token and control.token; any that is missing is generated
+    /// Holds view.token, command.token, control.token and certificate.pem; what is missing is generated
     /// [default: keys/AGENCY.tokens in the world's folder]
     #[arg(long, value_name = "FOLDER")]
     tokens: Option<PathBuf>,
-    // TLS lets other machines reach the gateway, and is the only way for a browser to tell it from
-    // an impostor on its port. Neither that gain nor its cost was measured. It is off because it
-    // needs a certificate, and a gateway listens on loopback by default. Turn it on to listen
-    // beyond loopback, or if other users of the machine are not trusted. See
-    // journal/bugs/G34-token-in-a-link.md.
-    /// The gateway's certificate chain
+    /// The gateway's certificate chain [default: its own for loopback, beside the tokens]
     #[arg(long, value_name = "PEM", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// That certificate's private key
     #[arg(long, value_name = "PEM", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// The map's files [default: the web/dist beside the build]
+    // This serves tools that cannot be told to trust a certificate. It is off because such a tool
+    // gives its token to whoever takes the port of a stopped gateway. Turn it on only if every user
+    // of the machine may have the tokens, as in a container. See journal/gateway-tls.md.
+    /// Also take tokens without TLS, on loopback. Any user of this machine may then come by them
+    #[arg(long, conflicts_with = "tls_cert")]
+    allow_plain_tokens: bool,
+    /// Serve these files in place of the map that is built in. Whoever can change them gets the tokens
     #[arg(long, value_name = "FOLDER")]
     web: Option<PathBuf>,
     /// GeoJSON of roads, water and names for the map to draw under the entities: see docs/map.md
@@ -104,8 +105,13 @@ impl Gateway {
         let agency = agency_name(client.world(), client.agency());
         let folder = self.tokens.unwrap_or(self.connection.folder()?.tokens_folder(&agency));
         let tokens = Tokens::load_or_create(&folder).context("the gateway's --tokens")?;
+        let tls = match self.tls_cert.zip(self.tls_key) {
+            Some((certificate, key)) => Tls::given(certificate, key),
+            None => Tls::self_signed(&folder, self.listen.ip())?,
+        };
+        let lacks_map = self.web.is_none() && !baton_gateway::has_map();
         let settings = Settings {
-            tls: self.tls_cert.zip(self.tls_key).map(|(certificate, key)| Tls { certificate, key }),
+            allows_plain_tokens: self.allow_plain_tokens,
             web: self.web,
             backdrop: self.backdrop.as_deref().map(read_backdrop).transpose()?,
             cot: self.cot.map(|listen| Cot {
@@ -113,7 +119,7 @@ impl Gateway {
                 filter: self.cot_filter.unwrap_or_default(),
                 clients: self.cot_client_ca.map_or(CotClients::Anyone, CotClients::CertifiedBy),
             }),
-            ..Settings::new(self.listen, tokens)
+            ..Settings::new(self.listen, tokens, tls.clone())
         };
         let director = self.countersign.map(|name| {
             let director = client.world().edition().agency_named(&name);
@@ -125,11 +131,17 @@ impl Gateway {
             gateway.countersign(director?).context("--countersign")?;
         }
         let server = Server::start(gateway.clone(), settings)?;
-        let link = Arc::new(Mutex::new(TokenLink::publish(server.address(), &folder)));
-        let link_to_drop = Arc::downgrade(&link);
+        let map_links = MapLinks::publish(&server, &folder);
+        let where_links_are = match &map_links {
+            Ok(links) => format!("its links are in {}", links.path().display()),
+            Err(error) => format!("its links cannot be written beside the tokens: {error}"),
+        };
+        let links = (TokenLink::publish(server.address(), &folder), map_links);
+        let links = Arc::new(Mutex::new(Some(links)));
+        let links_to_drop = Arc::downgrade(&links);
         let stop = move || {
-            // The link goes while the port is ours. Any later, it may be the next gateway's.
-            drop(link_to_drop.upgrade().and_then(|link| link.lock().ok()?.take()));
+            // The links go while the port is ours. Any later, they may be the next gateway's.
+            drop(links_to_drop.upgrade().and_then(|links| links.lock().ok()?.take()));
             gateway.stop();
         };
         if self.until_end_of_input {
@@ -142,12 +154,15 @@ impl Gateway {
             say(format!("Cursor-on-Target on {address}"))?;
         }
         say(format!("its tokens are in {}", folder.display()))?;
-        // Output that is not a terminal is usually kept in a log, which is no place for a token.
-        if io::stdout().is_terminal() {
-            say(format!("the live map: {}", server.map_link(Role::View)))?;
-        } else {
-            say(format!("the live map: {}/#token= and then the view token", server.url()))?;
+        if let Some(certificate) = tls.self_signed_certificate() {
+            say(format!("tools must trust {}", certificate.display()))?;
         }
+        if lacks_map {
+            say("this program was built without the live map, which takes Node: see docs/map.md")?;
+        }
+        // Output that is not a terminal is usually kept in a log, which is no place for a token.
+        let link = io::stdout().is_terminal().then(|| server.map_link(Role::View));
+        say(format!("the live map: {}", link.unwrap_or(&where_links_are)))?;
         server.wait()?;
         Ok(ExitCode::SUCCESS)
     }
@@ -155,8 +170,10 @@ impl Gateway {
 
 fn read_backdrop(path: &Path) -> Result<serde_json::Value> {
     let name = || path.display().to_string();
-    let json: serde_json::Value =
-        serde_json::from_slice(&fs::read(path).with_context(name)?).with_context(name)?;
+    let json: serde_json::Value = serde_json::from_str(
+        fs::read_to_string(path).with_context(name)?.trim_start_matches('\u{feff}'),
+    )
+    .with_context(name)?;
     ensure!(json["features"].is_array(), "{}: expected a GeoJSON FeatureCollection", name());
     Ok(json)
 }

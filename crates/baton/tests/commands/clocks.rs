@@ -159,7 +159,8 @@ fn commands_work_and_warn(town: &Town) {
 }
 
 fn a_gateway_works_and_warns(town: &Town) {
-    let mut gateway = town.shell.start_logged("gateway --listen 127.0.0.1:0", "gateway.log");
+    let mut gateway =
+        town.shell.start_logged("gateway --listen 127.0.0.1:0 --allow-plain-tokens", "gateway.log");
     let line = gateway.line();
     let address = line.rsplit_once("//").unwrap().1.trim_end_matches('/');
     let token = fs::read_to_string(town.shell.path("keys/agency-0.tokens/command.token")).unwrap();

@@ -88,8 +88,19 @@ fn app(routes: Routes) -> Router {
 
 /// Every request names a loopback host, as one through a proxy does.
 async fn ask(app: &Router, line: &str, headers: &[(&str, &str)], body: Vec<u8>) -> Response {
+    ask_over(Channel::Private, app, line, headers, body).await
+}
+
+async fn ask_over(
+    channel: Channel,
+    app: &Router,
+    line: &str,
+    headers: &[(&str, &str)],
+    body: Vec<u8>,
+) -> Response {
     let (method, path) = line.split_once(' ').unwrap();
-    let request = Request::builder().method(method.parse::<Method>().unwrap()).uri(path);
+    let request =
+        Request::builder().method(method.parse::<Method>().unwrap()).uri(path).extension(channel);
     let headers = headers.iter().chain(&[("host", "localhost:8400")]);
     let request = headers.fold(request, |request, (name, value)| request.header(*name, *value));
     app.clone().oneshot(request.body(Body::from(body)).unwrap()).await.unwrap()
@@ -149,6 +160,20 @@ async fn every_route_and_method_admits_exactly_the_tokens_that_it_should() {
 }
 
 #[tokio::test]
+async fn without_tls_no_route_admits_a_lasting_token_or_has_a_browser_ask_for_one() {
+    let app = app(routes());
+    for (route, _) in PROTECTED {
+        let line = format!("POST {}", route.replace(['{', '*', '}'], ""));
+        for authorization in credentials().into_iter().filter_map(|(it, _)| it) {
+            let headers = [("authorization", authorization.as_str())];
+            let response = ask_over(Channel::Plain, &app, &line, &headers, Vec::new()).await;
+            assert_eq!(refusal(&response), Some(Code::Unauthenticated), "{line} {headers:?}");
+            assert_eq!(response.headers()[header::WWW_AUTHENTICATE], "Bearer realm=\"baton\"");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_pass_allows_what_its_token_does_and_only_in_its_own_run() {
     let (tokens, run) = (Tokens::new(Role::ALL.map(token)).unwrap(), new_run());
     let passes = run.passes(&tokens);
@@ -156,7 +181,9 @@ async fn a_pass_allows_what_its_token_does_and_only_in_its_own_run() {
     for (role, expected) in [(View, Some(Code::Forbidden)), (Command, None), (Control, None)] {
         let pass = format!("Bearer {}", passes.get(role));
         for (app, expected) in [(&this_run, expected), (&next_run, Some(Code::Unauthenticated))] {
-            let response = ask(app, "POST /v1/command", &[("authorization", &pass)], vec![]).await;
+            let headers = [("authorization", pass.as_str())];
+            let response =
+                ask_over(Channel::Plain, app, "POST /v1/command", &headers, vec![]).await;
             assert_eq!(refusal(&response), expected);
         }
     }

@@ -1,19 +1,18 @@
-//! What the live map needs: its files, the entities in view, and density when it is zoomed out.
+//! What the live map needs: its backdrop, the entities in view, and density when it is zoomed out.
 
-use std::{path::PathBuf, time::Duration};
+use std::time::Duration;
 
 use axum::{
     Json,
     body::Bytes,
     extract::State,
-    http::{StatusCode, Uri, header::CONTENT_TYPE},
-    response::{Html, IntoResponse, Response},
-    routing::{MethodRouter, get, get_service},
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+    routing::{MethodRouter, get},
 };
 use baton_client::{Client, Present};
 use baton_protocol::{Phase, RegionId, Tick, Velocity};
 use serde_json::{Value, json};
-use tower_http::services::ServeDir;
 
 use super::request::Shared;
 use crate::{
@@ -39,30 +38,11 @@ const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 /// The bit that is added to an entity's state when its region is stale.
 const STALE: u8 = 128;
 
-pub fn files<S: Clone + Send + Sync + 'static>(folder: Option<PathBuf>) -> MethodRouter<S> {
-    let unbuilt = get(async |uri: Uri| match uri.path() {
-        "/" => Html(include_str!("unbuilt.html")).into_response(),
-        _ => StatusCode::NOT_FOUND.into_response(),
-    });
-    match folder.or_else(beside_the_build) {
-        Some(folder) => get_service(ServeDir::new(folder).fallback(unbuilt)),
-        None => get_service(unbuilt),
-    }
-}
-
 /// Serves the map's backdrop, or an empty collection if none was given.
 pub fn backdrop<S: Clone + Send + Sync + 'static>(given: Option<Value>) -> MethodRouter<S> {
     let features = given.unwrap_or_else(|| json!({"type": "FeatureCollection", "features": []}));
     let bytes = Bytes::from(features.to_string());
     get(async move || ([(CONTENT_TYPE, "application/geo+json")], bytes))
-}
-
-/// Finds the map's files. The program is `target/PROFILE/baton` in a checkout, or has a `web`
-/// folder next to it.
-fn beside_the_build() -> Option<PathBuf> {
-    let program = std::env::current_exe().ok()?;
-    let mut near = program.ancestors().skip(1).take(3).map(|folder| folder.join("web"));
-    near.find(|web| web.is_dir()).map(|web| web.join("dist"))
 }
 
 pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response> {

@@ -1,4 +1,8 @@
-use std::{fs::Permissions, thread};
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    thread,
+};
 
 use super::*;
 

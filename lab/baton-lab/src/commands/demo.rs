@@ -17,10 +17,10 @@ With nobody watching it takes 40 seconds. While the map is open it goes on, for 
 and the page can start a stampede, make a leader lie and cut the network. It ends with the audit's
 verdict, and exits as `baton-lab run` does.")]
 pub struct Demo {
-    /// The map's files, which `make web` builds. Without them the demo has no map
-    #[arg(long, value_name = "FOLDER", default_value = "web/dist")]
-    web: PathBuf,
-    /// The map's port on 127.0.0.1 [default: 8400, or any free one]
+    /// Serve these files in place of the map that is built in
+    #[arg(long, value_name = "FOLDER")]
+    web: Option<PathBuf>,
+    /// The gateway's port on 127.0.0.1 [default: 8400, or any free one]
     #[arg(long)]
     port: Option<u16>,
     // This keeps the demo up for visitors who come and go, a gain that was not measured. It is off
@@ -37,11 +37,11 @@ impl Demo {
     pub fn run(self) -> Result<ExitCode> {
         let Self { web, port, stay, baton } = self;
         let baton = baton.find()?;
-        let has_map = web.join("index.html").is_file();
+        let has_map = web.as_ref().map_or_else(run::has_map, |it| it.join("index.html").is_file());
         if !has_map {
-            eprintln!("there is no map in {}, so the demo runs without one", web.display());
+            eprintln!("the map is not built, so the demo runs without one");
         }
-        let demo = run::Demo { baton, web: has_map.then_some(web), port, stay };
+        let demo = run::Demo { baton, has_map, web, port, stay };
         Ok(conclude(&run::run_demo(&demo, &*stop::flag()?)?))
     }
 }

@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use baton_audit::Recorder;
+pub use baton_gateway::has_map;
 use baton_setup::WorldFolder;
 use bytes::Bytes;
 pub use demo::{Demo, run_demo};

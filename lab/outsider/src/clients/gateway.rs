@@ -35,6 +35,7 @@ pub fn start(stage: &Stage, n: usize) -> Result<Process> {
     let mut command = stage.baton("gateway");
     command.args(["--agency", &stage.world.edition().agency(GATEWAY).name]);
     command.args(["--listen", &address.to_string(), "--timeout", &GATEWAY_TIMEOUT_S.to_string()]);
+    command.arg("--allow-plain-tokens");
     // Or each gateway that is killed would leave a link to its tokens in the user's home.
     command.env("XDG_STATE_HOME", &stage.folder);
     let mut gateway = Process::start(&mut command, &log)?;

@@ -21,7 +21,7 @@ use std::{
 use actions::DemoActions;
 use anyhow::{Result, ensure};
 use baton_client::Client;
-use baton_gateway::{Gateway, Role, Routes, Server, Settings, TokenLink, Tokens};
+use baton_gateway::{Gateway, Role, Routes, Server, Settings, Tls, TokenLink, Tokens};
 use baton_setup::Projection;
 use routes::{Board, Conclusion};
 
@@ -45,7 +45,9 @@ const LAST_LOOK: Duration = Duration::from_secs(3);
 
 pub struct Demo {
     pub baton: Baton,
-    /// The folder with the map's files. With none there is no gateway, and so no visitor.
+    /// Without a map there is no gateway, and so no visitor.
+    pub has_map: bool,
+    /// Files to serve in place of the map that is built in.
     pub web: Option<PathBuf>,
     /// On loopback. The default is the gateway's usual port, or any other if that is taken.
     pub port: Option<u16>,
@@ -70,8 +72,8 @@ pub fn run_demo(demo: &Demo, stop: &AtomicBool) -> Result<Report> {
 
     let board = Board::default();
     let tokens = root.path().join("tokens");
-    let open = |web| open_gateway(stage, &town, web, demo.port, &tokens, board.routes());
-    let gateway = demo.web.as_deref().map(open).transpose()?;
+    let open = || open_gateway(stage, &town, demo.web.clone(), demo.port, &tokens, board.routes());
+    let gateway = demo.has_map.then(open).transpose()?;
     let _link =
         gateway.as_ref().and_then(|(_, server)| TokenLink::publish(server.address(), &tokens));
     if let Some((_, server)) = &gateway {
@@ -106,7 +108,7 @@ pub fn run_demo(demo: &Demo, stop: &AtomicBool) -> Result<Report> {
 fn open_gateway(
     stage: &Stage,
     town: &Town,
-    web: &Path,
+    web: Option<PathBuf>,
     port: Option<u16>,
     tokens: &Path,
     routes: Routes,
@@ -116,8 +118,9 @@ fn open_gateway(
     let client = Client::connect_to_read(stage.world.clone(), &stage.agency_keys[0])?;
     let gateway = Gateway::new(client, GATEWAY_TIMEOUT);
     let backdrop = Some(town.backdrop(&Projection::new(stage.world.origin())));
-    let usual = Settings::new(on(port), Tokens::load_or_create(tokens)?);
-    let settings = Settings { routes, backdrop, web: Some(web.into()), ..usual };
+    let tls = Tls::self_signed(tokens, on(port).ip())?;
+    let usual = Settings::new(on(port), Tokens::load_or_create(tokens)?, tls);
+    let settings = Settings { routes, backdrop, web, ..usual };
     Ok((gateway.clone(), Server::start(gateway, settings)?))
 }
 

@@ -1,14 +1,13 @@
 //! Compiles `proto/`, with no need for `protoc`, and makes each message its own JSON too.
 
-use std::{env, error::Error, fs, path::PathBuf};
+use std::{error::Error, fs, path::Path};
 
 use prost_types::field_descriptor_proto::{Label, Type};
 
-fn main() -> Result<(), Box<dyn Error>> {
+pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=../../proto");
     let mut compiler = protox::Compiler::new(["../../proto"])?;
     compiler.include_imports(true).include_source_info(true).open_file("baton/v1/gateway.proto")?;
-    let out = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(out.join("descriptors.bin"), compiler.encode_file_descriptor_set())?;
 
     let descriptors = compiler.file_descriptor_set();
