@@ -26,7 +26,7 @@ def check_full_disks(record, complain):
 def check_steps(record, complain):
     """A server with an empty disk rejoins in a step, and becomes whole in the pause after it."""
     for it in record["stepped"]:
-        if set(it["standings"]) != {"voting"}:
+        if not it["standings"] or set(it["standings"]) - {"voting", "restoring"}:
             complain(33, f"after `step 20`, the replicas of {it['name']} are {it['standings']}", it)
         elif not it["health"].startswith("ok"):
             complain(33, f"long after `step 20`, {it['name']} says: {it['health']!r}", it)

@@ -145,7 +145,8 @@ def _has_caught_up(stage, server, stood):
     """
     regions = [region for region, group in stage.groups.items() if server in group]
     have_moved = all(stage.ticks[region] > stood[region] for region in regions)
-    return _only_waits_to_rejoin(server) or (have_moved and set(server.standings()) == {"voting"})
+    standings = {it.replace("restoring", "voting") for it in server.standings()}
+    return _only_waits_to_rejoin(server) or (have_moved and standings == {"voting"})
 
 
 def give_an_empty_disk(stage, server):

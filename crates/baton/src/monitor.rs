@@ -63,8 +63,7 @@ impl Monitor {
 
     /// Blocks until a reading shows a replica that votes.
     pub fn await_voting(&self) {
-        let votes =
-            |it: &Reading| it.status.replicas.iter().any(|it| it.standing == Standing::Voting);
+        let votes = |it: &Reading| it.status.replicas.iter().any(|it| it.standing.votes());
         while !self.board().newest.as_deref().is_some_and(votes) {
             thread::sleep(READ_EVERY / 4);
         }

@@ -113,7 +113,7 @@ fn region(world: &World, (due, phase): (Tick, Phase), group: &GroupReport) -> ap
     let speed = if let Phase::Running { speed } = phase { speed } else { Speed::REAL };
     let ticks_per_s = f64::from(world.tick_hz()) * speed.as_f64();
     let lag_ms = (f64::from(due.since(progress.tick)) * 1e3 / ticks_per_s) as u32;
-    let health = match (lag_ms > LAGGING_MS, group.voting() >= world.quorum()) {
+    let health = match (lag_ms > LAGGING_MS, group.has_quorum(world)) {
         // A paused region cannot fall behind, and must not look ready to resume when it is not.
         (false, false) if !phase.is_running() => Health::NoQuorum,
         (false, _) => Health::Ok,

@@ -3,7 +3,8 @@
 //! The replica first hears from 2f mates and catches up with them. It waits a moment for the other
 //! mates too, since one of them may know that its disk is old. If it has forgotten its votes,
 //! it waits for the group to commit a fresh nonce of its own, and then one more block,
-//! for which it may have prevoted ahead. It votes only above that. `lab/spec/` checks the last rule.
+//! for which it may have prevoted ahead. It votes only above that. If it only doubts its disk,
+//! it does the same, and meanwhile casts doubtful votes. `lab/spec/` checks these two rules.
 
 use std::collections::BTreeSet;
 
@@ -53,12 +54,26 @@ impl Admission {
         match self.fence {
             _ if !self.caught_up => Standing::CatchingUp,
             Fence::Forgotten | Fence::Copied(_) => Standing::Rejoining,
+            Fence::Doubted(_) => Standing::Doubtful,
             Fence::Above(_) => Standing::Voting,
         }
     }
 
     pub fn may_vote_at(&self, height: Height) -> bool {
-        self.caught_up && matches!(self.fence, Fence::Above(fence) if height > fence)
+        self.caught_up && self.votes_above().is_some_and(|fence| height > fence)
+    }
+
+    fn votes_above(&self) -> Option<Height> {
+        match self.fence {
+            Fence::Above(height) | Fence::Doubted(height) => Some(height),
+            Fence::Forgotten | Fence::Copied(_) => None,
+        }
+    }
+
+    /// What we wait for the group to commit.
+    pub fn request(&self, seat: Seat) -> Option<Rejoin> {
+        let is_asking = self.caught_up && self.must_rejoin() && !self.is_nonce_committed;
+        is_asking.then_some(Rejoin { seat, nonce: self.nonce })
     }
 
     pub fn forget(&mut self, turn: &mut Turn, nonce: Hash) {
@@ -107,15 +122,16 @@ impl Admission {
     pub fn advance(&mut self, turn: &mut Turn, height: Option<Height>) {
         let heard_enough = self.replied.len() >= 2 * turn.me.world.f();
         if !self.caught_up && heard_enough && height.is_some_and(|height| height >= self.target) {
-            self.caught_up = self.must_rejoin() || self.has_heard_all(turn);
+            self.caught_up = self.votes_above().is_none() || self.has_heard_all(turn);
         }
         if !heard_enough && turn.timer.wait_to_retry(&mut self.next_try) {
             turn.outbox.tell_group(Message::Head { commit: None, ask: true });
         }
-        let is_asking = self.standing() == Standing::Rejoining && !self.is_nonce_committed;
-        if is_asking && turn.timer.wait_to_retry(&mut self.next_try) {
-            turn.outbox
-                .tell_group(Message::Rejoin(Rejoin { seat: turn.me.seat, nonce: self.nonce }));
+        if let Some(rejoin) = self.request(turn.me.seat)
+            && turn.timer.wait_to_retry(&mut self.next_try)
+        {
+            let message = if self.standing().votes() { Message::Doubt } else { Message::Rejoin };
+            turn.outbox.tell_group(message(rejoin));
         }
         if self.standing() == Standing::Voting
             && turn.me.is_learner()

@@ -80,6 +80,9 @@ pub(crate) fn outside_cause(
         _ if unheard.len() > turn.me.world.f() => Some((StallReason::NoQuorum, unheard)),
         Standing::CatchingUp => Some((StallReason::CatchingUp, Vec::new())),
         Standing::Rejoining => Some((StallReason::Rejoining, Vec::new())),
-        Standing::Voting => None,
+        Standing::Doubtful if unheard.len() == turn.me.world.f() => {
+            Some((StallReason::Doubtful, unheard))
+        }
+        Standing::Doubtful | Standing::Restoring | Standing::Voting => None,
     }
 }

@@ -66,7 +66,7 @@ pub struct Certificate {
     pub seals: Vec<(Seat, Seal)>,
 }
 
-/// A header with 2f+1 precommits. It is the certificate of every release, verdict and answer in
+/// A header with a [`Quorum`] of precommits. It is the certificate of every release, verdict and answer in
 /// the block. Replicas may hold different certificates for one header: compare headers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commit {

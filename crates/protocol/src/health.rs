@@ -15,6 +15,7 @@ const BEHIND_SECONDS: u32 = 2;
 pub enum ReplicaTrouble<'a> {
     CatchingUp,
     Rejoining,
+    Doubtful,
     /// The region has yet to hand it the seat, or has handed the seat on.
     Unseated,
     Stalled(&'a Stall),
@@ -27,7 +28,7 @@ pub enum ReplicaTrouble<'a> {
     Syncing {
         seconds: u32,
     },
-    LacksHistory,
+    Restoring,
 }
 
 impl ReplicaStatus {
@@ -37,6 +38,7 @@ impl ReplicaStatus {
         Some(match (self.standing, &self.stall) {
             (Standing::CatchingUp, _) => ReplicaTrouble::CatchingUp,
             (Standing::Rejoining, _) => ReplicaTrouble::Rejoining,
+            (Standing::Doubtful, _) => ReplicaTrouble::Doubtful,
             _ if !self.is_seated => ReplicaTrouble::Unseated,
             (_, Some(stall)) => ReplicaTrouble::Stalled(stall),
             _ if self.unheard.len() > f => ReplicaTrouble::CutOff(&self.unheard),
@@ -46,7 +48,7 @@ impl ReplicaStatus {
             _ if self.seconds_syncing >= BEHIND_SECONDS => {
                 ReplicaTrouble::Syncing { seconds: self.seconds_syncing }
             }
-            _ if self.lacks_history => ReplicaTrouble::LacksHistory,
+            (Standing::Restoring, _) => ReplicaTrouble::Restoring,
             _ => return None,
         })
     }
@@ -57,6 +59,7 @@ impl fmt::Display for ReplicaTrouble<'_> {
         match self {
             Self::CatchingUp => write!(f, "catching_up"),
             Self::Rejoining => write!(f, "rejoining"),
+            Self::Doubtful => write!(f, "doubtful"),
             Self::Unseated => write!(f, "not in its seat"),
             Self::Stalled(stall) => write!(f, "stalled for {} s: {stall}", stall.seconds),
             Self::CutOff(mates) => {
@@ -65,7 +68,7 @@ impl fmt::Display for ReplicaTrouble<'_> {
             }
             Self::Behind { seconds } => write!(f, "{seconds} s behind"),
             Self::Syncing { seconds } => write!(f, "{seconds} s into a sync of its disk"),
-            Self::LacksHistory => write!(f, "fetching its history"),
+            Self::Restoring => write!(f, "restoring: fetching its history"),
         }
     }
 }

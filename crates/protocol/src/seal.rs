@@ -25,6 +25,10 @@ pub struct Seal {
     pub path: Vec<Hash>,
 }
 
+/// The sibling of every leaf that its signer [doubts](crate::Quorum). It is under the signature like
+/// any other, so nobody else can add or remove it.
+const DOUBT: Hash = Hash(*b"baton: this disk may be too old.");
+
 impl Seal {
     /// Room for a million statements under one signature.
     pub const PATH_MAX: usize = 20;
@@ -46,6 +50,29 @@ impl Seal {
             path
         };
         (0..leaves.len()).map(|leaf| Seal { sequence, signature, path: path(leaf) }).collect()
+    }
+
+    /// The same for leaves that each come with whether it is doubtful.
+    pub fn all_marked(
+        key: &SecretKey,
+        world: Hash,
+        sequence: u64,
+        leaves: &[(Hash, bool)],
+    ) -> Vec<Seal> {
+        let marked = |(leaf, is_doubtful): &(Hash, bool)| match is_doubtful {
+            true => parent(leaf, &DOUBT),
+            false => *leaf,
+        };
+        let mut seals = Self::all(key, world, sequence, &Vec::from_iter(leaves.iter().map(marked)));
+        for (seal, _) in seals.iter_mut().zip(leaves).filter(|(_, (_, is_doubtful))| *is_doubtful) {
+            seal.path.insert(0, DOUBT);
+        }
+        seals
+    }
+
+    /// Whether the signer says that its disk may lack earlier votes at this height.
+    pub fn is_doubtful(&self) -> bool {
+        self.path.first() == Some(&DOUBT)
     }
 
     /// The stamp that this seal claims for `leaf`. Its signature is still to be checked.

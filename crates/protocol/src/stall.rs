@@ -35,10 +35,12 @@ pub enum StallReason {
     TooFewVotes,
     /// A quorum has certified a block that does not follow from this replica's state.
     Diverged,
+    /// The replica is doubtful, and the servers named are missing from the quorum that it then needs.
+    Doubtful,
 }
 
 impl StallReason {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::NoQuorum,
         Self::CatchingUp,
         Self::Rejoining,
@@ -47,6 +49,7 @@ impl StallReason {
         Self::InvalidProposal,
         Self::TooFewVotes,
         Self::Diverged,
+        Self::Doubtful,
     ];
 }
 
@@ -69,6 +72,9 @@ impl fmt::Display for Stall {
             }
             StallReason::TooFewVotes => {
                 write!(f, "round {round} has too few votes: it lacks those of {servers}")
+            }
+            StallReason::Doubtful => {
+                write!(f, "its disk may be old, so its vote does not count without {servers}")
             }
             StallReason::Diverged => write!(f, "a certified block does not follow from its state"),
         }

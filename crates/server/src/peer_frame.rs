@@ -30,7 +30,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         return Class::Bulk;
     }
     match MessageKind::from(message) {
-        Vote | Outline | Polka | Rejoin | Head | Editions | RoundTrip => Class::Votes,
+        Vote | Outline | Polka | Rejoin | Doubt | Head | Editions | RoundTrip => Class::Votes,
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece | NoCheckpoint => {
             Class::Votes
         }
@@ -109,8 +109,9 @@ fn bytes_max(kind: MessageKind) -> usize {
     /// Room for two certificates of the largest group.
     const SMALL: usize = 64 << 10;
     match kind {
-        Vote | Polka | Head | Rejoin | RetransmitRequest | Evidence | Fetch | FetchChunk
-        | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Clock | Offer | RoundTrip => SMALL,
+        Vote | Polka | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
+        | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Clock | Offer
+        | RoundTrip => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => bytes_max(Want) + BILL_BYTES_MAX,
         Bill | Editions => SMALL + BILL_BYTES_MAX,

@@ -222,8 +222,7 @@ fn is_whole(edition: &Edition, region: RegionId, servers: &[Server], judge: &Jud
         let server = &servers[id.index()];
         let replicas = server.honest_node().into_iter().flat_map(|node| node.status().replicas);
         let mut ours = replicas.filter(|replica| replica.region == region);
-        server.repute.has_lied
-            || ours.any(|it| it.edition >= since && it.standing == Standing::Voting)
+        server.repute.has_lied || ours.any(|it| it.edition >= since && it.standing.votes())
     };
     judge.chronicle.head(region).is_some_and(|head| head.header.edition >= since)
         && edition.group(region).iter().all(has_passed)

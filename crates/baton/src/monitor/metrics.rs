@@ -72,7 +72,7 @@ impl Metrics<'_> {
             entities.with_label_values(region).set(replica.entities as f64);
             leading.with_label_values(region).set((leader == Some(reading.status.server)).into());
             changes.with_label_values(region).inc_by(replica.leader_changes);
-            for standing in [Standing::CatchingUp, Standing::Rejoining, Standing::Voting] {
+            for standing in Standing::ALL {
                 let sample = standings.with_label_values(&[&region[0], &word(standing)]);
                 sample.set((replica.standing == standing).into());
             }

@@ -97,9 +97,10 @@ impl RollCall {
                 // a roster that is over says nothing of the next one's blocks.
                 let edition = world.edition_named(reach.edition)?;
                 edition.seat_of(region, *server)?;
-                (edition.roster_since(region) <= roster.roster_since(region)).then_some(reach.tick)
+                (edition.roster_since(region) <= roster.roster_since(region))
+                    .then_some((reach.tick, reach.is_doubtful))
             });
-            sorted(said).get(world.quorum() - 1).copied()
+            Quorum::bound(world.f(), said)
         };
         by_roster(world.edition()).or_else(|| by_roster(verifier.oldest_open(region)))
     }

@@ -27,7 +27,7 @@ impl Alarms {
     pub fn update(&mut self, world: &World, reports: &[(ServerId, Option<Report>)]) -> Vec<String> {
         let (mut stalled, mut short, mut resumed) = (Vec::new(), Vec::new(), Vec::new());
         for group in GroupReport::all(world, reports) {
-            let told = match (group.voting() >= world.quorum(), group.stall(world)) {
+            let told = match (group.has_quorum(world), group.stall(world)) {
                 (false, _) => self.stopped.insert(group.region).then_some(&mut short),
                 (true, Some(_)) => self.stopped.insert(group.region).then_some(&mut stalled),
                 (true, None) => self.stopped.remove(&group.region).then_some(&mut resumed),

@@ -118,7 +118,23 @@ impl<'a> GroupReport<'a> {
     }
 
     pub fn voting(&self) -> usize {
-        self.sitting.iter().filter(|it| self.standing(**it) == Some(Standing::Voting)).count()
+        self.voters().count()
+    }
+
+    /// Whether those that vote are enough, given that some may be doubtful.
+    pub fn has_quorum(&self, world: &World) -> bool {
+        Quorum::count(world.f(), self.voters().map(|(_, it)| it == Standing::Doubtful)).is_met()
+    }
+
+    /// The doubtful servers, if the group would have a quorum but for their doubt.
+    pub fn halted_by_doubt(&self, world: &World) -> impl Iterator<Item = ServerId> {
+        let is_halted = self.voting() >= world.quorum() && !self.has_quorum(world);
+        self.voters().filter(move |(_, it)| is_halted && *it == Standing::Doubtful).map(|it| it.0)
+    }
+
+    fn voters(&self) -> impl Iterator<Item = (ServerId, Standing)> {
+        let standings = self.sitting.iter().filter_map(|it| Some((*it, self.standing(*it)?)));
+        standings.filter(|(_, standing)| standing.votes())
     }
 
     /// `None` if so few answered that all of them may be liars.

@@ -205,7 +205,12 @@ fn a_liar_that_says_it_is_far_ahead_cannot_part_a_reader_from_an_overloaded_repl
     (bench.servers_run_every_ms, bench.ms_per_block) = (2_500, 40);
     bench.set(liar, Conduct::Puppet);
     let reader = bench.subscribe(WEST, 1);
-    let boast = Reach { region: WEST, tick: Tick(1_000_000), edition: EditionId::FIRST };
+    let boast = Reach {
+        region: WEST,
+        tick: Tick(1_000_000),
+        edition: EditionId::FIRST,
+        is_doubtful: false,
+    };
     for _ in 0..2_400 {
         bench.inject(liar, &Response::Reach { query: u64::MAX, regions: vec![boast] });
         bench.run_ticks(1);

@@ -125,7 +125,7 @@ fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
             let edition = *edition;
             let vote =
                 Vote { edition, region, height: *height, round: *round, kind, value: Some(*value) };
-            turn.verifier.seals(&vote, seals, turn.me.world.quorum())
+            turn.verifier.quorum(&vote, seals)
         }
         Message::Outline(proposed) => proposed.check(&turn.me.world),
         _ => Ok(()),

@@ -3,7 +3,7 @@
 //! The requests are not signed, so we keep one for each mate: its own, or one that it forwards. A
 //! block has room for them all, and no liar can displace what an honest mate has given the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::*;
 
@@ -14,6 +14,10 @@ use crate::{member::Role, turn::Turn};
 pub(crate) struct Rejoins {
     /// Each request under its sender, with the time when it first came.
     waiting: BTreeMap<Role, (Rejoin, Moment)>,
+    /// The senders that vote while their own request waits.
+    doubters: BTreeSet<Role>,
+    /// Our own, for the blocks that we build. Our mates see to it that other leaders take it.
+    pub ours: Option<Rejoin>,
     /// The one request that we will blame the leader for leaving out, until a block holds it.
     backed: Option<(Rejoin, Wait)>,
 }
@@ -22,16 +26,23 @@ impl Rejoins {
     pub fn add(&mut self, now: Moment, from: Role, rejoin: Rejoin) {
         if self.waiting.get(&from).is_none_or(|(held, _)| *held != rejoin) {
             self.waiting.insert(from, (rejoin, now));
+            self.doubters.remove(&from);
         }
     }
 
-    /// Whether the seat has itself asked to rejoin, which means that it may not vote yet.
+    pub fn add_doubt(&mut self, now: Moment, from: Role, rejoin: Rejoin) {
+        self.add(now, from, rejoin);
+        self.doubters.insert(from);
+    }
+
+    /// Whether the seat has itself asked to rejoin, and may not vote until then.
     pub fn is_asking(&self, seat: Seat) -> bool {
         self.waiting.get(&Role::Mate(seat)).is_some_and(|(rejoin, _)| rejoin.seat == seat)
+            && !self.doubters.contains(&Role::Mate(seat))
     }
 
     pub fn waiting(&self) -> Vec<Rejoin> {
-        self.waiting.values().map(|(rejoin, _)| *rejoin).collect()
+        self.ours.into_iter().chain(self.waiting.values().map(|(rejoin, _)| *rejoin)).collect()
     }
 
     pub fn on_commit(&mut self, inputs: &Inputs) {

@@ -236,3 +236,32 @@ fn a_vote_or_a_commit_of_an_unknown_edition_is_refused_though_members_signed_it(
     let relabelled = SignedVote { vote, ..signed_vote };
     assert_eq!(verifier(&fixture).vote(&relabelled), Err(BadSignature));
 }
+
+#[test]
+fn a_doubtful_seal_counts_only_among_2f_plus_2_and_keeps_its_mark() {
+    for f in [1, 2] {
+        let fixture = Fixture::grid(1, 1, f);
+        let mut verifier = Verifier::new(fixture.world.clone());
+        let mut commit = fixture.certify(Header { height: Height(1), ..Header::default() });
+        let (vote, got) = (commit.vote(), fixture.world.quorum());
+        let doubtful = |seat| (Seat(seat), fixture.sign_marked(Seat(seat), vote, true).seal);
+        commit.certificate.seals[0] = doubtful(0);
+        let needed = got + 1;
+        assert_eq!(verifier.commit(&commit), Err(ProofError::TooFewSigners { got, needed }));
+
+        let mut stripped = commit.clone();
+        stripped.certificate.seals[0].1.path.remove(0);
+        assert_eq!(verifier.commit(&stripped), Err(ProofError::BadSignature));
+        commit.certificate.seals.push(doubtful(got as u8));
+        assert_eq!(verifier.commit(&commit), Ok(()));
+    }
+}
+
+#[test]
+fn a_bound_needs_2f_plus_1_sure_seats_or_2f_plus_2_of_any_kind() {
+    let bound = |said: &[(u32, bool)]| Quorum::bound(1, said.iter().copied());
+    assert_eq!(bound(&[(5, false), (9, false), (7, false), (8, false)]), Some(8));
+    assert_eq!(bound(&[(5, true), (7, false), (7, false)]), None);
+    assert_eq!(bound(&[(5, true), (9, false), (7, false), (7, false)]), Some(9));
+    assert_eq!(bound(&[(9, true), (5, false), (7, false), (7, false)]), Some(7));
+}

@@ -87,9 +87,10 @@ impl Node {
     /// hold a stamp whose number our disk lacks.
     fn seal(&mut self, now: Moment, out: &mut dyn Outlet) -> bool {
         let votes = mem::take(&mut self.unsealed.ready);
-        let leaves: Vec<_> = votes.iter().map(Hashable::hash).collect();
-        let Some(first) = leaves.first() else { return false };
-        let seals = Seal::all(&self.key, self.world.id(), self.store.sequence(), &leaves);
+        let marked = |vote: &Vote| (vote.hash(), self.store.fence(vote.region).doubts(vote));
+        let leaves = Vec::from_iter(votes.iter().map(marked));
+        let Some((first, _)) = leaves.first() else { return false };
+        let seals = Seal::all_marked(&self.key, self.world.id(), self.store.sequence(), &leaves);
         self.verifier.remember(Party::Server(self.me), seals[0].stamp(*first));
         for (vote, seal) in votes.into_iter().zip(seals) {
             self.with_replica(vote.region, now, out, |replica, context| {

@@ -9,7 +9,7 @@ use crate::backfill::blocks_below;
 impl Node {
     pub(super) fn ask_for_past(&mut self, now: Moment) {
         let standing = |region| Some(self.replicas.get(&region)?.replica.standing());
-        let votes = |region| standing(region) == Some(Standing::Voting);
+        let votes = |region| standing(region).is_some_and(Standing::votes);
         if let Some((mate, envelope)) =
             self.backfill.ask(now, (&self.world, self.me), &self.store, votes)
         {

@@ -61,7 +61,7 @@ impl Group {
 
     fn run_until_voting(&mut self, mut lie: impl FnMut(ServerId, &mut Message) -> bool) {
         let deadline = self.testnet.now + 10 * SECOND;
-        while self.joiner().status().replicas[0].standing != Standing::Voting {
+        while !self.joiner().status().replicas[0].standing.votes() {
             assert!(self.testnet.now < deadline, "it never caught up");
             self.run(SECOND / 1_000, &mut lie);
         }

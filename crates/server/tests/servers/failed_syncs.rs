@@ -169,7 +169,7 @@ fn fill_restart_and_cut_the_power(fixture: Fixture, volume: impl Fn() -> Volume)
     volumes.iter().for_each(|volume| volume.lose_power());
     testnet.machines = SERVERS.map(|server| start(server, testnet.now)).into();
     let mut nodes = testnet.machines.iter().flat_map(|process| &process.0);
-    assert!(nodes.all(|node| !node.status().replicas[0].lacks_history), "some blocks are lost");
+    assert!(nodes.all(|node| !node.lacks_history(RegionId(0))), "some blocks are lost");
     testnet.run_for(10 * SECOND, |_, _, _| {});
     let after = replicas(&testnet);
     assert!(

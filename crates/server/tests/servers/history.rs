@@ -47,9 +47,7 @@ impl Group {
     }
 
     fn run_until_voting(&mut self, server: ServerId) {
-        while self.testnet.machines[server.index()].status().replicas[0].standing
-            != Standing::Voting
-        {
+        while !self.testnet.machines[server.index()].status().replicas[0].standing.votes() {
             self.testnet.run_for(SECOND / 1_000, |_, _, _| {});
         }
     }

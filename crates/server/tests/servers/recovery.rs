@@ -184,7 +184,7 @@ impl Group {
 
     fn regions_voting(&self, server: ServerId) -> usize {
         let replicas = self.testnet.machines[server.index()].node.status().replicas;
-        replicas.iter().filter(|it| it.standing == Standing::Voting).count()
+        replicas.iter().filter(|it| it.standing.votes()).count()
     }
 
     /// Replaces each disk as soon as the status of the last is the same as its mates'.
@@ -199,11 +199,11 @@ impl Group {
         }
     }
 
-    /// Replaces each disk as soon as the last has rejoined, without waiting for its health.
-    fn replace_disks_in_haste(&mut self) {
+    /// Replaces each disk as soon as the last has such a standing, without waiting for its health.
+    fn replace_disks_at(&mut self, is_enough: fn(Standing) -> bool) {
         for server in SERVERS {
             self.replace_disk(server);
-            while self.status(server).standing != Standing::Voting {
+            while !is_enough(self.status(server).standing) {
                 self.run(SECOND / 100);
             }
         }
@@ -380,10 +380,10 @@ fn disks_that_are_replaced_in_turn_as_their_status_allows_take_no_history_with_t
 
 /// A server that has rejoined no longer counts as a fault, so there is never more than one here.
 #[test]
-#[should_panic(expected = "known issue M117")]
 fn disks_that_are_replaced_in_turn_as_each_has_rejoined_take_no_history_with_them() {
-    let answers = answers_for_a_kept_tick_after(Group::replace_disks_in_haste);
-    assert!(answers.iter().any(Result::is_ok), "known issue M117: {answers:?}");
+    let answers =
+        answers_for_a_kept_tick_after(|group| group.replace_disks_at(|it| it == Standing::Voting));
+    assert!(answers.iter().any(Result::is_ok), "{answers:?}");
 }
 
 fn answers_for_a_kept_tick_after(replace: fn(&mut Group)) -> [Result<Height, Unavailable>; 4] {
@@ -403,7 +403,7 @@ fn answers_for_a_kept_tick_after(replace: fn(&mut Group)) -> [Result<Height, Una
 fn history_that_no_server_has_is_an_explicit_error() {
     let mut group = Group::new(Vec::new(), 1_200, 2_400);
     group.run(130 * SECOND);
-    group.replace_disks_in_haste();
+    group.replace_disks_at(Standing::votes);
     group.run(30 * SECOND);
     let answers = SERVERS.map(|server| group.ask(server, Tick(1_000)));
     assert!(!answers.contains(&Err(Unavailable::CatchingUp)), "{answers:?}");
@@ -555,7 +555,7 @@ fn a_checkpoint_that_no_server_has_keeps_none_unhealthy() {
         group.disks[server.index()].remove("checkpoint-0-0").unwrap();
         group.restart(server).unwrap();
     }
-    assert!(group.status(WATCHED).lacks_history);
+    assert!(group.testnet.machines[WATCHED.index()].node.lacks_history(REGION));
     group.run(3 * SECOND);
     assert!(SERVERS.iter().all(|server| group.status(*server).trouble(1).is_none()));
 }
@@ -620,7 +620,7 @@ fn time_to_vote_beside_a_slow_liar(job_time: Duration) -> Duration {
 
     let began = group.testnet.now;
     let head = || Some(first.commit.clone());
-    while group.status(WATCHED).standing != Standing::Voting {
+    while !group.status(WATCHED).standing.votes() {
         let mut requests = Vec::new();
         for _ in 0..30 {
             group.tell_watched(LIAR, Message::Fetched { blocks: Vec::new(), head: head() });
@@ -679,7 +679,7 @@ fn a_liar_that_serves_an_honest_mates_deleted_offer_does_not_hold_up_the_next() 
 
     let (began, mut is_cut) = (group.testnet.now, true);
     let kept = |request: &ChunkRequest| chunks.iter().find(|it| it.request == *request);
-    while group.status(WATCHED).standing != Standing::Voting {
+    while !group.status(WATCHED).standing.votes() {
         let mut taken = Vec::new();
         for _ in 0..30 {
             if is_cut {

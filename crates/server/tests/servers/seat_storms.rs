@@ -291,8 +291,8 @@ impl Storm {
                 flaws.push(format!("server {server} has {} replicas", replicas.len()));
             }
             let is_whole = |it: &ReplicaStatus| {
-                (it.edition, it.standing, it.awaits_closing, it.lacks_history)
-                    == (edition.id(), Standing::Voting, false, false)
+                (it.edition, it.standing, it.awaits_closing)
+                    == (edition.id(), Standing::Voting, false)
                     && it.seconds_behind == 0
                     && it.borders.iter().all(|border| border.open == 0)
                     && it.entities == [TRUCKS as u64, 0, TRUCKS as u64][it.region.index()]

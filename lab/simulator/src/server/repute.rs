@@ -47,7 +47,8 @@ impl Repute {
     /// `shown` says that this process has been shown that its disk is old. Returns whether that
     /// has just brought a stale server back.
     pub fn on_status(&mut self, status: &ServerStatus, shown: bool, knows_its_seats: bool) -> bool {
-        let voting = status.replicas.iter().all(|replica| replica.standing == Standing::Voting);
+        let is_sure = |standing| matches!(standing, Standing::Voting | Standing::Restoring);
+        let voting = status.replicas.iter().all(|replica| is_sure(replica.standing));
         let was_rejoined = self.rejoined;
         self.rejoined = voting && knows_its_seats && (shown || self.memory != Memory::Stale);
         self.rejoined && !was_rejoined && self.memory == Memory::Stale

@@ -169,7 +169,7 @@ fn one_replica_that_cannot_be_counted_on_is_named_and_makes_the_exit_code_3() {
     let flaws: [(Flaw, _); 5] = [
         (|it| it.is_seated = false, "is not in its seat"),
         (|it| it.seconds_behind = 2, "is 2 s behind"),
-        (|it| it.lacks_history = true, "is fetching its history"),
+        (|it| it.standing = Standing::Restoring, "is restoring"),
         (|it| it.unheard = vec![ServerId(0), ServerId(1)], "is cut off from servers 0, 1"),
         (|it| it.unheard = vec![ServerId(1)], "does not hear server 1"),
     ];

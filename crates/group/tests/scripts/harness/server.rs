@@ -208,7 +208,7 @@ impl Server {
                     kind,
                     value,
                 };
-                auditor.seals(&vote, seals, self.fixture.world.quorum())
+                auditor.quorum(&vote, seals)
             }
             Message::Head { commit: Some(commit), .. } => auditor.commit(commit),
             Message::Evidence(evidence) => evidence.verify(auditor).map(drop),
@@ -222,7 +222,10 @@ impl Server {
         self.alarm = self.call(now, Replica::advance);
         let votes = mem::take(&mut self.unsealed);
         for vote in &votes {
-            let seal = self.fixture.sign(seat(self.id), *vote).seal;
+            let seal = self
+                .fixture
+                .sign_marked(seat(self.id), *vote, self.replica.fence().doubts(vote))
+                .seal;
             self.call(now, |replica, context| replica.on_sealed(context, *vote, seal));
         }
         self.signed.extend(&votes);

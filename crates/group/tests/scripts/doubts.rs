@@ -1,0 +1,100 @@
+//! Votes from disks that may be old, which count only among 2f+2.
+
+use crate::harness::*;
+
+fn doubt(story: &mut Story, voter: ServerId, vote: Vote) {
+    story.say(voter, Message::Vote(F1.sign_marked(seat(voter), vote, true))).unwrap();
+}
+
+/// As after a power cut.
+fn restart_in_doubt(story: &mut Story, servers: &[ServerId]) {
+    for server in servers {
+        story[*server].disk.log.push(LogRecord::Fence(Fence::Doubted(Height(0))));
+        story.sync(*server);
+    }
+    story.restart_all(servers);
+}
+
+#[test]
+fn a_doubtful_vote_makes_a_polka_or_a_certificate_only_as_one_of_2f_plus_2() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    story.propose(A, proposal(0, &block), &block);
+    story.cast(&[A], prevote(0, &block));
+    doubt(&mut story, B, prevote(0, &block));
+    assert_eq!(story[D].signed, [prevote(0, &block)]);
+    story.cast(&[C], prevote(0, &block));
+    assert!(story[D].has_signed(precommit(0, &block)));
+
+    story.run_until(|story| story[D].has_sent(precommit(0, &block)));
+    story.cast(&[A], precommit(0, &block));
+    doubt(&mut story, B, precommit(0, &block));
+    assert_eq!(story[D].height(), 0);
+    doubt(&mut story, C, precommit(0, &block));
+    assert!(story[D].stands_on(&block));
+}
+
+#[test]
+fn votes_that_are_too_doubtful_for_a_polka_still_end_the_step() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    story.propose(A, proposal(0, &block), &block);
+    [A, B].into_iter().for_each(|voter| doubt(&mut story, voter, prevote(0, &block)));
+    story.run_until(|story| story[D].signed.len() > 1);
+    assert_eq!(story[D].signed, [prevote(0, &block), nil(precommit(0, &block))]);
+}
+
+#[test]
+fn a_vote_that_is_signed_again_without_doubt_counts_in_full() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    story.propose(A, proposal(0, &block), &block);
+    doubt(&mut story, B, prevote(0, &block));
+    let mut forged = story.sign(B, prevote(0, &block));
+    spoil(&mut forged.seal);
+    assert_eq!(story.say(B, Message::Vote(forged)), Err(ProofError::BadSignature));
+    story.cast(&[B, A], prevote(0, &block));
+    assert!(story[D].has_signed(precommit(0, &block)));
+}
+
+#[test]
+fn a_polka_that_is_sent_whole_is_held_to_the_same_rule() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    let mut certificate = story.certificate(&[A, B, C], prevote(0, &block));
+    certificate.seals[2].1 = F1.sign_marked(seat(C), prevote(0, &block), true).seal;
+    let refusal = Err(ProofError::TooFewSigners { got: 3, needed: 4 });
+    assert_eq!(story.say(A, polka(&block, certificate)), refusal);
+}
+
+#[test]
+fn a_group_that_is_all_in_doubt_rejoins_by_itself_once_2f_plus_2_are_back() {
+    for (fixture, back) in [(&*F1, 4), (&*F2, 6)] {
+        let all = Vec::from_iter(fixture.world.edition().group(HOME).iter().copied());
+        let mut story = Story::of(fixture, &all);
+        story.run_ticks(3);
+        all[back..].iter().for_each(|server| story.kill(*server));
+        let (last, others) = (all[back - 1], &all[..back - 1]);
+        story.isolate(last);
+        restart_in_doubt(&mut story, others);
+        let height = story[A].height();
+        story.run_ms(3_000);
+        assert_eq!((story[A].height(), story[A].replica.standing()), (height, Standing::Doubtful));
+        assert!(story[A].replica.reach().unwrap().is_doubtful);
+
+        story.drop_held();
+        restart_in_doubt(&mut story, &[last]);
+        let is_sure =
+            |story: &Story, it: &ServerId| story[*it].replica.standing() == Standing::Voting;
+        story.run_until(|story| all[..back].iter().all(|it| is_sure(story, it)));
+        assert!(!story[A].replica.reach().unwrap().is_doubtful);
+    }
+}
+
+/// The old disk may have voted at the height of the fence, and a slow sync may seal that vote late.
+#[test]
+fn only_votes_above_the_fence_are_sure() {
+    let vote = prevote(0, &Story::solo(D).first_block(A));
+    let fences = [Fence::Above(Height(0)), Fence::Above(Height(1)), Fence::Doubted(Height(0))];
+    assert_eq!(fences.map(|fence| fence.doubts(&vote)), [false, true, true]);
+}
