@@ -1,12 +1,22 @@
-.PHONY: build web test test-web test-clients test-docs test-planted test-product planted mutants demo bench fuzz outsider witness test-witness
+.PHONY: build web map demo bench planted mutants fuzz outsider witness test test-venv test-build \
+	test-lints test-docs test-product test-planted test-web test-simulated test-processes test-clients test-witness
+
+# `make build PROFILE=dist` builds for a package, into target/dist.
+PROFILE = release
 
 # Two builds, because in one cargo would give `baton` the feature `testing` that the lab asks for.
-build:
-	cargo build --release --locked --package baton
-	cargo build --release --locked --package baton-lab
+build: map
+	cargo build --profile $(PROFILE) --locked --package baton
+	cargo build --profile $(PROFILE) --locked --package baton-lab
 
 # The live map, which the gateway serves.
 web: web/dist/index.html
+
+# The same, if it can be built. All else works without it.
+map:
+	@$(MAKE) --no-print-directory --silent web || { \
+		echo "SKIPPED the map: it needs Node 20.19 or later, and npm's registry"; test -z "$$CI"; \
+	}
 
 web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src) web/index.html web/vite.config.js
 	cd web && npm run --silent build
@@ -18,61 +28,69 @@ web/node_modules/.package-lock.json: web/package-lock.json
 # With `CI=true`, a test that lacks a tool or a right fails, so that it cannot be skipped unnoticed.
 # That gain was not measured. It is off so that a contributor can test without every tool. Turn it
 # on wherever a pass decides what is merged, as .ci/run does. No journal entry discusses it.
+#
+# It runs the targets `test-*` side by side, as lab/suite/parts.py lists them. Each also runs alone,
+# and `make test PARTS="test-lints test-docs"` runs some.
 test:
+	@python3 -m lab.suite.parts $(PARTS)
+
+# Without it, the Python tests and their lints are left out.
+test-venv:
+	@$(MAKE) --no-print-directory .venv/installed || { \
+		echo "SKIPPED tests/: it needs Python's venv, and PyPI"; test -z "$$CI"; \
+	}
+
+# All that the other parts run. `baton` is built again, alone, so that they test it as it ships.
+test-build: map
+	@mkdir -p target
+	cargo test --workspace --locked --no-run --message-format json-render-diagnostics >target/test-build.json
+	cargo build --locked --package baton
+
+test-lints: test-venv
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo clippy --package baton --locked -- -D warnings
-	cargo test --workspace --locked
-	$(MAKE) test-docs test-product test-planted test-web test-clients test-witness
+	@if test -e .venv/installed; then set -ex; \
+		.venv/bin/ruff check tests python lab/witness lab/suite; \
+		.venv/bin/ruff format --check tests python lab/witness lab/suite; \
+		.venv/bin/mypy --strict --explicit-package-bases lab/suite; \
+		cd python; ../.venv/bin/mypy; \
+	fi
 
-# The API's documentation has no warnings, and the documents name only files that exist.
+# The API's documentation has no warnings, its examples run, and the documents name only files that exist.
 test-docs:
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
-	@if command -v python3 >/dev/null; then .ci/check-docs; else \
-		echo "SKIPPED .ci/check-docs: it needs Python"; test -z "$$CI"; \
-	fi
+	cargo test --workspace --locked --doc
+	.ci/check-docs
 
-# Nothing of the lab is in `baton`. `make build test-product PROFILE=release` looks at that build.
-PROFILE = dev
+# Nothing of the lab is in `baton`. `lab/check-product target/release` looks at that build.
+test-product: test-build
+	lab/check-product target/debug
 
-test-product:
-	cargo build --locked --profile $(PROFILE) --package baton
-	cargo build --locked --profile $(PROFILE) --package baton-lab
-	lab/check-product target/$(PROFILE:dev=debug)
-
-test-web:
-	@if $(MAKE) --no-print-directory web/node_modules/.package-lock.json; then \
+test-web: map
+	@if test -e web/node_modules/.package-lock.json; then \
 		$(MAKE) --no-print-directory web && cd web && npm run --silent check; \
-	else \
-		echo "SKIPPED web/: it needs Node 20.19 or later, and npm's registry"; test -z "$$CI"; \
 	fi
+
+# The Rust tests: those in made-up time, and those with real processes, sockets or timers.
+test-simulated test-processes: test-build
+	python3 -m lab.suite.programs $(@:test-%=%)
 
 # Third-party clients against a running cluster. Each test that is skipped says what it lacks.
-test-clients:
-	cargo build --locked --package baton
-	cargo build --locked --package baton-lab
-	@if $(MAKE) --no-print-directory .venv/installed; then \
-		.venv/bin/ruff check tests python lab/witness && \
-		.venv/bin/ruff format --check tests python lab/witness && \
-		(cd python && ../.venv/bin/mypy) && \
-		.venv/bin/pytest -q -rs tests; \
-	else \
-		echo "SKIPPED tests/: it needs Python 3.11 or later with venv, and PyPI"; test -z "$$CI"; \
+# Only two files run at once, since their servers share a disk with those of `test-processes`.
+test-clients: test-build test-venv
+	@if test -e .venv/installed; then \
+		.venv/bin/pytest -q -rsfE --durations 10 --numprocesses 2 --dist loadfile tests; \
 	fi
 
 # With the Python package, the witness also uses that and gRPC.
 WITNESS_PYTHON = $$(test -e .venv/installed && echo .venv/bin/python || echo python3)
 
 # The witness must catch each doctoring of a real record. The record is kept only if it does not.
-test-witness:
-	cargo build --locked --package baton
-	@if python3 -c 'from itertools import pairwise' 2>/dev/null; then \
-		rm -rf target/witness/selftest && \
-		$(WITNESS_PYTHON) -m lab.witness.selftest --baton target/debug/baton target/witness/selftest && \
-		rm -rf target/witness/selftest; \
-	else \
-		echo "SKIPPED lab/witness/: it needs Python 3.10 or later"; test -z "$$CI"; \
-	fi
+test-witness: test-build
+	rm -rf target/witness/selftest
+	$(WITNESS_PYTHON) -m lab.witness.selftest --baton target/debug/baton target/witness/selftest
+	rm -rf target/witness/selftest
 
 .venv/installed: tests/requirements.txt python/pyproject.toml $(wildcard proto/baton/v1/*)
 	python3 -m venv .venv
@@ -81,18 +99,17 @@ test-witness:
 
 # It goes on for as long as its map is open. `make demo STAY=1` goes on until Ctrl-C.
 demo: build
-	@command -v npm >/dev/null && $(MAKE) --no-print-directory --silent web || \
-		echo "The map was not built: it needs Node 20.19 or later, and npm's registry."
-	target/release/baton-lab demo $(if $(STAY),--stay)
+	target/$(PROFILE)/baton-lab demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
 # Those from `field` on imitate links with real packets, and need root: see docs/scenarios.md.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
 	field field-stampede field-siege field-rogue overrun brownout two-days
 
+bench: PROFILE = dist
 bench: build
 	@mkdir -p target/bench; status=0; for name in $(BENCH); do \
-		target/release/baton-lab run scenarios/$$name.toml --report target/bench/$$name.json || status=1; \
+		target/$(PROFILE)/baton-lab run scenarios/$$name.toml --report target/bench/$$name.json || status=1; \
 		echo; \
 	done; exit $$status
 
@@ -103,11 +120,7 @@ planted:
 
 # Builds nothing: every planted bug must still fit the source, and every test that it names exist.
 test-planted:
-	@if python3 -c 'import tomllib' 2>/dev/null; then \
-		python3 -m lab.planted.plant --check; \
-	else \
-		echo "SKIPPED lab/planted/: it needs Python 3.11 or later"; test -z "$$CI"; \
-	fi
+	python3 -m lab.planted.plant --check
 
 # Mutation testing: `make mutants [CRATES="group server"] [FILES="catch_up.rs chain/*.rs"] [ITERATE=1]
 # [JOBS=4]`. See lab/mutants/run.py. Needs Python 3.11 and cargo-mutants.

@@ -33,6 +33,8 @@ MAP = ROOT / "web" / "dist"
 IN_SOFTWARE = ["--use-angle=swiftshader", "--enable-unsafe-swiftshader"]
 # Long, because it bounds only how long a failing test takes.
 PATIENCE_S = 60
+PORT_BLOCK = 64
+PORT_CLAIMS = contextlib.ExitStack()
 
 T = TypeVar("T")
 
@@ -209,13 +211,26 @@ class World:
 
 
 def free_ports(count: int = 16) -> int:
-    """The first of a run of ports, below those that the system hands out by itself."""
+    """The first of a run of ports, below those that the system hands out by itself.
+
+    They are claimed as `crates/setup/src/ports.rs` does it, until this file's tests have ended, so
+    no test in another process takes one whose server has not started yet.
+    """
+    assert count < PORT_BLOCK
     while True:
-        first = random.SystemRandom().randrange(12_000, 32_000 - count)
-        with contextlib.suppress(OSError):
-            for port in range(first, first + count):
+        block = random.SystemRandom().randrange(192, 500) * PORT_BLOCK
+        with contextlib.suppress(OSError), contextlib.ExitStack() as claim:
+            claim.enter_context(socket.create_server(("127.0.0.1", block)))
+            for port in range(block + 1, block + 1 + count):
                 socket.create_server(("127.0.0.1", port)).close()
-            return first
+            PORT_CLAIMS.push(claim.pop_all())
+            return block + 1
+
+
+@pytest.fixture(scope="module", autouse=True)
+def release_ports() -> Iterator[None]:
+    with PORT_CLAIMS:
+        yield
 
 
 @pytest.fixture

@@ -22,6 +22,11 @@ jobs:
           # With debug information the tests' programs would fill a hosted runner's disk.
           CARGO_PROFILE_DEV_DEBUG: 0
           CARGO_INCREMENTAL: 0
+      - uses: actions/upload-artifact@v4
+        if: failure() || cancelled()
+        with:
+          name: test-logs
+          path: target/test-logs
 
   dependencies:
     runs-on: ubuntu-24.04

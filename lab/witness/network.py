@@ -50,8 +50,8 @@ def _is_free(port):
 
 
 def free_ports():
-    """The first of a run's ports. They lie below those that the kernel gives to connections."""
-    firsts = list(range(10_000, 32_000, PORTS_OF_A_RUN))
+    """The first of a run's ports. They lie below those of connections, and of other tests."""
+    firsts = list(range(2_000, 7_400, PORTS_OF_A_RUN))
     random.shuffle(firsts)  # so that runs which begin together choose differently
     return next(it for it in firsts if all(map(_is_free, range(it, it + PORTS_OF_A_RUN))))
 

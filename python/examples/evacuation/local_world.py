@@ -152,7 +152,7 @@ class LocalWorld:
 def _free_ports(count: int) -> list[int]:
     """Below those that Linux gives to outgoing connections, so none is taken in the meantime."""
     ports: list[int] = []
-    for port in random.sample(range(10_000, 20_000), 1_000):
+    for port in random.sample(range(8_500, 10_000), 1_000):
         with socket.socket() as probe:
             if len(ports) < count and probe.connect_ex(("127.0.0.1", port)):
                 ports.append(port)
