@@ -65,6 +65,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [gateway-tls](gateway-tls.md): the gateway takes a lasting token only over TLS, with a certificate of its own, and its map is built in.
 - [countersigning](countersigning.md): drafts of the clock wait on the servers for other agencies' gateways, which sign only what a button could ask.
 - [branches](branches.md): a branch is a new world whose ticks count on from its parent's, and open handoffs are taken back.
+- [tables](tables.md): one reader for loads, populations and event lists, in any format.
 - [injects-and-loads](injects-and-loads.md): signed loads go into genesis, and an inject is written down before it is sent.
 - [map](map.md): the live map polls for what is on the screen, and shows density when that is too much.
 

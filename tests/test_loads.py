@@ -70,12 +70,13 @@ def test_ten_gateways_of_one_agency_do_as_well_as_one(make_world):
 
 
 def load_parquet(folder, columns, compression="snappy"):
-    """What `baton init` says of a file with one row."""
+    """Why `baton init` refuses a file with one row."""
     file = folder / f"{compression}.parquet"
     row = f"select 'person' as kind, 10 as x_m, 10 as y_m, {columns}"
     duckdb.sql(f"copy ({row}) to '{file}' (compression {compression})")
     init = [BATON, "init", folder / compression, "--load", f"agency-0={file}"]
-    return subprocess.run(init, capture_output=True, text=True).stderr
+    done = subprocess.run(init, capture_output=True, text=True)
+    return done.stderr if done.returncode else ""
 
 
 def test_parquet_that_is_compressed_in_another_way_is_told_what_to_use(tmp_path):

@@ -1,6 +1,7 @@
 """A bus crosses a border with its riders, and other people's tools read the record of it."""
 
 import json
+import struct
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -82,6 +83,18 @@ def test_duckdb_finds_one_owner_at_every_tick_and_the_riders_with_the_bus(trip, 
         *2 * [("person", "aboard", trip.bus, 1, b"")],
     ]
     assert rows("select count(distinct epoch_ms(time) - 50 * tick) from trip") == [(1,)]
+
+
+def test_an_export_is_geoparquet_with_a_point_for_each_row(trip, tmp_path):
+    file = tmp_path / "trip.parquet"
+    baton("export", trip.recording, file, "--to", trip.last_tick)
+    metadata = f"select value from parquet_kv_metadata('{file}') where key = 'geo'"
+    ((text,),) = duckdb.sql(metadata).fetchall()
+    column = {"encoding": "WKB", "geometry_types": ["Point"]}
+    geo = {"version": "1.1.0", "primary_column": "geometry", "columns": {"geometry": column}}
+    assert json.loads(text) == geo
+    rows = duckdb.sql(f"select geometry, lon, lat from '{file}'").fetchall()
+    assert rows and all(struct.unpack("<BIdd", wkb) == (1, 1, lon, lat) for wkb, lon, lat in rows)
 
 
 def test_duckdb_reads_an_export_of_many_row_groups(make_world, tmp_path):

@@ -447,6 +447,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T29](T29-a-second-submission.md): A refused second submission seemed to take back the first
 - [T33](T33-a-watch-from-before-a-branch.md): `baton watch --from` a tick before a branch silently began later
 - [T34](T34-an-outdated-draft.md): A draft whose number had been taken was said to be ready to submit
+- [T40](T40-a-files-own-metadata.md): A load ignored what its file said of itself
+- [T41](T41-columns-that-nearly-match.md): A column whose name nearly matched was dropped
+- [T42](T42-bare-numbers-and-apostrophes.md): An event at 0930 played after 46 seconds
+- [T43](T43-long-event-lists.md): A long event list took quadratic time
+- [T44](T44-files-for-other-tools.md): Other tools misread what Baton wrote
 - [T30](T30-unknown-though-nothing-was-sent.md): `baton send` called the outcome unknown though it had sent nothing
 
 ## Found by the outside checkers, or in them

@@ -134,9 +134,11 @@ class Play:
         for row in range(1, self.seconds * 3, 3):
             tick, cue = row * TICKS_BETWEEN_ROWS, "yes" if row % 30 == 28 else ""
             spawn = f"spawn aircraft --at 990,{900 + row % 200} --speed 300 --heading 80"
-            rows.append(f'{row},{tick},{cue},,"{spawn} --attributes row-{row}"')
-            rows.append(f"{row + 1},{tick + 2 * TICKS_BETWEEN_ROWS},,,set @{row} row-{row + 1}")
-            rows.append(f"{row + 2},{tick + 9 * TICKS_BETWEEN_ROWS},,,retire @{row}")
+            rows.append(f'{row},tick {tick},{cue},,"{spawn} --attributes row-{row}"')
+            rows.append(
+                f"{row + 1},tick {tick + 2 * TICKS_BETWEEN_ROWS},,,set @{row} row-{row + 1}"
+            )
+            rows.append(f"{row + 2},tick {tick + 9 * TICKS_BETWEEN_ROWS},,,retire @{row}")
         (self.baton.folder / "events.csv").write_text("\n".join(rows) + "\n")
 
     def choose(self, weights, rng):

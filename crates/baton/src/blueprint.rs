@@ -9,11 +9,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use baton_import::read_population;
 use baton_protocol::*;
 use baton_setup::*;
 use clap::value_parser;
 
-use crate::parse;
+use crate::{output::remark, parse};
 
 const KILOMETRE: i32 = 1_000_000;
 
@@ -67,8 +68,8 @@ struct Map {
     #[arg(long, conflicts_with = "grid", value_name = "REGIONS")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     cut: Option<u16>,
-    /// Where people live: columns x_m and y_m, or lon and lat, and optionally people
-    #[arg(long, value_name = "CSV")]
+    /// Where people live: a table with points, lon and lat, or x_m and y_m, and optionally people
+    #[arg(long, value_name = "FILE")]
     population_file: Option<PathBuf>,
     /// In metres [default: enough for the population file, or a square kilometre a region]
     #[arg(long, value_name = "WIDTHxHEIGHT", value_parser = parse::size)]
@@ -105,7 +106,8 @@ impl Map {
         let [columns, rows] = self.grid;
         let (size, population) = match &self.population_file {
             Some(path) => {
-                let population = read_population(path, &Projection::new(self.origin))?;
+                let (population, columns) = read_population(path, &Projection::new(self.origin))?;
+                remark(columns);
                 let size = self.size.unwrap_or_else(|| room_for(&population));
                 let bounds = Rect { min: Point::default(), max: size };
                 let outside = population.iter().filter(|s| !bounds.contains(s.at)).count();

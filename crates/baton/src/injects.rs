@@ -12,9 +12,11 @@ mod journal;
 mod list;
 mod player;
 mod playhead;
+mod syntax;
 mod turn;
 
 pub use inheritance::inherit;
 pub use journal::{Fate, History, Journal};
-pub use list::{Inject, read_list};
+pub use list::{EventList, Inject, Note, read_list};
 pub use player::Player;
+pub use syntax::Syntax;

@@ -1,17 +1,18 @@
 //! From the agencies' files to their signed loads, and from those to genesis.
 
-mod parquet;
-
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use baton_import::Importer;
 use baton_protocol::*;
 use baton_region::{Region, StandardRules};
 use baton_setup::*;
+
+use crate::output::remark;
 
 /// At most one load for each agency.
 #[derive(Default)]
@@ -25,7 +26,7 @@ pub struct Loaded {
     ids: BTreeMap<AgencyId, Vec<EntityId>>,
 }
 
-/// Reads GeoJSON and Parquet files, and signs all that they hold.
+/// Reads tables of entities, says which columns it used, and signs all that they hold.
 pub fn import(
     world: &World,
     agency: AgencyId,
@@ -34,11 +35,7 @@ pub fn import(
 ) -> Result<SignedLoad> {
     let mut importer = Importer::new(world, agency);
     for path in files {
-        match path.extension().and_then(|extension| extension.to_str()) {
-            Some("geojson" | "json") => read_geojson(path, |row| importer.add(row))?,
-            Some("parquet") => parquet::read(path, |row| importer.add(row))?,
-            _ => bail!("{} must end in .geojson or .parquet", path.display()),
-        }
+        remark(importer.read(path)?);
     }
     Ok(SignedLoad::sign(world, agency, key, importer.finish()))
 }
@@ -136,7 +133,10 @@ fn write_ids(path: &Path, load: &SignedLoad, ids: &[EntityId]) -> Result<()> {
     let mut list = csv::Writer::from_writer(Vec::new());
     list.write_record(["row", "entity", "name"])?;
     for ((Entrant { spawn, .. }, id), row) in load.entrants().iter().zip(ids).zip(1_u64..) {
-        list.serialize((row, id, str::from_utf8(&spawn.attributes).unwrap_or_default()))?;
+        let name = str::from_utf8(&spawn.attributes).unwrap_or_default();
+        // After an apostrophe, a spreadsheet does not take it for a formula.
+        let guard = if name.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+        list.serialize((row, id, format!("{guard}{name}")))?;
     }
     Ok(NewFile::holding(path, Readers::Anyone, &list.into_inner()?)?.replace()?)
 }

@@ -81,7 +81,7 @@ pub fn heading(text: &str) -> Result<Velocity, &'static str> {
 }
 
 pub fn kind(text: &str) -> Result<Kind, String> {
-    let kind = Kind::ALL.into_iter().find(|kind| word(kind) == text);
+    let kind = Kind::ALL.into_iter().find(|kind| word(kind).eq_ignore_ascii_case(text));
     kind.ok_or_else(|| format!("expected one of {}", listed(Kind::ALL.map(word))))
 }
 

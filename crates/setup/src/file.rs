@@ -43,8 +43,17 @@ pub enum Readers {
     Owner = 0o600,
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|error| FileError::new(path, error))
+/// The file is in UTF-8, unless it begins with the byte order mark of UTF-16. No mark is kept.
+pub fn read_text(path: &Path) -> Result<String, FileError> {
+    let bytes = fs::read(path).map_err(|error| FileError::new(path, error))?;
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.into_owned()),
+        (text, _, true) => {
+            let before = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();
+            let line = Some(1 + before.matches('\n').count());
+            Err(FileError { line, ..FileError::new(path, "is not UTF-8 text: save it as UTF-8") })
+        }
+    }
 }
 
 /// `None` only if there is no such file. One that cannot be read is an error.

@@ -2,7 +2,6 @@
 //! file, keys, and the cards that agencies exchange.
 
 mod card;
-mod csv_file;
 mod draft;
 mod file;
 mod folder;
@@ -11,7 +10,6 @@ mod link_load;
 mod load;
 mod map;
 mod placement;
-mod population;
 mod ports;
 mod projection;
 mod quotas;
@@ -21,16 +19,14 @@ mod toml_file;
 mod world_file;
 
 pub use card::*;
-pub use csv_file::*;
 pub use draft::*;
-pub use file::{FileError, NewFile, Readers};
+pub use file::{FileError, NewFile, Readers, read_text};
 pub use folder::*;
 pub use key_file::*;
 pub use link_load::*;
 pub use load::*;
 pub use map::*;
 pub use placement::*;
-pub use population::*;
 pub use ports::*;
 pub use projection::*;
 pub use quotas::*;

@@ -4,10 +4,17 @@ use std::collections::BinaryHeap;
 
 use baton_protocol::{Point, Rect};
 
-use crate::{Settlement, Site};
+use crate::Site;
 
 /// No cut makes a region narrower than this, or a car would do little but cross borders.
 pub const CUT_SIDE_MM_MIN: i32 = 100_000;
+
+/// Some people at one place: a house, a census block, a cell of a raster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settlement {
+    pub at: Point,
+    pub people: u32,
+}
 
 /// Equal regions, numbered by rows from the south-west. `size` is the north-east corner.
 pub fn grid(size: Point, columns: u16, rows: u16, population: &[Settlement]) -> Vec<Site> {

@@ -39,6 +39,13 @@ impl ExerciseTime {
     }
 }
 
+/// To the nearest millisecond, and at most 136 years.
+impl From<Duration> for ExerciseTime {
+    fn from(since: Duration) -> Self {
+        Self { ms: (since.as_secs_f64().min(u32::MAX.into()) * 1e3).round() as u64 }
+    }
+}
+
 /// All three parts are needed, since 01:30 could be hours or minutes.
 impl FromStr for ExerciseTime {
     type Err = &'static str;

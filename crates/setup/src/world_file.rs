@@ -76,6 +76,9 @@ pub fn read_world(path: &Path) -> Result<World, FileError> {
 }
 
 pub fn parse_world(file: &TomlFile) -> Result<World, FileError> {
+    if file.text().trim().is_empty() {
+        return Err(file.error_at("format", "the file is empty"));
+    }
     let format = file.parse::<WrittenFormat>()?.format.unwrap_or(Format(1));
     format.require_readable().map_err(|error| file.error_at("format", error))?;
     let charter = file.parse::<Written>()?.into_charter();

@@ -3,6 +3,7 @@
 use std::{fs, path::Path, sync::LazyLock};
 
 use baton_drill::scenario::Scenario;
+use baton_import::{Importer, read_population};
 use baton_protocol::{AgencyId, Amendment, Point, SecretKey, ServerId, Tick};
 use baton_setup::*;
 use tempfile::TempDir;
@@ -43,11 +44,13 @@ pub fn small_files(data: &[u8]) {
     }
     SignedLoad::read(&path, &TOWN.world).ok();
     let mut importer = Importer::new(&TOWN.world, AgencyId(0));
-    read_geojson(&path, |row| importer.add(row)).ok();
+    let layer = path.with_extension("geojson");
+    fs::write(&layer, data).unwrap();
+    [&path, &layer].iter().for_each(|file| _ = importer.read(file));
     for Entrant { spawn, .. } in importer.finish() {
         assert!(baton_region::can_spawn(&TOWN.world, &spawn), "{spawn:?}");
     }
-    if let Ok(population) = read_population(&path, &Projection::new([150.0, -33.5])) {
+    if let Ok((population, _)) = read_population(&path, &Projection::new([150.0, -33.5])) {
         let size = Point { x: 9_000_000, y: 7_000_000 };
         grid(size, 3, 2, &population);
         cut(size, 5, &population);

@@ -41,7 +41,7 @@ pub struct Init {
     /// Start with this many people, most of them in towns; a population file gives its own
     #[arg(long, default_value_t = 0, value_name = "N", conflicts_with = "population_file")]
     population: u32,
-    /// Start with nothing but an agency's entities from a .geojson or .parquet file; it may be repeated
+    /// Start with nothing but an agency's entities from GeoJSON, Parquet, CSV or a workbook; it may be repeated
     #[arg(long, value_name = "AGENCY=FILE", value_parser = parse::agency_file)]
     #[arg(conflicts_with = "population")]
     load: Vec<(String, PathBuf)>,

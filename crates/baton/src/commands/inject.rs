@@ -1,6 +1,7 @@
 //! `baton inject`.
 
 use std::{
+    collections::{HashMap, HashSet},
     fmt,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -16,8 +17,8 @@ use serde::Serialize;
 
 use crate::{
     connection::{Identity, agency_with},
-    injects::{self, Fate, History, Journal, Player, read_list},
-    output::{Output, exit_code, say},
+    injects::{self, EventList, Fate, History, Journal, Note, Player, Syntax, read_list},
+    output::{Output, exit_code, remark, say},
     stop,
     view::agency_name,
 };
@@ -30,7 +31,7 @@ Examples:
   baton inject events.csv --world ours
   baton inject events.csv --world ours --cue 3
 
-The list is a CSV file, and each command is written as for `baton send`:
+The list is a CSV file or a workbook, and each command is written as for `baton send`:
 
   number,time,cue,description,command
   1,00:05:00,,A fire starts,\"spawn fire --at 900,500\"
@@ -79,6 +80,8 @@ enum State<'a> {
     Waiting,
     AwaitsCue,
     Sent,
+    /// It has no command.
+    Note,
     #[serde(untagged)]
     Ended(&'a Fate),
 }
@@ -93,20 +96,27 @@ impl Inject {
         let (world, key) = self.identity.credentials()?;
         let agency = agency_with(&world, &key)?;
         let folder = self.identity.world()?.1.injects_folder(&agency_name(&world, agency));
-        let rows = read_list(&self.list, &world, agency)?;
         let mut history = History::read(&world, &folder)?;
-        history.reopen_mended(&world, &rows);
-        self.check_unchanged(&rows, &history)?;
-        let view = |row, history| RowView::new(&world, row, history, &folder);
+        let list = read_list(&self.list, &world, agency, history.syntax)?;
+        history.reopen_mended(&world, &list.rows);
+        self.check_unchanged(&list, &history)?;
+        if self.cue.is_none() {
+            remark_on(&list, history.syntax);
+        }
+        let EventList { rows, notes, .. } = list;
         if self.report {
-            self.output
-                .show(&Report { rows: rows.iter().map(|row| view(row, &history)).collect() })?;
+            let view = |row| RowView::new(&world, row, &history, &folder);
+            let notes = notes.iter().map(|note| (note.place, RowView::of_note(&world, note)));
+            let mut all = Vec::from_iter(notes.chain(rows.iter().map(view).enumerate()));
+            all.sort_by_key(|(place, _)| *place);
+            self.output.show(&Report { rows: all.into_iter().map(|(_, row)| row).collect() })?;
             return Ok(ExitCode::SUCCESS);
         }
         if let Some(number) = &self.cue {
             let row = rows.iter().find(|row| row.number == *number);
-            let row =
-                row.with_context(|| format!("{} has no row {number}", self.list.display()))?;
+            let row = row.with_context(|| {
+                format!("{} has no row {number} with a command", self.list.display())
+            })?;
             ensure!(row.on_cue, "row {number} does not wait for a cue");
             // The cue would be kept, and set off whatever command the row was given later.
             if let Some(Fate::Skipped { reason, .. }) = history.fates.get(number) {
@@ -144,18 +154,42 @@ impl Inject {
     }
 
     /// The journal knows a row by its number, so that number cannot be given to another command.
-    fn check_unchanged(
-        &self,
-        rows: &[injects::Inject],
-        history: &History,
-    ) -> Result<(), FileError> {
-        rows.iter().try_for_each(|row| match history.sent.get(&row.number) {
-            Some((sent, _)) if *sent != row.command => {
-                let problem = format!("row {} was sent as `{sent}`: use a new number", row.number);
-                Err(FileError { line: row.line, ..FileError::new(&self.list, problem) })
-            }
-            _ => Ok(()),
-        })
+    /// Nor can the row be given another number, as a spreadsheet does when it makes 2.1 of 2.10.
+    fn check_unchanged(&self, list: &EventList, history: &History) -> Result<(), FileError> {
+        let value = |number: &str| number.parse().ok().map(f64::to_bits);
+        let listed = HashSet::<&String>::from_iter(list.rows.iter().map(|row| &row.number));
+        let gone = history.sent.iter().filter(|(number, _)| !listed.contains(number));
+        let gone = gone.filter_map(|(number, (sent, _))| Some(((value(number)?, &**sent), number)));
+        let gone = HashMap::<_, _>::from_iter(gone);
+        let rows = list.rows.iter().map(|row| (row.line, &row.number, &*row.command));
+        let notes = list.notes.iter().filter(|note| !listed.contains(&note.number));
+        for (line, number, command) in rows.chain(notes.map(|it| (it.line, &it.number, ""))) {
+            let former = value(number).and_then(|value| gone.get(&(value, command)));
+            let problem = match (history.sent.get(number), former) {
+                (Some((sent, _)), _) if sent != command => {
+                    format!("row {number} was sent as `{sent}`: use a new number")
+                }
+                (None, Some(former)) => {
+                    format!("row {number} was sent as row {former}: format the numbers as text")
+                }
+                _ => continue,
+            };
+            return Err(FileError { line, ..FileError::new(&self.list, problem) });
+        }
+        Ok(())
+    }
+}
+
+/// Says how the list was read.
+fn remark_on(list: &EventList, syntax: Syntax) {
+    remark(&list.columns);
+    if !list.notes.is_empty() {
+        remark(format!("Rows with no command, which are notes: {}.", list.notes.len()));
+    }
+    if syntax == Syntax::Shell {
+        remark(
+            "Its journal is from format 8, so a bare number is a tick, and ' is a quotation mark.",
+        );
     }
 }
 
@@ -177,17 +211,24 @@ impl<'a> RowView<'a> {
             [row.due, answered].map(|tick| Some(ExerciseTime::of(world, tick?)));
         Self { number: &row.number, planned, state, exercise_time, description: &row.description }
     }
+
+    fn of_note(world: &World, Note { number, due, description, .. }: &'a Note) -> Self {
+        let planned = due.map(|tick| ExerciseTime::of(world, tick));
+        Self { number, planned, state: State::Note, exercise_time: None, description }
+    }
 }
 
 impl fmt::Display for RowView<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [planned, at] =
             [self.planned, self.exercise_time].map(|time| time.map(|time| time.to_string()));
-        let (planned, at) = (planned.unwrap_or("on cue".into()), at.unwrap_or_default());
+        let untimed = if matches!(self.state, State::Note) { "" } else { "on cue" };
+        let (planned, at) = (planned.unwrap_or(untimed.into()), at.unwrap_or_default());
         write!(f, "{}\t{planned}\t{}\t", self.number, self.description)?;
         match self.state {
             State::Waiting => writeln!(f, "waiting"),
             State::AwaitsCue => writeln!(f, "awaits its cue"),
+            State::Note => writeln!(f, "a note, with no command"),
             State::Sent => writeln!(f, "sent, and not yet answered"),
             State::Ended(Fate::Applied { tick, wall_time, entity }) => {
                 let wall_time = wall_time.as_ref().map_or(String::new(), |it| format!(", {it}"));

@@ -24,8 +24,9 @@ pub fn inherit(
         let mut history = History::read(parent, &old.injects_folder(name))?;
         let Some(client) = history.client else { continue };
         settle(&mut history, (AgencyId(agency), client), (parent, recording), first)?;
-        let History { sent, mut fates, .. } = history;
+        let History { sent, mut fates, syntax, .. } = history;
         let mut journal = Journal::open(branch, &new.injects_folder(name), [])?;
+        journal.begin(journal.client(), syntax)?;
         for (row, (written, command)) in sent {
             let Some(fate) = fates.remove(&row).filter(|_| command.valid_from <= first) else {
                 continue;

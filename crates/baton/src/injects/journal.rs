@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::*;
 use serde::{Deserialize, Serialize};
 
-use super::Inject;
+use super::{Inject, Syntax};
 
 const FILE: &str = "journal.jsonl";
 const NEXT_FILE: &str = "journal.next";
@@ -56,6 +56,8 @@ enum Line {
     Begun {
         world: Hash,
         client: ClientId,
+        #[serde(default = "Syntax::of_format_8")]
+        syntax: Syntax,
     },
     /// `signed` is the encoded [`Command`], in hex. If it may go only to some regions, the line has
     /// them, and is written again for each new one.
@@ -82,6 +84,7 @@ impl Line {
 #[derive(Default)]
 pub struct History {
     pub client: Option<ClientId>,
+    pub syntax: Syntax,
     /// By row: its command as written, and the last that was sent for it.
     pub sent: BTreeMap<String, (String, Command)>,
     /// By command number, the only regions that it may have gone to. Any other may have gone anywhere.
@@ -127,9 +130,9 @@ impl History {
 
     fn take(&mut self, ours: Hash, line: Line) -> Result<()> {
         match line {
-            Line::Begun { world, client } => {
+            Line::Begun { world, client, syntax } => {
                 ensure!(world == ours, "this journal is of another world");
-                self.client = Some(client);
+                (self.client, self.syntax) = (Some(client), syntax);
             }
             Line::Sent { row, command: written, signed, regions } => {
                 let command: Command = decode(&hex::decode(signed)?)?;
@@ -199,9 +202,14 @@ impl Journal {
         let mut journal = Self { world: world.id(), folder: folder.into(), file, _lock, history };
         if journal.history.client.is_none() {
             skipped.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
-            journal.write(Line::Begun { world: world.id(), client: ClientId(rand::random()) })?;
+            journal.begin(ClientId(rand::random()), Syntax::Typed)?;
         }
         Ok(journal)
+    }
+
+    /// A branch's journal begins again, with its parent's syntax.
+    pub fn begin(&mut self, client: ClientId, syntax: Syntax) -> Result<()> {
+        self.write(Line::Begun { world: self.world, client, syntax })
     }
 
     pub fn history(&self) -> &History {

@@ -1,17 +1,54 @@
-//! The event list, read from CSV and checked as far as it can be without asking a server.
+//! The event list, read from a table and checked as far as it can be without asking a server.
 
-use std::path::Path;
+use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_protocol::*;
-use baton_setup::{CsvFile, CsvRow, FileError};
-use clap::{Parser, Subcommand};
+use baton_import::{Column, ColumnsRead, Layout, Lookalike, Row, read_table};
+use baton_protocol::{AgencyId, EntityId, Order, Tick, World};
+use baton_setup::FileError;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use crate::{order::Verb, parse::When};
+use super::Syntax;
+use crate::order::Verb;
 
 const NUMBER_BYTES_MAX: usize = 32;
 
-/// One row.
+/// Were the cue's column not read, its rows would play by themselves.
+const LIKE_CUE: Lookalike = Lookalike {
+    name: is_like_cue,
+    cell: |cell| cell.text().is_ok_and(|text| yes_or_no(&text) == Some(true)),
+    advice: "if this row is to wait, name the column cue. If not, add a column cue",
+};
+
+const LAYOUT: Layout = Layout {
+    columns: &[
+        Column::new("number"),
+        Column::new("time"),
+        Column::new("cue").beware_of(LIKE_CUE),
+        Column::new("description").may_repeat(),
+        Column::new("command"),
+    ],
+    needs: &[&["number", "time", "command"]],
+    is_row,
+};
+
+pub struct EventList {
+    pub rows: Vec<Inject>,
+    pub notes: Vec<Note>,
+    pub columns: ColumnsRead,
+}
+
+/// A row with no command, such as a heading, or a call that a controller is to make.
+pub struct Note {
+    pub line: Option<usize>,
+    /// How many rows with a command are above it.
+    pub place: usize,
+    pub number: String,
+    pub due: Option<Tick>,
+    pub description: String,
+}
+
+/// A row with a command.
 pub struct Inject {
     pub line: Option<usize>,
     /// What the controllers call it, such as `7` or `2.14`.
@@ -40,49 +77,28 @@ struct Typed {
     verb: Verb,
 }
 
-/// Reads the columns `number`, `time` and `command`; and `cue` and `description`, if there are any.
-pub fn read_list(path: &Path, world: &World, agency: AgencyId) -> Result<Vec<Inject>, FileError> {
-    let file = CsvFile::read(path)?;
-    let (names, rows) = file.table()?;
-    let column = |name: &str| names.iter().position(|other| other.eq_ignore_ascii_case(name));
-    if ["number", "time", "command"].into_iter().any(|name| column(name).is_none()) {
-        let problem = "the first line must name the columns number, time and command";
-        return Err(file.error_at(1, problem));
-    }
-    let is_repeated = |name| names.iter().filter(|it| it.eq_ignore_ascii_case(name)).count() > 1;
-    if let Some(name) = ["number", "time", "cue", "command"].into_iter().find(|it| is_repeated(it))
-    {
-        return Err(
-            file.error_at(1, &format!("two columns are named {name}: rename or delete one"))
-        );
-    }
-    let mut list = List { world, agency, rows: Vec::new() };
-    for row in rows {
-        let row = row?;
-        file.check_is_one(&row, |line| is_row(|name| column(name).map_or("", |at| &line[at])))?;
-        let CsvRow { line, cells, .. } = row;
-        let stray_cue =
-            names.iter().zip(&cells).find(|(name, cell)| is_like_cue(name) && is_yes(cell));
-        if let (None, Some((name, _))) = (column("cue"), stray_cue) {
-            let advice = "if this row is to wait, name the column cue. If not, add a column cue";
-            return Err(file.error_at(line, &format!("{name}: {advice}")));
-        }
-        let row = list.read_row(Some(line), |name| column(name).map_or("", |at| &cells[at]));
-        list.rows.push(row.map_err(|problem| file.error_at(line, &format!("{problem:#}")))?);
-    }
-    Ok(list.rows)
+pub fn read_list(
+    path: &Path,
+    world: &World,
+    agency: AgencyId,
+    syntax: Syntax,
+) -> Result<EventList, FileError> {
+    let (rows, notes, places) = Default::default();
+    let mut list = List { world, agency, syntax, parser: Typed::command(), rows, notes, places };
+    let columns = read_table(path, &LAYOUT, |row| list.add(row).map_err(|it| format!("{it:#}")))?;
+    Ok(EventList { rows: list.rows, notes: list.notes, columns })
 }
 
-/// Whether a line has a number, a time or a cue, and a verb, each in its column.
-fn is_row<'a>(cell: impl Fn(&str) -> &'a str) -> bool {
-    let has_when = cell("time").parse::<When>().is_ok() || is_yes(cell("cue"));
-    let verb = cell("command").split_whitespace().next();
-    is_number(cell("number")) && has_when && verb.is_some_and(Verb::has_subcommand)
+/// Whether a line has a number, a time or a cue, and a verb or no command, each in its column.
+fn is_row(line: &Row) -> bool {
+    let cell = |column| line.text(column).unwrap_or_default().to_lowercase();
+    let has_when =
+        Syntax::Shell.when(&cell("time")).is_ok() || yes_or_no(&cell("cue")) == Some(true);
+    let has_verb = cell("command").split_whitespace().next().is_none_or(Verb::has_subcommand);
+    is_number(&cell("number")) && has_when && has_verb
 }
 
-/// Other columns are ignored. Were the cue's among them, its rows would play by themselves.
 fn is_like_cue(name: &str) -> bool {
-    let name = name.to_ascii_lowercase();
     let words = Vec::from_iter(name.split(|c: char| !c.is_ascii_alphabetic()));
     let letters = words.concat();
     words.iter().any(|word| ["cue", "cues", "cued"].contains(word))
@@ -90,17 +106,12 @@ fn is_like_cue(name: &str) -> bool {
         || strsim::osa_distance(&letters, "cue") <= 1
 }
 
-fn is_yes(text: &str) -> bool {
-    ["yes", "y", "true", "x"].iter().any(|yes| text.eq_ignore_ascii_case(yes))
-}
-
-/// Splits a command as a shell does, except that `#` begins no comment: that would drop the rest of
-/// `--attributes Engine #7 --to 9,9` unnoticed. No command can have a NUL, so that stands in for it.
-fn words_of(command: &str) -> Result<Vec<String>> {
-    ensure!(!command.contains('\0'), "it has a NUL character");
-    let words =
-        shlex::split(&command.replace('#', "\0")).context("a quotation mark is not closed")?;
-    Ok(words.iter().map(|word| word.replace('\0', "#")).collect())
+fn yes_or_no(text: &str) -> Option<bool> {
+    match &*text.to_ascii_lowercase() {
+        "yes" | "y" | "true" | "x" | "1" => Some(true),
+        "no" | "n" | "false" | "0" | "" => Some(false),
+        _ => None,
+    }
 }
 
 /// A cue is a file of this name.
@@ -112,43 +123,52 @@ fn is_number(text: &str) -> bool {
 struct List<'a> {
     world: &'a World,
     agency: AgencyId,
+    syntax: Syntax,
+    parser: clap::Command,
     rows: Vec<Inject>,
+    notes: Vec<Note>,
+    /// Of `rows`, by number.
+    places: HashMap<String, usize>,
 }
 
 impl List<'_> {
-    fn read_row<'a>(&self, line: Option<usize>, cell: impl Fn(&str) -> &'a str) -> Result<Inject> {
-        let (number, command) = (cell("number"), cell("command"));
+    fn add(&mut self, row: &Row) -> Result<()> {
+        let cell = |column| row.text(column).map(String::from).map_err(|it| anyhow!(it));
+        let tick = |text: &str| self.syntax.when(text)?.tick_in(self.world);
+        let (line, number, command) = (row.line(), cell("number")?, cell("command")?);
+        let description = cell("description")?;
+        if command.is_empty() {
+            let (place, due) = (self.rows.len(), cell("time").and_then(|it| tick(&it)).ok());
+            self.notes.push(Note { line, place, number, due, description });
+            return Ok(());
+        }
         ensure!(
-            is_number(number),
+            is_number(&number),
             "number: must be 1 to {NUMBER_BYTES_MAX} letters, digits, dots, hyphens and underscores"
         );
-        ensure!(self.row(number).is_none(), "number: an earlier row is number {number} too");
-        let on_cue = match &*cell("cue").to_ascii_lowercase() {
-            "yes" => true,
-            "no" | "" => false,
-            _ => bail!("cue: must be yes, no or empty"),
-        };
-        let tick = |text: &str| text.parse::<When>().map_err(|it| anyhow!(it))?.tick_in(self.world);
-        let time = Some(cell("time")).filter(|time| !(on_cue && time.is_empty()));
-        let due = time.map(tick).transpose().context("time")?;
-        let verb = self.read_command(command).context("command")?;
-        let [number, description, command] = [number, cell("description"), command].map(Into::into);
-        Ok(Inject { line, number, due, on_cue, description, command, verb })
+        ensure!(self.row(&number).is_none(), "number: an earlier row is number {number} too");
+        let on_cue = yes_or_no(&cell("cue")?).context("cue: must be yes, no or empty")?;
+        let time = Some(cell("time")?).filter(|time| !(on_cue && time.is_empty()));
+        let due = time.as_deref().map(tick).transpose().context("time")?;
+        let verb = self.read_command(&command).context("command")?;
+        self.places.insert(number.clone(), self.rows.len());
+        self.rows.push(Inject { line, number, due, on_cue, description, command, verb });
+        Ok(())
     }
 
     fn row(&self, number: &str) -> Option<&Inject> {
-        self.rows.iter().find(|row| row.number == number)
+        self.places.get(number).map(|place| &self.rows[*place])
     }
 
-    fn read_command(&self, text: &str) -> Result<Verb> {
-        let words = words_of(text)?;
-        ensure!(!words.is_empty(), "it is empty");
-        let Typed { verb } = Typed::try_parse_from(words).map_err(|error| {
-            // The rest of the message is about the command line.
-            let message = error.to_string();
-            let problem = message.trim_start_matches("error:").split("\n\n").next();
-            anyhow!(Vec::from_iter(problem.unwrap_or_default().split_whitespace()).join(" "))
-        })?;
+    fn read_command(&mut self, text: &str) -> Result<Verb> {
+        let matches = self.parser.try_get_matches_from_mut(self.syntax.words(text)?);
+        let Typed { verb } =
+            matches.and_then(|it| Typed::from_arg_matches(&it)).map_err(|error| {
+                // The rest of the message is about the command line.
+                let message = error.to_string();
+                let problem = message.trim_start_matches("error:").split("\n\n").next();
+                anyhow!(Vec::from_iter(problem.unwrap_or_default().split_whitespace()).join(" "))
+            })?;
         let any_id = |number: &str| match self.row(number) {
             Some(Inject { verb: Verb::Spawn { .. }, .. }) => Ok(EntityId::default()),
             _ => bail!("@{number} must name a row above that spawns"),

@@ -198,7 +198,7 @@ fn a_world_may_not_reach_past_the_pole_or_round_it() {
 fn an_open_quotation_mark_does_not_swallow_the_rows_below_it() {
     let shell = with_world("");
     let write = |descriptions: [&str; 2]| {
-        let rows = [1, 2].map(|n| format!("{n},5,close 0 fire,{}\n", descriptions[n - 1]));
+        let rows = [1, 2].map(|n| format!("{n},tick 5,close 0 fire,{}\n", descriptions[n - 1]));
         let list = format!("number,time,command,description\n{}", rows.concat());
         fs::write(shell.path("e.csv"), list).unwrap();
     };
@@ -215,7 +215,7 @@ fn an_open_quotation_mark_is_found_whatever_marks_follow_it_and_however_lines_en
     let shell = with_world("");
     for end in ["\n", "\r\n", "\r"] {
         let write = |[first, second]: [&str; 2]| {
-            let rows = format!("1,5,close 0 fire,,{first}\n2,5,close 0 fire,{second}\n");
+            let rows = format!("1,tick 5,close 0 fire,,{first}\n2,tick 5,close 0 fire,{second}\n");
             let list = format!("number,time,command,note,description\n{rows}");
             fs::write(shell.path("e.csv"), list.replace('\n', end)).unwrap();
         };
@@ -232,7 +232,7 @@ fn an_open_quotation_mark_is_found_whatever_marks_follow_it_and_however_lines_en
 fn a_ditto_mark_does_not_swallow_the_last_row() {
     let shell = with_world("");
     let write = |first: &str| {
-        let rows = format!("1,5,close 0 fire,{first}\n2,6,close 0 fire,Rain\n");
+        let rows = format!("1,tick 5,close 0 fire,{first}\n2,tick 6,close 0 fire,Rain\n");
         fs::write(shell.path("e.csv"), format!("number,time,command,description\n{rows}")).unwrap();
     };
     for first in ["\"", "\" "] {
@@ -254,11 +254,11 @@ fn two_ditto_marks_do_not_give_one_row_the_command_of_the_next() {
             fs::write(shell.path("e.csv"), list.replace('\n', end)).unwrap();
         };
         for when in ["01:30:00,", "900,no", ",yes"] {
-            write(&format!("1,5,,\",open 0\n2,{when},\",close 0 fire\n"));
+            write(&format!("1,tick 5,,\",open 0\n2,{when},\",close 0 fire\n"));
             shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
         }
         for line in ["Crews 1, 2, 3, and 4", "900,500 950,500 990,500", "1,200 homes", "a,,b,c"] {
-            write(&format!("1,5,,\"Wind, from the west\n{line}\",open 0\n"));
+            write(&format!("1,tick 5,,\"Wind, from the west\n{line}\",open 0\n"));
             assert_eq!(shell.json("inject e.csv --report")["rows"][0]["number"], "1");
         }
     }
@@ -273,8 +273,8 @@ fn two_ditto_marks_are_found_in_whichever_column_they_are() {
         let write = |[first, second]: [&str; 2]| {
             let rows = [
                 (["number", "time", "cue", "command"], "note"),
-                (["1", "5", "", "open 0"], first),
-                (["2", " 6", "Yes", command], second),
+                (["1", "tick 5", "", "open 0"], first),
+                (["2", " tick 6", "Yes", command], second),
             ];
             let line = |(cells, note): ([&str; 4], &str)| {
                 [&cells[..place], &[note], &cells[place..]].concat().join(",") + "\n"
@@ -294,7 +294,7 @@ fn two_ditto_marks_are_found_in_whichever_column_they_are() {
 fn a_hash_sign_does_not_drop_the_rest_of_a_rows_command() {
     let shell = with_world("");
     let write = |name: &str| {
-        let row = format!("1,5,\"spawn vehicle --at 5,5 --attributes {name} --to 9,9\"");
+        let row = format!("1,tick 5,\"spawn vehicle --at 5,5 --attributes {name} --to 9,9\"");
         fs::write(shell.path("e.csv"), format!("number,time,command\n{row}\n")).unwrap();
     };
     write("Engine #7");
@@ -308,7 +308,7 @@ fn a_hash_sign_does_not_drop_the_rest_of_a_rows_command() {
 #[test]
 fn a_note_with_a_line_of_numbers_is_not_taken_for_a_row() {
     let shell = with_world("");
-    let list = "number,time,command,description\n1,5,open 0,\"Engines\n12,14,15,16\"\n";
+    let list = "number,time,command,description\n1,tick 5,open 0,\"Engines\n12,14,15,16\"\n";
     fs::write(shell.path("e.csv"), list).unwrap();
     assert_eq!(shell.json("inject e.csv --report")["rows"][0]["number"], "1");
 }
@@ -329,10 +329,10 @@ fn two_ditto_marks_do_not_drop_a_settlement() {
 fn a_misspelt_cue_column_does_not_let_its_rows_play_by_themselves() {
     let shell = with_world("");
     let write = |names: &str, cells: &str| {
-        let list = format!("number,time,command,{names}\n1,5,open 0,{cells}\n");
+        let list = format!("number,time,command,{names}\n1,tick 5,open 0,{cells}\n");
         fs::write(shell.path("e.csv"), list).unwrap();
     };
-    for name in ["ceu", "Cues", "que", "queue", "cue?", "On cue", "on_cue", "OnCue", "cued by us"] {
+    for name in ["ceu", "Cues", "que", "queue", "On cue", "on_cue", "OnCue", "cued by us"] {
         write(name, "Yes");
         shell.fails("inject e.csv --report", &format!("e.csv:2: {name}: if this row is to wait"));
     }
@@ -347,7 +347,7 @@ fn a_misspelt_cue_column_does_not_let_its_rows_play_by_themselves() {
 fn a_second_column_of_one_name_is_not_passed_over() {
     let shell = with_world("");
     let write = |name: &str, cell: &str| {
-        let list = format!("number,time,cue,command,note,{name}\n1,5,,open 0,,{cell}\n");
+        let list = format!("number,time,cue,command,note,{name}\n1,tick 5,,open 0,,{cell}\n");
         fs::write(shell.path("e.csv"), list).unwrap();
     };
     for (name, cell) in [("Cue", "yes"), ("time", "500"), ("command", "open 1"), ("number", "2")] {
@@ -362,7 +362,7 @@ fn a_second_column_of_one_name_is_not_passed_over() {
 #[test]
 fn the_empty_rows_of_a_spreadsheet_are_skipped() {
     let shell = with_world("");
-    let list = "number,time,command\n1,5,close 0 fire\n,,\n \n2,6,close 0 fire\n,,\n";
+    let list = "number,time,command\n1,tick 5,close 0 fire\n,,\n \n2,tick 6,close 0 fire\n,,\n";
     fs::write(shell.path("e.csv"), list).unwrap();
     assert_eq!(shell.json("inject e.csv --report")["rows"][1]["number"], "2");
     fs::write(shell.path("p.csv"), ",\nx_m,y_m\n1,2\n,\n3,\n").unwrap();
@@ -375,7 +375,7 @@ fn files_from_windows_are_read_and_their_bad_rows_named_by_the_right_line() {
     let write = |name, lines: &[&str]| {
         fs::write(shell.path(name), format!("\u{feff}{}\r\n", lines.join("\r\n"))).unwrap();
     };
-    write("e.csv", &["number,time,command", "1,5,close 0 fire", "", "2,soon,close 0 fire"]);
+    write("e.csv", &["number,time,command", "1,tick 5,close 0 fire", "", "2,soon,close 0 fire"]);
     shell.fails("inject e.csv --report", "e.csv:4: time");
     write("p.csv", &["x_m,y_m", "1,2", "3,north"]);
     shell.fails("init w --population-file p.csv", "p.csv:3: y_m");

@@ -22,6 +22,7 @@ mod shell;
 mod stall_checks;
 mod stalls;
 mod syncs;
+mod tables;
 mod world;
 
 /// The program that [`shell::Shell`] runs. The lab's tests share that module, and have two.

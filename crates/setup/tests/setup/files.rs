@@ -66,6 +66,14 @@ fn a_world_file_that_names_no_format_is_refused_as_format_1() {
 }
 
 #[test]
+fn an_empty_world_file_is_not_taken_for_one_of_format_1() {
+    assert_eq!(
+        parse_world(&TomlFile::new("w.toml", "\n")).unwrap_err().problem,
+        "the file is empty"
+    );
+}
+
+#[test]
 fn a_key_file_is_private_and_is_never_overwritten() {
     let dir = tempdir().unwrap();
     let (path, key) = (dir.path().join("keys/a.key"), new_key());
@@ -109,23 +117,6 @@ fn a_genesis_must_be_the_one_that_the_world_names() {
     fs::create_dir(dir.path().join("genesis")).unwrap();
     fs::write(folder.genesis_file(RegionId(1)), &fixture.genesis[0]).unwrap();
     assert!(folder.read_genesis(&fixture.world, RegionId(1)).is_err());
-}
-
-#[test]
-fn a_population_is_read_in_metres_or_degrees() {
-    let dir = tempdir().unwrap();
-    let read = |text: &str| {
-        fs::write(dir.path().join("p.csv"), text).unwrap();
-        read_population(&dir.path().join("p.csv"), &Projection::new([150.0, -33.5]))
-    };
-    let settlement = |x, y, people| Settlement { at: Point { x, y }, people };
-    assert_eq!(read("name,y_m,x_m\nhut, 2.5,1\n").unwrap(), [settlement(1_000, 2_500, 1)]);
-    assert_eq!(read("lon,lat,people\n150,-33.5,9\n").unwrap(), [settlement(0, 0, 9)]);
-    assert_eq!(read("x_m,y_m,People\n0,0,9\n").unwrap(), [settlement(0, 0, 9)]);
-    let error = read("x_m,y_m\n1,2\n3,four\n").unwrap_err();
-    assert_eq!((error.line, error.key.as_deref()), (Some(3), Some("y_m")));
-    assert!(read("lon,lat\n149,-33\n").unwrap_err().problem.contains("origin"));
-    assert!(read("x,y\n1,2\n").is_err() && read("x_m,y_m\n1\n").is_err());
 }
 
 #[test]

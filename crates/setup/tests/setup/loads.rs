@@ -4,16 +4,15 @@ use std::fs;
 
 use baton_protocol::{testing::Fixture, *};
 use baton_setup::*;
-use serde_json::json;
 
 #[test]
 fn a_load_with_any_bit_changed_or_cut_short_is_refused() {
     let Fixture { world, agency_keys, .. } = Fixture::grid(2, 1, 1);
-    let mut importer = Importer::new(&world, AgencyId(1));
-    let row = json!({ "kind": "vehicle", "name": "7", "speed_mps": 9, "depart_s": 2 });
-    let lon_lats = vec![[1e-5; 2], [2e-5; 2], [3e-5; 2]];
-    importer.add(Feature { lon_lats, properties: row.as_object().unwrap().clone() }).unwrap();
-    let load = SignedLoad::sign(&world, AgencyId(1), &agency_keys[1], importer.finish());
+    let plan = Plan::Route(vec![Point { x: 2_000, y: 2_000 }, Point { x: 3_000, y: 3_000 }].into());
+    let (at, attributes) = (Point { x: 1_000, y: 1_000 }, b"7"[..].into());
+    let spawn = Spawn { kind: Kind::Vehicle, at, speed: 9_000, plan, attributes };
+    let entrants = vec![Entrant { spawn, departs: Tick(40) }];
+    let load = SignedLoad::sign(&world, AgencyId(1), &agency_keys[1], entrants);
     let file = tempfile::NamedTempFile::new().unwrap();
     load.write(file.path()).unwrap();
     assert_eq!(SignedLoad::read(file.path(), &world), Ok(load));

@@ -1,4 +1,4 @@
-//! Parquet, through the column writers: Arrow would add much to the build and nothing to the file.
+//! GeoParquet, through the column writers: Arrow would add much to the build and nothing to the file.
 
 use std::{fs::File, sync::Arc};
 
@@ -34,7 +34,10 @@ const SCHEMA: &str = "message entities {
     required binary status (STRING);
     optional int64 aboard;
     required binary attributes;
+    required binary geometry;
 }";
+/// With no `crs`, it is in longitude and latitude on WGS 84.
+const GEO: &str = r#"{"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":["Point"]}}}"#;
 /// What is held in memory at once.
 const GROUP_ROWS: usize = 1 << 17;
 
@@ -47,7 +50,7 @@ pub fn open(world: &World, file: File) -> Result<Box<dyn Sink>> {
     let world = KeyValue::new("baton.world".into(), world.id().to_string());
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
-        .set_key_value_metadata(Some(vec![world]));
+        .set_key_value_metadata(Some(vec![world, KeyValue::new("geo".into(), GEO.to_owned())]));
     let schema = Arc::new(parse_message_type(SCHEMA)?);
     let file = SerializedFileWriter::new(file, schema, Arc::new(properties.build()))?;
     Ok(Box::new(Parquet { file, rows: Vec::new() }))
@@ -87,9 +90,15 @@ impl Parquet {
         group.column::<ByteArrayType>(|row| Some(row.status.into()))?;
         group.column::<Int64Type>(|row| row.aboard.map(|vehicle| vehicle.0.cast_signed()))?;
         group.column::<ByteArrayType>(|row| Some(row.attributes.to_vec().into()))?;
+        group.column::<ByteArrayType>(|row| Some(well_known_point(row.lon_lat).into()))?;
         group.writer.close()?;
         Ok(())
     }
+}
+
+/// Little-endian, and then the type of a point.
+fn well_known_point([lon, lat]: [f64; 2]) -> Vec<u8> {
+    [&[1, 1, 0, 0, 0][..], &lon.to_le_bytes(), &lat.to_le_bytes()].concat()
 }
 
 struct Group<'a> {

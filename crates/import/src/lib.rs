@@ -1,0 +1,11 @@
+//! Reading the files that people save. One reader takes a table in any format, and an agency's
+//! entities, a population and an event list are each a [`Layout`] of it.
+
+mod entities;
+mod places;
+mod population;
+mod table;
+
+pub use entities::Importer;
+pub use population::read_population;
+pub use table::{Cell, Column, ColumnsRead, Layout, Lookalike, Row, read_table};

@@ -1,0 +1,84 @@
+//! One value of a table, as its file has it.
+
+use std::{borrow::Cow, time::Duration};
+
+use baton_setup::ExerciseTime;
+use serde_json::Value;
+
+use super::notation::Notation;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Cell {
+    Empty,
+    /// It is trimmed, and never empty.
+    Text(String),
+    Number(f64),
+    Bytes(Vec<u8>),
+    Duration(Duration),
+    /// A JSON object, such as a geometry.
+    Object(Value),
+    /// Something that no column takes, and what to call it: "a date".
+    Other(&'static str),
+}
+
+impl Cell {
+    pub(super) fn from_text(text: &str) -> Self {
+        match text.trim() {
+            "" => Self::Empty,
+            text => Self::Text(text.into()),
+        }
+    }
+
+    /// NaN is how pandas leaves a cell empty.
+    pub(super) fn from_number(number: f64) -> Self {
+        if number.is_nan() { Self::Empty } else { Self::Number(number) }
+    }
+
+    pub(super) fn from_seconds(seconds: f64) -> Self {
+        Duration::try_from_secs_f64(seconds).map_or(Self::Other("a negative time"), Self::Duration)
+    }
+
+    pub(super) fn from_json(value: &Value) -> Self {
+        match value {
+            Value::Null => Self::Empty,
+            Value::String(text) => Self::from_text(text),
+            // Its digits, since a name may have more than a float keeps.
+            Value::Number(number) if !number.is_f64() => Self::Text(number.to_string()),
+            Value::Number(number) => number.as_f64().map_or(Self::Empty, Self::Number),
+            Value::Bool(truth) => Self::Text(truth.to_string()),
+            Value::Object(_) => Self::Object(value.clone()),
+            Value::Array(_) => Self::Other("a list"),
+        }
+    }
+
+    /// As it would stand in CSV. The error says what it is instead.
+    pub fn text(&self) -> Result<Cow<'_, str>, &'static str> {
+        Ok(match self {
+            Self::Empty => "".into(),
+            Self::Text(text) => text.into(),
+            Self::Number(number) => number.to_string().into(),
+            // Some writers do not mark a column of text as such.
+            Self::Bytes(bytes) => str::from_utf8(bytes).map_err(|_| "bytes")?.trim().into(),
+            Self::Duration(since) => ExerciseTime::from(*since).to_string().into(),
+            Self::Object(_) => return Err("an object"),
+            Self::Other(what) => return Err(what),
+        })
+    }
+
+    /// Whether it is empty, or is one of the words with which programs write a missing value.
+    pub fn is_missing(&self) -> bool {
+        match self {
+            Self::Text(text) => {
+                ["na", "n/a", "nan", "null"].iter().any(|word| text.eq_ignore_ascii_case(word))
+            }
+            other => *other == Self::Empty,
+        }
+    }
+
+    pub fn is_number(&self) -> bool {
+        match self {
+            Self::Text(text) => Notation::Unknown.readings(text).next().is_some(),
+            other => matches!(other, Self::Number(_)),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! A CSV file. Its separator is the one under which a row names the columns.
+
+use std::{iter, path::Path};
+
+use baton_setup::{FileError, read_text};
+use csv::{ReaderBuilder, StringRecord};
+
+use super::{
+    Cell, ColumnsRead, Layout, Take, error_at,
+    header::{Header, ROWS_ABOVE_MAX},
+    notation::Notation,
+};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+const BREAKS: [char; 2] = ['\r', '\n'];
+const FORMATS: &str =
+    ". A table is CSV UTF-8, or its name ends in .xlsx, .ods, .geojson or .parquet";
+const UNCLOSED: &str = "a quotation mark is not closed";
+
+#[derive(Clone, Copy)]
+struct Csv<'a> {
+    text: &'a str,
+    separator: u8,
+}
+
+struct Record<'a> {
+    /// The line on which it begins.
+    line: usize,
+    written: &'a str,
+    cells: StringRecord,
+}
+
+pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
+    let advised = |error: FileError| FileError { problem: error.problem + FORMATS, ..error };
+    let text = read_text(path).map_err(|it| if it.line.is_some() { advised(it) } else { it })?;
+    let with_header = |separator| {
+        let csv = Csv { text: &text, separator };
+        let mut first = csv.records().take(1 + ROWS_ABOVE_MAX);
+        Some((csv, first.find(|it| layout.is_header(it.cells.iter()))?))
+    };
+    let found = SEPARATORS.into_iter().filter_map(with_header).min_by_key(|(_, it)| it.line);
+    let (csv, names) = found.ok_or_else(|| advised(error_at(path, 1, layout.no_header())))?;
+    let header = names.check_quotes().and_then(|()| {
+        Header::new(layout, names.cells.iter().map(|it| it.trim().into()).collect(), None)
+    });
+    let mut header = header.map_err(|problem| error_at(path, names.line, problem))?;
+    let rows = || csv.records().filter(|record| record.line > names.line);
+    let notation = Notation::of_all(rows().flat_map(|record| csv.notations(&record, &header)));
+    for record in rows() {
+        let cell = |place| Cell::from_text(record.cells.get(place).unwrap_or_default());
+        let given = csv
+            .check(&record, &header, layout)
+            .and_then(|()| header.give((Some(record.line), Some(notation)), cell, take));
+        given.map_err(|problem| error_at(path, record.line, problem))?;
+    }
+    let mut read = ColumnsRead::new(path);
+    header.add_to(&mut read);
+    Ok(read)
+}
+
+impl<'a> Csv<'a> {
+    /// Those with only empty cells are left out: a spreadsheet writes a blank line as `,,`.
+    fn records(self) -> impl Iterator<Item = Record<'a>> {
+        let (text, mut builder) = (self.text, ReaderBuilder::new());
+        builder.delimiter(self.separator).has_headers(false).flexible(true);
+        let mut reader = builder.from_reader(text.as_bytes());
+        let (mut line, mut counted) = (1, 0);
+        let records = iter::from_fn(move || {
+            let (after_last, mut cells) = (reader.position().byte() as usize, StringRecord::new());
+            let is_record = reader.read_record(&mut cells).expect("it is text, and in memory");
+            let start = text.len() - text[after_last..].trim_start_matches(BREAKS).len();
+            line += line_breaks(&text.as_bytes()[counted..start]);
+            counted = start;
+            let end = reader.position().byte() as usize;
+            is_record.then(|| Record { line, written: &text[start..end], cells })
+        });
+        records.filter(|record| !record.cells.iter().all(|cell| cell.trim().is_empty()))
+    }
+
+    fn notations(self, record: &Record, header: &Header) -> Vec<Notation> {
+        let cells = header.known().filter_map(|place| record.cells.get(place));
+        let shown = cells.map(|cell| Notation::shown_by(cell.trim(), self.separator == b','));
+        shown.filter(|it| *it != Notation::Unknown).collect()
+    }
+
+    /// Refuses a record whose cells may not be the ones that were meant.
+    fn check(self, record: &Record, header: &Header, layout: &Layout) -> Result<(), String> {
+        record.check_quotes()?;
+        // Empty cells after the last named column say nothing, and some writers leave them out.
+        let (cells, columns) = (&record.cells, header.names.len());
+        let named = header.names.iter().rposition(|name| !name.is_empty()).map_or(0, |it| it + 1);
+        if cells.len() < named || cells.iter().skip(columns).any(|it| !it.trim().is_empty()) {
+            return Err(format!(
+                "CSV error: the row has {} cells, and not {columns}. A cell with {:?} in it needs \
+                 quotation marks round it",
+                cells.len(),
+                char::from(self.separator)
+            ));
+        }
+        // Two stray quotation marks in one column, such as ditto marks, are correct CSV for one long
+        // cell, and merge the rows.
+        let is_row = |line: &&Vec<&str>| {
+            line.len() == cells.len()
+                && (layout.is_row)(&header.row(|place| Cell::from_text(line[place])))
+        };
+        let mut long = (0..cells.len()).filter(|place| cells[*place].contains(BREAKS));
+        if long.any(|place| self.unquote(cells, place).iter().filter(is_row).count() > 1) {
+            return Err(UNCLOSED.into());
+        }
+        Ok(())
+    }
+
+    /// The rows that these cells would make, if the separators and line breaks in one of them counted.
+    fn unquote(self, cells: &StringRecord, place: usize) -> Vec<Vec<&str>> {
+        let cells = Vec::from_iter(cells);
+        let split = |line| Vec::from_iter(str::split(line, char::from(self.separator)));
+        let mut lines = Vec::from_iter(cells[place].split(BREAKS).map(split));
+        let last = lines.len() - 1;
+        lines[0] = [&cells[..place], &lines[0]].concat();
+        lines[last].extend(&cells[place + 1..]);
+        lines
+    }
+}
+
+impl Record<'_> {
+    /// The reader lets an open quotation mark run on over the rows below, to the next mark or the end.
+    fn check_quotes(&self) -> Result<(), String> {
+        let is_open = |cell: &str| cell.contains(BREAKS) && !is_quoted(cell, self.written);
+        if self.cells.iter().any(is_open) { Err(UNCLOSED.into()) } else { Ok(()) }
+    }
+}
+
+/// A line may end with either character, or with both.
+fn line_breaks(bytes: &[u8]) -> usize {
+    let ends = bytes.iter().filter(|it| b"\r\n".contains(it)).count();
+    ends - bytes.windows(2).filter(|pair| pair == b"\r\n").count()
+}
+
+/// Whether the row has all of this cell's text, and then a mark that closes it.
+fn is_quoted(cell: &str, written: &str) -> bool {
+    let text = cell.trim_end().replace('"', "\"\"");
+    written.split(&text).skip(1).any(|rest| rest.trim_start().starts_with('"'))
+}

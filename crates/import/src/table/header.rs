@@ -1,0 +1,107 @@
+//! Which of a file's columns is which of a layout's.
+
+use heck::ToSnakeCase;
+
+use super::{Cell, ColumnsRead, Layout, Lookalike, Row, Take, layout::Fit, notation::Notation};
+
+/// The header may have so many rows above it, such as a title.
+pub const ROWS_ABOVE_MAX: usize = 100;
+
+pub struct Header<'a> {
+    layout: &'a Layout,
+    pub names: Vec<String>,
+    /// For each of the layout's columns, its place in the file.
+    places: Vec<Option<usize>>,
+    lookalikes: Vec<(usize, Lookalike)>,
+    /// A bit for each of the layout's columns, once a reader has asked for it.
+    asked: u64,
+}
+
+impl<'a> Header<'a> {
+    /// `geometry` is the place of the column that the file itself calls its geometry.
+    pub fn new(
+        layout: &'a Layout,
+        names: Vec<String>,
+        geometry: Option<usize>,
+    ) -> Result<Self, String> {
+        let mut fits = vec![Vec::<(Fit, usize)>::new(); layout.columns.len()];
+        let mut strangers = Vec::new();
+        for (place, name) in names.iter().enumerate() {
+            match layout.column_named(name) {
+                _ if Some(place) == geometry => {}
+                Some((index, fit)) => fits[index].push((fit, place)),
+                None => strangers.push((place, name.to_snake_case())),
+            }
+        }
+        if let Some((index, place)) = layout.index_of("geometry").zip(geometry) {
+            fits[index] = vec![(Fit::Exact, place)];
+        }
+        let (mut places, mut lookalikes) = (Vec::new(), Vec::new());
+        for (column, fits) in layout.columns.iter().zip(fits) {
+            let best = fits.iter().map(|(fit, _)| *fit).max();
+            let mut best = fits.into_iter().filter(|(fit, _)| Some(*fit) == best).map(|it| it.1);
+            let place = best.next();
+            if let Some((first, second)) = place.zip(best.next()).filter(|_| !column.may_repeat) {
+                let (name, first, second) = (column.name, &names[first], &names[second]);
+                return Err(format!(
+                    "two columns are named {name} ({first}, {second}): rename or delete one"
+                ));
+            }
+            if let (None, Some(lookalike)) = (place, column.lookalike) {
+                let alike = strangers.iter().filter(|(_, name)| (lookalike.name)(name));
+                lookalikes.extend(alike.map(|(place, _)| (*place, lookalike)));
+            }
+            places.push(place);
+        }
+        Ok(Self { layout, names, places, lookalikes, asked: 0 })
+    }
+
+    /// The places of the columns that are read.
+    pub fn known(&self) -> impl Iterator<Item = usize> {
+        self.places.iter().flatten().copied()
+    }
+
+    /// The places of the columns that are only looked at.
+    pub fn lookalikes(&self) -> impl Iterator<Item = usize> {
+        self.lookalikes.iter().map(|(place, _)| *place)
+    }
+
+    /// `cell` gives the cell at a place in the file.
+    pub fn row(&self, cell: impl Fn(usize) -> Cell) -> Row<'a> {
+        let cells = self.places.iter().map(|place| place.map(&cell));
+        Row::new(self.layout, cells.collect())
+    }
+
+    /// Gives one row to its reader, unless it repeats the header, as files that were joined do.
+    pub fn give(
+        &mut self,
+        (line, notation): (Option<usize>, Option<Notation>),
+        cell: impl Fn(usize) -> Cell,
+        take: Take,
+    ) -> Result<(), String> {
+        let is_name = |place| matches!(cell(place), Cell::Text(it) if it == self.names[place]);
+        if self.known().nth(1).is_some() && self.known().all(is_name) {
+            return Ok(());
+        }
+        for (place, lookalike) in &self.lookalikes {
+            if (lookalike.cell)(&cell(*place)) {
+                return Err(format!("{}: {}", self.names[*place], lookalike.advice));
+            }
+        }
+        let row = self.row(cell).on(line, notation);
+        take(&row)?;
+        self.asked |= row.asked();
+        Ok(())
+    }
+
+    pub fn add_to(&self, read: &mut ColumnsRead) {
+        let mut unused = Vec::from_iter(self.names.iter().map(Some));
+        for (index, (column, place)) in self.layout.columns.iter().zip(&self.places).enumerate() {
+            if let Some(place) = place.filter(|_| self.asked >> index & 1 == 1) {
+                read.add_used(&self.names[place], column.name);
+                unused[place] = None;
+            }
+        }
+        unused.into_iter().flatten().for_each(|name| read.add_unused(name));
+    }
+}

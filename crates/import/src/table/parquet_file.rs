@@ -1,0 +1,106 @@
+//! A Parquet file's rows, as pandas, GeoPandas, Polars, DuckDB and GDAL write them.
+
+mod declared;
+
+use std::{fs::File, path::Path};
+
+use baton_setup::FileError;
+use declared::{Declared, Meaning};
+use parquet::{
+    basic::Compression,
+    file::{
+        metadata::ParquetMetaData,
+        reader::{FileReader, SerializedFileReader},
+    },
+    record::Field,
+    schema::types::Type,
+};
+use serde_json::{Value, json};
+
+use super::{Cell, ColumnsRead, Layout, Take, header::Header};
+
+/// An error names its row, counting from 1.
+pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
+    let wrong = |problem: String| FileError::new(path, problem);
+    let file = File::open(path).map_err(|error| wrong(error.to_string()))?;
+    let file = SerializedFileReader::new(file).map_err(|error| wrong(error.to_string()))?;
+    let schema = file.metadata().file_metadata().schema();
+    let Declared { geometry, meanings } =
+        Declared::read(file.metadata().file_metadata()).map_err(wrong)?;
+    let names = Vec::from_iter(schema.get_fields().iter().map(|it| it.name().to_owned()));
+    if !layout.is_header(names.iter().map(String::as_str).chain(geometry.map(|_| "geometry"))) {
+        return Err(wrong(layout.no_header()));
+    }
+    let mut header = Header::new(layout, names, geometry).map_err(wrong)?;
+
+    // The others are not read at all, since the reader panics on some types, such as an interval.
+    let mut places = Vec::from_iter(header.known().chain(header.lookalikes()));
+    places.retain(|place| !matches!(meanings[*place], Meaning::Unread(_)));
+    places.sort_unstable();
+    places.dedup();
+    let fields = Vec::from_iter(places.iter().map(|place| schema.get_fields()[*place].clone()));
+    if fields.is_empty() {
+        return Err(wrong("its columns must hold text, bytes or numbers".into()));
+    }
+    let chosen = Type::group_type_builder(schema.name()).with_fields(fields).build();
+    let chosen = chosen.map_err(|error| wrong(error.to_string()))?;
+    check_compression(file.metadata(), &chosen).map_err(wrong)?;
+    let rows = file.get_row_iter(Some(chosen)).map_err(|error| wrong(error.to_string()))?;
+    for (row, number) in rows.zip(1_u64..) {
+        let given = row.map_err(|error| error.to_string()).and_then(|row| {
+            let field = |place| row.get_column_iter().nth(places.binary_search(&place).ok()?);
+            let cell = |place| cell_of(field(place).map(|(_, it)| it), meanings[place]);
+            header.give((None, None), cell, take)
+        });
+        given.map_err(|it| FileError { key: Some(format!("row {number}")), ..wrong(it) })?;
+    }
+    let mut read = ColumnsRead::new(path);
+    header.add_to(&mut read);
+    Ok(read)
+}
+
+/// The program is built with only these ways to decompress.
+fn check_compression(file: &ParquetMetaData, chosen: &Type) -> Result<(), String> {
+    let is_chosen = |name: &String| chosen.get_fields().iter().any(|it| it.name() == name);
+    let chunks = file.row_groups().iter().flat_map(|group| group.columns());
+    let mut read = chunks.filter(|it| it.column_path().parts().first().is_some_and(is_chosen));
+    read.try_for_each(|chunk| match chunk.compression() {
+        Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_) => Ok(()),
+        _ => {
+            Err("its compression is not supported: write it with snappy or zstd, or with none"
+                .into())
+        }
+    })
+}
+
+fn cell_of(field: Option<&Field>, meaning: Meaning) -> Cell {
+    match (field, meaning) {
+        (_, Meaning::Unread(what)) => Cell::Other(what),
+        (None | Some(Field::Null), _) => Cell::Empty,
+        (Some(field), Meaning::Shape(shape)) => {
+            Cell::Object(json!({ "type": shape, "coordinates": coordinates(field) }))
+        }
+        (Some(Field::Long(count) | Field::TimeMicros(count)), Meaning::Duration { per_second }) => {
+            Cell::from_seconds(*count as f64 / per_second)
+        }
+        (Some(Field::TimeMillis(ms)), _) => Cell::from_seconds(f64::from(*ms) / 1e3),
+        (Some(Field::TimeMicros(us)), _) => Cell::from_seconds(*us as f64 / 1e6),
+        (Some(Field::Bytes(bytes)), _) if bytes.is_empty() => Cell::Empty,
+        (Some(Field::Bytes(bytes)), _) => Cell::Bytes(bytes.data().into()),
+        (Some(Field::Str(text)), _) => Cell::from_text(text),
+        (Some(Field::Double(number)), _) => Cell::from_number(*number),
+        (Some(Field::Float(number)), _) => Cell::from_number((*number).into()),
+        // Every other kind of number prints as one, and so does a truth value.
+        (Some(other), _) => Cell::from_text(&other.to_string()),
+    }
+}
+
+/// GeoArrow nests its lists as GeoJSON does, and has a group for a position.
+fn coordinates(field: &Field) -> Value {
+    match field {
+        Field::ListInternal(list) => list.elements().iter().map(coordinates).collect(),
+        Field::Group(position) => position.get_column_iter().map(|it| coordinates(it.1)).collect(),
+        Field::Double(number) => (*number).into(),
+        _ => Value::Null,
+    }
+}

@@ -1,0 +1,134 @@
+//! What a Parquet file says of its own columns: in their types, and in GeoParquet's and Arrow's metadata.
+
+use std::collections::BTreeMap;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use parquet::{
+    basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as PhysicalType},
+    file::metadata::FileMetaData,
+    schema::types::Type,
+};
+use polars_arrow_format::ipc::{self, planus::ReadAsRoot};
+use serde_json::Value;
+
+use crate::table::crs;
+
+pub struct Declared {
+    /// The place of the geometry.
+    pub geometry: Option<usize>,
+    /// By place.
+    pub meanings: Vec<Meaning>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Meaning {
+    Plain,
+    /// A count of this unit.
+    Duration {
+        per_second: f64,
+    },
+    /// A geometry in GeoArrow's encoding, by its name in GeoJSON.
+    Shape(&'static str),
+    /// No column takes it. This is what to call it.
+    Unread(&'static str),
+}
+
+impl Declared {
+    pub fn read(file: &FileMetaData) -> Result<Self, String> {
+        let columns = file.schema().get_fields();
+        let geo = metadata(file, "geo").map(serde_json::from_str::<Value>).transpose();
+        let geo = geo.map_err(|error| format!("its GeoParquet metadata is damaged: {error}"))?;
+        let geo = geo.unwrap_or_default();
+        let durations = metadata(file, "ARROW:schema").map(arrow_durations);
+        let durations = durations.unwrap_or(Some(BTreeMap::new()));
+        let durations = durations.ok_or("its Arrow metadata is damaged")?;
+        let meaning = |column: &Type| match durations.get(column.name()) {
+            Some(&per_second) => Meaning::Duration { per_second },
+            None => meaning_of(column),
+        };
+        let mut meanings = Vec::from_iter(columns.iter().map(|column| meaning(column)));
+
+        let primary = columns.iter().position(|it| geo["primary_column"] == it.name());
+        let geometry = primary.or_else(|| columns.iter().position(|it| own_crs(it).is_some()));
+        if let Some(place) = geometry {
+            let described = &geo["columns"][columns[place].name()];
+            crs::check(&described["crs"])?;
+            if let Some(crs) = own_crs(&columns[place]).flatten() {
+                let kept = crs.strip_prefix("projjson:").and_then(|key| metadata(file, key));
+                crs::check(&serde_json::from_str(kept.unwrap_or(crs)).unwrap_or(crs.into()))?;
+            }
+            match described["encoding"].as_str().unwrap_or("WKB") {
+                "WKB" | "WKT" => {}
+                encoding => meanings[place] = shape_of(encoding, &columns[place]),
+            }
+        }
+        Ok(Self { geometry, meanings })
+    }
+}
+
+fn metadata<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    file.key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref()
+}
+
+/// For a column of Parquet's own types for geometry, the system that it names, if it names one.
+fn own_crs(column: &Type) -> Option<Option<&str>> {
+    match column.get_basic_info().logical_type_ref()? {
+        LogicalType::Geometry(it) => Some(it.crs.as_deref()),
+        LogicalType::Geography(it) => Some(it.crs.as_deref()),
+        _ => None,
+    }
+}
+
+fn shape_of(encoding: &str, column: &Type) -> Meaning {
+    fn is_of_doubles(column: &Type) -> bool {
+        match column.is_primitive() {
+            true => column.get_physical_type() == PhysicalType::DOUBLE,
+            false => column.get_fields().iter().all(|it| is_of_doubles(it)),
+        }
+    }
+    let shapes = ["Point", "LineString", "MultiPoint", "MultiLineString"];
+    let shape = shapes.into_iter().find(|it| it.eq_ignore_ascii_case(encoding));
+    shape.filter(|_| is_of_doubles(column)).map_or(Meaning::Unread("another shape"), Meaning::Shape)
+}
+
+fn meaning_of(column: &Type) -> Meaning {
+    let info = column.get_basic_info();
+    if !column.is_primitive() || info.repetition() == Repetition::REPEATED {
+        return Meaning::Unread("a list or a group");
+    }
+    match (info.logical_type_ref(), info.converted_type()) {
+        (Some(LogicalType::Time(it)), _) if it.unit == TimeUnit::NANOS => {
+            Meaning::Duration { per_second: 1e9 }
+        }
+        (_, ConvertedType::INTERVAL) => Meaning::Unread("an interval"),
+        (_, ConvertedType::TIMESTAMP_MILLIS | ConvertedType::TIMESTAMP_MICROS)
+        | (Some(LogicalType::Timestamp(_)), _)
+        | (_, ConvertedType::DATE) => Meaning::Unread("a date"),
+        _ => Meaning::Plain,
+    }
+}
+
+/// Parquet has no type for a duration. Arrow's writers store a bare count, and its unit in a schema of
+/// their own. This gives the counts in a second, by column.
+fn arrow_durations(encoded: &str) -> Option<BTreeMap<String, f64>> {
+    let bytes = BASE64_STANDARD.decode(encoded).ok()?;
+    // A marker and a length come before the message.
+    let message = bytes.strip_prefix(&[0xff; 4]).unwrap_or(&bytes).get(4..)?;
+    let message = ipc::MessageRef::read_as_root(message).ok()?;
+    let ipc::MessageHeaderRef::Schema(schema) = message.header().ok()?? else { return None };
+    let mut durations = BTreeMap::new();
+    for field in schema.fields().ok()?? {
+        let field = field.ok()?;
+        // A type that the library does not know is not a duration.
+        if let Ok(Some(ipc::TypeRef::Duration(duration))) = field.type_() {
+            let per_second = match duration.unit().ok()? {
+                ipc::TimeUnit::Second => 1.0,
+                ipc::TimeUnit::Millisecond => 1e3,
+                ipc::TimeUnit::Microsecond => 1e6,
+                ipc::TimeUnit::Nanosecond => 1e9,
+            };
+            durations.insert(field.name().ok()??.into(), per_second);
+        }
+    }
+    Some(durations)
+}

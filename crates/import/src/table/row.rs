@@ -1,0 +1,125 @@
+//! One row, whatever its format, read by the names of its layout.
+
+use std::{borrow::Cow, cell, ops::RangeInclusive};
+
+use baton_setup::ExerciseTime;
+
+use super::{Cell, Layout, geometry, notation::Notation};
+
+pub struct Row<'a> {
+    layout: &'a Layout,
+    /// In the order of the layout's columns, with `None` for one that the file lacks.
+    cells: Vec<Option<Cell>>,
+    line: Option<usize>,
+    /// `None` if the format has numbers of its own, so that each one in text stands by itself.
+    notation: Option<Notation>,
+    asked: cell::Cell<u64>,
+}
+
+impl<'a> Row<'a> {
+    pub(super) fn new(layout: &'a Layout, cells: Vec<Option<Cell>>) -> Self {
+        Self { layout, cells, line: None, notation: None, asked: 0.into() }
+    }
+
+    pub(super) fn on(self, line: Option<usize>, notation: Option<Notation>) -> Self {
+        Self { line, notation, ..self }
+    }
+
+    /// A bit for each column that has been asked for.
+    pub(super) fn asked(&self) -> u64 {
+        self.asked.get()
+    }
+
+    /// The line on which it begins, if its format has lines.
+    pub fn line(&self) -> Option<usize> {
+        self.line
+    }
+
+    /// It is empty if the file has no such column. From now on the column counts as used.
+    pub fn cell(&self, column: &str) -> &Cell {
+        let index = self.index_of(column);
+        self.asked.update(|asked| asked | 1 << index);
+        self.cells[index].as_ref().unwrap_or(&Cell::Empty)
+    }
+
+    /// Whether it has a value there. The column does not count as used for that.
+    pub fn has(&self, column: &str) -> bool {
+        self.cells[self.index_of(column)].as_ref().is_some_and(|cell| !cell.is_missing())
+    }
+
+    pub fn is_in_file(&self, column: &str) -> bool {
+        self.cells[self.index_of(column)].is_some()
+    }
+
+    fn index_of(&self, column: &str) -> usize {
+        self.layout.index_of(column).expect("a reader asks for the columns of its own layout")
+    }
+
+    pub fn text(&self, column: &str) -> Result<Cow<'_, str>, String> {
+        self.cell(column).text().map_err(|what| format!("{column}: must be text, and is {what}"))
+    }
+
+    pub fn number(&self, column: &str, range: RangeInclusive<f64>) -> Result<Option<f64>, String> {
+        let wanted = || format!("a number from {} to {}", range.start(), range.end());
+        self.number_that(column, |number| range.contains(&number), wanted)
+    }
+
+    pub fn count(&self, column: &str) -> Result<Option<u32>, String> {
+        let is_whole = |number: f64| f64::from(number as u32) == number;
+        let count = self.number_that(column, is_whole, || "a whole number".into())?;
+        Ok(count.map(|count| count as u32))
+    }
+
+    /// A number of seconds, a duration in its own unit, or a time such as `00:20:00`.
+    pub fn seconds(&self, column: &str, range: RangeInclusive<f64>) -> Result<Option<f64>, String> {
+        let time = self.cell(column).text().ok().and_then(|it| it.parse::<ExerciseTime>().ok());
+        match time.map(ExerciseTime::seconds).filter(|seconds| range.contains(seconds)) {
+            Some(seconds) => Ok(Some(seconds)),
+            None => self.number(column, range),
+        }
+    }
+
+    fn number_that(
+        &self,
+        column: &str,
+        fits: impl Fn(f64) -> bool,
+        wanted: impl Fn() -> String,
+    ) -> Result<Option<f64>, String> {
+        let wrong = |what: &str| format!("{column}: must be {}, and is {what}", wanted());
+        let text = match self.cell(column) {
+            cell if cell.is_missing() => return Ok(None),
+            Cell::Number(number) if fits(*number) => return Ok(Some(*number)),
+            cell => cell.text().map_err(wrong)?,
+        };
+        let notation = self.notation.unwrap_or_else(|| Notation::shown_by(&text, true));
+        let mut readings = notation.readings(&text).filter(|number| fits(*number));
+        match (readings.next(), readings.next()) {
+            (Some(number), None) => Ok(Some(number)),
+            (Some(one), Some(other)) => Err(format!(
+                "{column}: {text} could be {one} or {other}. Write it with no mark for thousands, \
+                 and not with three decimals"
+            )),
+            (None, _) => Err(wrong(&format!("{text:.60}"))),
+        }
+    }
+
+    /// Two columns that must be given together.
+    pub fn pair(
+        &self,
+        [first, second]: [&str; 2],
+        [first_max, second_max]: [f64; 2],
+    ) -> Result<Option<[f64; 2]>, String> {
+        let one = self.number(first, -first_max..=first_max)?;
+        match (one, self.number(second, -second_max..=second_max)?) {
+            (Some(one), Some(other)) => Ok(Some([one, other])),
+            (None, None) => Ok(None),
+            (Some(_), None) => Err(format!("{second}: must be given with {first}")),
+            (None, Some(_)) => Err(format!("{first}: must be given with {second}")),
+        }
+    }
+
+    /// The longitudes and latitudes of the point or line in `geometry`. It is empty if there is none.
+    pub fn geometry(&self) -> Result<Vec<[f64; 2]>, String> {
+        geometry::lon_lats(self.cell("geometry")).map_err(|problem| format!("geometry: {problem}"))
+    }
+}

@@ -1,0 +1,146 @@
+//! An agency's entities, from every format.
+
+use std::{fs, path::Path};
+
+use baton_import::{ColumnsRead, Importer};
+use baton_protocol::{AgencyId, Kind, Plan, Point, Spawn, Tick, World, testing::Fixture};
+use baton_setup::{Entrant, FileError};
+
+use crate::{ORIGIN, assert_says, sample, saved};
+
+const BUSES: &str = "kind,name,lon,lat,to_lon,to_lat,speed_mps,depart_s
+vehicle,Bus 1,150.105123,-33.495123,150.115,-33.49,12.5,1200
+vehicle,Bus 2,150.106456,-33.494456,150.115,-33.49,12.5,0
+";
+
+fn load(path: &Path) -> Result<(Vec<Entrant>, ColumnsRead), FileError> {
+    let mut charter = Fixture::grid(1, 1, 1).world.to_charter();
+    charter.origin = ORIGIN;
+    charter.regions[0].bounds.max = Point { x: 2_000_000, y: 2_000_000 };
+    let world = World::new(charter).unwrap();
+    let mut importer = Importer::new(&world, AgencyId(0));
+    importer.read(path).map(|columns| (importer.finish(), columns))
+}
+
+fn load_text(name: &str, text: impl AsRef<[u8]>) -> Result<Vec<Entrant>, FileError> {
+    load(&saved(name, text).1).map(|(entrants, _)| entrants)
+}
+
+/// The first leaves after twenty minutes.
+fn buses() -> Vec<Entrant> {
+    let bus = |name: &str, [x, y]: [i32; 2], departs| {
+        let plan = Plan::Goto(Point { x: 1_393_838, y: 1_109_134 });
+        let (at, attributes) = (Point { x, y }, name.as_bytes().into());
+        Entrant {
+            spawn: Spawn { kind: Kind::Vehicle, at, speed: 12_500, plan, attributes },
+            departs,
+        }
+    };
+    vec![bus("Bus 1", [476_042, 540_925], Tick(24_000)), bus("Bus 2", [599_908, 614_904], Tick(0))]
+}
+
+#[test]
+fn a_layer_is_read_as_it_was_meant_whichever_tool_wrote_it() {
+    let names =
+        "right.geojson capital-goal.geojson capital-name-and-depart.geojson from-kml.geojson
+        numbers-as-text.geojson one-part-multiline.geojson null-geometry.geojson
+        geom-column.parquet geom-column-only.parquet two-geometries.parquet geometry-type.parquet
+        geoarrow.parquet geoarrow-multiline.parquet wkb-and-lon.parquet text-and-lon.parquet
+        text-alone.parquet capital-depart.parquet duration-ms.parquet duration-polars.parquet
+        buses.xlsx";
+    for name in names.split_whitespace() {
+        assert_eq!(load(&sample(name)).map(|it| it.0), Ok(buses()), "{name}");
+    }
+}
+
+#[test]
+fn a_layer_that_would_be_misread_is_refused_with_the_cause() {
+    for (name, cause) in [
+        ("agd66.parquet", "its coordinate system is AGD66 (EPSG:4202)"),
+        ("agd66.geojson", "its coordinate system is urn:ogc:def:crs:EPSG::4202"),
+        ("geometry-type-agd66.parquet", "its coordinate system is EPSG:4202"),
+        ("projected.parquet", "MGA zone 56"),
+        ("capital-agency.geojson", ":6: agency: agency-0 cannot load an entity of police"),
+        ("no-plan.parquet", "row 1: heading_deg: only the plan coast uses it"),
+        ("name-and-attributes.parquet", "row 1: it can carry a name or attributes, and not both"),
+        ("timestamp.parquet", "row 1: depart_s: must be a number from 0 to 1728000, and is a date"),
+        ("formula-unsaved.xlsx", "and is a formula whose result was not saved"),
+        ("two-sheets.xlsx", "the sheets Buses and Draft both have the columns"),
+    ] {
+        assert_says(load(&sample(name)).unwrap_err(), cause);
+    }
+}
+
+#[test]
+fn a_system_is_taken_only_if_it_agrees_with_wgs_84_wherever_it_is_declared() {
+    let right = fs::read_to_string(sample("right.geojson")).unwrap();
+    for same in ["EPSG:4326", "urn:ogc:def:crs:EPSG::7844"] {
+        let text = right.replace("urn:ogc:def:crs:OGC:1.3:CRS84", same);
+        assert_eq!(load_text("B.GEOJSON", text), Ok(buses()));
+    }
+    let crs = r#""crs": {"type": "name", "properties": {"name": "EPSG:4202"}},"#;
+    for object in [r#""type": "Feature","#, r#""type": "Point","#] {
+        let text = right.replace(object, &format!("{object}{crs}"));
+        assert_says(load_text("b.geojson", text).unwrap_err(), "system is EPSG:4202");
+    }
+    let point = "b81e85eb51c36240713d0ad7a3be40c0";
+    for shape in ["SRID=4202;POINT(150.11 -33.49)".into(), format!("01010000206a100000{point}")] {
+        let error = load_text("b.csv", format!("kind,geom\nfire,{shape}")).unwrap_err();
+        assert_says(error, "b.csv:2: geometry: its coordinate system is SRID=4202");
+    }
+    let undeclared = load_text("b.csv", "kind,WKT\nfire,POINT (231000 6290000)");
+    assert_says(undeclared.unwrap_err(), "231000, 6290000 is not a longitude and a latitude");
+}
+
+#[test]
+fn csv_is_read_however_it_was_saved() {
+    let (header, rows) = BUSES.split_once('\n').unwrap();
+    let respelt = "Kind,NAME,Longitude,Latitude,To Lon,toLat,Speed (m/s),depart-s";
+    for text in [
+        BUSES.into(),
+        BUSES.replace(',', "\t"),
+        format!("sep=;\n{}", BUSES.replace(',', ";").replace('.', ",").replace("1200", "1.200")),
+        format!("\u{feff}Our fleet,,\r\n\r\n{}", BUSES.replace('\n', ",,\r\n")),
+        format!("{respelt}\n{}", rows.replace("vehicle", "Vehicle")),
+        BUSES.replace("1200", "\"1,200\"").replace(",0\n", ",NA\n"),
+        BUSES
+            .replace("1200", "0:20:00")
+            .replace("\nvehicle,Bus 2", &format!("\n{header}\nvehicle,Bus 2")),
+    ] {
+        assert_eq!(load_text("b.csv", &text), Ok(buses()), "{text}");
+    }
+    let utf_16 =
+        format!("\u{feff}{BUSES}").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+    assert_eq!(load_text("b.txt", utf_16), Ok(buses()));
+}
+
+#[test]
+fn a_row_that_could_mean_two_things_is_refused() {
+    let line = "\"LINESTRING (150.101 -33.499, 150.11 -33.49)\"";
+    let deep = "GEOMETRYCOLLECTION(".repeat(100_000);
+    for (text, cause) in [
+        (BUSES.replace("depart_s", "depart_min"), ":2: depart_min: if this says when it leaves"),
+        (BUSES.replace("depart_s", "Departs"), ":2: Departs: if this says when it leaves"),
+        (BUSES.replace("to_lon", "Name"), ":1: two columns are named name (name, Name)"),
+        ("kind;x_m;y_m\nfire;1.200;5".into(), "x_m: 1.200 could be 1.2 or 1200"),
+        (format!("kind,wkt,to_x_m,to_y_m\nfire,{line},5,5"), "and its goal is another"),
+        ("kind,wkt\nfire,\"MULTIPOINT (150.1 -33.5, 150.11 -33.5)\"".into(), "has 2 parts"),
+        (format!("kind,wkt\nfire,{deep}"), "must be a point or a line"),
+        (format!("kind,wkb\nfire,{}", "010700000001000000".repeat(100_000)), "must be a point or"),
+        (
+            "name,kind,x_m,y_m\n\",fire,1,2\n\",fire,3,4".into(),
+            ":2: a quotation mark is not closed",
+        ),
+    ] {
+        assert_says(load_text("b.csv", text).unwrap_err(), cause);
+    }
+}
+
+#[test]
+fn it_says_which_columns_it_used_and_which_it_did_not() {
+    let columns = |name| load(&sample(name)).unwrap().1;
+    let geom =
+        "used: depart_s, geom (as geometry), kind, name, speed_mps; not used: fid, geom_bbox, lat";
+    assert_says(columns("geom-column.parquet"), geom);
+    assert_says(columns("from-kml.geojson"), "; not used: extrude, id, tessellate, visibility");
+}
