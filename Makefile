@@ -18,7 +18,7 @@ map:
 		echo "SKIPPED the map: it needs Node 20.19 or later, and npm's registry"; test -z "$$CI"; \
 	}
 
-web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src) web/index.html web/vite.config.js
+web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src) $(wildcard web/*.html web/*.js web/*.json)
 	cd web && npm run --silent build
 
 web/node_modules/.package-lock.json: web/package-lock.json

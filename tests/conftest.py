@@ -202,10 +202,11 @@ class World:
         self.cleanup.callback(server.kill)
         return server
 
-    def gateway(self, *options: object, agency: str = "agency-0") -> Gateway:
+    def gateway(self, *options: object, agency: str | None = "agency-0") -> Gateway:
         log = self.folder.parent / f"gateway-{random.getrandbits(32):08x}.log"
         patience = [] if "--timeout" in options else ["--timeout", PATIENCE_S]
-        gateway = Gateway(log, "--world", self.folder, "--agency", agency, *patience, *options)
+        identity = ["--agency", agency] if agency else []
+        gateway = Gateway(log, "--world", self.folder, *identity, *patience, *options)
         self.cleanup.callback(gateway.kill)
         return gateway
 

@@ -199,6 +199,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G67](G67-up-dies-of-its-own-log.md): `baton up` stopped all its servers if it could not tell of one
 - [G230](G230-a-map-that-was-lying-about.md): The gateway served any `web/dist` near its program
 - [G231](G231-unsent-and-unknown.md): Python called a command unknown that had reached no gateway
+- [G232](G232-a-feed-cut-short.md): TAK was cut short in silence, and lost the few among the many
+- [G233](G233-streams-and-standards.md): The gateway's streams stalled, and it strayed from other people's standards
+- [G234](G234-what-the-map-hid.md): The map hid things, or said what was no longer so
 - [G68](G68-old-gateway-takes-the-link.md): A gateway that was stopping removed the next one's link to its tokens
 - [G69](G69-cot-without-a-region.md): `/v1/cot` left out a region that it could not reach, and did not say so
 - [G70](G70-impostor-on-the-other-loopback.md): Another user could answer for `localhost` while the gateway ran

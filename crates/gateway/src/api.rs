@@ -2,6 +2,7 @@
 
 pub mod columns;
 pub mod incoming;
+mod name;
 mod optional_hex;
 pub mod outgoing;
 mod place;

@@ -3,23 +3,31 @@
 //! Each round repeats every entity, because TAK forgets one that is not refreshed. That is also how
 //! it comes to grey out an entity that has been retired, or whose region has stopped.
 
-use std::{io, sync::Arc, time::Duration};
+mod events;
+
+use std::{
+    future, io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use baton_client::Time;
-use baton_protocol::{Schedule, Tick, World};
-use baton_setup::{ExerciseTime, wall_time};
 use futures_util::{Stream, StreamExt, stream};
-use quick_xml::escape::escape;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::Semaphore,
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Gateway, api, door::Door, error::Result, filter::Filter, params::Params};
+use crate::{
+    Gateway, door::Door, error::Result, filter::Filter, gateway::Present,
+    heartbeat::with_heartbeat, params::Params,
+};
 
 const ROUND: Duration = Duration::from_secs(2);
-const STALE_US: i64 = 10_000_000;
 /// The default limit on entities. A phone slows down with more markers than this.
 const LIMIT_DEFAULT: u32 = 2_000;
 const LIMIT_MAX: u32 = 20_000;
@@ -35,6 +43,8 @@ pub struct Feed {
     gateway: Arc<Gateway>,
     filter: Filter,
     limit: usize,
+    /// Whether the last round was a sample. A feed's clients share it, so the log tells of it once.
+    is_sample: Arc<AtomicBool>,
 }
 
 impl Feed {
@@ -42,86 +52,67 @@ impl Feed {
         let filter = Filter::new(gateway.world(), params.filter()?)?;
         let limit = params.count("limit", LIMIT_MAX)?.unwrap_or(LIMIT_DEFAULT) as usize;
         params.finish()?;
-        Ok(Self { gateway, filter, limit })
+        Ok(Self { gateway, filter, limit, is_sample: Arc::default() })
     }
 
-    /// One round as a whole document. It names the stale regions, since one that has never been heard
-    /// from has no event to say so.
+    /// One round as a whole document. It says what it lacks: the stale regions, since one that has
+    /// never been heard from has no event to say so, and how many entities a sample leaves out.
     pub async fn document(&self) -> Result<String> {
-        let (events, stale) = self.round().await?;
-        let stale = Vec::from_iter(stale.iter().map(|it| it.region.to_string())).join(" ");
-        let stale = if stale.is_empty() { stale } else { format!(" stale=\"{stale}\"") };
-        Ok(format!("{PROLOGUE}\n<events{stale}>{events}</events>\n"))
+        let (events, present) = self.round().await?;
+        let mut lacks = String::new();
+        if !present.stale.is_empty() {
+            let stale = Vec::from_iter(present.stale.iter().map(|it| it.region.to_string()));
+            lacks += &format!(" stale=\"{}\"", stale.join(" "));
+        }
+        if present.passed > self.limit {
+            lacks += &format!(" left_out=\"{}\"", present.passed - present.entities.len());
+        }
+        Ok(format!("{PROLOGUE}\n<events{lacks}>{events}</events>\n"))
     }
 
-    async fn round(&self) -> Result<(String, Vec<api::Stale>)> {
+    async fn round(&self) -> Result<(String, Present)> {
         let (present, _turn) = self.gateway.present(&self.filter, self.limit).await?;
         let client = &self.gateway.client;
         let (schedule, time) = (client.schedule(), Time { tick: present.tick, ..client.time() });
-        let event = |it| event(client.world(), &schedule, (it, present.is_stale(it)), time);
-        Ok((present.entities.iter().map(event).collect(), present.stale))
+        let event =
+            |it| events::entity(client.world(), &schedule, (it, present.is_stale(it)), time);
+        Ok((present.entities.iter().map(event).collect(), present))
+    }
+
+    /// A stream has nothing round its events, so a sample is marked by one more.
+    async fn marked_round(&self) -> Result<String> {
+        let (mut round, Present { entities, passed, .. }) = self.round().await?;
+        let (client, limit, is_sample) = (&self.gateway.client, self.limit, passed > self.limit);
+        match (self.is_sample.swap(is_sample, Ordering::Relaxed), is_sample) {
+            (false, true) => {
+                tracing::warn!(passed, limit, "a Cursor-on-Target feed is only a sample")
+            }
+            (true, false) => {
+                tracing::info!(passed, limit, "a Cursor-on-Target feed is whole again")
+            }
+            _ => {}
+        }
+        if is_sample {
+            let (counts, now_us) = ((entities.len(), passed), client.time().unix_us);
+            round += &events::sample_notice(client.world(), self.filter.area, counts, now_us);
+        }
+        Ok(round)
     }
 
     /// Yields a round of events every `ROUND`, until the gateway stops. A slow reader gets fewer
     /// rounds, each of them current.
     pub fn rounds(self) -> impl Stream<Item = String> {
-        let stopping = self.gateway.stopping.clone().cancelled_owned();
+        let (stopping, client) = (self.gateway.stopping.clone(), self.gateway.client.clone());
         let rounds = stream::unfold((self, Duration::ZERO), async |(feed, pause)| {
             tokio::time::sleep(pause).await;
-            let round = feed.round().await.inspect_err(|error| tracing::warn!(%error, "no round"));
-            Some((round.unwrap_or_default().0, (feed, ROUND)))
+            let round = feed.marked_round().await;
+            let round = round.inspect_err(|error| tracing::warn!(%error, "no round"));
+            Some((round.unwrap_or_default(), (feed, ROUND)))
         });
-        rounds.take_until(stopping)
+        let rounds = rounds.filter(|round| future::ready(!round.is_empty()));
+        let pong = move || events::pong(client.world(), client.time().unix_us);
+        with_heartbeat(rounds, pong).take_until(stopping.cancelled_owned())
     }
-}
-
-fn event(
-    world: &World,
-    schedule: &Schedule,
-    (entity, is_stale): (&api::Entity, bool),
-    now: Time,
-) -> String {
-    let api::Entity { id, region, lat, lon, vx_mps, vy_mps, .. } = entity;
-    let (kind, cot_type) = match entity.kind() {
-        api::Kind::Person => ("person", "a-n-G"),
-        api::Kind::Vehicle => ("vehicle", "a-f-G-E-V-C"),
-        api::Kind::Aircraft => ("aircraft", "a-f-A-C"),
-        api::Kind::Fire | api::Kind::Unspecified => ("fire", "a-h-X-i-f-w"),
-    };
-    let tick = Tick(entity.tick);
-    // TAK goes by the wall clock. While the world stands still its newest tick is still the truth,
-    // so markers must not expire.
-    let stands = !now.phase.is_running() && !is_stale;
-    let start_us = if stands { now.unix_us } else { schedule.due_us(tick).min(now.unix_us) };
-    let (start, stale) = (wall_time(start_us), wall_time(start_us + STALE_US));
-    let callsign = escape(entity.name().map_or_else(|| format!("{kind} {id}"), str::to_owned));
-    let (course, speed) =
-        (vx_mps.atan2(*vy_mps).to_degrees().rem_euclid(360.0), vx_mps.hypot(*vy_mps));
-    let speed = if stands { 0.0 } else { speed };
-
-    let mut remarks = format!("Commanded by {}. Owned by region {region}.", escape(&entity.agency));
-    if let Some(to) = entity.to {
-        let state = entity.state().as_str_name().trim_start_matches("STATE_").to_lowercase();
-        remarks += &format!(" At the border with region {to}: {state}.");
-    }
-    let mut uid = format!("baton.{:.8}.{id}", world.id());
-    if entity.state() == api::State::SetAside {
-        uid += &format!(".set-aside.{region}");
-        remarks += " Set aside: another entity has its id.";
-    }
-    remarks += &format!(" Exercise time {}, {}.", ExerciseTime::of(world, tick), now.phase);
-    if is_stale {
-        remarks += " STALE: its region is not being heard from.";
-    }
-    // 9999999 is "unknown", and how="m-s" is "simulated".
-    format!(
-        "<event version=\"2.0\" uid=\"{uid}\" type=\"{cot_type}\" how=\"m-s\" \
-         time=\"{start}\" start=\"{start}\" stale=\"{stale}\">\
-         <point lat=\"{lat:.7}\" lon=\"{lon:.7}\" hae=\"9999999.0\" ce=\"1.0\" le=\"9999999.0\"/>\
-         <detail><contact callsign=\"{callsign}\"/>\
-         <track course=\"{course:.1}\" speed=\"{speed:.2}\"/>\
-         <remarks>{remarks}</remarks></detail></event>"
-    )
 }
 
 pub async fn serve(mut door: Door, tls: Option<TlsAcceptor>, feed: Feed) {
@@ -160,7 +151,7 @@ async fn stream_to(socket: impl AsyncRead + AsyncWrite, feed: Feed) -> io::Resul
         to.shutdown().await
     };
     // Discard what TAK sends, which is its own position and pings, so that it does not fill the
-    // socket.
+    // socket. The heartbeat answers a ping before it is due.
     let mut nowhere = tokio::io::sink();
     tokio::select! {
         ended = write => ended,

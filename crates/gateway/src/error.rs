@@ -8,6 +8,9 @@ use axum::{
 use baton_protocol::{Phase, Rejection};
 use serde_json::json;
 
+/// Where a gRPC status has the gateway's own code.
+pub const CODE_HEADER: &str = "baton-code";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -145,7 +148,7 @@ impl From<Error> for tonic::Status {
     fn from(error: Error) -> Self {
         let code = tonic::metadata::MetadataValue::from_static(error.code.word());
         let mut status = error.in_mid_stream();
-        status.metadata_mut().insert("baton-code", code);
+        status.metadata_mut().insert(CODE_HEADER, code);
         status
     }
 }

@@ -41,9 +41,15 @@ impl Surveyor {
         if let Some((_, status)) = memory.last.as_ref().filter(|(at, _)| wanted < *at + FRESH) {
             return Ok(status.clone());
         }
-        let (world, asked) = (client.world(), Instant::now());
-        let mut reports =
-            client.status(&Vec::from_iter(world.edition().active_servers()), SURVEY_TIME).await?;
+        let world = client.world();
+        let servers = Vec::from_iter(world.edition().active_servers());
+        let survey = async || (Instant::now(), client.status(&servers, SURVEY_TIME).await);
+        let (mut asked, mut reports) = survey().await;
+        // Then it is we who were held up, and silence says nothing of the servers.
+        if asked.elapsed() > 2 * SURVEY_TIME {
+            (asked, reports) = survey().await;
+        }
+        let mut reports = reports?;
         reports.extend(client.ask_leavers(&reports, SURVEY_TIME).await?);
         // The first survey is also what tells the client the time.
         let time = client.time().earlier(&client.schedule(), asked.elapsed());
@@ -140,6 +146,7 @@ fn region(world: &World, (due, phase): (Tick, Phase), group: &GroupReport) -> ap
         leader_changes: progress.leader_changes,
         held_borders: progress.held_borders.into_iter().map(held_border).collect(),
         throttled: progress.throttled.into_iter().map(throttle).collect(),
+        closed: progress.closed.iter().map(|kind| api::Kind::from(kind).into()).collect(),
         ..unreachable
     }
 }
@@ -152,9 +159,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_survey_that_has_waited_for_silent_servers_serves_only_those_who_waited_with_it() {
-        // They take connections and never answer, as servers that hang do.
+    /// They take connections and never answer, as servers that hang do.
+    fn client_of_hung_servers() -> (Client, [TcpListener; 4]) {
         let hung = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let at_those = |charter: &mut Charter| {
             for (server, listener) in charter.servers.iter_mut().zip(&hung) {
@@ -162,8 +168,24 @@ mod tests {
             }
         };
         let fixture = Fixture::with(1, 1, 1, |_, _| Vec::new(), at_those);
-        let client = Client::connect(fixture.world, &fixture.agency_keys[0]).unwrap();
-        let surveyor = Surveyor::default();
+        (Client::connect(fixture.world, &fixture.agency_keys[0]).unwrap(), hung)
+    }
+
+    #[tokio::test]
+    async fn a_survey_in_which_the_gateway_was_frozen_is_made_again() {
+        let ((client, _hung), surveyor) = (client_of_hung_servers(), Surveyor::default());
+        let freeze = async {
+            std::thread::sleep(2 * SURVEY_TIME);
+            Instant::now()
+        };
+        let (status, thawed) = tokio::join!(biased; surveyor.status(&client), freeze);
+        assert_eq!(status.unwrap().unreachable.len(), 4);
+        assert!(surveyor.0.lock().await.last.as_ref().unwrap().0 >= thawed);
+    }
+
+    #[tokio::test]
+    async fn a_survey_that_has_waited_for_silent_servers_serves_only_those_who_waited_with_it() {
+        let ((client, _hung), surveyor) = (client_of_hung_servers(), Surveyor::default());
         // Both ask before the survey begins.
         let held = surveyor.0.lock().await;
         let (first, beside, ()) = tokio::join!(biased; surveyor.status(&client), surveyor.status(&client), async { drop(held) });
@@ -216,6 +238,17 @@ mod tests {
                 assert_eq!(west(reports), truth);
             }
         }
+    }
+
+    #[test]
+    fn one_liar_can_neither_show_a_closure_nor_hide_one() {
+        let closed_by = |count: usize| {
+            let mut reports = [0; 4].map(|_| says(40, 0, 5, 0));
+            let replicas = reports.iter_mut().flatten().take(count).flat_map(|it| &mut it.replicas);
+            replicas.for_each(|it| it.closed = Kinds::from_iter([Kind::Vehicle]));
+            Vec::from_iter(west(reports).closed())
+        };
+        assert_eq!((closed_by(1), closed_by(3)), (vec![], vec![api::Kind::Vehicle]));
     }
 
     #[test]

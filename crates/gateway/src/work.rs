@@ -20,6 +20,8 @@ use crate::error::{Code, Error, Result};
 /// A reader that takes nothing for this long is cut off, so that it cannot keep its permit.
 const READER_TIME: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(50);
+/// Well under the ten seconds after which Tokio ends an idle thread.
+const THREAD_NUDGE: Duration = Duration::from_secs(4);
 
 /// So much of something, to be shared among the requests in hand.
 pub struct Permits {
@@ -89,7 +91,7 @@ impl ReadPermit {
     pub fn stream<T: Send + 'static>(
         self,
         produce: impl FnOnce(&mut dyn FnMut(T) -> bool) + Send + 'static,
-    ) -> BoxStream<'static, Result<T>> {
+    ) -> Result<BoxStream<'static, Result<T>>> {
         produced(move |reader| {
             let mut is_read = true;
             produce(&mut |part| {
@@ -113,10 +115,22 @@ impl ReadPermit {
 /// Runs `produce` on a thread of its own, and streams what it sends, no faster than that is read.
 pub fn produced<T: Send + 'static>(
     produce: impl FnOnce(mpsc::Sender<T>) + Send + 'static,
-) -> BoxStream<'static, T> {
+) -> Result<BoxStream<'static, T>> {
     let (sender, mut receiver) = mpsc::channel(2);
-    thread::spawn(move || produce(sender));
-    stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
+    thread::Builder::new().spawn(move || produce(sender)).map_err(|error| {
+        tracing::warn!(%error, "cannot start a thread");
+        Code::Exhausted.because(format!("the gateway cannot start a thread: {error}"))
+    })?;
+    Ok(stream::poll_fn(move |context| receiver.poll_recv(context)).boxed())
+}
+
+/// Keeps a thread for [`blocking`] from ending as idle. Work that comes while no new thread can be
+/// started then waits for that one, and not for ever.
+pub async fn keep_a_thread() {
+    loop {
+        blocking(|| ()).await;
+        sleep(THREAD_NUDGE).await;
+    }
 }
 
 /// Runs work on a blocking thread, so that it does not hold up other requests.

@@ -61,6 +61,8 @@ export interface RegionStatus {
   entities: number | null;
   held_borders: HeldBorder[];
   throttled: Throttle[];
+  voting: number;
+  closed: Kind[];
 }
 
 export interface Evidence {
@@ -105,7 +107,6 @@ export interface Entity extends Place {
   to: number | null;
   vehicle: number | null;
   hops: number;
-  attributes: string;
 }
 
 export interface Certificate {
@@ -125,6 +126,7 @@ export interface Found {
   entity: Entity;
   owners: Server[];
   handoffs: Handoff[];
+  name: string | null;
 }
 
 export interface Density {

@@ -3,10 +3,10 @@
 import type { FeatureCollection } from "geojson";
 import type { MapLibreMap } from "maplibre-gl";
 import type { Region } from "../gateway/types";
-import { CONDITION_WORDS } from "../model/condition";
+import { CONDITION_WORDS, isAtRisk } from "../model/condition";
 import { type Box, boxOf, degreesOf, overlap, unwrapped } from "../model/geometry";
 import type { Picture } from "../model/picture";
-import { figure, lag } from "../model/words";
+import { closure, figure, lag } from "../model/words";
 import { ServerTag } from "../panels/ServerTag";
 import { borderOf } from "./borders";
 
@@ -55,25 +55,38 @@ export function Labels({ picture, map, backdrop }: Props & { backdrop: FeatureCo
   );
 }
 
-function RegionLabel({ picture, map, region: { region, bounds } }: Props & { region: Region }) {
+function RegionLabel({
+  picture,
+  map,
+  region: { region, bounds, group },
+}: Props & { region: Region }) {
   const place = onScreen(map, degreesOf(picture.world, bounds));
   const condition = picture.conditions.value[region];
-  const { leader, lag_ms } = picture.status.value.regions[region];
+  const { regions, unreachable } = picture.status.value;
+  const { leader, lag_ms, voting, closed } = regions[region];
+  // A group without a quorum cannot replace a leader that has died, and goes on naming it.
+  const isLed = leader && !unreachable.some(({ server }) => server === leader.server);
   const isOwner = picture.found.value?.entity.region === region;
   const isKnown = condition !== "silent" && lag_ms !== null;
-  if (condition === "ok" && place.width < SHORT_LABEL_PX) return null;
+  if (condition === "ok" && closed.length === 0 && place.width < SHORT_LABEL_PX) return null;
   return (
     <div
-      class={`region ${condition === "ok" ? "live" : "stale"} ${isOwner ? "owner" : ""}`}
+      class={`region ${condition === "ok" ? "live" : "stale"} ${isOwner ? "owner" : ""} ${closed.length > 0 ? "closed" : ""}`}
       style={pixels(place)}
       data-region={region}
     >
       {place.width >= SHORT_LABEL_PX && (
         <span class={`tag ${place.width < FULL_LABEL_PX ? "short" : ""}`}>
           <b>{region}</b>
-          {isKnown && leader && <ServerTag picture={picture} server={leader} />}
+          {isKnown && isLed && <ServerTag picture={picture} server={leader} />}
           {isKnown && <span class="lag">{lag(lag_ms)}</span>}
+          {isKnown && isAtRisk(picture.world, regions[region]) && (
+            <span class="risk">{`${voting}/${group.length}`}</span>
+          )}
         </span>
+      )}
+      {closed.length > 0 && place.width >= SHORT_LABEL_PX && (
+        <span class="closure">{place.width >= FULL_LABEL_PX ? closure(closed) : "closed"}</span>
       )}
       {condition !== "ok" && place.width >= FULL_LABEL_PX && (
         <span class="why">stale: {CONDITION_WORDS[condition]}</span>

@@ -16,7 +16,7 @@ import {
 } from "maplibre-gl";
 import workerUrl from "maplibre-gl/dist/maplibre-gl-worker.mjs?worker&url";
 import type { World } from "../gateway/types";
-import { degreesOf, type Pair, unwrapped } from "../model/geometry";
+import { boxOf, degreesOf, overlap, type Pair, unwrapped } from "../model/geometry";
 import type { Picture } from "../model/picture";
 import { holdLayers, outlineLayer } from "./borders";
 import { densityLayer } from "./density";
@@ -25,6 +25,7 @@ import { groundStyle } from "./ground";
 
 /** How near a click must be to an entity. */
 const REACH_PX = 28;
+const PADDING_PX = 14;
 const ZOOM_MAX = 20;
 /** Where a web map ends. */
 const LATITUDE_MAX = 85;
@@ -36,13 +37,13 @@ prewarm();
 
 export function openMap(container: HTMLElement, picture: Picture, backdrop: FeatureCollection) {
   // The camera is kept in the address, so that a wall can be set to one place.
-  const hasCamera = location.hash !== "";
+  const hasCamera = /^#[\d.]+\/-?[\d.]+\/-?[\d.]+/.test(location.hash);
   const bounds = degreesOf(picture.world, picture.world.bounds);
   const map = new MapLibreMap({
     container,
     style: groundStyle(picture.world, backdrop),
     ...(hasCamera ? { hash: true } : { bounds }),
-    fitBoundsOptions: { padding: 14 },
+    fitBoundsOptions: { padding: PADDING_PX },
     attributionControl: false,
     renderWorldCopies: false,
     ...(bounds[2] > 180 && acrossTheDateLine(picture.world)),
@@ -68,6 +69,12 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
     picture.camera.value = { box: [west, south, east, north], metresPerPixel };
   };
   look();
+  // A bookmark may be of another world, and nothing on a black screen leads back.
+  const box = picture.camera.peek()?.box;
+  if (box && !overlap(box, boxOf(picture.world.bounds))) {
+    map.fitBounds(bounds, { padding: PADDING_PX, animate: false });
+    look();
+  }
   map.on("move", look);
   map.on("click", ({ lngLat }) => {
     const at = picture.projection.metres(lngLat.toArray());

@@ -5,7 +5,7 @@ import { isSetAside, STALE, State, type View } from "../gateway/view";
 import type { Condition } from "../model/condition";
 import type { Pair } from "../model/geometry";
 import { isWaiting, type Positions } from "../model/reckoning";
-import { agencyColour, FIRE, HELD, LIE, PERSON, type Rgb, STALE_GREY } from "./palette";
+import { agencyColour, CLOSED, FIRE, HELD, LIE, PERSON, type Rgb, STALE_GREY } from "./palette";
 
 /** An agency with no more vehicles in view than this has them drawn larger: engines among cars. */
 const FEW = 120;
@@ -65,6 +65,7 @@ export class Flock {
 
 function liveColour(view: View, row: number, kind: Kind): Rgb {
   if (isSetAside(view.state[row])) return LIE;
+  if (view.state[row] === State.refused) return CLOSED;
   if (isWaiting(view.state[row])) return HELD;
   if (kind === "person") return PERSON;
   return kind === "fire" ? FIRE : agencyColour(view.agency[row]);

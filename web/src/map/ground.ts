@@ -27,14 +27,21 @@ export function groundStyle(world: World, backdrop: FeatureCollection): StyleSpe
   };
 }
 
-/** A line with no class is a road, and a polygon with none is a town. */
-function ofClass(name: string, shape: string, otherwise: string): ExpressionSpecification {
-  const kind: ExpressionSpecification = ["coalesce", ["get", "class"], otherwise];
+/** The classes of each shape. The first stands for any other, and for none. */
+const CLASSES = {
+  LineString: ["road", "highway", "river"],
+  Polygon: ["town", "forest", "park", "water"],
+};
+
+function ofClass(name: string, shape: keyof typeof CLASSES): ExpressionSpecification {
+  const [usual, ...others] = CLASSES[shape];
+  const given: ExpressionSpecification = ["to-string", ["get", "class"]];
+  const kind: ExpressionSpecification = ["match", given, others, given, usual];
   return ["all", ["in", shape, ["geometry-type"]], ["==", kind, name]];
 }
 
 function area(id: string, colour: string): LayerSpecification {
-  const filter = ofClass(id, "Polygon", "town");
+  const filter = ofClass(id, "Polygon");
   return { id, type: "fill", source: "backdrop", filter, paint: { "fill-color": colour } };
 }
 
@@ -53,7 +60,7 @@ function line(id: string, colour: string, metres: number): LayerSpecification {
     id,
     type: "line",
     source: "backdrop",
-    filter: ofClass(id, "LineString", "road"),
+    filter: ofClass(id, "LineString"),
     layout: { "line-cap": "round", "line-join": "round" },
     paint: { "line-color": colour, "line-width": width },
   };

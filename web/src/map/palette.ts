@@ -7,6 +7,7 @@ export type Rgb = [number, number, number];
 export const PERSON: Rgb = [98, 190, 248];
 export const FIRE: Rgb = [255, 92, 24];
 export const HELD: Rgb = [255, 209, 64];
+export const CLOSED: Rgb = [255, 150, 40];
 export const LIE: Rgb = [255, 92, 214];
 export const STALE_GREY: Rgb = [104, 114, 126];
 

@@ -1,6 +1,6 @@
 /** What a controller is told about the regions and borders. Nothing is called live on old word. */
 
-import type { RegionStatus, Status, Throttle } from "../gateway/types";
+import type { RegionStatus, Status, Throttle, World } from "../gateway/types";
 
 /** `silent`: the gateway itself is not answering. `behind`: it answers, but without this region. */
 export type Condition = RegionStatus["health"] | "behind" | "silent";
@@ -20,6 +20,11 @@ export function conditions(status: Status, inContact: boolean, unheard: number[]
     if (!inContact) return "silent";
     return health === "ok" && unheard.includes(region) ? "behind" : health;
   });
+}
+
+/** Whether a region goes on with fewer than all its replicas voting, and so can bear fewer faults. */
+export function isAtRisk(world: World, { region, health, voting }: RegionStatus): boolean {
+  return health === "ok" && voting < world.regions[region].group.length;
 }
 
 /** Both directions of a border at once. */

@@ -8,7 +8,14 @@ const FIRE = { server: 1, agency: "fire" };
 
 function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): Status {
   const well = { health: "ok" as const, lag_ms: 0, leader: POLICE, entities: 5, held_borders: [] };
-  const regions = [0, 1].map((region) => ({ region, throttled: [], ...well, ...changes[region] }));
+  const regions = [0, 1].map((region) => ({
+    region,
+    throttled: [],
+    voting: 4,
+    closed: [],
+    ...well,
+    ...changes[region],
+  }));
   return { tick_due: 40, unix_ms: 0, clock: null, regions, unreachable: [], evidence: [], ...more };
 }
 
@@ -65,4 +72,18 @@ test("a wrong clock at the gateway is told when it begins and when it ends", () 
   expect(told(status([]), off(30))).toEqual(["at the gateway, the clock is 30 s off"]);
   expect(told(off(30), off(31))).toEqual([]);
   expect(told(off(31), status([]))).toEqual(["the gateway no longer finds its clock wrong"]);
+});
+
+test("a closure and an opening are told, and silence is no opening", () => {
+  const closed = status([{}, { closed: ["person", "vehicle"] }]);
+  expect(told(null, closed)).toEqual(["region 1: closed to people and vehicles"]);
+  expect(told(closed, closed)).toEqual([]);
+  expect(told(closed, status([]))).toEqual(["region 1: open again"]);
+  expect(told(closed, status([{}, { health: "unreachable" }]))).toEqual(["region 1: unreachable"]);
+});
+
+test("servers are not blamed when the gateway reaches none", () => {
+  const unheard = { health: "unreachable" as const, voting: 0 };
+  const cutOff = status([unheard, unheard], { unreachable: [POLICE] });
+  expect(told(status([]), cutOff)[0]).toBe("server 0 (police) cannot be reached from the gateway");
 });

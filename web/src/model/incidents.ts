@@ -2,7 +2,7 @@
 
 import type { RegionStatus, Server, Status } from "../gateway/types";
 import { CONDITION_WORDS, holds, throttles } from "./condition";
-import { clockState, count, regionNames, serverName } from "./words";
+import { clockState, closure, count, regionNames, serverName } from "./words";
 
 export interface Incident {
   tick: number;
@@ -13,11 +13,27 @@ export interface Incident {
 
 type Finding = [Incident["tone"], string];
 
+/** The page has lost its gateway, or found it again. `last` is the newest status that it has. */
+export function contact(last: Status, isAnswered: boolean): Incident {
+  const [tone, text]: Finding = isAnswered
+    ? ["good", "the gateway answers again"]
+    : ["bad", "the gateway stopped answering"];
+  return { tick: last.tick_due, unixMs: last.unix_ms, tone, text };
+}
+
 /** With no status before, all that is wrong is news. */
 export function incidents(before: Status | null, now: Status): Incident[] {
-  const findings = [phase, servers, leaders, regions, borders, quotas, lies, clock].flatMap((of) =>
-    of(before, now),
-  );
+  const findings = [
+    phase,
+    servers,
+    leaders,
+    regions,
+    closures,
+    borders,
+    quotas,
+    lies,
+    clock,
+  ].flatMap((of) => of(before, now));
   return findings.map(([tone, text]) => ({ tick: now.tick_due, unixMs: now.unix_ms, tone, text }));
 }
 
@@ -33,7 +49,10 @@ function servers(before: Status | null, now: Status): Finding[] {
     const who = changed.length > 2 ? [count(changed.length, "server")] : changed.map(serverName);
     return who.map((name) => [tone, `${name} ${what}`]);
   };
-  return [...tell(is, was, "bad", "stopped answering"), ...tell(was, is, "good", "came back")];
+  // Then the fault is as likely to be the gateway's own.
+  const isCutOff = now.regions.every(({ health, voting }) => health === "unreachable" && !voting);
+  const silent = isCutOff ? "cannot be reached from the gateway" : "stopped answering";
+  return [...tell(is, was, "bad", silent), ...tell(was, is, "good", "came back")];
 }
 
 function leaders(before: Status | null, now: Status): Finding[] {
@@ -55,6 +74,15 @@ function regions(before: Status | null, now: Status): Finding[] {
     health === "ok" ? "good" : "bad",
     `${regionNames(which)}: ${CONDITION_WORDS[health]}`,
   ]);
+}
+
+function closures(before: Status | null, now: Status): Finding[] {
+  const changed = regionsBy(now, ({ region, health, closed }) => {
+    // A region that cannot be reached reports no closure, which does not make it open.
+    const isNews = `${closed}` !== `${before?.regions[region].closed ?? []}`;
+    return isNews && health !== "unreachable" ? closure(closed) : null;
+  });
+  return changed.map(([state, which]) => ["plain", `${regionNames(which)}: ${state}`]);
 }
 
 function borders(before: Status | null, now: Status): Finding[] {

@@ -1,7 +1,7 @@
 /** All that the page knows and has been asked to show, kept up to date from the gateway. */
 
 import { computed, effect, signal } from "@preact/signals";
-import { getJson, poll, request } from "../gateway/http";
+import { getJson, type Poll, poll, request } from "../gateway/http";
 import {
   type Density,
   type Found,
@@ -14,7 +14,7 @@ import { decodeView } from "../gateway/view";
 import { conditions, holds, liars } from "./condition";
 import { fitsAsEntities } from "./detail";
 import { type Box, boxOf, overlap, Projection } from "./geometry";
-import { type Incident, incidents } from "./incidents";
+import { contact, type Incident, incidents } from "./incidents";
 import { Reckoning } from "./reckoning";
 
 const STATUS_EVERY_MS = 500;
@@ -28,6 +28,7 @@ const VIEW_LIMIT = 40_000;
 const DENSITY_CELL_PX = 7;
 const DENSITY_CELLS_MAX = 512;
 const LOG_LINES = 100;
+export const HANDOFFS_SHOWN = 5;
 
 export interface Camera {
   /** What is on the screen, in metres. */
@@ -55,6 +56,8 @@ export class Picture {
   readonly found = signal<Found | null>(null);
   readonly viewProblem = signal<string | null>(null);
   readonly foundProblem = signal<string | null>(null);
+  /** Why `found` may lack handoffs that the servers have: they are awaited, or cannot be read. */
+  readonly handoffsProblem = signal<string | null>(null);
 
   private readonly statusAge = new Freshness();
   private readonly viewAge = new Freshness();
@@ -93,6 +96,7 @@ export class Picture {
     this.log.value = [...news, ...(earlier?.log.peek() ?? [])].slice(0, LOG_LINES);
     this.stops = [
       this.followStatus(),
+      this.logContact(),
       effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity())),
       this.selected.subscribe(() => {
         this.found.value = this.foundProblem.value = null;
@@ -106,12 +110,24 @@ export class Picture {
     for (const stop of this.stops) stop();
   }
 
+  private tell(news: Incident[]) {
+    if (news.length > 0) this.log.value = [...news, ...this.log.peek()].slice(0, LOG_LINES);
+  }
+
+  private logContact() {
+    let wasAnswered = true;
+    return this.statusAge.isFresh.subscribe((isAnswered) => {
+      if (isAnswered !== wasAnswered) this.tell([contact(this.status.peek(), isAnswered)]);
+      wasAnswered = isAnswered;
+    });
+  }
+
   private followStatus() {
     const take = (status: Status) => {
-      const news = incidents(this.status.peek(), status);
-      if (news.length > 0) this.log.value = [...news, ...this.log.peek()].slice(0, LOG_LINES);
+      const before = this.status.peek();
       this.status.value = status;
       this.statusAge.renew();
+      this.tell(incidents(before, status));
     };
     return poll({ everyMs: STATUS_EVERY_MS, ask: () => getJson<Status>("v1/status"), take });
   }
@@ -164,20 +180,41 @@ export class Picture {
     });
   }
 
+  /** The entity is asked for by itself, since its handoffs also need the regions that it has left. */
   private follow(sighting: string | null) {
     if (sighting === null) return;
     const id = this.selected.peek();
-    return poll({
+    const find = (handoffs: number) => getJson<Found>(`v1/entities/${id}?handoffs=${handoffs}`);
+    let stopHandoffs: (() => void) | undefined;
+    const take = (found: Found) => {
+      const before = this.found.peek();
+      const isKnown = before?.entity.hops === found.entity.hops;
+      this.found.value = isKnown ? { ...found, handoffs: before.handoffs } : found;
+      this.foundProblem.value = null;
+      if (!isKnown) this.handoffsProblem.value = found.entity.hops > 0 ? "Looking for them…" : null;
+      if (this.handoffsProblem.peek()) stopHandoffs ??= poll(handoffs);
+    };
+    const handoffs: Poll<Found> = {
       everyMs: FOUND_EVERY_MS,
-      ask: () => getJson<Found>(`v1/entities/${id}?handoffs=5`),
+      ask: () => find(HANDOFFS_SHOWN),
       take: (found) => {
         this.found.value = found;
-        this.foundProblem.value = null;
+        this.handoffsProblem.value = null;
+        stopHandoffs?.();
+        stopHandoffs = undefined;
       },
       fail: (error) => {
-        this.foundProblem.value = error.message;
+        this.handoffsProblem.value = `They cannot be read now: ${error.message}`;
       },
-    });
+    };
+    const fail = (error: Error) => {
+      this.foundProblem.value = error.message;
+    };
+    const stop = poll({ everyMs: FOUND_EVERY_MS, ask: () => find(0), take, fail });
+    return () => {
+      stop();
+      stopHandoffs?.();
+    };
   }
 }
 

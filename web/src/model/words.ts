@@ -1,6 +1,6 @@
 /** How figures and names are written. */
 
-import type { Clock, Entity, Server, World } from "../gateway/types";
+import type { Clock, Kind, Server, World } from "../gateway/types";
 
 export const figure = new Intl.NumberFormat("en").format;
 export const roughly = new Intl.NumberFormat("en", {
@@ -47,9 +47,15 @@ export function capitalised(text: string): string {
   return text[0].toUpperCase() + text.slice(1);
 }
 
-/** Its attributes, if they are a short plain text. */
-export function entityName({ attributes }: Entity): string | null {
-  const bytes = Uint8Array.from(attributes.match(/../g) ?? [], (hex) => Number.parseInt(hex, 16));
-  const text = new TextDecoder().decode(bytes);
-  return /^[^\p{C}\uFFFD]{1,60}$/u.test(text) ? text : null;
+export const KIND_PLURALS: Record<Kind, string> = {
+  person: "people",
+  vehicle: "vehicles",
+  aircraft: "aircraft",
+  fire: "fire",
+};
+
+/** It completes "the region is". */
+export function closure(kinds: Kind[]): string {
+  const names = new Intl.ListFormat("en-GB").format(kinds.map((kind) => KIND_PLURALS[kind]));
+  return kinds.length > 0 ? `closed to ${names}` : "open again";
 }

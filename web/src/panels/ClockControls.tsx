@@ -1,17 +1,17 @@
 /** What the clock is doing and, for a page with the control token, the director's buttons. */
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { post, Refusal } from "../gateway/http";
 import type { Clock, ClockChange } from "../gateway/types";
 import type { Picture } from "../model/picture";
-import { capitalised, clockState } from "../model/words";
+import { capitalised, clockState, count } from "../model/words";
 
 const SPEEDS = [0.1, 0.5, 1, 2, 5, 10];
 
 type Button = [label: string, change: ClockChange];
 
-function buttons({ phase }: Clock, tickHz: number): Button[] {
-  const resume: Button = ["Resume", { change: "resume" }];
+function buttons({ phase, speed }: Clock, tickHz: number): Button[] {
+  const resume: Button = [speed === 1 ? "Resume" : `Resume at ${speed}×`, { change: "resume" }];
   const step: Button = ["Step 1 s", { change: "step", ticks: tickHz }];
   const all: Record<Clock["phase"], Button[]> = {
     not_started: [["Start", { change: "start" }]],
@@ -29,16 +29,25 @@ function plans({ runs_from_unix_ms: from, pauses_at_unix_ms: until }: Clock): st
   );
 }
 
+/** Asks before a change that cannot be undone, or that upsets what has been planned. */
+function isMeant({ change }: ClockChange, clock: Clock): boolean {
+  if (change === "catch_up") return confirm("Play all the missed time? It cannot be undone.");
+  const effect = change === "speed" ? "moves" : "calls off";
+  return !plans(clock) || confirm(`This ${effect} what is planned for the world.${plans(clock)}`);
+}
+
 export function ClockControls({ picture, canDirect }: { picture: Picture; canDirect: boolean }) {
   const [isBusy, setBusy] = useState(false);
   const [problem, setProblem] = useState<string | null>(null);
   const { world } = picture;
-  const { clock } = picture.status.value;
+  const { clock, unreachable } = picture.status.value;
+  const state = clock && `${capitalised(clockState(clock))}.${plans(clock)}`;
+  // What went wrong with one press is no news once the clock has changed.
+  useEffect(() => setProblem(null), [state]);
   // To a viewer, the header says all that there is unless something is planned.
   if (!clock || !(canDirect || plans(clock))) return null;
   const ask = async (change: ClockChange) => {
-    if (change.change === "catch_up" && !confirm("Play all the missed time? It cannot be undone."))
-      return;
+    if (!isMeant(change, clock)) return;
     setBusy(true);
     setProblem(
       await post("v1/clock", change).then(
@@ -69,11 +78,13 @@ export function ClockControls({ picture, canDirect }: { picture: Picture; canDir
           {SPEEDS.filter((speed) => speed <= world.speed_max).map(speedButton)}
         </div>
       )}
-      <output class={problem && !isBusy ? "bad" : "quiet"}>
-        {isBusy
-          ? "Asking the other agencies…"
-          : (problem ?? `${capitalised(clockState(clock))}.${plans(clock)}`)}
-      </output>
+      <output class="quiet">{isBusy ? "Asking the other agencies…" : state}</output>
+      {problem && !isBusy && (
+        <output class="bad">
+          {unreachable.length > 0 && `${count(unreachable.length, "server")} cannot be reached. `}
+          {problem}
+        </output>
+      )}
     </section>
   );
 }

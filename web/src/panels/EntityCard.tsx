@@ -2,8 +2,8 @@
 
 import type { Certificate, Entity, Found, Server } from "../gateway/types";
 import { agencyCss } from "../map/palette";
-import type { Picture } from "../model/picture";
-import { count, entityName, exerciseTime, figure } from "../model/words";
+import { HANDOFFS_SHOWN, type Picture } from "../model/picture";
+import { capitalised, count, exerciseTime, figure } from "../model/words";
 import { KindSymbol } from "./Legend";
 import { AgencyTag, ServerTag } from "./ServerTag";
 
@@ -27,7 +27,7 @@ export function EntityCard({ picture }: { picture: Picture }) {
           />
         )}
         <div>
-          <h3>{entity ? (entityName(entity) ?? entity.kind) : "Asking its region…"}</h3>
+          <h3>{found ? (found.name ?? capitalised(found.entity.kind)) : "Asking its region…"}</h3>
           <p>
             id {id}
             {entity &&
@@ -80,7 +80,11 @@ function Custody({
       <dd>{servers(signers)}</dd>
     </>
   );
-  const shown = handoffs.length < entity.hops ? `, the last ${handoffs.length} shown` : "";
+  const isPart = handoffs.length > 0 && handoffs.length < entity.hops;
+  const shown = isPart ? `, the last ${handoffs.length} shown` : "";
+  const areGone = handoffs.length < Math.min(entity.hops, HANDOFFS_SHOWN);
+  const gone = "The servers no longer keep older ones. `baton custody` finds them in a recording.";
+  const why = picture.handoffsProblem.value ?? (areGone && gone);
   return (
     <>
       <dl>
@@ -112,6 +116,7 @@ function Custody({
           </li>
         ))}
       </ol>
+      {why && <p class="quiet">{why}</p>}
     </>
   );
 }

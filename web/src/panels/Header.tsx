@@ -1,7 +1,7 @@
 /** The line across the top: how the world is, in words and figures that read from across a room. */
 
 import icon from "../icon.svg";
-import { throttles } from "../model/condition";
+import { isAtRisk, throttles } from "../model/condition";
 import type { Picture } from "../model/picture";
 import {
   capitalised,
@@ -10,6 +10,7 @@ import {
   exerciseTime,
   figure,
   lag,
+  regionNames,
   roughly,
   wallTime,
 } from "../model/words";
@@ -75,5 +76,13 @@ function summary(picture: Picture, stale: number): [string, string] {
   const own = all.find(({ agency }) => agency === picture.world.agency);
   if (own) return ["held", `Throttled by ${own.quota}`];
   if (held > 0) return ["held", `${count(held, "border")} held`];
+  const { regions } = picture.status.value;
+  const closed = regions.filter(({ closed }) => closed.length > 0).map(({ region }) => region);
+  const atRisk = regions.filter((region) => isAtRisk(picture.world, region)).length;
+  const notes = [
+    ...(closed.length > 0 ? [`${regionNames(closed)} closed`] : []),
+    ...(atRisk > 0 ? [`${count(atRisk, "region")} at risk`] : []),
+  ];
+  if (notes.length > 0) return ["held", capitalised(notes.join(" · "))];
   return ["good", `All regions live${clock && clock.speed !== 1 ? `, at ${clock.speed}×` : ""}`];
 }

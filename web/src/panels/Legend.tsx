@@ -6,9 +6,8 @@ import { DENSITY_SCALE } from "../map/density";
 import { agencyColour, css, DENSITY_RAMP, FIRE, PERSON } from "../map/palette";
 import { SYMBOLS } from "../map/symbols";
 import type { Picture } from "../model/picture";
-import { count, figure } from "../model/words";
+import { capitalised, count, figure, KIND_PLURALS } from "../model/words";
 
-const NAMES = { person: "People", vehicle: "Vehicles", aircraft: "Aircraft", fire: "Fire" };
 const COLOURS = { person: PERSON, vehicle: agencyColour(0), aircraft: agencyColour(0), fire: FIRE };
 
 export function KindSymbol({ kind, colour = css(COLOURS[kind]) }: { kind: Kind; colour?: string }) {
@@ -36,7 +35,7 @@ export function Legend({ picture }: { picture: Picture }) {
           aria-pressed={kinds.value.includes(kind)}
           onClick={() => toggle(kind)}
         >
-          <KindSymbol kind={kind} /> {NAMES[kind]}
+          <KindSymbol kind={kind} /> {capitalised(KIND_PLURALS[kind])}
         </button>
       ))}
       <button type="button" aria-pressed={wantsDensity.value} onClick={toggleDensity}>
@@ -48,6 +47,7 @@ export function Legend({ picture }: { picture: Picture }) {
         {picture.density.value && <small>{DENSITY_SCALE.map(figure).join(" to ")} per km²</small>}
       </button>
       <span class="key held">Held at a border</span>
+      <span class="key closed">Closed, refused</span>
       <span class="key stale">Stale</span>
       <output>{picture.viewProblem.value ?? coverage(picture)}</output>
     </footer>

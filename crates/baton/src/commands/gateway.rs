@@ -1,7 +1,6 @@
 //! `baton gateway`.
 
 use std::{
-    fs,
     io::{self, IsTerminal},
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -10,9 +9,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use baton_client::Client;
 use baton_gateway::{Cot, CotClients, MapLinks, Role, Server, Settings, Tls, TokenLink, Tokens};
 
-use crate::{connection::Connection, output::say, stop, view::agency_name};
+use crate::{
+    connection::{Connection, agency_with},
+    output::{listed, say},
+    stop,
+    view::agency_name,
+};
 
 /// Serve one agency's tools: gRPC, JSON, GeoJSON, Cursor-on-Target and the live map
 #[derive(clap::Args)]
@@ -126,6 +131,9 @@ impl Gateway {
             let director = director.filter(|director| *director != client.agency());
             director.with_context(|| format!("--countersign: {name} is not another agency"))
         });
+        let cosigners = cosigners(&self.connection, &client)?;
+        let lenders = listed(cosigners.iter().map(|(name, _)| name));
+        let is_lent = !cosigners.is_empty();
         let gateway = baton_gateway::Gateway::new(client, self.connection.timeout);
         if let Some(director) = director {
             gateway.countersign(director?).context("--countersign")?;
@@ -143,6 +151,7 @@ impl Gateway {
             // The links go while the port is ours. Any later, they may be the next gateway's.
             drop(links_to_drop.upgrade().and_then(|links| links.lock().ok()?.take()));
             gateway.stop();
+            cosigners.iter().for_each(|(_, cosigner)| cosigner.stop());
         };
         if self.until_end_of_input {
             stop::on_end_of_input(stop.clone())?;
@@ -157,6 +166,11 @@ impl Gateway {
         if let Some(certificate) = tls.self_signed_certificate() {
             say(format!("tools must trust {}", certificate.display()))?;
         }
+        if is_lent {
+            say(format!(
+                "its changes of the clock are also signed by {lenders}, unless --agency is given"
+            ))?;
+        }
         if lacks_map {
             say("this program was built without the live map, which takes Node: see docs/map.md")?;
         }
@@ -168,12 +182,30 @@ impl Gateway {
     }
 }
 
+/// Where one user holds the keys of f+1 agencies, as after `baton init`, `baton clock` signs with them
+/// all. So do we: f others countersign, each by a gateway that serves nobody, and signs nothing else.
+fn cosigners(
+    connection: &Connection,
+    ours: &Client,
+) -> Result<Vec<(String, Arc<baton_gateway::Gateway>)>> {
+    let (world, seated) = (ours.world(), ours.world().edition().seated_agencies());
+    // Another agency's key that we may not read is not ours to use.
+    let keys = connection.identity.agency_keys().unwrap_or_default();
+    let held = keys.iter().filter_map(|key| Some((agency_with(world, key).ok()?, key)));
+    let others = Vec::from_iter(held.filter(|(it, _)| *it != ours.agency() && seated.contains(it)));
+    let start = |(agency, key): &(_, &_)| {
+        let client = Client::connect(connection.identity.world()?.0, key)?;
+        let cosigner = baton_gateway::Gateway::new(client, connection.timeout);
+        cosigner.countersign(ours.agency())?;
+        Ok((agency_name(world, *agency), cosigner))
+    };
+    others.get(..world.f()).unwrap_or_default().iter().map(start).collect()
+}
+
 fn read_backdrop(path: &Path) -> Result<serde_json::Value> {
     let name = || path.display().to_string();
-    let json: serde_json::Value = serde_json::from_str(
-        fs::read_to_string(path).with_context(name)?.trim_start_matches('\u{feff}'),
-    )
-    .with_context(name)?;
+    let json: serde_json::Value =
+        serde_json::from_str(&baton_setup::read_text(path)?).with_context(name)?;
     ensure!(json["features"].is_array(), "{}: expected a GeoJSON FeatureCollection", name());
     Ok(json)
 }

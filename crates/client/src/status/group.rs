@@ -34,6 +34,8 @@ pub struct Progress {
     pub held_borders: Vec<BorderStatus>,
     /// The quotas that more than f replicas say were met lately, in order.
     pub throttled: Vec<Throttle>,
+    /// The kinds that most replicas say it is closed to, if more than f agree.
+    pub closed: Kinds,
 }
 
 /// A whole group has stopped committing.
@@ -147,6 +149,7 @@ impl<'a> GroupReport<'a> {
             entities: self.vouched(world, |replica| replica.entities)?,
             held_borders: borders.filter(|it| it.held > 0 || it.overdue || it.severed).collect(),
             throttled: self.throttled(world),
+            closed: commonest(world, self.said().map(|it| it.closed).collect()).unwrap_or_default(),
         })
     }
 

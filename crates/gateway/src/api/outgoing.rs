@@ -114,14 +114,3 @@ pub fn certificate(
         block: block.map(encode).unwrap_or_default(),
     }
 }
-
-impl api::Entity {
-    /// Its attributes, if they are a short line of text.
-    pub fn name(&self) -> Option<&str> {
-        const NAME_BYTES_MAX: usize = 64;
-        // U+FFFE and U+FFFF are left out too, because XML has no way to write them.
-        let is_plain = |c: char| !c.is_control() && !matches!(c, '\u{fffe}' | '\u{ffff}');
-        let text = str::from_utf8(&self.attributes).ok()?;
-        ((1..=NAME_BYTES_MAX).contains(&text.len()) && text.chars().all(is_plain)).then_some(text)
-    }
-}

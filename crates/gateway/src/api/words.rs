@@ -1,4 +1,4 @@
-//! Protobuf holds an enum as a number. In JSON it is a word. `build.rs` names these for serde.
+//! Protobuf holds an enum as a number. In JSON it is a word. `build/proto.rs` names these for serde.
 
 use std::marker::PhantomData;
 

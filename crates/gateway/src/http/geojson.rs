@@ -41,7 +41,7 @@ struct Feature<P> {
 struct Properties<'a> {
     #[serde(flatten)]
     entity: &'a api::Entity,
-    name: Option<&'a str>,
+    name: Option<String>,
     /// When its tick was due, unless the world is not started.
     time: Option<String>,
     exercise_s: f64,
@@ -71,7 +71,7 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
         });
         _ = [head].into_iter().chain(features).chain(["]}".into()]).all(send);
     });
-    Ok(streamed(GEOJSON, parts))
+    Ok(streamed(GEOJSON, parts?))
 }
 
 fn point<'a>(

@@ -15,7 +15,9 @@ pub fn streamed(
     content_type: &'static str,
     parts: impl Stream<Item = Result<String>> + Send + 'static,
 ) -> Response {
-    ([(CONTENT_TYPE, content_type)], Body::from_stream(parts)).into_response()
+    // Or nginx would hold a stream back until it had a buffer full.
+    let unbuffered = [("x-accel-buffering", "no")];
+    ([(CONTENT_TYPE, content_type)], unbuffered, Body::from_stream(parts)).into_response()
 }
 
 pub fn to_json(value: &impl serde::Serialize) -> String {

@@ -38,7 +38,8 @@ pub struct Pump {
 /// A region that is being loaded. It has its own thread, so that replaying up to a minute of blocks
 /// does not hold up the live regions.
 struct Load {
-    thread: JoinHandle<Option<(Sheet, Feed)>>,
+    /// Or when the system had no thread to give. That is a load that has failed.
+    thread: Result<JoinHandle<Option<(Sheet, Feed)>>, Instant>,
     /// The thread gives up when this is dropped.
     _wanted: Arc<()>,
 }
@@ -95,7 +96,7 @@ impl Pump {
     }
 
     pub fn is_loading(&self) -> bool {
-        self.loading.values().any(|load| !load.thread.is_finished())
+        self.loading.values().any(|load| !load.is_finished())
     }
 
     /// Sleeps a little, or until `tick` is due, and says whether it is.
@@ -121,8 +122,8 @@ impl Pump {
         }
         let mut sheets = BTreeMap::new();
         let mut absent = Vec::from_iter(self.loading.keys().copied());
-        for (region, load) in self.loading.extract_if(.., |_, load| load.thread.is_finished()) {
-            if let Some((sheet, feed)) = load.thread.join().expect("loading does not panic") {
+        for (region, load) in self.loading.extract_if(.., |_, load| load.is_finished()) {
+            if let Some((sheet, feed)) = load.finish() {
                 sheets.insert(region, sheet);
                 self.feeds.insert(region, feed);
             }
@@ -225,11 +226,23 @@ impl Load {
             tracing::warn!(%region, %error, "cannot load a region");
             thread::sleep(RETRY);
         };
-        let thread = thread::spawn(move || {
+        let thread = thread::Builder::new().spawn(move || {
             let is_wanted = || wanted.strong_count() > 0;
             load(&client, region, tick, is_wanted).inspect_err(complain).ok().flatten()
         });
+        let thread = thread.map_err(|error| {
+            tracing::warn!(%region, %error, "cannot start a thread to load a region");
+            Instant::now()
+        });
         Self { thread, _wanted }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.thread.as_ref().map_or_else(|at| at.elapsed() >= RETRY, JoinHandle::is_finished)
+    }
+
+    fn finish(self) -> Option<(Sheet, Feed)> {
+        self.thread.ok()?.join().expect("loading does not panic")
     }
 }
 

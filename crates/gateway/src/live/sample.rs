@@ -1,22 +1,33 @@
-//! A sample of up to a given number of entities, which keeps no more than twice that in memory.
+//! A sample of up to a given number of entities, which keeps little more than that in memory.
 //!
-//! Fire and aircraft come first, then those whose ids hash lowest. So the sample is even, an entity
-//! stays in it from one request to the next, and two copies of one entity sort side by side.
+//! A *class* is one agency's entities of one kind. The classes take turns at the first places, so that
+//! a few engines are never crowded out by many cars. Any places that are left go to fire and aircraft,
+//! and then evenly to the rest. Those whose ids hash lowest always come first, so an entity stays in
+//! the sample from one request to the next, and two copies of one entity sort side by side.
 
-use baton_protocol::Kind;
+use baton_protocol::{AgencyId, Kind};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::seen::Seen;
+
+/// The most places that a class gets by turns. With more, a large sample would not show where crowds are.
+const TURNS: usize = 1_000;
 
 type Rank = (bool, u64);
 
 pub struct Sample<'a> {
-    limit: usize,
-    /// The entities kept so far. Each has its rank beside it, so that sorting does not visit
-    /// entities all over memory.
-    kept: Vec<(Rank, Seen<'a>)>,
-    /// Nothing that ranks after this can be in the sample.
-    cutoff: Rank,
+    all: Lowest<'a>,
+    classes: FxHashMap<(AgencyId, u8), Lowest<'a>>,
     offered: usize,
+}
+
+/// The entities of lowest rank. It keeps no more than twice its limit.
+struct Lowest<'a> {
+    limit: usize,
+    /// Each has its rank beside it, so that sorting does not visit entities all over memory.
+    kept: Vec<(Rank, Seen<'a>)>,
+    /// Nothing that ranks after this can be among them.
+    cutoff: Rank,
 }
 
 fn rank(Seen { entity, .. }: &Seen) -> Rank {
@@ -27,12 +38,39 @@ fn rank(Seen { entity, .. }: &Seen) -> Rank {
 
 impl<'a> Sample<'a> {
     pub fn new(limit: usize) -> Self {
-        Self { limit, kept: Vec::new(), cutoff: (true, u64::MAX), offered: 0 }
+        Self { all: Lowest::new(limit), classes: FxHashMap::default(), offered: 0 }
     }
 
     pub fn offer(&mut self, seen: Seen<'a>) {
         self.offered += 1;
-        let rank = rank(&seen);
+        let (rank, turns) = (rank(&seen), self.all.limit.min(TURNS));
+        let class = self.classes.entry((seen.entity.agency, seen.entity.kind as u8));
+        class.or_insert_with(|| Lowest::new(turns)).offer(rank, seen);
+        self.all.offer(rank, seen);
+    }
+
+    /// The newest copy of each, with those that can best be spared last, and how many were offered.
+    pub fn finish(self) -> (Vec<Seen<'a>>, usize) {
+        let limit = self.all.limit;
+        let (all, copies) = self.all.finish();
+        let classes = self.classes.into_values().map(|class| class.finish().0);
+        let mut turns = Vec::from_iter(classes.flat_map(|class| class.into_iter().enumerate()));
+        turns.sort_unstable_by_key(|(turn, (rank, seen))| (*turn, *rank, seen.entity.agency));
+        // Colluders can give one id to two classes.
+        let mut taken = FxHashSet::default();
+        turns.retain(|(_, (rank, _))| taken.insert(*rank));
+        let rest = all.into_iter().filter(|(rank, _)| !taken.contains(rank));
+        let chosen = turns.into_iter().map(|(_, ranked)| ranked).chain(rest);
+        (chosen.take(limit).map(|(_, seen)| seen).collect(), self.offered - copies)
+    }
+}
+
+impl<'a> Lowest<'a> {
+    fn new(limit: usize) -> Self {
+        Self { limit, kept: Vec::new(), cutoff: (true, u64::MAX) }
+    }
+
+    fn offer(&mut self, rank: Rank, seen: Seen<'a>) {
         if rank <= self.cutoff {
             self.kept.push((rank, seen));
             if self.kept.len() > 2 * self.limit {
@@ -48,16 +86,17 @@ impl<'a> Sample<'a> {
         self.kept.retain(|(rank, _)| *rank <= self.cutoff);
     }
 
-    /// The newest copy of each, and how many were offered.
-    pub fn finish(mut self) -> (Vec<Seen<'a>>, usize) {
+    /// The newest copy of each, in order, and how many older copies it has dropped.
+    fn finish(mut self) -> (Vec<(Rank, Seen<'a>)>, usize) {
         if self.kept.len() > self.limit {
             self.thin();
         }
         let newest_first = |a: &Seen, b: &Seen| b.entity.hops.cmp(&a.entity.hops);
         self.kept.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| newest_first(&a.1, &b.1)));
-        let copies = self.kept.len();
+        let with_copies = self.kept.len();
         self.kept.dedup_by_key(|(rank, _)| *rank);
-        let total = self.offered - (copies - self.kept.len());
-        (self.kept.into_iter().take(self.limit).map(|(_, seen)| seen).collect(), total)
+        let copies = with_copies - self.kept.len();
+        self.kept.truncate(self.limit);
+        (self.kept, copies)
     }
 }

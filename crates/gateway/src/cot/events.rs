@@ -1,0 +1,94 @@
+//! The XML of each event.
+
+use std::fmt::Display;
+
+use baton_client::Time;
+use baton_protocol::{Point, Rect, Schedule, Tick, World};
+use baton_setup::{ExerciseTime, Projection, wall_time};
+use quick_xml::escape::escape;
+
+use crate::api;
+
+const STALE_US: i64 = 10_000_000;
+
+pub fn entity(
+    world: &World,
+    schedule: &Schedule,
+    (entity, is_stale): (&api::Entity, bool),
+    now: Time,
+) -> String {
+    let api::Entity { id, region, lat, lon, vx_mps, vy_mps, .. } = entity;
+    let (kind, cot_type) = match entity.kind() {
+        api::Kind::Person => ("person", "a-n-G"),
+        api::Kind::Vehicle => ("vehicle", "a-f-G-E-V-C"),
+        api::Kind::Aircraft => ("aircraft", "a-f-A-C"),
+        api::Kind::Fire | api::Kind::Unspecified => ("fire", "a-h-X-i-f-w"),
+    };
+    let tick = Tick(entity.tick);
+    // TAK goes by the wall clock. While the world stands still its newest tick is still the truth,
+    // so markers must not expire.
+    let stands = !now.phase.is_running() && !is_stale;
+    let start_us = if stands { now.unix_us } else { schedule.due_us(tick).min(now.unix_us) };
+    let callsign = escape(entity.name().unwrap_or_else(|| format!("{kind} {id}")));
+    // Rounded first, since a course must be under 360.
+    let course = (vx_mps.atan2(*vy_mps).to_degrees() * 10.0).round() as i32;
+    let course = f64::from(course.rem_euclid(3_600)) / 10.0;
+    let speed = if stands { 0.0 } else { vx_mps.hypot(*vy_mps) };
+
+    let mut remarks = format!("Commanded by {}. Owned by region {region}.", escape(&entity.agency));
+    if let Some(to) = entity.to {
+        let state = entity.state().as_str_name().trim_start_matches("STATE_").to_lowercase();
+        remarks += &format!(" At the border with region {to}: {state}.");
+    }
+    let mut uid = uid(world, id);
+    if entity.state() == api::State::SetAside {
+        uid += &format!(".set-aside.{region}");
+        remarks += " Set aside: another entity has its id.";
+    }
+    remarks += &format!(" Exercise time {}, {}.", ExerciseTime::of(world, tick), now.phase);
+    if is_stale {
+        remarks += " STALE: its region is not being heard from.";
+    }
+    let detail = format!(
+        "<contact callsign=\"{callsign}\"/><track course=\"{course:.1}\" speed=\"{speed:.2}\"/>\
+         <remarks>{remarks}</remarks>"
+    );
+    event(&uid, cot_type, start_us, [*lon, *lat], &detail)
+}
+
+/// A marker in the middle of the area, which says that the round is only a sample.
+pub fn sample_notice(
+    world: &World,
+    area: Rect,
+    (shown, passed): (usize, usize),
+    now_us: i64,
+) -> String {
+    let middle = |min: i32, max: i32| min.midpoint(max);
+    let at = Point { x: middle(area.min.x, area.max.x), y: middle(area.min.y, area.max.y) };
+    let detail = format!(
+        "<contact callsign=\"ONLY {shown} OF {passed} SHOWN\"/><remarks>This feed is a sample. \
+         Give it a narrower filter or a higher limit.</remarks>"
+    );
+    let at = Projection::new(world.origin()).lon_lat(at);
+    event(&uid(world, "sample"), "b-m-p-s-m", now_us, at, &detail)
+}
+
+/// The answer to a ping. TAK draws nothing for it.
+pub fn pong(world: &World, now_us: i64) -> String {
+    event(&uid(world, "pong"), "t-x-c-t-r", now_us, [0.0, 0.0], "")
+}
+
+fn uid(world: &World, name: impl Display) -> String {
+    format!("baton.{:.8}.{name}", world.id())
+}
+
+fn event(uid: &str, cot_type: &str, start_us: i64, [lon, lat]: [f64; 2], detail: &str) -> String {
+    let (start, stale) = (wall_time(start_us), wall_time(start_us + STALE_US));
+    // 9999999 is "unknown", how="m-s" is "simulated", and opex="e" is "exercise".
+    format!(
+        "<event version=\"2.0\" uid=\"{uid}\" type=\"{cot_type}\" how=\"m-s\" opex=\"e\" \
+         time=\"{start}\" start=\"{start}\" stale=\"{stale}\">\
+         <point lat=\"{lat:.7}\" lon=\"{lon:.7}\" hae=\"9999999.0\" ce=\"1.0\" le=\"9999999.0\"/>\
+         <detail>{detail}</detail></event>"
+    )
+}

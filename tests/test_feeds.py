@@ -1,0 +1,141 @@
+"""Streams and feeds say what they lack, and last through silence, a proxy and a want of threads."""
+
+import json
+import re
+import resource
+import socket
+import subprocess
+import urllib.request
+from collections import Counter
+from pathlib import Path
+from urllib.error import HTTPError
+from xml.etree import ElementTree
+
+from conftest import PATIENCE_S, eventually, free_ports, need
+from test_gis import events
+
+NGINX = """
+daemon off; master_process off; pid nginx.pid; error_log stderr; events {{}}
+http {{
+  access_log off;
+  client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .;
+  scgi_temp_path .;
+  server {{
+    listen 127.0.0.1:{port};
+    location / {{
+      proxy_pass {gateway.url};
+      proxy_ssl_verify on;
+      proxy_ssl_name localhost;
+      proxy_ssl_trusted_certificate {gateway.certificate};
+    }}
+  }}
+}}
+"""
+
+
+def spawn_many(gateway, kind, name, count):
+    at = [{"x_m": 10 + n % 190 * 10, "y_m": 10 + n // 190 * 10} for n in range(count)]
+    spawns = [{"spawn": {"kind": kind, "at": it, "attributes": name.encode().hex()}} for it in at]
+    answers = gateway.json("/v1/commands", {"commands": spawns})["answers"]
+    assert {it["outcome"] for it in answers} == {"applied"}
+
+
+def test_a_feed_that_is_cut_short_keeps_the_few_and_says_so(make_world):
+    world = make_world()
+    gateway = world.gateway("--cot", "127.0.0.1:0", "--cot-no-auth")
+    spawn_many(gateway, "vehicle", "car", 4000)
+    spawn_many(gateway, "fire", "fire", 2100)
+    spawn_many(gateway, "person", "crew", 20)
+    spawn_many(world.gateway(agency="agency-1"), "vehicle", "engine", 50)
+    spawn_many(world.gateway(agency="agency-2"), "aircraft", "tanker", 30)
+
+    with socket.create_connection(gateway.cot, PATIENCE_S) as tak:
+        shown = Counter(it.detail.contact.callsign for it in events(tak.recv, 2001))
+    few = {"engine": 50, "tanker": 30, "crew": 20}
+    assert shown == {"car": 950, "fire": 950, **few, "ONLY 2000 OF 6200 SHOWN": 1}
+    assert gateway.log.read_text().count("feed is only a sample") == 1
+    for query, left_out in [("", "4200"), ("?limit=6199", "1"), ("?limit=6200", None)]:
+        with gateway.open(f"/v1/cot{query}") as document:
+            assert ElementTree.parse(document).getroot().get("left_out") == left_out
+
+
+def test_a_quiet_feed_answers_a_ping(world):
+    gateway = world.gateway("--cot", "127.0.0.1:0", "--cot-no-auth", "--cot-filter", "kind=fire")
+    with socket.create_connection(gateway.cot, PATIENCE_S) as tak:
+        tak.sendall(b'<event type="t-x-c-t"/>')
+        assert [it.type for it in events(tak.recv, 1)] == ["t-x-c-t-r"]
+
+
+def test_an_event_is_marked_as_an_exercise_and_its_course_is_under_360(gateway):
+    gateway.spawn("aircraft", 500, 500, speed_mps=5, plan={"coast": {"heading_deg": 359.97}})
+    with gateway.open("/v1/cot?kind=aircraft") as document:
+        (event,) = ElementTree.parse(document).findall("event")
+    assert (event.get("opex"), event.find("detail/track").get("course")) == ("e", "0.0")
+
+
+def test_a_name_is_the_same_in_tak_in_geojson_and_when_it_is_found(gateway):
+    names = {"ж" * 42: "ж" * 42, "Bus 2\n": "Bus 2", "x" * 70: "x" * 63 + "…"}
+    ids = [gateway.spawn("vehicle", 5, 5, attributes=it.encode().hex()) for it in names]
+    assert [gateway.json(f"/v1/entities/{it}")["name"] for it in ids] == list(names.values())
+    features = gateway.json("/v1/entities.geojson?kind=vehicle")["features"]
+    assert {it["properties"]["name"] for it in features} == set(names.values())
+    with gateway.open("/v1/cot?kind=vehicle") as document:
+        contacts = ElementTree.parse(document).findall("event/detail/contact")
+    assert {it.get("callsign") for it in contacts} == set(names.values())
+
+
+def test_streams_pass_through_nginx_at_once_and_beat_in_a_pause(make_world, tmp_path, request):
+    world, port = make_world(waits=True), free_ports()
+    gateway = world.gateway()
+    (tmp_path / "nginx.conf").write_text(NGINX.format(port=port, gateway=gateway))
+    nginx = subprocess.Popen([need("nginx"), "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"])
+    request.addfinalizer(nginx.kill)
+
+    def listens():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    def through(path):
+        bearer = {"Authorization": f"Bearer {gateway.token('view')}"}
+        asked = urllib.request.Request(f"http://127.0.0.1:{port}{path}", headers=bearer)
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(asked, timeout=50)
+
+    eventually(listens, "nginx")
+    with through("/v1/watch") as watch, through("/v1/cot?follow=true") as feed:
+        assert json.loads(watch.readline())["reset"]
+        while (first := watch.read(1)) == b"{":
+            watch.readline()
+        assert first == b" "
+        assert [it.type for it in events(feed.read1, 1)] == ["t-x-c-t-r"]
+        assert watch.peek(1).startswith(b" ")
+        world.run("clock", "start")
+        assert json.loads(watch.readline())["tick"] in (0, 1)
+
+
+def test_a_gateway_that_cannot_start_a_thread_refuses_and_recovers(world, monkeypatch):
+    """With stacks so large, it runs out of addresses for a thread and not for anything else."""
+    monkeypatch.setenv("RUST_MIN_STACK", str(4 << 30))
+    gateway = world.gateway()
+    person = gateway.spawn("person", 5, 1500)
+    status = Path(f"/proc/{gateway.child.pid}/status").read_text()
+    size = int(re.search(r"VmSize:\s*(\d+)", status)[1]) << 10
+    before = resource.prlimit(gateway.child.pid, resource.RLIMIT_AS)
+    resource.prlimit(gateway.child.pid, resource.RLIMIT_AS, (size + (1 << 30), before[1]))
+
+    def refusal(watches):
+        try:
+            watches.append(gateway.open("/v1/watch"))
+        except HTTPError as error:
+            return error.code, json.load(error)["error"]["code"]
+
+    watches = []
+    assert eventually(lambda: refusal(watches), "a refusal") == (429, "exhausted")
+    assert gateway.json(f"/v1/entities/{person}")["entity"]["id"] == person
+    gateway.open("/v1/view?region=2").close()
+    eventually(lambda: "thread to load a region" in gateway.log.read_text(), "a mirror to fail")
+
+    resource.prlimit(gateway.child.pid, resource.RLIMIT_AS, before)
+    path = "/v1/entities.geojson?region=2&kind=person"
+    assert [it["id"] for it in eventually(lambda: gateway.json(path)["features"], "it")] == [person]
+    with gateway.open("/v1/watch") as watch:
+        assert json.loads(watch.readline())["reset"]
