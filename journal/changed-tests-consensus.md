@@ -29,7 +29,7 @@ The honest regions were each judged as if a liar led them.
 
 | a tick is excused up to | the liar | the liar, 100 and 200 ms later | the worst honest region, 0 and 120 ms later |
 | --- | --- | --- | --- |
-| the median honest region + 120 ms (the old check) | 72% | 93%, 99% | 45%, 80% |
+| the median honest region + 120 ms (the check of L16; that of `b7cb232` excused nothing) | 72% | 93%, 99% | 45%, 80% |
 | the median + 240 ms | 38% | 65%, 92% | 21%, 45% |
 | the last + 120 ms | 32% | 59%, 87% | 18%, 43% |
 | the last + 240 ms (C22) | 8% | 26%, 51% | 10%, 18% |

@@ -11,10 +11,11 @@ In the record, the regions of honest leaders were 60 to 160 ms late at the media
 
 **Fix.** A tick is not counted against a slow liar if most honest leaders' regions had it at least 60 ms late, and the liar's had it at most 120 ms after them (`judge/lateness.rs`).
 Every other lie, and every tick in which the machine keeps up, is judged as before. The record that failed now passes. The faults, the load and the seed are the same.
+That made the check looser, and such a run is now called unreadable: see [W80](W80-a-slow-liar-was-excused.md).
 
 **Cost.** An overloaded machine shows only that a slow liar costs no more than its delay. The simulator still demands that it is replaced. A record of the check has one more field.
 
-**Tests.** `a_slow_leader_is_excused_only_while_most_honest_ones_are_about_as_late`.
+**Tests.** `a_slow_leader_is_hidden_only_while_most_honest_ones_are_about_as_late`.
 
 **Attacked.** The old judge was wrong: from a delay of about 55 ms the allowance covers the whole lie. In the record that failed, the medians over the judged ticks were 92 to 129 ms with honest leaders and 148 ms with the liar, and 285 of its 398 ticks are excused.
 In four records of a machine that kept up, 0 to 24 of 400 ticks could have been excused, so a liar that kept the lead would still be caught. Leaving excused ticks out of the total too would fail that first record again, so the judge stays.

@@ -24,7 +24,7 @@ use crate::{
 };
 pub use crate::{
     judge::judge,
-    promise::{Promise, Verdict},
+    promise::{Finding, Promise, Verdict},
     record::RunRecord,
     stage::Programs,
 };
@@ -46,18 +46,7 @@ const OVERTIME_MAX: Duration = Duration::from_secs(600);
 pub fn play(programs: &Programs, folder: &Path, seed: u64, duration: Duration) -> Result<()> {
     let act = |name: &str, play: fn(&Stage, Duration) -> Result<()>| {
         let stage = Stage::new(programs, &folder.join(name), seed, name == ATTACKED)?;
-        let limit = 2 * duration + OVERTIME_MAX;
-        let overdue = || {
-            eprintln!(
-                "outsider: the {name} world in {} is not over after {limit:?}",
-                folder.display()
-            );
-            stage.save_record().unwrap_or_else(|error| eprintln!("outsider: {error:#}"));
-            process::give_up()
-        };
-        let played = process::within(limit, || play(&stage, duration), overdue);
-        stage.save_record()?;
-        played.with_context(|| format!("the {name} world could not be played"))
+        play_within(&stage, 2 * duration + OVERTIME_MAX, || play(&stage, duration))
     };
     thread::scope(|scope| {
         let drilled =
@@ -67,6 +56,27 @@ pub fn play(programs: &Programs, folder: &Path, seed: u64, duration: Duration) -
         let others = [drilled, besieged].map(|world| world.join().expect("playing does not panic"));
         others.into_iter().fold(by_hand, Result::and)
     })
+}
+
+/// Plays only the seed's siege, in `folder`, with a slow liar that is `delay_ms` late, and judges it.
+/// A machine that was busy enough to hide the usual delay may not hide a longer one.
+pub fn besiege(programs: &Programs, folder: &Path, seed: u64, delay_ms: u32) -> Result<Verdict> {
+    let stage = Stage::new(programs, folder, seed, false)?;
+    play_within(&stage, OVERTIME_MAX, || besieged::play_siege(&stage, delay_ms))?;
+    Ok(judge(&RunRecord::read(folder)?))
+}
+
+/// Plays one world and saves its record, also if it fails or outlasts the `limit`.
+fn play_within(stage: &Stage, limit: Duration, play: impl FnOnce() -> Result<()>) -> Result<()> {
+    let folder = stage.folder.display();
+    let overdue = || {
+        eprintln!("outsider: the world in {folder} is not over after {limit:?}");
+        stage.save_record().unwrap_or_else(|error| eprintln!("outsider: {error:#}"));
+        process::give_up()
+    };
+    let played = process::within(limit, play, overdue);
+    stage.save_record()?;
+    played.with_context(|| format!("the world in {folder} could not be played"))
 }
 
 /// Falsifies the records that [`play`] left in `folder`. Returns each forgery, with how the judge

@@ -3,11 +3,11 @@
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Result;
-use baton_outsider::{Programs, check, doctor, play};
+use baton_outsider::{Finding, Programs, check, doctor, play};
 use clap::Parser;
 
 /// Checks Baton's promises from outside. Exits with 0 if all were exercised and held, 1 if not, and
-/// 2 if the check could not be made.
+/// 2 if the check could not be made, or the machine was too busy for a verdict.
 #[derive(Parser)]
 enum Command {
     /// Run real servers under load and faults, record the clients, and check the record
@@ -30,7 +30,7 @@ enum Command {
     Doctor { folder: PathBuf },
 }
 
-fn run(command: Command) -> Result<bool> {
+fn run(command: Command) -> Result<Finding> {
     let folder = match command {
         Command::Run { folder, baton, seed, duration } => {
             let lab = baton.with_file_name("baton-lab");
@@ -43,17 +43,20 @@ fn run(command: Command) -> Result<bool> {
             for (name, caught) in &trials {
                 println!("{name}: {}", caught.as_deref().unwrap_or("NOT CAUGHT"));
             }
-            return Ok(trials.iter().all(|(_, caught)| caught.is_some()));
+            let is_sharp = trials.iter().all(|(_, caught)| caught.is_some());
+            return Ok(if is_sharp { Finding::Held } else { Finding::Broken });
         }
     };
     let verdict = check(&folder)?;
     println!("{verdict}\nThe records are in {}", folder.display());
-    Ok(verdict.passed())
+    Ok(verdict.worst())
 }
 
 fn main() -> ExitCode {
     match run(Command::parse()) {
-        Ok(passed) => ExitCode::from(u8::from(!passed)),
+        Ok(Finding::Held) => ExitCode::SUCCESS,
+        Ok(Finding::Untried | Finding::Broken) => ExitCode::from(1),
+        Ok(Finding::Unreadable) => ExitCode::from(2),
         Err(error) => {
             eprintln!("outsider: {error:#}");
             ExitCode::from(2)

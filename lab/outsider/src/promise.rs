@@ -139,11 +139,34 @@ pub enum Promise {
     GatewayKnows,
 }
 
+/// What a run shows of a promise, from best to worst. Only the first is a pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Finding {
+    Held,
+    /// It did not hold, but the machine was too busy for the record to show whose fault that was.
+    Unreadable,
+    Untried,
+    Broken,
+}
+
 #[derive(Default)]
 struct Tally {
     cases: u64,
     breaches: u64,
     examples: Vec<String>,
+    /// Why each case that is unreadable is so.
+    doubts: Vec<String>,
+}
+
+impl Tally {
+    fn finding(&self) -> Finding {
+        match self {
+            Self { breaches: 1.., .. } => Finding::Broken,
+            Self { cases: 0, .. } => Finding::Untried,
+            _ if self.doubts.is_empty() => Finding::Held,
+            _ => Finding::Unreadable,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -179,6 +202,10 @@ impl Verdict {
         }
     }
 
+    pub(crate) fn unreadable(&mut self, promise: Promise, why: String) {
+        self.tallies.entry(promise).or_default().doubts.push(why);
+    }
+
     pub(crate) fn fault(&mut self, name: &str) {
         *self.faults.entry(name.to_owned()).or_default() += 1;
     }
@@ -194,6 +221,7 @@ impl Verdict {
             ours.cases += theirs.cases;
             ours.breaches += theirs.breaches;
             ours.examples.extend(theirs.examples.iter().map(|what| format!("{world}: {what}")));
+            ours.doubts.extend(theirs.doubts.iter().map(|why| format!("{world}: {why}")));
         }
         for (name, count) in other.faults {
             *self.faults.entry(name).or_default() += count;
@@ -204,10 +232,13 @@ impl Verdict {
         self.tallies.get(&promise).map_or((0, None), |t| (t.breaches, t.examples.first()))
     }
 
-    /// Whether every promise was exercised, and none was broken.
-    pub fn passed(&self) -> bool {
-        let held = |tally: &Tally| tally.cases > 0 && tally.breaches == 0;
-        Promise::iter().all(|promise| self.tallies.get(&promise).is_some_and(held))
+    pub fn finding(&self, promise: Promise) -> Finding {
+        self.tallies.get(&promise).map_or(Finding::Untried, Tally::finding)
+    }
+
+    /// The worst finding of any promise.
+    pub fn worst(&self) -> Finding {
+        Promise::iter().map(|promise| self.finding(promise)).fold(Finding::Held, Finding::max)
     }
 }
 
@@ -223,14 +254,41 @@ impl fmt::Display for Verdict {
         let untried = Tally::default();
         for promise in Promise::iter() {
             let tally = self.tallies.get(&promise).unwrap_or(&untried);
-            let word = match tally {
-                Tally { breaches: 1.., .. } => format!("BROKEN x{}", tally.breaches),
-                Tally { cases: 0, .. } => "UNTRIED".to_owned(),
-                _ => "held".to_owned(),
+            let word = match tally.finding() {
+                Finding::Broken => format!("BROKEN x{}", tally.breaches),
+                Finding::Untried => "UNTRIED".to_owned(),
+                Finding::Unreadable => "UNREADABLE".to_owned(),
+                Finding::Held => "held".to_owned(),
             };
             writeln!(f, "{word:<12} {:>9} cases  {promise}", tally.cases)?;
-            tally.examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
+            let mut lines = tally.examples.iter().chain(&tally.doubts);
+            lines.try_for_each(|line| writeln!(f, "    {line}"))?;
         }
-        write!(f, "\n{}", if self.passed() { "Every promise held." } else { "FAILED." })
+        f.write_str(match self.worst() {
+            Finding::Held => "\nEvery promise held.",
+            Finding::Unreadable => "\nNO VERDICT. Run this seed again on cores of its own.",
+            Finding::Untried | Finding::Broken => "\nFAILED.",
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unreadable_world_keeps_a_run_from_passing_and_hides_no_breach() {
+        let mut run = Verdict::default();
+        Promise::iter().for_each(|promise| run.cases(promise, 1));
+        assert_eq!(run.worst(), Finding::Held);
+
+        let mut world = Verdict::default();
+        world.unreadable(Promise::InSpiteOfLiars, "all were late".into());
+        run.add("besieged", world);
+        assert_eq!(run.worst(), Finding::Unreadable);
+        assert!(run.to_string().contains("besieged: all were late"));
+
+        run.breach(Promise::InSpiteOfLiars, "a command was not answered".into());
+        assert_eq!(run.worst(), Finding::Broken);
     }
 }

@@ -10,9 +10,7 @@ use anyhow::Result;
 use baton_protocol::{AgencyId, ServerId};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::drill::{
-    ANYONES_LIES, LEADERS_LIES, SKEW_MS, SLOW_MS, Script, Span, f_agencies, some_servers,
-};
+use super::drill::{ANYONES_LIES, LEADERS_LIES, SKEW_MS, Script, Span, f_agencies, some_servers};
 use crate::{
     record::Fact,
     stage::{Dice, Stage},
@@ -27,20 +25,8 @@ const RETURN_S: f64 = 6.0;
 pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
     let storm = SIEGE_S..SIEGE_S + duration.as_secs_f64().max(ABSENCE_S + RETURN_S);
     let (mut script, mut dice) = (Script::new(stage, storm.end), stage.dice("siege"));
-    script.delay_links(dice.random_range(2..30), dice.random_range(0..8));
-    let rogues = f_agencies(stage, &mut dice);
-    let servers: Vec<_> = rogues.iter().flat_map(|rogue| stage.servers_of(*rogue)).collect();
-
-    // Any seven seeds in a row have each of the leaders' lies.
-    let how = LEADERS_LIES[stage.seed as usize % LEADERS_LIES.len()];
-    for rogue in &rogues {
-        script.agency_lies(how, &(0.0..SIEGE_S), *rogue);
-        script.agency_lies(pick(&ANYONES_LIES, &mut dice), &(0.0..SIEGE_S), *rogue);
-    }
-    script.skew(&(SIEGE_S / 6.0..SIEGE_S), &servers, SKEW_MS);
-    let [begun_us, until_us] = [SIEGE_S / 3.0, SIEGE_S].map(|s| script.unix_us(s));
-    let delay_ms = (how == "slow").then_some(SLOW_MS);
-    script.note(Fact::Siege { rogues: rogues.clone(), begun_us, until_us, delay_ms });
+    let rogues = lay_siege(stage, &mut script, &mut dice);
+    let servers = servers_of(stage, &rogues);
 
     let honest: Vec<ServerId> =
         stage.world.edition().server_ids().filter(|s| !servers.contains(s)).collect();
@@ -52,6 +38,36 @@ pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
     }
     rage(stage, &mut script, &storm, &mut dice);
     script.play()
+}
+
+/// The same siege with no storm after it. If its lie is to be slow, it is by this much.
+pub fn play_siege(stage: &Stage, slow_ms: u32) -> Result<()> {
+    let mut script = Script::new(stage, SIEGE_S);
+    script.slow_ms = slow_ms;
+    lay_siege(stage, &mut script, &mut stage.dice("siege"));
+    script.play()
+}
+
+/// Returns the rogues.
+fn lay_siege(stage: &Stage, script: &mut Script, dice: &mut Dice) -> Vec<AgencyId> {
+    script.delay_links(dice.random_range(2..30), dice.random_range(0..8));
+    let rogues = f_agencies(stage, dice);
+
+    // Any seven seeds in a row have each of the leaders' lies.
+    let how = LEADERS_LIES[stage.seed as usize % LEADERS_LIES.len()];
+    for rogue in &rogues {
+        script.agency_lies(how, &(0.0..SIEGE_S), *rogue);
+        script.agency_lies(pick(&ANYONES_LIES, dice), &(0.0..SIEGE_S), *rogue);
+    }
+    script.skew(&(SIEGE_S / 6.0..SIEGE_S), &servers_of(stage, &rogues), SKEW_MS);
+    let [begun_us, until_us] = [SIEGE_S / 3.0, SIEGE_S].map(|s| script.unix_us(s));
+    let delay_ms = (how == "slow").then_some(script.slow_ms);
+    script.note(Fact::Siege { rogues: rogues.clone(), begun_us, until_us, delay_ms });
+    rogues
+}
+
+fn servers_of(stage: &Stage, agencies: &[AgencyId]) -> Vec<ServerId> {
+    agencies.iter().flat_map(|agency| stage.servers_of(*agency)).collect()
 }
 
 fn pick<T: Copy>(among: &[T], dice: &mut Dice) -> T {

@@ -57,7 +57,7 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_leader_is_excused_only_while_most_honest_ones_are_about_as_late() {
+    fn a_slow_leader_is_hidden_only_while_most_honest_ones_are_about_as_late() {
         assert!(hides(&[190, 100, 130, 160]));
         assert!(!hides(&[130, 10, 20, 30]), "the machine keeps up");
         assert!(!hides(&[130, 10, 20, 900, 900]), "only some regions are late");

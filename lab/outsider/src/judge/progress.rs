@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::{chains::Chains, lateness::Lateness};
 use crate::{
-    promise::{Promise, Verdict},
+    promise::{Finding, Promise, Verdict},
     record::{Condition, Fact, RunRecord, Sender},
 };
 
@@ -193,7 +193,6 @@ impl Siege<'_> {
         leader.is_some_and(|server| self.rogues.contains(&edition.server(server).agency))
     }
 
-    /// The lead may come round to a rogue again, but it may not keep it.
     fn judge_lead(&self, delay_ms: Option<u32>, verdict: &mut Verdict) {
         let (world, lateness) = (&self.record.world, Lateness::of(self.record));
         let is_hidden = |region, tick| {
@@ -204,10 +203,57 @@ impl Siege<'_> {
             let reached = reached(self.record, region, self.until_us);
             let later = (self.begun.0..=reached.0).map(Tick);
             let led = later.clone().filter(|tick| self.rogue_leads(region, *tick));
-            let kept = 2 * led.filter(|tick| !is_hidden(region, *tick)).count() > later.count();
-            verdict.require(Promise::InSpiteOfLiars, !kept, || {
-                format!("a liar led region {region} for most of ticks {} to {reached}", self.begun)
-            });
+            let lead = Lead {
+                ticks: later.count(),
+                by_liars: led.clone().count(),
+                hidden: led.filter(|tick| is_hidden(region, *tick)).count(),
+            };
+            let kept =
+                format!("a liar led region {region} for most of ticks {} to {reached}", self.begun);
+            match lead.finding() {
+                Finding::Held => {}
+                Finding::Unreadable => verdict.unreadable(
+                    self.promise,
+                    format!("{kept}, but in {} honest leaders were about as late", lead.hidden),
+                ),
+                Finding::Untried | Finding::Broken => verdict.breach(self.promise, kept),
+            }
         }
+    }
+}
+
+/// Who led one region in the last part of a siege.
+struct Lead {
+    ticks: usize,
+    by_liars: usize,
+    /// Those of the liars' ticks in which the machine was so busy that it hid their delay.
+    hidden: usize,
+}
+
+impl Lead {
+    /// The lead may come round to a rogue again, but it may not keep it. A busy machine never turns
+    /// that into a pass: servers that failed to replace a liar would leave the same record.
+    fn finding(&self) -> Finding {
+        let is_most = |ticks| 2 * ticks > self.ticks;
+        if is_most(self.by_liars - self.hidden) {
+            Finding::Broken
+        } else if is_most(self.by_liars) {
+            Finding::Unreadable
+        } else {
+            Finding::Held
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_that_kept_the_lead_never_passes_however_busy_the_machine_was() {
+        let finding = |by_liars, hidden| Lead { ticks: 400, by_liars, hidden }.finding();
+        assert_eq!([finding(0, 0), finding(200, 0), finding(200, 200)], [Finding::Held; 3]);
+        assert_eq!([finding(201, 1), finding(400, 400)], [Finding::Unreadable; 2]);
+        assert_eq!([finding(201, 0), finding(400, 199)], [Finding::Broken; 2]);
     }
 }
