@@ -3,13 +3,15 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 29 runs on `9da38e9`: 20 of the witness, 4 of the witness of `b7cb232` and 5 of the outsider. The machine had up to five times as much work as cores.
+The latest check had 6 runs on `89dbdb8d`: 4 of the witness and 2 of the outsider, on six cores of their own. All held, through 345 faults and 49,908 acknowledged commands in the witness's runs.
+
+The one before had 29 runs on `9da38e9`: 20 of the witness, 4 of the witness of `b7cb232` and 5 of the outsider. The machine had up to five times as much work as cores.
 26 held, and [three](#the-missing-disks-of-seeds-66009-to-66011) broke off with no verdict, all by one error of the witness.
 
-The check before it had 18 runs on `5ebdd91`: 12 of the witness and 6 of the outsider. The machine had 5 to 15 times as much work as cores, and its disk was saturated.
+An earlier one had 18 runs on `5ebdd91`: 12 of the witness and 6 of the outsider. The machine had 5 to 15 times as much work as cores, and its disk was saturated.
 11 held, and [seven failed](#seven-failures-on-an-overloaded-machine). All seven were delays or halts. None showed lost data or a wrong answer.
 
-The one before that had 39 runs on `5ebdd91` too: 20 of the witness, 14 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
+Another had 39 runs on `5ebdd91` too: 20 of the witness, 14 of the witness of `b7cb232` and 5 of the outsider. The machine at times had over three times as much work as cores.
 37 held, [one](#the-early-ticks-of-seed-15103) broke promise 40, and [one](#the-unknown-outcome-of-seed-55012) reported promise 16 broken.
 
 Another had 22 runs on `f5dbbff`: 16 of the witness, 3 of the witness of `b7cb232` and 3 of the outsider. The machine had up to four times as much work as cores.
@@ -422,6 +424,12 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 9da38e9 | outsider | 16203 | `--duration 180` | held |
 | 9da38e9 | outsider | 16204 | `--duration 180` | held |
 | 9da38e9 | outsider | 16205 | `--duration 180` | held |
+| 89dbdb8d | witness | 71001 | `--seconds 180` | held, 10 rounds |
+| 89dbdb8d | witness | 71002 | `--seconds 180` | held, 11 rounds |
+| 89dbdb8d | witness | 71003 | `--seconds 180` | held, 11 rounds |
+| 89dbdb8d | witness | 71004 | `--seconds 180` | held, 13 rounds |
+| 89dbdb8d | outsider | 17101 | `--duration 180` | held |
+| 89dbdb8d | outsider | 17102 | `--duration 180` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
