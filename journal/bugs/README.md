@@ -153,6 +153,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L50](L50-a-refusal-renewed-by-long-lists.md): A liar renewed an honest replica's refusal for good, with long lists
 - [L51](L51-a-silent-leader-among-mates-that-pause.md): A silent leader was never replaced while its mates paused again and again (**fixed in part**)
 - [L52](L52-a-small-lateness-counted-twice.md): A small, steady lateness counts twice, and an honest leader is deposed on a fast clock (**open**)
+- [L60](L60-blamed-for-what-a-mate-dropped.md): A mate that had dropped the leader's messages blamed the leader for the delay
+- [L61](L61-halted-for-a-mate-on-a-small-link.md): A group with f liars halted until a mate on a small link had caught up (**open**: a case of known issue R30)
 
 ## Clients, the gateway and the tools
 
@@ -487,3 +489,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W57](W57-a-recording-of-two-blocks.md): A test left out the last block of a recording, and expected that to show
 - [W58](W58-a-test-needed-a-quick-disk.md): A test needed its servers to keep up with 1,000 ticks a second
 - [W59](W59-drills-held-each-other-up.md): The drills held each other up on a machine with many cores
+- [W80](W80-a-slow-liar-was-excused.md): The outsider passed a run in which a slow liar kept the lead

@@ -178,7 +178,7 @@ fn limits(dice: &mut Dice) -> Limits {
         // The least is smaller than one list, so that honest traffic sometimes fills the mempool
         // too.
         mempool_bytes: shrunk(dice, Limits::default().mempool_bytes, 1 << 10),
-        // The least is about the size of one height's messages.
+        // The least holds a leader's messages for about four heights.
         early_bytes: shrunk(dice, Limits::default().early_bytes, 16 << 10),
         ..Limits::default()
     }

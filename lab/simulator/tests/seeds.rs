@@ -168,6 +168,7 @@ const ONCE_FAILED: &[u64] = &[
     10_076_008_010,
     10_084_014_018,
     10_084_017_192,
+    10_408_440_179,
     1_000_000_031_835,
     1_000_000_032_879,
     1_000_075_000_045,
@@ -304,8 +305,14 @@ fn seeds_that_once_failed_pass() {
 }
 
 /// In each, an attack fills a link that is about half as large as its world needs, or less.
-const ON_SMALL_LINKS: [u64; 5] =
-    [1_000_000_007_338, 40_021_530, 1_000_000_032_701, 1_000_080_015_037, 1_000_081_017_018];
+const ON_SMALL_LINKS: [u64; 6] = [
+    1_000_000_007_338,
+    40_021_530,
+    1_000_000_032_701,
+    1_000_080_015_037,
+    1_000_081_017_018,
+    1_000_408_439_071,
+];
 
 #[test]
 #[should_panic(expected = "known issue R30")]

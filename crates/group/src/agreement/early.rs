@@ -17,8 +17,9 @@ use crate::{
     turn::Turn,
 };
 
-/// The most that a checked message takes in memory beyond its encoding: an outline's empty lists.
-const OVERHEAD_BYTES: usize = BLOCK_TICKS_MAX as usize * size_of::<TickOutline>() + 512;
+/// The most that a checked message takes in memory beyond its contents, with its place in a queue.
+const OVERHEAD_BYTES: usize = 512;
+const _: () = assert!(size_of::<Waiting>() <= OVERHEAD_BYTES);
 
 struct Waiting {
     height: Height,
@@ -47,7 +48,7 @@ impl Early {
             return Ok(());
         };
         let queue = self.queues.entry(from).or_default();
-        let bytes = 2 * encoded_len(&message) + OVERHEAD_BYTES;
+        let bytes = footprint(&message);
         let room = turn.me.world.limits().early_bytes as usize;
         if queue.len() < EARLY_MESSAGES_MAX && bytes + bytes_of(queue) <= room {
             check(turn, &message)?;
@@ -109,6 +110,12 @@ impl Early {
     pub fn held_bytes(&self) -> usize {
         self.queues.values().map(bytes_of).sum()
     }
+}
+
+/// The most memory that a message takes. Each tick of an outline has its lists, even if they are empty.
+fn footprint(message: &Message) -> usize {
+    let ticks = if let Message::Outline(it) = message { it.outline.ticks.len() } else { 0 };
+    2 * encoded_len(message) + ticks * size_of::<TickOutline>() + OVERHEAD_BYTES
 }
 
 fn bytes_of(queue: &VecDeque<Waiting>) -> usize {

@@ -175,6 +175,45 @@ fn a_block_whose_outline_was_asked_of_its_leader_may_leave_out_due_ticks_if_f_pl
     }
 }
 
+/// Simulator seed 10408440179. `D` has dropped the outline and the prevotes while it was behind.
+#[test]
+fn a_leader_that_is_asked_for_its_outline_adds_the_prevotes_which_show_that_its_block_was_fresh() {
+    let (mut story, block) = behind_by(10);
+    story.cast(&[A], proposal(0, &block));
+    story.run_until(|story| story[D].took(Path::InputWanted) > 0);
+    let want = story[D].told(A).rfind(|message| wire::is_want(message)).unwrap().clone();
+
+    let mut leader = Story::solo(A);
+    let first = leader.first_block(A);
+    leader.run_until(|leader| leader[A].has_signed(prevote(0, &first)));
+    leader.cast(&[B, C], prevote(0, &first));
+    leader.cast(&[B, C], precommit(0, &first));
+    leader.run_until(|leader| leader[A].has_signed(prevote(0, &block)));
+    leader.cast(&[B], prevote(0, &block));
+    let told_before = leader[A].told(D).count();
+    leader.say(D, want).unwrap();
+
+    leader[A].told(D).skip(told_before).for_each(|answer| story.say(A, answer.clone()).unwrap());
+    assert!(story[D].has_signed(prevote(0, &block)), "it signed {:?}", story[D].signed);
+}
+
+/// The same seed, in which each vote was charged for an outline's lists, so that not two heights fitted.
+#[test]
+fn a_message_for_a_later_height_takes_no_room_for_lists_that_it_does_not_have() {
+    let mut story = Story::solo(D);
+    let chain = story.branch(HOME).grown(A, 4);
+    for block in (2..=4).map(|height| chain.block(height)) {
+        story.propose(A, proposal(0, block), block);
+        story.cast(&[A], prevote(0, block));
+        story.cast(&[A], precommit(0, block));
+    }
+    let held = story[D].replica.held_bytes();
+    assert!(
+        (12 * size_of::<Message>()..16 << 10).contains(&held),
+        "three heights take {held} bytes"
+    );
+}
+
 /// Simulator seed 7145632, in which each long list was sent twice over a small link.
 #[test]
 fn long_inputs_are_not_asked_for_again_while_they_may_be_on_their_way() {

@@ -121,9 +121,13 @@ fn long_lists_that_fill_a_sound_link_depose_no_honest_leader() {
 }
 
 /// How many ticks the starved server is behind, in the worst of its regions.
-fn lag(mut net: Net) -> u32 {
+fn lag(net: Net) -> u32 {
+    lag_of(STARVED, net)
+}
+
+fn lag_of(server: u16, mut net: Net) -> u32 {
     let mut oldest = None;
-    net.request(STARVED, STARVED, &Request::Status);
+    net.request(server, server, &Request::Status);
     net.testnet.run_for(TICK, |_, to, frame| {
         if let (Link::Client { .. }, Ok(Response::Status(status))) = (to, decode(frame)) {
             oldest = status.replicas.iter().map(|replica| replica.tick).min();
@@ -181,6 +185,29 @@ fn an_agency_and_its_server_cannot_fill_the_least_link_that_a_world_must_have() 
 fn an_agency_and_its_server_cannot_fill_a_sound_link() {
     let lag = lag(starve_with_a_server(SMALL_BYTES_PER_MS));
     assert!(lag <= 20, "known issue R30: it is {lag} ticks behind");
+}
+
+/// After that attack the agency's server stops, so that every group needs the starved one. Returns how
+/// far a server with a sound link is behind 3 s later.
+fn lag_once_the_starved_is_needed(bytes_per_ms: usize) -> u32 {
+    let mut net = starve_with_a_server(bytes_per_ms);
+    net.testnet.machines[3].paused_until = Moment::NEVER;
+    net.run(60 * TICK);
+    lag_of(WITNESS, net)
+}
+
+#[test]
+fn groups_that_come_to_need_a_server_on_the_least_link_that_a_world_must_have_go_on() {
+    let lag = lag_once_the_starved_is_needed(DEMANDED_BYTES_PER_MS);
+    assert!(lag <= 20, "a region is {lag} ticks behind");
+}
+
+/// Simulator seed 1000408439071.
+#[test]
+#[should_panic(expected = "known issue R30")]
+fn groups_that_come_to_need_a_server_on_a_sound_link_go_on() {
+    let lag = lag_once_the_starved_is_needed(SMALL_BYTES_PER_MS);
+    assert!(lag <= 20, "known issue R30: a region is {lag} ticks behind");
 }
 
 /// Puts the starved server on a link that is down until the tick `up`, and counts the lists that come.
