@@ -150,7 +150,7 @@ class Server(Process):
             return str(error)
 
     def standings(self):
-        """Of each of its replicas: `catching_up`, `rejoining`, `doubtful`, `restoring` or `voting`."""
+        """Each replica's: `catching_up`, `rejoining`, `doubtful`, `restoring` or `voting`."""
         return re.findall(r'region_standing\{.*standing="(\w+)"\} 1', self.page("metrics"))
 
     def is_healthy(self):
