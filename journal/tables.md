@@ -24,6 +24,9 @@ A column counts as used only if the caller asked for it, so the line that is pri
 
 Names are compared in snake case. Comparing only their letters would take `Departs`, in any unit, for `depart_s`.
 
+At first a number in text, in a workbook or Parquet, was read with a decimal point if it could be. A workbook with decimal commas then had `1.200` s read as 1.2.
+There the other numbers of the row now decide.
+
 ## What it costs
 
 Seconds of CPU, the best and worst of three alternating runs, on 32 cores at a load of about 60. Before is the release build of `89dbdb8d`. After is a build for tests, with its assertions on.

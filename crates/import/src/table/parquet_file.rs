@@ -90,7 +90,10 @@ fn cell_of(field: Option<&Field>, meaning: Meaning) -> Cell {
         (Some(Field::Str(text)), _) => Cell::from_text(text),
         (Some(Field::Double(number)), _) => Cell::from_number(*number),
         (Some(Field::Float(number)), _) => Cell::from_number((*number).into()),
-        // Every other kind of number prints as one, and so does a truth value.
+        (Some(number @ (Field::Decimal(_) | Field::Float16(_))), _) => {
+            number.to_string().parse().map_or(Cell::Other("an odd number"), Cell::from_number)
+        }
+        // A whole number keeps its digits, since a name may have more than a float keeps.
         (Some(other), _) => Cell::from_text(&other.to_string()),
     }
 }

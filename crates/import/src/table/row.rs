@@ -11,7 +11,7 @@ pub struct Row<'a> {
     /// In the order of the layout's columns, with `None` for one that the file lacks.
     cells: Vec<Option<Cell>>,
     line: Option<usize>,
-    /// `None` if the format has numbers of its own, so that each one in text stands by itself.
+    /// That of its file. Without one, the row's own numbers must show it.
     notation: Option<Notation>,
     asked: cell::Cell<u64>,
 }
@@ -91,7 +91,7 @@ impl<'a> Row<'a> {
             Cell::Number(number) if fits(*number) => return Ok(Some(*number)),
             cell => cell.text().map_err(wrong)?,
         };
-        let notation = self.notation.unwrap_or_else(|| Notation::shown_by(&text, true));
+        let notation = self.notation.unwrap_or_else(|| self.own_notation());
         let mut readings = notation.readings(&text).filter(|number| fits(*number));
         match (readings.next(), readings.next()) {
             (Some(number), None) => Ok(Some(number)),
@@ -101,6 +101,13 @@ impl<'a> Row<'a> {
             )),
             (None, _) => Err(wrong(&format!("{text:.60}"))),
         }
+    }
+
+    fn own_notation(&self) -> Notation {
+        Notation::of_all(self.cells.iter().flatten().map(|cell| match cell {
+            Cell::Text(text) => Notation::shown_by(text, false),
+            _ => Notation::Unknown,
+        }))
     }
 
     /// Two columns that must be given together.

@@ -137,6 +137,19 @@ fn a_row_that_could_mean_two_things_is_refused() {
 }
 
 #[test]
+fn a_number_in_text_is_read_as_the_others_of_its_row_are() {
+    let departs = |x_m: &str| {
+        let row = format!(r#""kind": "fire", "x_m": {x_m}, "y_m": 5, "depart_s": "1.200""#);
+        let text = format!(r#"{{"features": [{{"properties": {{{row}}}}}]}}"#);
+        load_text("b.geojson", text).map(|entrants| entrants[0].departs)
+    };
+    assert_eq!([departs("\"2,5\""), departs("\"2.5\"")], [Ok(Tick(24_000)), Ok(Tick(24))]);
+    assert_says(departs("2.5").unwrap_err(), "depart_s: 1.200 could be 1.2 or 1200");
+    let (decimals, _) = load(&sample("three-decimals.parquet")).unwrap();
+    assert_eq!(decimals[0].spawn.at, Point { x: 1_200, y: 5_000 });
+}
+
+#[test]
 fn it_says_which_columns_it_used_and_which_it_did_not() {
     let columns = |name| load(&sample(name)).unwrap().1;
     let geom =
