@@ -26,6 +26,7 @@ Names are compared in snake case. Comparing only their letters would take `Depar
 
 At first a number in text, in a workbook or Parquet, was read with a decimal point if it could be. A workbook with decimal commas then had `1.200` s read as 1.2.
 There the other numbers of the row now decide.
+The first reader of workbooks took the library's grid, and a sheet of two rows with one stray cell at its foot took 2 GB. An `.xlsx` is now read cell by cell.
 
 ## What it costs
 

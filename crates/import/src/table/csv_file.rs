@@ -1,6 +1,6 @@
 //! A CSV file. Its separator is the one under which a row names the columns.
 
-use std::{iter, path::Path};
+use std::{borrow::Cow, iter, path::Path};
 
 use baton_setup::{FileError, read_text};
 use csv::{ReaderBuilder, StringRecord};
@@ -47,7 +47,9 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let rows = || csv.records().filter(|record| record.line > names.line);
     let notation = Notation::of_all(rows().flat_map(|record| csv.notations(&record, &header)));
     for record in rows() {
-        let cell = |place| Cell::from_text(record.cells.get(place).unwrap_or_default());
+        let cell = |place| {
+            Cell::from_text(&without_late_quotes(record.cells.get(place).unwrap_or_default()))
+        };
         let given = csv
             .check(&record, &header, layout)
             .and_then(|()| header.give((Some(record.line), Some(notation)), cell, take));
@@ -127,6 +129,15 @@ impl Record<'_> {
     fn check_quotes(&self) -> Result<(), String> {
         let is_open = |cell: &str| cell.contains(BREAKS) && !is_quoted(cell, self.written);
         if self.cells.iter().any(is_open) { Err(UNCLOSED.into()) } else { Ok(()) }
+    }
+}
+
+/// The reader keeps the quotation marks of a cell that has a space before them, as in `1, "Bus 7"`.
+fn without_late_quotes(cell: &str) -> Cow<'_, str> {
+    let inside = cell.trim().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+    match inside.filter(|_| cell.starts_with(' ')) {
+        Some(text) => text.replace("\"\"", "\"").into(),
+        None => cell.into(),
     }
 }
 

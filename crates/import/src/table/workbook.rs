@@ -1,11 +1,10 @@
 //! A workbook from Excel or LibreOffice. Its table is on the one visible sheet that names the columns.
 
-use std::{fs, io::Cursor, path::Path};
+use std::{collections::BTreeMap, fs, io::Cursor, path::Path};
 
 use baton_setup::FileError;
 use calamine::{
-    Data, DataType, Dimensions, Range, Reader, SheetType, SheetVisible, Sheets,
-    open_workbook_auto_from_rs,
+    Data, DataRef, Dimensions, Reader, SheetType, SheetVisible, Sheets, open_workbook_auto_from_rs,
 };
 
 use super::{
@@ -15,14 +14,19 @@ use super::{
 
 const DAY_S: f64 = 86_400.0;
 const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
+const UNSAVED: &str = "a formula whose result was not saved";
 
 type Workbook<'a> = Sheets<Cursor<&'a [u8]>>;
+/// By row and then by column, both from 0. One stray cell would make a grid take gigabytes.
+type Cells = BTreeMap<u32, BTreeMap<u32, Cell>>;
 
 struct Sheet {
     name: String,
-    cells: Range<Data>,
-    /// The row that names the columns, from 0 at the top of the sheet.
     header: u32,
+    /// By column.
+    names: BTreeMap<u32, String>,
+    /// Those below the header.
+    cells: Cells,
 }
 
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
@@ -31,20 +35,13 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(&bytes[..]))
         .map_err(|_| wrong("is not a workbook, or has a password".into()))?;
     let mut sheet = find_sheet(&mut workbook, layout).map_err(wrong)?;
-    let unsaved = sheet.complete(&mut workbook).map_err(|error| wrong(error.to_string()))?;
-    let (top, left) = sheet.cells.start().unwrap_or_default();
-    let mut rows = sheet.cells.rows().zip(top..).skip((sheet.header - top) as usize);
-    let names = rows.next().into_iter().flat_map(|(names, _)| names);
-    let header = Header::new(layout, names.map(|it| it.to_string().trim().into()).collect(), None);
+    sheet.fill_merged(&mut workbook).map_err(|error| wrong(error.to_string()))?;
+    let (columns, names): (Vec<_>, _) = sheet.names.into_iter().unzip();
+    let header = Header::new(layout, names, None);
     let mut header = header.map_err(|it| error_at(path, sheet.header as usize + 1, it))?;
-    for (cells, row) in rows {
-        let cell = |place: usize| match unsaved.get_value((row, left + place as u32)) {
-            Some(formula) if !formula.is_empty() && cells[place] == Data::Empty => {
-                Cell::Other("a formula whose result was not saved")
-            }
-            _ => cell_of(&cells[place]),
-        };
-        if (0..cells.len()).any(|place| cell(place) != Cell::Empty) {
+    for (row, cells) in sheet.cells {
+        let cell = |place: usize| cells.get(&columns[place]).cloned().unwrap_or(Cell::Empty);
+        if cells.values().any(|cell| *cell != Cell::Empty) {
             let line = row as usize + 1;
             header.give((Some(line), None), cell, take).map_err(|it| error_at(path, line, it))?;
         }
@@ -60,40 +57,66 @@ fn find_sheet(workbook: &mut Workbook, layout: &Layout) -> Result<Sheet, String>
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
             continue;
         }
-        let cells = workbook.worksheet_range(&name).map_err(|error| error.to_string())?;
-        let is_header =
-            |row: &[Data]| layout.is_header(row.iter().filter_map(DataType::get_string));
-        let Some(above) = cells.rows().take(1 + ROWS_ABOVE_MAX).position(is_header) else {
-            continue;
+        let mut cells = cells_of(workbook, &name).map_err(|error| error.to_string())?;
+        let as_header = |(row, cells): (u32, BTreeMap<u32, Cell>)| {
+            let name = |cell: Cell| cell.text().unwrap_or_default().into_owned();
+            let names = BTreeMap::from_iter(cells.into_iter().map(|(at, cell)| (at, name(cell))));
+            layout.is_header(names.values().map(String::as_str)).then_some((row, names))
         };
+        let top = (0..=ROWS_ABOVE_MAX).map_while(|_| cells.pop_first()).find_map(as_header);
+        let Some((header, names)) = top else { continue };
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
-        let header = cells.start().unwrap_or_default().0 + above as u32;
-        found = Some(Sheet { name, cells, header });
+        found = Some(Sheet { name, header, names, cells });
     }
     found.ok_or_else(|| layout.no_header())
 }
 
-impl Sheet {
-    /// Gives a merged cell's value to each of its rows, and returns the formulas that may have no result.
-    fn complete(&mut self, workbook: &mut Workbook) -> Result<Range<String>, calamine::Error> {
-        let (merged, formulas) = match workbook {
-            Sheets::Xlsx(it) => {
-                (it.merge_cells_by_sheet_name(&self.name)?, it.worksheet_formula(&self.name)?)
-            }
-            Sheets::Xls(it) => (it.merge_cells_by_sheet_name(&self.name)?, Range::empty()),
-            _ => Default::default(),
-        };
-        let (bottom, _) = self.cells.end().unwrap_or_default();
-        for Dimensions { start: first @ (top, column), end: (last, _) } in merged {
-            if let Some(value) = self.cells.get_value(first).filter(|_| top > self.header).cloned()
-            {
-                let rows = top..=last.min(bottom);
-                rows.for_each(|row| self.cells.set_value((row, column), value.clone()));
+fn cells_of(workbook: &mut Workbook, sheet: &str) -> Result<Cells, calamine::Error> {
+    let mut cells = Cells::new();
+    let mut put =
+        |(row, column), cell| _ = cells.entry(row).or_default().entry(column).or_insert(cell);
+    if let Sheets::Xlsx(workbook) = workbook {
+        let mut values = workbook.worksheet_cells_reader(sheet)?;
+        while let Some(cell) = values.next_cell()? {
+            if *cell.get_value() != DataRef::Empty {
+                put(cell.get_position(), cell_of(&cell.get_value().clone().into()));
             }
         }
-        Ok(formulas)
+        drop(values);
+        // A program that writes formulas need not work them out.
+        let mut formulas = workbook.worksheet_cells_reader(sheet)?;
+        while let Some(cell) = formulas.next_formula()? {
+            if !cell.get_value().is_empty() {
+                put(cell.get_position(), Cell::Other(UNSAVED));
+            }
+        }
+    } else {
+        let grid = workbook.worksheet_range(sheet)?;
+        let (top, left) = grid.start().unwrap_or_default();
+        for (row, column, data) in grid.used_cells() {
+            put((top + row as u32, left + column as u32), cell_of(data));
+        }
+    }
+    Ok(cells)
+}
+
+impl Sheet {
+    /// Gives a merged cell's value to each of its rows.
+    fn fill_merged(&mut self, workbook: &mut Workbook) -> Result<(), calamine::Error> {
+        let merged = match workbook {
+            Sheets::Xlsx(it) => it.merge_cells_by_sheet_name(&self.name)?,
+            Sheets::Xls(it) => it.merge_cells_by_sheet_name(&self.name)?,
+            _ => Vec::new(),
+        };
+        for Dimensions { start: (top, column), end: (bottom, _) } in merged {
+            if let Some(value) = self.cells.get(&top).and_then(|row| row.get(&column)).cloned() {
+                let rows = self.cells.range_mut(top..=bottom.max(top));
+                rows.for_each(|(_, row)| _ = row.insert(column, value.clone()));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -47,7 +47,7 @@ fn a_layer_is_read_as_it_was_meant_whichever_tool_wrote_it() {
         geom-column.parquet geom-column-only.parquet two-geometries.parquet geometry-type.parquet
         geoarrow.parquet geoarrow-multiline.parquet wkb-and-lon.parquet text-and-lon.parquet
         text-alone.parquet capital-depart.parquet duration-ms.parquet duration-polars.parquet
-        buses.xlsx";
+        buses.xlsx stray-cell.xlsx";
     for name in names.split_whitespace() {
         assert_eq!(load(&sample(name)).map(|it| it.0), Ok(buses()), "{name}");
     }
@@ -99,6 +99,7 @@ fn csv_is_read_however_it_was_saved() {
     for text in [
         BUSES.into(),
         BUSES.replace(',', "\t"),
+        BUSES.replace(',', ", ").replace("Bus 1", "\"Bus 1\""),
         format!("sep=;\n{}", BUSES.replace(',', ";").replace('.', ",").replace("1200", "1.200")),
         format!("\u{feff}Our fleet,,\r\n\r\n{}", BUSES.replace('\n', ",,\r\n")),
         format!("{respelt}\n{}", rows.replace("vehicle", "Vehicle")),
