@@ -23,12 +23,15 @@ That page never asks for a token.
 The printed link keeps them, since without proofs an open page would believe whoever took its port. The gateway also still takes a pass that is made from a lasting token.
 That is safe, is one entry in a list, and keeps the released Python package working.
 
+**Cost.** From Python, the median time of a command that the gateway refuses by itself went from 2.5 ms to 2.7, 3.1 and 4.0 ms in three alternating runs, with
+[G231](bugs/G231-unsent-and-unknown.md)'s round trip. A snapshot of 40,000 entities took between 340 and 363 ms before, and between 335 and 499 ms after. That was a debug build, at a load of 40 on 32 cores.
+
 **The limit.** A tool that is still set up for `http://` sends its token to whoever has the port. The gateway refuses that request, so such a tool never works and gets mended.
 A browser that is sent to an old link runs the impostor's page, which may ask for a token.
 
 **The map's files.** The gateway served any `web/dist` up to two folders above its program ([G230](bugs/G230-a-map-that-was-lying-about.md)). They are now in the program, 4.1 MB of it.
 Committing the built files would have put 4 MB of generated code into each change of the map. Running Node in every build would have cost each
-of Cargo's profiles 450 MB and 20 s. So only a release build runs it, and only if `web/dist` is out of date.
+of Cargo's profiles 450 MB, and 20 s or more. So only a release build runs it, and only if `web/dist` is out of date.
 
 ## Tests that were replaced
 

@@ -7,11 +7,12 @@ import socket
 import subprocess
 import urllib.request
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.error import HTTPError
 from xml.etree import ElementTree
 
-from conftest import PATIENCE_S, eventually, free_ports, need
+from conftest import BATON, PATIENCE_S, eventually, free_ports, need
 from test_gis import events
 
 NGINX = """
@@ -139,3 +140,27 @@ def test_a_gateway_that_cannot_start_a_thread_refuses_and_recovers(world, monkey
     assert [it["id"] for it in eventually(lambda: gateway.json(path)["features"], "it")] == [person]
     with gateway.open("/v1/watch") as watch:
         assert json.loads(watch.readline())["reset"]
+
+
+def test_under_a_limit_on_address_space_watches_that_do_not_fit_are_refused(
+    world, monkeypatch, tmp_path
+):
+    limited = tmp_path / "limited"
+    limited.write_text(f'#!/bin/sh\nulimit -c 0; ulimit -v 2000000; exec "{BATON}" "$@"\n')
+    limited.chmod(0o700)
+    monkeypatch.setattr("conftest.BATON", limited)
+    gateway = world.gateway()
+
+    def watch(_=None):
+        try:
+            return gateway.open("/v1/watch?region=3")
+        except HTTPError as error:
+            assert json.load(error)["error"]["code"] == "exhausted"
+
+    with ThreadPoolExecutor(50) as pool:
+        served = [it for it in pool.map(watch, range(500)) if it]
+    assert 50 < len(served) < 500
+    for each in served:
+        each.close()
+    with eventually(watch, "room for another watch") as another:
+        assert json.loads(another.readline())["reset"]

@@ -15,7 +15,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::error::{Code, Error, Result};
+use crate::{
+    error::{Code, Error, Result},
+    threads,
+};
 
 /// A reader that takes nothing for this long is cut off, so that it cannot keep its permit.
 const READER_TIME: Duration = Duration::from_secs(30);
@@ -117,7 +120,7 @@ pub fn produced<T: Send + 'static>(
     produce: impl FnOnce(mpsc::Sender<T>) + Send + 'static,
 ) -> Result<BoxStream<'static, T>> {
     let (sender, mut receiver) = mpsc::channel(2);
-    thread::Builder::new().spawn(move || produce(sender)).map_err(|error| {
+    threads::start(move || produce(sender)).map_err(|error| {
         tracing::warn!(%error, "cannot start a thread");
         Code::Exhausted.because(format!("the gateway cannot start a thread: {error}"))
     })?;

@@ -11,6 +11,7 @@ use baton_client::{Client, Error, VerifiedBlock};
 use baton_protocol::*;
 
 use super::{picture::Delivery, sheet::Sheet};
+use crate::threads;
 
 /// How long the other regions wait for a late one. It is enough for a change of leader, and too
 /// short for the map to look frozen.
@@ -226,7 +227,7 @@ impl Load {
             tracing::warn!(%region, %error, "cannot load a region");
             thread::sleep(RETRY);
         };
-        let thread = thread::Builder::new().spawn(move || {
+        let thread = threads::start(move || {
             let is_wanted = || wanted.strong_count() > 0;
             load(&client, region, tick, is_wanted).inspect_err(complain).ok().flatten()
         });
