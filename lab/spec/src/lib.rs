@@ -4,6 +4,8 @@
 //! the end, and demand a counter-example for every flaw, so that no invariant holds vacuously.
 
 pub mod ahead;
+pub mod clock;
+pub mod council;
 pub mod handoff;
 pub mod rejoin;
 pub mod reseat;

@@ -1,6 +1,8 @@
 //! Each model is searched whole, and again with each of its rules left out.
 
 mod ahead;
+mod clock;
+mod council;
 mod handoff;
 mod rejoin;
 mod reseat;

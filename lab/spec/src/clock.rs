@@ -1,0 +1,324 @@
+//! The world's clock: the rules K1 to K4 of the council's log, and what a server makes of an entry.
+//!
+//! The council's consensus is taken as given. It makes an entry whenever it likes, or never, and a
+//! crew hears of one at any later time, or never. That covers splits, power cuts, and entries that
+//! are locked now and committed much later. A proposer may leave out any frontier, and may put any
+//! signed motion before the council again. Crews affect each other only through entries and
+//! frontiers, so one stands for all.
+
+mod entry;
+mod history;
+mod schedule;
+
+use stateright::{Model, Property};
+
+pub use self::entry::{Agenda, Change, Motion};
+use self::{
+    entry::Entry,
+    history::{History, Verdict},
+    schedule::{Tick, Time},
+};
+
+pub const KEPT: &str = "a confirmed change is never lost or undone";
+pub const REFUSED: &str = "a refused change never takes effect";
+pub const NEAR: &str = "no crew gets over a lease ahead";
+pub const LEVEL: &str = "a crew that is ahead can always be levelled";
+pub const OUTAGE: &str = "a total outage is not played unasked, or by colluders over a lease of it";
+pub const RACE: &str =
+    "the clock leaps only for a missed change, or for colluders a lease for each";
+pub const PLAYS: &str = "a crew with a lease that has kept playing is never stopped";
+
+pub const LEVELLED: &str = "a crew runs past a pause, and the clock leaps to it";
+pub const PLAYED_ON: &str = "a crew plays on while the council takes the world for interrupted";
+pub const INTERRUPTED: &str = "a total outage is long";
+pub const OVERRULED: &str = "a motion is refused";
+
+/// In ticks a step.
+const FASTEST: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    NoLevelling,
+    /// Any frontier counts.
+    NoMark,
+    MotionsLeaveMark,
+    RenewalsRaiseMark,
+    MarkMayFall,
+    /// The clock leaps to a crew that is not ahead by its own time.
+    AnyoneAsksForLeap,
+    /// A frontier that is due counts, though no lease has allowed it.
+    FrontierPastLease,
+    /// A motion of any number is decided.
+    NoNumbers,
+    RefusalNotCounted,
+    /// A motion does not say whether its signers took the world for interrupted.
+    OutageNotSigned,
+    /// A change in an interrupted world goes on from the tick that is due.
+    MissedTimeKept,
+    NoLapse,
+    /// The council pauses the schedule when it finds the world interrupted.
+    InterruptionStored,
+    CatchUpExcusesNothing,
+    /// A catch-up that is planned for later counts already.
+    CatchUpExcusesEarly,
+    NoLease,
+    /// An entry with an earlier time takes back part of a lease.
+    LeaseMayFall,
+    ServersIgnoreLapse,
+    ServersIgnoreFrontiers,
+    ServersTakeOlderEntries,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    /// How long the search runs, and how long a lease is.
+    pub steps: Time,
+    pub lease: Time,
+    pub motions: u8,
+    /// How far ahead a change may be planned.
+    pub plans: Time,
+    /// Whether the crew may hear of an entry that is no longer the newest.
+    pub delays: bool,
+    /// Whether some other crew has over f liars, and so a frontier for every tick.
+    pub colluders: bool,
+    /// What the crew's clock adds to the time, and what the council's may add for any entry.
+    pub crew_error: i8,
+    pub council_errors: &'static [i8],
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    now: Time,
+    newest: Entry,
+    on_its_way: Option<Entry>,
+    crew: Crew,
+    history: History,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Crew {
+    entry: Entry,
+    tick: Tick,
+    /// The last tick at which it has found itself ahead, and asked to be levelled.
+    asked: Tick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Wait,
+    Commit(Agenda),
+    Hear,
+    /// The newest entry is held up on its way to the crew.
+    Delay,
+    HearDelayed,
+    /// The crew plays as far as it may, knowing of this frontier.
+    Play(Tick),
+}
+
+impl Clock {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn crew_time(&self, state: &State) -> Time {
+        state.now.saturating_add_signed(self.crew_error)
+    }
+
+    /// How far apart two clocks can be.
+    fn skew(&self) -> Time {
+        let errors = || self.council_errors.iter().copied().chain([0, self.crew_error]);
+        errors().max().unwrap_or(0).abs_diff(errors().min().unwrap_or(0))
+    }
+
+    /// The most ticks that one lease can hold.
+    fn lease_ticks(&self) -> u8 {
+        (self.lease + self.skew()) * FASTEST
+    }
+
+    /// The frontiers that could move this entry, of those that a server could be shown.
+    fn frontiers(&self, state: &State, entry: &Entry, time: Time) -> impl Iterator<Item = Tick> {
+        let (crew, due) = (state.crew, entry.schedule.tick_at(time));
+        let last =
+            if self.colluders { due.max(entry.mark) + self.lease_ticks() + 1 } else { crew.tick };
+        let anyone_asks = self.colluders || self.has(Flaw::AnyoneAsksForLeap);
+        (entry.reached + 1..=last).filter(move |it| *it <= due.max(crew.asked) || anyone_asks)
+    }
+
+    /// The stop that signers see, who ask the servers and so know how far the crew has got.
+    fn seen_stop(&self, state: &State) -> Option<Tick> {
+        state.newest.lapse(&Self { flaw: None, ..*self }, state.crew.tick, state.now)
+    }
+
+    fn motions(&self, state: &State) -> Vec<Option<Motion>> {
+        let decided = &state.history.verdicts;
+        let mut motions = Vec::from_iter(decided.iter().map(|it| Some(it.motion)).chain([None]));
+        if decided.len() < self.motions.into() {
+            let (number, follows_outage) =
+                (state.newest.motions + 1, self.seen_stop(state).is_some());
+            for at in state.now..=state.now + self.plans {
+                motions.extend(
+                    Change::ALL.map(|change| Some(Motion { number, change, at, follows_outage })),
+                );
+            }
+        }
+        motions
+    }
+
+    fn commit(&self, state: &mut State, agenda: Agenda) {
+        let outcome = state.newest.next(self, agenda);
+        let stop = self.seen_stop(state).unwrap_or(Tick::MAX);
+        let history = &mut state.history;
+        let mut is_asked = false;
+        if let Some(motion) = agenda.motion {
+            let is_carried = outcome.is_carried;
+            if let Some(earlier) = history.verdicts.iter().find(|it| it.motion == motion) {
+                history.has_carried_refused |= is_carried && !earlier.is_carried;
+            } else {
+                // A change that is not planned ahead, or follows an outage, may rely on levelling.
+                let is_planned = motion.at > agenda.time && stop == Tick::MAX;
+                let after = if is_planned { state.newest.schedule.tick_at(motion.at) } else { 0 };
+                history.verdicts.push(Verdict { motion, is_carried, after });
+                is_asked = is_carried;
+                let is_to_go_on = motion.follows_outage && motion.change != Change::CatchUp;
+                history.has_stayed_interrupted |=
+                    is_carried && is_to_go_on && outcome.entry.renewed.is_none();
+            }
+        }
+        history.on_entry(state.now, &outcome, state.crew.tick, is_asked);
+        state.newest = outcome.entry;
+    }
+
+    fn hear(&self, state: &mut State, entry: Entry) {
+        let time = self.crew_time(state);
+        let crew = &mut state.crew;
+        crew.entry = entry;
+        if crew.tick > entry.schedule.tick_at(time) {
+            crew.asked = crew.tick;
+        }
+        state.history.motions_heard = state.history.motions_heard.max(entry.motions);
+    }
+
+    fn is_kept(&self, state: &State) -> bool {
+        let State { now, newest, crew, history, .. } = state;
+        let has_caught_up =
+            history.catch_up() != Some(*now) || newest.lapse(self, 0, *now).is_none();
+        history.is_kept_by(newest, now + self.skew())
+            && !history.has_stayed_interrupted
+            && crew.entry.motions == history.motions_heard
+            && (has_caught_up || self.skew() > 0)
+    }
+
+    /// Once the crew hears of the newest entry, one more must leave it no further ahead than its clock is.
+    fn can_level(&self, state: &State) -> bool {
+        let mut state = state.clone();
+        let newest = state.newest;
+        self.hear(&mut state, newest);
+        let frontier =
+            self.frontiers(&state, &newest, state.now).filter(|it| *it <= state.crew.tick).last();
+        let next = newest.next(self, Agenda { time: state.now, frontier, motion: None }).entry;
+        let due = next.schedule.tick_at(state.now + self.skew());
+        let stop = next.lapse(self, 0, state.now).filter(|_| self.skew() == 0);
+        state.crew.tick <= stop.unwrap_or(due)
+    }
+
+    fn plays_on(&self, state: &State) -> bool {
+        let (Crew { entry, tick, .. }, time) = (state.crew, self.crew_time(state));
+        let has_kept_up = tick >= entry.schedule.tick_at(time.saturating_sub(1));
+        let has_lease = entry.renewed.is_some_and(|renewed| time <= renewed + self.lease);
+        let may_reach = entry.playable(self, tick, time).max(tick);
+        !(has_kept_up && has_lease) || may_reach >= entry.schedule.tick_at(time)
+    }
+}
+
+impl Model for Clock {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let entry = Entry::first(self);
+        let (crew, history) = (Crew { entry, tick: 0, asked: 0 }, History::default());
+        vec![State { now: 0, newest: entry, on_its_way: None, crew, history }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        steps.extend((state.now < self.steps).then_some(Step::Wait));
+        steps.extend([Step::Hear, Step::Play(state.crew.tick)]);
+        steps.extend(self.delays.then_some(Step::Delay));
+        steps.extend(state.on_its_way.map(|_| Step::HearDelayed));
+        steps.extend(
+            self.frontiers(state, &state.crew.entry, self.crew_time(state)).map(Step::Play),
+        );
+        let motions = self.motions(state);
+        for time in self.council_errors.iter().map(|it| state.now.saturating_add_signed(*it)) {
+            for frontier in self.frontiers(state, &state.newest, time).map(Some).chain([None]) {
+                let commit = |motion: &_| Step::Commit(Agenda { time, frontier, motion: *motion });
+                steps.extend(motions.iter().map(commit));
+            }
+        }
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        let State { now, newest, crew, .. } = *before;
+        match step {
+            Step::Wait => {
+                state.now += 1;
+                state.history.on_wait(state.now, &newest, &crew.entry, crew.tick);
+            }
+            Step::Commit(agenda) => self.commit(&mut state, agenda),
+            Step::Hear => {
+                self.hear(&mut state, newest);
+                state.on_its_way.take_if(|_| !self.has(Flaw::ServersTakeOlderEntries));
+            }
+            Step::Delay => state.on_its_way = Some(newest),
+            Step::HearDelayed => {
+                let entry = state.on_its_way.take()?;
+                self.hear(&mut state, entry);
+            }
+            Step::Play(frontier) => {
+                let tick = crew.entry.playable(self, frontier, self.crew_time(before));
+                state.crew.tick = Some(tick).filter(|tick| *tick > crew.tick)?;
+                state.history.on_play(now, tick, crew.entry.motions < newest.motions);
+            }
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(KEPT, Self::is_kept),
+            Property::<Self>::always(REFUSED, |_, state| !state.history.has_carried_refused),
+            Property::<Self>::always(NEAR, |model, state| {
+                state.crew.tick <= state.newest.reached + model.lease_ticks()
+            }),
+            Property::always(LEVEL, Self::can_level),
+            Property::<Self>::always(OUTAGE, |model, state| {
+                // A lease ends, and only then does `outage_s` begin to count.
+                let with_colluders =
+                    if model.colluders { model.lease_ticks() + FASTEST } else { 0 };
+                state.history.unasked <= with_colluders || model.skew() > 0
+            }),
+            Property::<Self>::always(RACE, |model, state| {
+                let changes =
+                    state.history.verdicts.iter().filter(|it| it.is_carried).count() as u8;
+                state.history.raced
+                    <= if model.colluders { changes * model.lease_ticks() } else { 0 }
+            }),
+            Property::always(PLAYS, Self::plays_on),
+            Property::<Self>::sometimes(LEVELLED, |_, State { now, newest, crew, .. }| {
+                crew.asked > 0
+                    && crew.asked == newest.reached
+                    && newest.schedule.speed_after(*now) == 0
+            }),
+            Property::<Self>::sometimes(PLAYED_ON, |model, state| {
+                state.newest.lapse(model, 0, state.now).is_some()
+                    && model.seen_stop(state).is_none()
+            }),
+            Property::<Self>::sometimes(INTERRUPTED, |_, state| state.history.outage.is_some()),
+            Property::<Self>::sometimes(OVERRULED, |_, state| {
+                state.history.verdicts.iter().any(|it| !it.is_carried)
+            }),
+        ]
+    }
+}
