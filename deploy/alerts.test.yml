@@ -172,3 +172,17 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, agency: fire, quota: records_max }
             exp_annotations: { summary: fire is held back by its quota records_max, runbook: a-throttled-agency }
+
+  - name: a recorder that is about to lose its place
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_recorder_at_risk{instance="a"}', values: 0x3 1x9 }
+    alert_rule_test:
+      - { alertname: BatonRecorderAtRisk, eval_time: 30s, exp_alerts: [] }
+      - alertname: BatonRecorderAtRisk
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Our recorder is down or far behind, and the ticks that it lacks will soon be gone
+              runbook: a-recorder-that-is-behind

@@ -80,6 +80,14 @@ groups:
           summary: "{{ $labels.agency }} is held back by its quota {{ $labels.quota }}"
           runbook: a-throttled-agency
 
+      - alert: BatonRecorderAtRisk
+        expr: max(baton_server_recorder_at_risk) == 1
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: Our recorder is down or far behind, and the ticks that it lacks will soon be gone
+          runbook: a-recorder-that-is-behind
+
       - alert: BatonBorderSevered
         expr: max by (region, neighbour) (baton_server_border_severed) == 1
         labels: { severity: critical }

@@ -71,3 +71,17 @@ impl OwnServer {
             .with_context(|| format!("{} cannot use {}", self.name(), self.data.display()))
     }
 }
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct HistoryBudget {
+    /// Keep old ticks, for recorders that are behind, until a server's disk holds this much
+    #[arg(long, env = "BATON_HISTORY_MIB", value_name = "MIB")]
+    #[arg(default_value_t = (baton_server::HISTORY_BUDGET >> 20) as u32)]
+    pub history_mib: u32,
+}
+
+impl HistoryBudget {
+    pub fn bytes(self) -> u64 {
+        u64::from(self.history_mib) << 20
+    }
+}

@@ -23,4 +23,4 @@ pub use node::{Config, Node};
 pub use peer_frame::PeerFrame;
 pub use shell::{Machine, serve};
 pub use store::{Job, disk_format, init, mark_format, trust_disk, trust_moved_disk};
-pub use tuning::{SEGMENT_BYTES, SLOW_SYNC};
+pub use tuning::{HISTORY_BUDGET, SEGMENT_BYTES, SLOW_SYNC};

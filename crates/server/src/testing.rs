@@ -124,6 +124,7 @@ pub fn start(
         disk,
         entropy: *blake3::hash(&encode(&(server, now.0))).as_bytes(),
         segment_bytes: 1 << 16,
+        history_bytes: 0,
     };
     Node::start(config, at(&fixture.world, now))
 }

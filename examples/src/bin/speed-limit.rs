@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use baton_protocol::{Entity, Kind, Motion, Party, Point, ServerId, Tick, World};
 use baton_region::{Rules, StandardRules};
-use baton_server::{Config, Folder, Node, SEGMENT_BYTES};
+use baton_server::{Config, Folder, HISTORY_BUDGET, Node, SEGMENT_BYTES};
 use baton_setup::WorldFolder;
 use baton_transport::{Endpoint, now};
 
@@ -45,6 +45,7 @@ fn serve(folder: &WorldFolder, world: Arc<World>, server: ServerId) -> Result<()
         disk: Arc::new(Folder::open(folder.data_folder(server))?),
         entropy: rand::random(),
         segment_bytes: SEGMENT_BYTES,
+        history_bytes: HISTORY_BUDGET,
     };
     let node = Node::start(config, now())?;
     println!("server {server} is listening on {address}");

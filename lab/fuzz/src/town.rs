@@ -97,6 +97,7 @@ pub fn requests() -> Vec<Request> {
         Request::Reach { query: 1 },
         Request::Await { region, tick: Tick(2) },
         Request::Window { region: RegionId(1), blocks: 1 },
+        Request::Recorded(RecorderPlace { recording: 1, ticks: [(region, Tick(1))].into() }),
     ]
 }
 

@@ -6,7 +6,7 @@ use std::{fmt, path::PathBuf, process::ExitCode, sync::atomic::Ordering};
 
 use anyhow::{Result, ensure};
 use baton_audit::{Coverage, ENTRIES_FILE, Recorder, Spans};
-use baton_protocol::Tick;
+use baton_protocol::{Domain, Hash, Tick};
 use baton_setup::WorldFolder;
 use recording_client::RecordingClient;
 use serde::Serialize;
@@ -26,7 +26,8 @@ Example:
 It begins as far back as the servers keep ticks, which is genesis for a world's first minutes, and
 runs until SIGTERM or Ctrl-C. It waits for regions that are down, and warns of those that are
 silent for --timeout. A recording can be read while it grows, and after a crash. Run the same
-command again to go on with it, while the servers still have the ticks that it lacks.
+command again to go on with it, while the servers still have the ticks that it lacks. `baton status`
+warns before they drop those, unless the recording has reached its --until.
 
 Exits with 1 if no tick was recorded in every region.")]
 pub struct RecordCommand {
@@ -73,21 +74,29 @@ impl RecordCommand {
         let mut recording_client = RecordingClient::new(
             world,
             &key,
-            (recorder, spans),
+            (self.id()?, recorder, spans),
             self.from,
             self.connection.timeout,
         )?;
-        while !stopping.load(Ordering::Relaxed)
-            && recording_client.ticks().is_none_or(|[_, to]| to < until)
-        {
+        while !stopping.load(Ordering::Relaxed) && !recording_client.is_over() {
             recording_client.turn()?;
+            if recording_client.ticks().is_some_and(|[_, to]| to >= until) {
+                recording_client.end_for_good();
+            }
         }
-        recording_client.catch_up_on_evidence()?;
+        recording_client.take_leave()?;
         let recorded =
             Recorded { ticks: recording_client.ticks(), evidence: recording_client.evidence() };
         recording_client.finish()?;
         self.output.show(&recorded)?;
         Ok(exit_code(recorded.ticks.is_some()))
+    }
+
+    /// It is the same for every run that goes on with this recording.
+    fn id(&self) -> Result<u64> {
+        let path = self.folder.canonicalize()?;
+        let hash = Hash::of_bytes(Domain::Recording, path.as_os_str().as_encoded_bytes());
+        Ok(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")))
     }
 }
 

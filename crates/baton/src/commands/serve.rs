@@ -19,7 +19,7 @@ use signal_hook::consts::SIGXFSZ;
 use crate::{
     monitor::Monitor,
     output::say,
-    own_server::{OwnServer, ServerPaths},
+    own_server::{HistoryBudget, OwnServer, ServerPaths},
     stop,
 };
 
@@ -45,6 +45,8 @@ pub struct Serve {
     /// Serve Prometheus metrics at /metrics, and health at /healthz, to anyone who can reach this
     #[arg(long, env = "BATON_METRICS", value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    history: HistoryBudget,
     // With this the server ends with its parent, even if that is killed, so none is left running.
     // The gain was not measured. It is off because a service has no input, and would stop at once.
     // Turn it on when a program starts the server with a pipe, as `baton up` does. No journal entry
@@ -81,7 +83,11 @@ impl Serve {
         let node = server.with_disk(|disk| {
             let (world, key, rules) = (world.clone(), server.key.clone(), Arc::new(StandardRules));
             let (entropy, segment_bytes) = (rand::random(), SEGMENT_BYTES);
-            Node::start(Config { world, key, rules, disk, entropy, segment_bytes }, now())
+            let history_bytes = self.history.bytes();
+            Node::start(
+                Config { world, key, rules, disk, entropy, segment_bytes, history_bytes },
+                now(),
+            )
         })?;
         let regions = world.edition().hosted_by(server.id).count();
         tracing::info!(world = %world.id(), %address, regions, "{name} has started");

@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     io::{BufRead, BufReader},
     os::unix::process::CommandExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Command, ExitCode, Stdio},
     sync::{Arc, mpsc},
     thread,
@@ -19,6 +19,7 @@ use baton_setup::WorldFolder;
 
 use crate::{
     output::{remark, say},
+    own_server::HistoryBudget,
     stop,
     view::{ClockView, ServerView},
     world_path::open_world,
@@ -46,6 +47,8 @@ pub struct Up {
     /// The world's folder
     #[arg(default_value = ".")]
     world: PathBuf,
+    #[command(flatten)]
+    history: HistoryBudget,
 }
 
 impl Up {
@@ -66,7 +69,7 @@ impl Up {
         let mut running = Running(Vec::new());
         let leavers = Vec::from_iter(servers.extract_if(.., |it| world.edition().is_retired(*it)));
         for server in servers {
-            running.0.push(Process::start(&self.world, &world, &folder, server)?);
+            running.0.push(Process::start(&self, &world, &folder, server)?);
         }
         for process in &mut running.0 {
             say(process.await_ready()?)?;
@@ -74,7 +77,7 @@ impl Up {
         // They go last, so that none takes a port from the others. One that cannot start is no
         // reason to stop the rest, since it may have handed its seats over long ago.
         for leaver in leavers {
-            match running.add(Process::start(&self.world, &world, &folder, leaver)?) {
+            match running.add(Process::start(&self, &world, &folder, leaver)?) {
                 Ok(ready) => {
                     say(ready)?;
                     remark(format!("{} {LEAVER_ADVICE}", ServerView::new(&world, leaver)));
@@ -168,13 +171,14 @@ struct Process {
 }
 
 impl Process {
-    fn start(path: &Path, world: &World, folder: &WorldFolder, server: ServerId) -> Result<Self> {
+    fn start(up: &Up, world: &World, folder: &WorldFolder, server: ServerId) -> Result<Self> {
         let log = folder.log_file(server);
         log.parent().map(fs::create_dir_all).transpose()?;
         let log_file = File::options().create(true).append(true).open(&log);
         let child = Command::new(env::current_exe()?)
             .args(["serve", "--until-end-of-input", "--world"])
-            .arg(path)
+            .arg(&up.world)
+            .args(["--history-mib", &up.history.history_mib.to_string()])
             .arg("--key")
             .arg(folder.key_file(world, Party::Server(server)))
             .stdin(Stdio::piped())

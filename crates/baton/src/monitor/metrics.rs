@@ -36,6 +36,7 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
         metrics.regions(reading);
         metrics.stalls(&reading.status);
         metrics.throttles(&reading.status);
+        metrics.recorders(&reading.status);
         metrics.borders(&reading.status);
         metrics.full_links(&reading.status);
         metrics.incidents(reading);
@@ -107,6 +108,14 @@ impl Metrics<'_> {
                 gauge.with_label_values(&labels).set(throttled.contains(throttle).into());
             }
         }
+    }
+
+    fn recorders(&self, status: &ServerStatus) {
+        let help =
+            "1 if our agency's recorder lacks ticks that are about to be dropped, or are gone";
+        let ours = self.world.edition().agency_of(status.server);
+        let mut risks = status.replicas.iter().flat_map(|it| &it.recorders_at_risk);
+        self.single("recorder_at_risk", help, risks.any(|it| it.agency == ours).into());
     }
 
     fn borders(&self, status: &ServerStatus) {

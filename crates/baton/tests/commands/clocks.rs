@@ -17,7 +17,9 @@ use std::{
 
 use baton_protocol::*;
 use baton_region::StandardRules;
-use baton_server::{Config, Folder, Job, Machine, Node, SEGMENT_BYTES, ServerError};
+use baton_server::{
+    Config, Folder, HISTORY_BUDGET, Job, Machine, Node, SEGMENT_BYTES, ServerError,
+};
 use baton_setup::WorldFolder;
 use baton_transport::Endpoint;
 use serde_json::{Value, json};
@@ -73,7 +75,15 @@ impl Server {
         let stopped = stop.clone();
         let thread = thread::spawn(move || {
             let (rules, entropy) = (Arc::new(StandardRules), rand::random());
-            let config = Config { world, key, rules, disk, entropy, segment_bytes: SEGMENT_BYTES };
+            let config = Config {
+                world,
+                key,
+                rules,
+                disk,
+                entropy,
+                segment_bytes: SEGMENT_BYTES,
+                history_bytes: HISTORY_BUDGET,
+            };
             let node = Node::start(config, clock.now()).unwrap();
             baton_server::serve(ByTrueClock(node, clock), endpoint, &stopped).unwrap();
         });

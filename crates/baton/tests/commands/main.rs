@@ -8,6 +8,7 @@ mod clocks;
 mod exercise;
 mod gateways;
 mod injects;
+mod late_recorders;
 mod leavers;
 mod loads;
 mod local_world;

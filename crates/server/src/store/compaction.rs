@@ -2,8 +2,9 @@
 //!
 //! The log is trimmed from its oldest end, and a halted region needs its last blocks, its votes
 //! and its lock for as long as it stays halted. So once a segment is older than a running region
-//! would need, whatever is still needed in it is appended to the log again. The old segment is
-//! trimmed only when the copies are durable, and a restart that finds both reads the same state.
+//! would need, and no longer fits the budget, whatever is still needed in it is appended to the log
+//! again. The old segment is trimmed only when the copies are durable, and a restart that finds
+//! both reads the same state.
 
 use std::io;
 
@@ -32,7 +33,8 @@ impl Store {
 
     /// The oldest overdue segment that a region may still need, and that region.
     pub(super) fn next_overdue(&self) -> Option<(u64, RegionId)> {
-        let mut overdue = self.index.segments.range(..self.index.horizons.overdue.place.segment);
+        let end = self.index.horizons.overdue.place.segment.min(self.budget.kept_from);
+        let mut overdue = self.index.segments.range(..end);
         overdue.find_map(|(number, segment)| Some((*number, *segment.heights.keys().next()?)))
     }
 

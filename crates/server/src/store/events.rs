@@ -133,6 +133,7 @@ impl Store {
             return Events::Whole(events.clone());
         };
         segments.insert(gathering.segment);
+        self.index.segments.entry(gathering.segment).or_default().events_end = span.end();
         gathering.bytes.extend_from_slice(events);
         if gathering.bytes.len() >= PIECE_BYTES - PAGE {
             self.write_events();

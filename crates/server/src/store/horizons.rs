@@ -78,6 +78,7 @@ impl Store {
     pub fn age(&mut self, now: Moment) {
         self.count_uptime(now);
         self.advance_horizons();
+        self.index.recorders.log_changes(&mut self.log);
     }
 
     pub(super) fn advance_horizons(&mut self) {

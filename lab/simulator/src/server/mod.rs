@@ -307,6 +307,7 @@ impl Server {
                 disk: disk.clone(),
                 entropy: self.dice.bytes(),
                 segment_bytes: self.stage.segment_bytes,
+                history_bytes: 0,
             };
             Node::start(config, self.clock.read(now))
         };

@@ -40,11 +40,16 @@ pub struct RecordingClient {
     session: Session,
     endpoint: Endpoint,
     recorder: Recorder,
+    /// What the servers know the recording by.
+    id: u64,
     tracks: Vec<Track>,
     requests: BTreeMap<Ticket, RegionId>,
     /// The offences that are recorded. Every server repeats its evidence, and one proof of each is
     /// enough.
     offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
+    is_over: bool,
+    /// Why it cannot go on.
+    failure: Option<Error>,
     surveys_open: usize,
     next_survey: Moment,
     next_sync: Moment,
@@ -55,7 +60,7 @@ impl RecordingClient {
     pub fn new(
         world: Arc<World>,
         key: &SecretKey,
-        (recorder, spans): (Recorder, Spans),
+        (id, recorder, spans): (u64, Recorder, Spans),
         from: Tick,
         patience: Duration,
     ) -> Result<Self> {
@@ -71,9 +76,12 @@ impl RecordingClient {
             session: Session::new(world.clone(), &[], Options::new(ClientId(rand::random())))?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
             recorder,
+            id,
             tracks: world.region_ids().map(track).collect(),
             requests: BTreeMap::new(),
             offences: BTreeSet::new(),
+            is_over: false,
+            failure: None,
             surveys_open: 0,
             next_survey: start,
             next_sync: start,
@@ -107,7 +115,7 @@ impl RecordingClient {
         }
         if moment >= self.next_sync {
             self.next_sync = moment + SYNC_EVERY;
-            self.recorder.sync()?;
+            self.sync()?;
             self.warn_of_silence(moment);
         }
         self.session.turn(&mut self.endpoint, moment + GLANCE);
@@ -118,8 +126,28 @@ impl RecordingClient {
         Ok(())
     }
 
-    /// Asks the servers once more, for what they have proven since they were last asked.
-    pub fn catch_up_on_evidence(&mut self) -> Result<()> {
+    /// Saves what has been written, and tells the servers how far that goes.
+    fn sync(&mut self) -> Result<()> {
+        self.recorder.sync()?;
+        let tracks = self.session.world().region_ids().zip(&self.tracks);
+        let ticks = tracks.filter_map(|(region, track)| Some((region, track.ticks?[1])));
+        let ticks = ticks.filter(|_| !self.is_over).collect();
+        self.session.tell_recorded(&RecorderPlace { recording: self.id, ticks });
+        Ok(())
+    }
+
+    /// Nobody will go on with the recording, so the servers need not warn that it is behind.
+    pub fn end_for_good(&mut self) {
+        self.is_over = true;
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
+    /// Tells the servers where we stop, and asks once more for what they have proven.
+    pub fn take_leave(&mut self) -> Result<()> {
+        self.sync()?;
         self.survey()?;
         while self.surveys_open > 0 {
             self.turn()?;
@@ -128,7 +156,8 @@ impl RecordingClient {
     }
 
     pub fn finish(self) -> Result<()> {
-        Ok(self.recorder.finish()?)
+        self.recorder.finish()?;
+        self.failure.map_or(Ok(()), Err).context("a recording has no gaps, so this one ends here")
     }
 
     fn on_news(&mut self, news: News) -> Result<()> {
@@ -205,8 +234,9 @@ impl RecordingClient {
                 track.at_most = oldest.max(track.at_most.plus(stride));
             }
             (error, _) => {
-                self.recorder.sync()?;
-                return Err(error).context("a recording has no gaps, so this one ends here");
+                self.failure.get_or_insert(error);
+                self.end_for_good();
+                return Ok(());
             }
         }
         self.seek_checkpoint(region)

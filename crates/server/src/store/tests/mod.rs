@@ -1,5 +1,6 @@
 //! The store alone, fed with made-up records. It checks no certificates, so these have none.
 
+mod budget;
 mod checkpoints;
 mod claims;
 mod damage;

@@ -1,0 +1,92 @@
+//! History beyond `keep_ticks`, and the recorders that need it.
+
+use baton_protocol::{AgencyId, RecorderPlace, RecorderRisk, Tick};
+
+use super::{EAST, KEEP_STEPS, Rig, SEGMENT, STEP_TICKS, WEST};
+
+const BUDGET: u64 = 40 * SEGMENT;
+const FIRE: AgencyId = AgencyId(1);
+
+impl Rig {
+    fn with_budget(mut self) -> Self {
+        self.store.keep_history(BUDGET);
+        self
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        self.disk.cache.files().values().map(|file| file.len() as u64).sum()
+    }
+
+    fn record(&mut self, recording: u64, step: Option<u32>) {
+        let ticks = step.map(|step| (WEST, Tick(step * STEP_TICKS))).into_iter().collect();
+        self.store.note_recorder(FIRE, RecorderPlace { recording, ticks });
+    }
+
+    fn is_lost(&self) -> Option<bool> {
+        self.store.recorders_at_risk(WEST).first().map(|risk| risk.is_lost)
+    }
+}
+
+#[test]
+fn history_is_kept_from_genesis_until_it_fills_the_budget_and_outlasts_restarts() {
+    let mut rig = Rig::new().with_budget();
+    for _ in 0..3 {
+        rig.run(4 * KEEP_STEPS, &[WEST, EAST]);
+        rig = rig.after_power_loss().with_budget();
+    }
+    assert_eq!(rig.blocks(WEST), Vec::from_iter(1..=12 * KEEP_STEPS));
+    for _ in 0..60 {
+        rig.run(11, &[WEST, EAST]);
+        assert!(rig.disk_bytes() <= BUDGET + 2 * SEGMENT, "{} bytes", rig.disk_bytes());
+    }
+    assert!(rig.disk_bytes() >= BUDGET - 4 * SEGMENT, "{} bytes", rig.disk_bytes());
+    let blocks = rig.blocks(WEST);
+    assert!(blocks[0] > 1 && blocks.len() > 12 * KEEP_STEPS as usize);
+    assert_eq!(blocks, Vec::from_iter(blocks[0]..=rig.heights[0]));
+    let start = rig.store.find_checkpoint(WEST, Tick((blocks[0] - 1) * STEP_TICKS));
+    assert_eq!(start.unwrap().id.height.0, blocks[0] - 1);
+    assert!(rig.store.index.segments.values().all(|it| it.copied_at.is_none()));
+}
+
+#[test]
+fn a_halted_region_keeps_its_last_ticks_and_does_not_push_the_disk_over_its_budget() {
+    let mut rig = Rig::new().with_budget();
+    rig.run(60, &[WEST, EAST]);
+    rig.run(1_000, &[EAST]);
+    assert!(rig.disk_bytes() <= BUDGET + 4 * SEGMENT, "{} bytes", rig.disk_bytes());
+    assert!(rig.after_power_loss().blocks(WEST).ends_with(&Vec::from_iter(49..=60)));
+}
+
+#[test]
+fn a_recorder_is_warned_of_for_half_of_the_time_that_its_ticks_are_kept_whatever_restarts() {
+    let mut rig = Rig::new().with_budget();
+    rig.run(20, &[WEST]);
+    rig.record(7, Some(18));
+    let (mut calm, mut warned) = (0, 0);
+    while rig.blocks(WEST).contains(&19) {
+        assert_ne!(rig.is_lost(), Some(true));
+        *if rig.is_lost().is_some() { &mut warned } else { &mut calm } += 1;
+        rig.run(1, &[WEST]);
+        if (calm + warned) % 50 == 0 {
+            rig = rig.after_power_loss().with_budget();
+        }
+    }
+    assert!(calm > 8 * KEEP_STEPS && warned > 8 * KEEP_STEPS, "{calm} and {warned} steps");
+    let lost = RecorderRisk { agency: FIRE, tick: Tick(18 * STEP_TICKS), is_lost: true };
+    assert_eq!(rig.store.recorders_at_risk(WEST), [lost]);
+    rig.record(8, Some(rig.heights[0]));
+    assert_eq!(rig.is_lost(), None, "the agency records again");
+}
+
+#[test]
+fn only_a_recorder_itself_ends_the_warning_that_it_is_behind() {
+    let mut rig = Rig::new();
+    rig.run(20, &[WEST]);
+    rig.record(7, Some(10));
+    rig.record(8, Some(20));
+    rig.record(8, None);
+    assert_eq!(rig.is_lost(), Some(false));
+    rig.record(7, None);
+    rig.run(1, &[]);
+    assert_eq!(rig.after_power_loss().is_lost(), None);
+}
