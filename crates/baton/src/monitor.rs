@@ -7,7 +7,7 @@ mod metrics;
 mod reading;
 
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
     thread,
     time::Duration,
@@ -50,7 +50,7 @@ impl Monitor {
     /// Returns the address that it got, which matters if the port was 0.
     pub fn listen(&self, address: SocketAddr) -> Result<SocketAddr> {
         let problem = || format!("cannot serve metrics on {address}");
-        let listener = TcpListener::bind(address).with_context(problem)?;
+        let listener = baton_transport::listen(address).with_context(problem)?;
         let (address, monitor) = (listener.local_addr()?, self.clone());
         let serve = move || http::serve(&listener, |path| monitor.page(path));
         thread::Builder::new().name("metrics".into()).spawn(serve)?;

@@ -31,8 +31,10 @@ pub struct Dial {
     /// Whether `Down` has been reported since the link was last up.
     pub reported: bool,
     name: String,
-    /// Tried in turn.
+    /// Tried in turn, from the one that last worked.
     addresses: Vec<SocketAddr>,
+    /// How many of them have yet to fail in this round.
+    untried: usize,
     lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
     next_lookup: Moment,
 }
@@ -47,6 +49,7 @@ impl Dial {
             reported: false,
             name: name.to_owned(),
             addresses: Vec::from_iter(literal),
+            untried: 0,
             lookup: None,
             next_lookup: if literal.is_some() { Moment::NEVER } else { Moment(0) },
         }
@@ -67,21 +70,25 @@ impl Dial {
     /// The address to dial now. While the name is being looked up, it returns `None` and puts the
     /// attempt off.
     pub fn next_address(&mut self, now: Moment) -> io::Result<Option<SocketAddr>> {
-        let looked_up = self.look_up(now);
-        if self.addresses.is_empty() {
-            self.attempt = Attempt::At(now + LOOKUP_CHECK);
-            return looked_up.map(|()| None);
+        // A lookup in the middle of a round could keep the last addresses from ever being tried.
+        if self.untried == 0 {
+            let looked_up = self.look_up(now);
+            if self.addresses.is_empty() {
+                self.attempt = Attempt::At(now + LOOKUP_CHECK);
+                return looked_up.map(|()| None);
+            }
+            self.untried = self.addresses.len();
         }
-        let address = self.addresses[0];
-        self.addresses.rotate_left(1);
-        Ok(Some(address))
+        Ok(Some(self.addresses[0]))
     }
 
     /// Starts or collects a lookup of the name. The system's resolver can block for seconds, so it
     /// runs on a thread of its own.
     fn look_up(&mut self, now: Moment) -> io::Result<()> {
         if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
-            self.addresses = lookup.join().expect("a lookup does not panic")?;
+            let mut found = lookup.join().expect("a lookup does not panic")?;
+            found.sort_by_key(|address| Some(address) != self.addresses.first());
+            self.addresses = found;
             self.next_lookup = now + LOOKUP_AGAIN;
         }
         if self.lookup.is_none() && now >= self.next_lookup {
@@ -95,7 +102,7 @@ impl Dial {
 
     pub fn succeeded(&mut self) {
         self.patience_sweeps = bounds::HANDSHAKE_SWEEPS;
-        self.reported = false;
+        (self.reported, self.untried) = (false, 0);
     }
 
     /// The server may be only slow, so a client gives its next link longer. Servers do not: a mate
@@ -113,7 +120,20 @@ impl Dial {
         self.silent_sweeps
     }
 
+    /// Whether the last failure has left an address of this round to try.
+    pub fn has_untried(&self) -> bool {
+        self.untried > 0
+    }
+
     pub fn failed(&mut self, now: Moment, ending: &Ending) {
+        if self.has_untried() {
+            self.untried -= 1;
+            self.addresses.rotate_left(1);
+        }
+        if self.has_untried() {
+            self.attempt = Attempt::At(now);
+            return;
+        }
         if matches!(ending, Ending::Unreachable) {
             self.silent_sweeps = bounds::SILENT_SWEEPS;
         }
@@ -141,6 +161,24 @@ mod tests {
         assert_eq!(dial.silence_allowed(false), bounds::SILENT_SWEEPS_MAX);
         assert_eq!(dial.silence_allowed(true), bounds::SILENT_SWEEPS);
         assert_eq!(dial.silence_allowed(false), bounds::SILENT_SWEEPS);
+    }
+
+    #[test]
+    fn a_server_is_down_only_when_all_its_addresses_have_failed_and_the_last_to_work_comes_first() {
+        let addresses = ["[::1]:1", "127.0.0.1:1", "127.0.0.2:1"].map(|it| it.parse().unwrap());
+        let mut dial = Dial { addresses: addresses.into(), ..Dial::new("127.0.0.1:1") };
+        let fail = |dial: &mut Dial| {
+            let address = dial.next_address(Moment(0)).unwrap().unwrap();
+            dial.failed(Moment(0), &Ending::Unreachable);
+            (address, dial.has_untried(), dial.attempt == Attempt::At(Moment(0)))
+        };
+        assert_eq!(fail(&mut dial), (addresses[0], true, true));
+        assert_eq!(dial.next_address(Moment(0)).unwrap(), Some(addresses[1]));
+        dial.succeeded();
+        dial.failed(Moment(0), &Ending::Silent);
+        assert_eq!(fail(&mut dial), (addresses[1], true, true));
+        assert_eq!(fail(&mut dial), (addresses[2], true, true));
+        assert_eq!(fail(&mut dial), (addresses[0], false, false));
     }
 
     #[test]

@@ -36,6 +36,7 @@ mod format;
 mod frames;
 mod knock;
 mod knock_filter;
+mod listener;
 mod pace;
 mod passive_links;
 mod rate_limit;
@@ -45,3 +46,4 @@ mod tls;
 
 pub use clock::now;
 pub use endpoint::{Endpoint, EndpointError, Waker};
+pub use listener::listen;

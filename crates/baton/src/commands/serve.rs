@@ -63,6 +63,7 @@ impl Serve {
         let public = &world.edition().server(server.id).address;
         let address = self.listen.unwrap_or_else(|| local_side(public));
         let endpoint = Endpoint::new(world.clone(), &server.key, Some(address))?;
+        let address = endpoint.address().unwrap_or(address);
 
         let stopping = Arc::new(AtomicBool::new(false));
         let (flag, waker) = (stopping.clone(), endpoint.waker());
@@ -124,9 +125,10 @@ fn local_side(address: &str) -> SocketAddr {
     let (host, port) = address.rsplit_once(':').expect("the world file has only host:port");
     let ip = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        // A name may have addresses of both families, and this takes in both.
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     SocketAddr::new(ip, port.parse().expect("the world file has only valid ports"))
 }
@@ -141,7 +143,7 @@ mod tests {
             ("localhost:3", "127.0.0.1:3"),
             ("203.0.113.9:4", "0.0.0.0:4"),
             ("[2001:db8::1]:5", "[::]:5"),
-            ("baton.example.org:6", "0.0.0.0:6"),
+            ("baton.example.org:6", "[::]:6"),
         ] {
             assert_eq!(super::local_side(address).to_string(), expected);
         }

@@ -1,5 +1,6 @@
 //! The `baton` binary, as its users meet it: real processes, files and sockets.
 
+mod addresses;
 mod agencies;
 mod amendments;
 mod bad_input;

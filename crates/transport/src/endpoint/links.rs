@@ -45,12 +45,12 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Plans the next attempt, and reports the first failure of an outage.
+    /// Plans the next attempt, and reports an outage once every address has failed.
     fn redial(&mut self, server: ServerId, ending: &Ending) {
         let Some(dial) = self.dials.get_mut(&server) else { return };
         dial.failed(steady(), ending);
         self.next_dial = Moment(0);
-        if !mem::replace(&mut dial.reported, true) {
+        if !dial.has_untried() && !mem::replace(&mut dial.reported, true) {
             let address = &self.world.edition().server(server).address;
             tracing::info!("cannot reach server {server} at {address}: {ending}");
             self.events.push(LinkEvent::Down(Link::Server(server)));
