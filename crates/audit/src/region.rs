@@ -122,6 +122,7 @@ impl Region {
                 continue;
             }
             let Some(block) = blocks.pop_front() else { break };
+            replay.edition = block.header().edition;
             match block.ticks() {
                 Ok(decoded) => *ticks = decoded.into(),
                 Err(error) => {

@@ -64,6 +64,8 @@ pub struct Replay {
     region: RegionId,
     bounds: Rect,
     now: Tick,
+    /// That of the block which is being replayed.
+    pub edition: EditionId,
     live: Population,
     frozen: Digest,
     /// Refused entities whose ids were live here when they came back.
@@ -85,6 +87,7 @@ impl Replay {
     pub fn new(world: Arc<World>, checkpoint: Checkpoint) -> Self {
         let region = checkpoint.region;
         let mut replay = Self {
+            edition: EditionId::FIRST,
             region,
             bounds: world.region(region).bounds,
             now: checkpoint.header.map_or(world.first_tick(), |header| header.last_tick),

@@ -38,6 +38,11 @@ pub enum Clause {
         server: ServerId,
         address: String,
     },
+    /// Names the agency that may close the region, from the block after the one that adopts this.
+    Steward {
+        region: RegionId,
+        agency: AgencyId,
+    },
 }
 
 /// What agencies sign.

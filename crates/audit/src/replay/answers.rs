@@ -35,7 +35,8 @@ impl Replay {
     fn closure(&mut self, command: CommandId, rest: &mut Events) -> Option<Effect> {
         let &Event::Closed(kinds) = rest.peek()? else { return None };
         rest.next();
-        self.check_agency(command, self.world.edition().steward(self.region), None);
+        let edition = self.world.edition_named(self.edition).expect("the block has been verified");
+        self.check_agency(command, edition.steward(self.region), None);
         self.closed = kinds;
         Some(Effect::Closed(kinds))
     }

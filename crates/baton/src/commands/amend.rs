@@ -103,8 +103,7 @@ impl Amend {
                 let client = self.connection.open()?;
                 let reports = self.survey(&client)?;
                 let (world, folder) = (client.world(), self.connection.folder()?);
-                let clauses = what.clauses(world, &folder, &reports)?;
-                let draft = Draft::new(Amendment::to(world.edition(), clauses));
+                let draft = Draft::new(what.amendment(world, &folder, &reports)?);
                 let wording = Wording::new(world, &draft)?;
                 draft.create(file)?;
                 self.output.show(&wording)?;

@@ -82,6 +82,9 @@ impl Branch {
         let members = members.with_context(lacking)?;
         let retired = members.server_ids().filter(|it| members.is_retired(*it)).collect();
         let mut charter = parent.charter_with(members);
+        for (region, heir) in members.heirs_to_seatless_stewards() {
+            charter.regions[region.index()].steward = heir;
+        }
         charter.parent = Some(Parent { world: parent.id(), tick, retired });
         charter.format = FORMAT;
         charter.start_unix_ms = None;

@@ -23,6 +23,7 @@ mod servers;
 mod shell;
 mod stall_checks;
 mod stalls;
+mod stewards;
 mod syncs;
 mod tables;
 mod world;

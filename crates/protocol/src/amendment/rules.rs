@@ -23,6 +23,8 @@ pub enum AmendmentError {
     NoSuchAgency(AgencyId),
     #[error("the world has no server {0}")]
     NoSuchServer(ServerId),
+    #[error("the world has no region {0}")]
+    NoSuchRegion(RegionId),
     #[error("region {0} has no seat {1}")]
     NoSuchSeat(RegionId, Seat),
     #[error("{0} is not an Ed25519 public key, or is or was another member's")]
@@ -73,6 +75,10 @@ impl Amendment {
             Clause::Address { server, .. } => [owner(server), None],
             Clause::Reseat { region, seat, server } => {
                 [edition.server_at(*region, *seat).as_ref().and_then(owner), owner(server)]
+            }
+            Clause::Steward { region, agency } => {
+                let is_known = region.index() < edition.groups().len();
+                [is_known.then(|| edition.steward(*region)), Some(*agency)]
             }
         });
         let concerned = BTreeSet::from_iter(concerned.flatten());

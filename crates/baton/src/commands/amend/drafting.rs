@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, path::Path};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use baton_protocol::*;
 use baton_setup::{Address, WorldFolder, moving, new_key, read_key, replacing, write_key};
 
@@ -43,10 +43,33 @@ pub enum Drafting {
         #[arg(long, value_name = "SERVER")]
         to: Option<ServerId>,
     },
+    /// Make an agency the steward of these regions, so that it alone may close and open them
+    Steward {
+        agency: String,
+        #[arg(required = true, value_name = "REGION")]
+        regions: Vec<RegionId>,
+    },
 }
 
 impl Drafting {
-    pub fn clauses(
+    /// An agency that is left with no seat also hands over the regions that it was steward of.
+    pub fn amendment(
+        &self,
+        world: &World,
+        folder: &WorldFolder,
+        reports: &Reports,
+    ) -> Result<Amendment> {
+        let mut amendment = Amendment::to(world.edition(), self.clauses(world, folder, reports)?);
+        if let (Self::Move { .. }, Ok(after)) = (self, amendment.outcome(world)) {
+            let heirs = newly_seatless_stewards(world.edition(), &after);
+            amendment
+                .clauses
+                .extend(heirs.map(|(region, agency)| Clause::Steward { region, agency }));
+        }
+        Ok(amendment)
+    }
+
+    fn clauses(
         &self,
         world: &World,
         folder: &WorldFolder,
@@ -90,6 +113,10 @@ impl Drafting {
                 let to = to.map(|to| active(edition, to)).transpose()?;
                 moving(edition, seats, &to.map_or(answering, |to| [to].into()))?
             }
+            Self::Steward { agency, regions } => {
+                let agency = crate::connection::agency_named(world, agency)?;
+                regions.iter().map(|&region| Clause::Steward { region, agency }).collect()
+            }
         })
     }
 }
@@ -119,6 +146,27 @@ pub fn check_none_returns(before: &Edition, after: &Edition) -> Result<()> {
             "server {server} is retired, and whoever has its old key would get a seat. A server comes \
              back only as a new one, with a new key"
         );
+    }
+    Ok(())
+}
+
+/// The regions that an amendment leaves to a steward with no seat, with their heirs. Those that had
+/// that steward already do not count, so that they hold up no replacement of a dead server.
+fn newly_seatless_stewards(
+    before: &Edition,
+    after: &Edition,
+) -> impl Iterator<Item = (RegionId, AgencyId)> {
+    let already = before.heirs_to_seatless_stewards();
+    after.heirs_to_seatless_stewards().into_iter().filter(move |(region, _)| {
+        !already.contains_key(region) || before.steward(*region) != after.steward(*region)
+    })
+}
+
+/// Refuses an amendment after which an agency with no seat could close a region.
+pub fn check_stewards(before: &Edition, after: &Edition) -> Result<()> {
+    if let Some((region, _)) = newly_seatless_stewards(before, after).next() {
+        let name = &after.agency(after.steward(region)).name;
+        bail!("{name} would have no seat, and yet be the steward of region {region}");
     }
     Ok(())
 }

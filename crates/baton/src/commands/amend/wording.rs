@@ -10,7 +10,10 @@ use baton_protocol::*;
 use baton_setup::Draft;
 use serde::Serialize;
 
-use super::{REFUSED, drafting::check_none_returns};
+use super::{
+    REFUSED,
+    drafting::{check_none_returns, check_stewards},
+};
 use crate::{output::listed, view::agency_name};
 
 #[derive(Serialize)]
@@ -30,6 +33,7 @@ impl Wording {
         let before = amendment.predecessor(world).context(REFUSED)?;
         let after = amendment.outcome(world).context(REFUSED)?;
         check_none_returns(before, &after).context(REFUSED)?;
+        check_stewards(before, &after).context(REFUSED)?;
         let signers = BTreeSet::from_iter(seals.keys().copied());
         let enacted = world.amendments_after(amendment.amends).next();
         let needs = if enacted.is_some_and(|it| it.bill.amendment.hash() != amendment.hash()) {
@@ -70,6 +74,14 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
     }
     lines.extend(seats.into_iter().map(|((old, new), regions)| {
         format!("gives {} the seats of {} in regions {}", name(*new), name(*old), listed(regions))
+    }));
+    let mut stewards = BTreeMap::<_, Vec<_>>::new();
+    for region in world.region_ids().filter(|it| before.steward(*it) != after.steward(*it)) {
+        stewards.entry([before.steward(region), after.steward(region)]).or_default().push(region);
+    }
+    lines.extend(stewards.into_iter().map(|(agencies, regions)| {
+        let [old, new] = agencies.map(|agency| agency_name(world, agency));
+        format!("makes {new} the steward of regions {}, in place of {old}", listed(regions))
     }));
     let retired = before.active_servers().filter(|server| after.is_retired(*server));
     lines.extend(
