@@ -70,6 +70,9 @@ impl Identity {
     /// The world, and the key of one of its agencies.
     pub fn credentials(&self) -> Result<(Arc<World>, SecretKey)> {
         let (world, folder) = self.world.open()?;
+        folder.keep_amendments(&world, |error| {
+            tracing::warn!(%error, "an amendment cannot be saved, so the next start will not know it");
+        });
         let Some(path) = &self.key else {
             return self.key_in(&folder, &world).map(|key| (world, key));
         };

@@ -6,7 +6,8 @@ mod check;
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Mutex},
+    fmt,
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use crate::*;
@@ -33,10 +34,22 @@ pub struct World {
     /// Every edition that this copy knows, from the first. The list only grows, so all who share the
     /// copy learn of an amendment together, and no reference to an edition goes stale.
     editions: boxcar::Vec<Arc<Edition>>,
-    /// Held while an edition is added.
-    amending: Mutex<()>,
+    /// Locked while an edition is added.
+    amending: Mutex<Keeper>,
     assembled_unix_ms: u64,
     first_schedule: Arc<Schedule>,
+}
+
+type Keep = dyn Fn(&World) + Send + Sync;
+
+/// See [`World::on_amendment`].
+#[derive(Clone, Default)]
+struct Keeper(Option<Arc<Keep>>);
+
+impl fmt::Debug for Keeper {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Keeper")
+    }
 }
 
 impl World {
@@ -118,18 +131,31 @@ impl World {
             regions: self.regions.clone(),
             neighbours: self.neighbours.clone(),
             editions: self.editions.clone(),
-            amending: Mutex::default(),
+            amending: Mutex::new(self.keeper().clone()),
             first_schedule: self.first_schedule.clone(),
             parent: self.parent(),
             ..*self
         })
     }
 
+    /// Has `keep` called whenever this copy, or one that is detached from it later, learns of an
+    /// amendment, so that it can be saved.
+    pub fn on_amendment(&self, keep: impl Fn(&Self) + Send + Sync + 'static) {
+        self.keeper().0 = Some(Arc::new(keep));
+    }
+
+    fn keeper(&self) -> MutexGuard<'_, Keeper> {
+        self.amending.lock().expect("nothing panics while holding the lock")
+    }
+
     /// Does nothing if another user of this copy has just added it.
     pub(crate) fn add_edition(&self, edition: Edition) -> Result<(), AmendmentError> {
-        let _held = self.amending.lock().expect("nothing panics while holding the lock");
+        let keeper = self.keeper();
         match self.edition_named(edition.id()) {
-            None => _ = self.editions.push(Arc::new(edition)),
+            None => {
+                self.editions.push(Arc::new(edition));
+                keeper.0.iter().for_each(|keep| keep(self));
+            }
             Some(known) if known.hash() == edition.hash() => {}
             Some(_) => {
                 let (amends, newest) = (EditionId(edition.id().0 - 1), self.edition().id());
