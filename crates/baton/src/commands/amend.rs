@@ -74,8 +74,8 @@ enum Step {
     },
     /// Have an amendment enacted, and wait until every group has made the change
     ///
-    /// Exits with 2 if it is refused, and with 3 if it may yet be enacted. A refusal does not take
-    /// back an earlier submission.
+    /// Exits with 2 if it is refused, and with 3 if it may yet be enacted, by this submission or
+    /// by an earlier one from the same folder.
     Submit {
         /// The signed file, or several copies of it that different agencies have signed
         #[arg(required = true)]
@@ -186,15 +186,27 @@ impl Amend {
             draft.seals.extend(copy.seals);
         }
         let (client, amendment) = (self.connection.open()?, draft.amendment.clone());
-        let (world, reports) = (client.world(), self.survey_for(&client, &amendment)?);
+        let (world, folder) = (client.world(), self.connection.folder()?);
         let made = || world.edition_named(amendment.number()).map(Edition::hash);
-        if made().is_none() {
-            let bill = self.bill(&client, draft, &reports);
-            let submitted = bill.and_then(|bill| Ok(client.submit_bill(Arc::new(bill))?));
-            // Another agency may have had the same amendment enacted meanwhile.
-            if made() != Some(amendment.hash()) {
-                submitted.context(REFUSED)?;
+        let send = || {
+            let reports = self.survey_for(&client, &amendment)?;
+            if made().is_none() {
+                let bill = self.bill(&client, draft, &reports).context(REFUSED)?;
+                Verifier::new(world.clone()).bill(&bill).context(REFUSED)?;
+                folder.mark_submitted(&amendment)?;
+                client.submit_bill(Arc::new(bill)).context(REFUSED)?;
             }
+            anyhow::Ok(())
+        };
+        // Once an amendment has its number, as another agency may have seen to, that is the answer.
+        if let (Err(error), None) = (send(), made()) {
+            let doubt = "it was submitted before, and may yet be enacted, but is not sent again";
+            let was_submitted = folder.was_submitted(&amendment)?;
+            return Err(if was_submitted {
+                error.context(OutcomeUnknown(doubt.into()))
+            } else {
+                error
+            });
         }
         let deadline = Instant::now() + self.connection.timeout;
         while made().is_none() {

@@ -90,7 +90,8 @@ impl Serve {
                 now(),
             )
         })?;
-        let regions = world.edition().hosted_by(server.id).count();
+        // A leaver still has the regions that have yet to hand its seats over.
+        let regions = node.status().replicas.len();
         tracing::info!(world = %world.id(), %address, regions, "{name} has started");
         say(format!("{name} is listening on {address}, with {regions} regions"))?;
         if let Some(address) = metrics {

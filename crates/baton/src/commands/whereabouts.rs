@@ -4,7 +4,7 @@ use std::{fmt, process::ExitCode};
 
 use anyhow::Result;
 use baton_client::Handoff;
-use baton_protocol::{EntityId, Tick};
+use baton_protocol::{EntityId, RegionId, Tick};
 use serde::Serialize;
 
 use crate::{
@@ -19,7 +19,8 @@ use crate::{
 Example:
   baton where 4294967303 --world town
 
-Handoffs go back as far as the servers keep ticks, which is minutes.")]
+Handoffs go back as far as the servers keep ticks, which is minutes. If one cannot be had, because
+the region that it came from is down, the entity and the later ones are shown all the same.")]
 pub struct Where {
     /// The entity's id
     id: EntityId,
@@ -37,6 +38,15 @@ struct Whereabouts {
     tick: Tick,
     entity: EntityView,
     handoffs: Vec<HandoffView>,
+    /// Null unless an earlier handoff could not be had.
+    missing: Option<Missing>,
+}
+
+#[derive(Serialize)]
+struct Missing {
+    /// The region that the handoff brought the entity into.
+    into: RegionId,
+    reason: String,
 }
 
 #[derive(Serialize)]
@@ -59,10 +69,13 @@ impl Where {
             release: CertificateView::new(world, &handoff.release.certified, handoff.released_at),
             accept: CertificateView::new(world, &handoff.accept.certified, handoff.accepted_at),
         };
+        let (handoffs, failure) = client.reachable_handoffs(&found, self.handoffs, timeout);
+        let into = handoffs.last().map_or(found.region, |handoff| handoff.release.region());
         self.output.show(&Whereabouts {
             tick: found.tick,
             entity: EntityView::new(world, found.region, &found.listed),
-            handoffs: client.handoffs(&found, self.handoffs, timeout)?.iter().map(view).collect(),
+            handoffs: handoffs.iter().map(view).collect(),
+            missing: failure.map(|error| Missing { into, reason: error.to_string() }),
         })?;
         Ok(ExitCode::SUCCESS)
     }
@@ -71,9 +84,14 @@ impl Where {
 impl fmt::Display for Whereabouts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "tick\t{}\n{}\t{}", EntityView::HEADING, self.tick, self.entity)?;
-        self.handoffs.iter().try_for_each(|HandoffView { traveller, number, release, accept }| {
-            writeln!(f, "\nhandoff #{number}, of entity {traveller}")?;
-            writeln!(f, "  released: {release}\n  accepted: {accept}")
+        self.handoffs.iter().try_for_each(
+            |HandoffView { traveller, number, release, accept }| {
+                writeln!(f, "\nhandoff #{number}, of entity {traveller}")?;
+                writeln!(f, "  released: {release}\n  accepted: {accept}")
+            },
+        )?;
+        self.missing.iter().try_for_each(|Missing { into, reason }| {
+            writeln!(f, "\nMISSING: the handoff into region {into}, and any before it: {reason}")
         })
     }
 }

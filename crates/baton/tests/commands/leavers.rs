@@ -4,7 +4,7 @@ use std::{fs, net::TcpListener};
 
 use crate::{
     amendments::{address, signed},
-    servers::Servers,
+    servers::{Servers, key},
     shell::{Shell, eventually, list},
     world::with_world,
 };
@@ -46,4 +46,27 @@ fn up_does_without_a_leaver_whose_port_or_disk_is_gone() {
     fs::remove_dir_all(shell.path("data/server-0")).unwrap();
     assert_eq!(shell.up(".").1.len(), 3);
     assert!(!shell.path("data/server-0").exists());
+}
+
+#[test]
+fn a_leaver_is_said_to_have_the_regions_that_it_votes_in_and_its_amendment_to_be_enacted() {
+    let shell = awaiting_a_newcomer();
+    assert!(shell.start(&format!("serve {}", key(0))).line().ends_with("with 1 regions"));
+    let files = fs::read_dir(shell.path(".")).unwrap().map(|it| it.unwrap().file_name());
+    let mut names = files.map(|it| it.into_string().unwrap());
+    let draft = names.find(|it| it.ends_with(".toml") && it.starts_with(char::is_numeric)).unwrap();
+    assert!(shell.ok(&format!("amend show {draft}")).ends_with("It has been enacted.\n"));
+}
+
+#[test]
+fn a_submission_that_cannot_be_sent_again_is_not_called_refused_while_the_first_may_be_enacted() {
+    let shell = with_world("--grid 1x1");
+    let mut servers = Servers::start(&shell, 4);
+    shell.ok("clock pause");
+    let moved = |port| signed(&shell, &format!("address 0 {}", address(&shell, port)), &[0, 1]);
+    let [sent, unsent] = [4, 5].map(|port| format!("amend submit {} --timeout 2", moved(port)));
+    eventually(|| shell.run(&sent).errors.contains("has not enacted it yet").then_some(()));
+    (0..4).for_each(|server| servers.stop(server));
+    shell.is_unknown(&sent, "it was submitted before");
+    shell.fails(&unsent, "no server answers");
 }

@@ -26,6 +26,7 @@ mod stalls;
 mod stewards;
 mod syncs;
 mod tables;
+mod whereabouts;
 mod world;
 
 /// The program that [`shell::Shell`] runs. The lab's tests share that module, and have two.

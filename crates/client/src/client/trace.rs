@@ -80,6 +80,17 @@ impl Client {
         limit: usize,
         patience: impl Into<Patience>,
     ) -> Result<Vec<Handoff>, Error> {
+        let (handoffs, failure) = self.reachable_handoffs(found, limit, patience);
+        failure.map_or(Ok(handoffs), Err)
+    }
+
+    /// The same, but if a handoff cannot be had, it gives the later ones and says why.
+    pub fn reachable_handoffs(
+        &self,
+        found: &Found,
+        limit: usize,
+        patience: impl Into<Patience>,
+    ) -> (Vec<Handoff>, Option<Error>) {
         let (entity, patience) = (&found.listed.entity, &patience.into());
         let oldest = found
             .tick
@@ -95,12 +106,16 @@ impl Client {
             let mut handoffs = Vec::new();
             let (mut region, mut until) = (found.region, found.tick);
             while handoffs.len() < wanted {
-                let Some(handoff) = history.last_handoff(entity.id, region, until)? else { break };
+                let handoff = match history.last_handoff(entity.id, region, until) {
+                    Ok(Some(handoff)) => handoff,
+                    Ok(None) => break,
+                    Err(error) => return (handoffs, Some(error)),
+                };
                 (region, until) = (handoff.release.region(), handoff.released_at);
                 handoffs.push(handoff);
             }
             if handoffs.len() == wanted || since == oldest {
-                return Ok(handoffs);
+                return (handoffs, None);
             }
             span = span.saturating_mul(4);
         }

@@ -24,6 +24,7 @@ pub struct Wording {
     signed_by: Vec<String>,
     /// `None` once it has enough signatures, unless a rival is known to have been enacted.
     needs: Option<String>,
+    is_enacted: bool,
 }
 
 impl Wording {
@@ -36,7 +37,10 @@ impl Wording {
         check_stewards(before, &after).context(REFUSED)?;
         let signers = BTreeSet::from_iter(seals.keys().copied());
         let enacted = world.amendments_after(amendment.amends).next();
-        let needs = if enacted.is_some_and(|it| it.bill.amendment.hash() != amendment.hash()) {
+        let is_enacted = enacted.is_some_and(|it| it.bill.amendment.hash() == amendment.hash());
+        let needs = if is_enacted {
+            None
+        } else if enacted.is_some() {
             Some("it must be drafted again, since another amendment has taken its number".into())
         } else {
             amendment.check_signers(world, &signers).err().map(|why| why.to_string())
@@ -47,6 +51,7 @@ impl Wording {
             does: differences(world, before, &after),
             signed_by: signers.iter().map(|agency| agency_name(world, *agency)).collect(),
             needs,
+            is_enacted,
         })
     }
 }
@@ -100,6 +105,7 @@ impl fmt::Display for Wording {
         }
         match &self.needs {
             Some(needs) => writeln!(f, "To be enacted, {needs}."),
+            None if self.is_enacted => writeln!(f, "It has been enacted."),
             None => writeln!(f, "It can be submitted."),
         }
     }
