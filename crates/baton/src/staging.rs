@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_setup::WorldFolder;
+use baton_setup::{WorldFolder, make_private_folder};
 use tempfile::{TempDir, TempPath};
 
 use crate::world_path::new_folder;
@@ -27,7 +27,7 @@ impl Staging {
         let named = || target.display().to_string();
         if !target.is_dir() {
             new_folder(target)?;
-            fs::create_dir_all(target).with_context(named)?;
+            make_private_folder(target)?;
         }
         let lock = File::open(target).with_context(named)?;
         match lock.try_lock() {

@@ -2,9 +2,9 @@
 
 use std::{
     fmt,
-    fs::{self, File, Permissions},
+    fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -117,6 +117,15 @@ impl NewFile {
             _ => FileError::new(&path, error),
         })
     }
+}
+
+/// Makes a folder that only its owner can enter. One that is there already is left as it is.
+pub fn make_private_folder(path: &Path) -> Result<(), FileError> {
+    let make = || {
+        fs::create_dir_all(folder_of(path))?;
+        DirBuilder::new().recursive(true).mode(0o700).create(path)
+    };
+    make().map_err(|error| FileError::new(path, error))
 }
 
 fn folder_of(path: &Path) -> &Path {

@@ -20,7 +20,7 @@ mod world_file;
 
 pub use card::*;
 pub use draft::*;
-pub use file::{FileError, NewFile, Readers, read_text};
+pub use file::{FileError, NewFile, Readers, make_private_folder, read_text};
 pub use folder::*;
 pub use key_file::*;
 pub use link_load::*;

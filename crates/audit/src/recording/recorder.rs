@@ -1,9 +1,9 @@
 //! Writing a recording, and going on with one.
 
 use std::{
-    fs::{self, File, Permissions, TryLockError},
+    fs::{DirBuilder, File, Permissions, TryLockError},
     io::{self, BufWriter, Read, Seek, SeekFrom, Write},
-    os::unix::fs::{FileExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -33,14 +33,14 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Makes the folder if need be. It never overwrites a recording.
+    /// Makes the folder if need be, and keeps other users from reading it. It never overwrites a recording.
     pub fn create(world: &World, dir: &Path, coverage: Coverage) -> Result<Self, RecordingError> {
         let path = dir.join(ENTRIES_FILE);
         at(&path, || {
-            fs::create_dir_all(dir)?;
+            DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
             // It gets its name once its preamble is on the disk, since nothing less can be resumed.
             let mut builder = tempfile::Builder::new();
-            builder.prefix(".unfinished-").permissions(Permissions::from_mode(0o644));
+            builder.prefix(".unfinished-").permissions(Permissions::from_mode(0o600));
             let (file, unfinished) = builder.tempfile_in(dir)?.into_parts();
             let mut file = locked(file)?;
             let preamble = Preamble { world: world.id(), coverage, synced: 0, bookmark: 0 };

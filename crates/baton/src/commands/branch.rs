@@ -1,13 +1,17 @@
 //! `baton branch`.
 
 use std::{
-    collections::BTreeMap, fmt, fs, os::unix::fs::symlink, path::PathBuf, process::ExitCode,
+    collections::BTreeMap,
+    fmt, fs,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::PathBuf,
+    process::ExitCode,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::{Recording, Timeline};
 use baton_protocol::*;
-use baton_setup::{Card, WorldFolder};
+use baton_setup::{Card, WorldFolder, make_private_folder};
 use serde::Serialize;
 
 use crate::{
@@ -96,7 +100,10 @@ impl Branch {
         }
         let world = with_genesis(charter, &genesis)?;
 
-        fs::create_dir_all(&self.out).with_context(|| self.out.display().to_string())?;
+        make_private_folder(&self.out)?;
+        // It may have been there already, empty and open to all. Genesis holds every entity.
+        fs::set_permissions(&self.out, fs::Permissions::from_mode(0o700))
+            .with_context(|| self.out.display().to_string())?;
         genesis.iter().try_for_each(|state| folder.write_genesis(state, tick).map(drop))?;
         share_keys(&parent_folder, &folder)?;
         // Only the operator can tell lost keys from a forged parent that has others in our name.

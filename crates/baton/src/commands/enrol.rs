@@ -34,6 +34,7 @@ pub struct Enrol {
 
 impl Enrol {
     pub fn run(self) -> Result<ExitCode> {
+        baton_setup::make_private_folder(&self.folder)?;
         let folder = WorldFolder::new(self.folder);
         let path = folder.card_file(&self.name);
         // Keys that are made without their card would be of no use, and in the way of another try.

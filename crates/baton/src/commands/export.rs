@@ -72,7 +72,7 @@ impl Export {
                 _ => bail!("{name} must end in .parquet or .geojson"),
             };
         ensure!(!self.file.exists(), "{name} exists already, and is left as it is");
-        let new = NewFile::begin(&self.file, Readers::Anyone)?;
+        let new = NewFile::begin(&self.file, Readers::Owner)?;
         let exported = self.write(&world, timeline, open(&world, new.file().try_clone()?)?)?;
         new.create()?;
         self.output.show(&exported)?;

@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::*;
+use baton_setup::make_private_folder;
 use serde::{Deserialize, Serialize};
 
 use super::{Inject, Syntax};
@@ -190,7 +191,7 @@ impl Journal {
         folder: &Path,
         skipped: impl IntoIterator<Item = (String, Fate)>,
     ) -> Result<Self> {
-        fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
+        make_private_folder(folder)?;
         let _lock = File::create(folder.join(LOCK_FILE))?;
         ensure!(_lock.try_lock().is_ok(), "another `baton inject` is playing for this agency");
         let file = write_anew(folder)?;
@@ -256,7 +257,7 @@ impl Journal {
     /// A controller's word is a file, so that it needs no player to be running. The file's time says
     /// when the word was first given.
     pub fn cue(folder: &Path, row: &str) -> Result<()> {
-        fs::create_dir_all(folder)?;
+        make_private_folder(folder)?;
         match File::create_new(cue_file(folder, row)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => {

@@ -17,6 +17,7 @@ mod nights;
 mod operating;
 mod outages;
 mod overruns;
+mod privacy;
 mod recordings;
 mod relay;
 mod servers;
