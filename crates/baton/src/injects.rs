@@ -5,6 +5,7 @@
 //! very same command is sent again, and the regions apply a command only once.
 
 mod births;
+mod cues;
 mod earlier;
 mod inheritance;
 mod inquiry;

@@ -1,6 +1,10 @@
 //! What a branch keeps of its parent's journals.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::UNIX_EPOCH,
+};
 
 use anyhow::Result;
 use baton_audit::recorded_schedule;
@@ -9,7 +13,7 @@ use baton_protocol::*;
 use baton_setup::{WorldFolder, wall_time};
 
 use super::{
-    Fate, History, Journal,
+    Fate, History, Journal, cues,
     inquiry::{Inquiry, Showing, consult},
 };
 
@@ -21,11 +25,13 @@ pub fn inherit(
 ) -> Result<()> {
     let first = branch.first_tick();
     for (Agency { name, .. }, agency) in branch.edition().agencies().iter().zip(0..) {
-        let mut history = History::read(parent, &old.injects_folder(name))?;
+        let folders = [old, new].map(|folder| folder.injects_folder(name));
+        let mut history = History::read(parent, &folders[0])?;
+        inherit_cues(&history, &folders, (parent, recording), first)?;
         let Some(client) = history.client else { continue };
         settle(&mut history, (AgencyId(agency), client), (parent, recording), first)?;
         let History { sent, mut fates, syntax, .. } = history;
-        let mut journal = Journal::open(branch, &new.injects_folder(name), [])?;
+        let mut journal = Journal::open(branch, &folders[1], [])?;
         journal.begin(journal.client(), syntax)?;
         for (row, (written, command)) in sent {
             let Some(fate) = fates.remove(&row).filter(|_| command.valid_from <= first) else {
@@ -41,6 +47,33 @@ pub fn inherit(
         // What an earlier branch had skipped is in this one's past too.
         fates.retain(|_, fate| matches!(fate, Fate::Skipped { before: Some(_), .. }));
         fates.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
+    }
+    Ok(())
+}
+
+/// Passes on the cues that had been given when tick `first` was due. Later ones are the branch's to give.
+fn inherit_cues(
+    history: &History,
+    [old, new]: &[PathBuf; 2],
+    (world, recording): (&World, &Path),
+    first: Tick,
+) -> Result<()> {
+    let cues = cues::all(old)?;
+    if cues.is_empty() {
+        return Ok(());
+    }
+    let due_us = recorded_schedule(world, recording)?.due(first);
+    for (row, at) in cues {
+        let given_us = at.duration_since(UNIX_EPOCH)?.as_micros() as i64 - history.clock_ahead_us;
+        let was_sent = history.sent.get(&row).is_some_and(|(_, sent)| sent.valid_from <= first);
+        match due_us {
+            _ if was_sent => cues::give(new, &row, at)?,
+            Some(due_us) if given_us <= due_us => cues::give(new, &row, at)?,
+            Some(_) => {}
+            None => tracing::warn!(
+                "the recording does not say when tick {first} was due, so row {row} needs its cue again"
+            ),
+        }
     }
     Ok(())
 }

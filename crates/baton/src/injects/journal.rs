@@ -12,16 +12,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_client::ClockError;
 use baton_protocol::*;
 use baton_setup::make_private_folder;
 use serde::{Deserialize, Serialize};
 
-use super::{Inject, Syntax};
+use super::{Inject, Syntax, cues};
 
 const FILE: &str = "journal.jsonl";
 const NEXT_FILE: &str = "journal.next";
 /// The journal cannot be its own lock, since each player replaces it.
 const LOCK_FILE: &str = "lock";
+/// A smaller change of this machine's clock error is not written down.
+const CLOCK_SLACK_US: u64 = 250_000;
 
 /// How a row has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +76,10 @@ enum Line {
         row: String,
         fate: Fate,
     },
+    /// How far this machine's clock is ahead of the servers'.
+    Clock {
+        ahead_us: i64,
+    },
 }
 
 impl Line {
@@ -91,6 +98,7 @@ pub struct History {
     /// By command number, the only regions that it may have gone to. Any other may have gone anywhere.
     pub permits: BTreeMap<u64, Vec<RegionId>>,
     pub fates: BTreeMap<String, Fate>,
+    pub clock_ahead_us: i64,
 }
 
 impl History {
@@ -142,6 +150,7 @@ impl History {
                 self.fates.remove(&row);
                 self.sent.insert(row, (written, command));
             }
+            Line::Clock { ahead_us } => self.clock_ahead_us = ahead_us,
             Line::Ended { row, fate } => _ = self.fates.insert(row, fate),
         }
         Ok(())
@@ -195,6 +204,7 @@ impl Journal {
         let _lock = File::create(folder.join(LOCK_FILE))?;
         ensure!(_lock.try_lock().is_ok(), "another `baton inject` is playing for this agency");
         let file = write_anew(folder)?;
+        cues::write_moments(folder)?;
         // A journal that a power cut could take away would be of no use.
         for made in folder.canonicalize()?.ancestors().take(3) {
             File::open(made)?.sync_all()?;
@@ -254,44 +264,34 @@ impl Journal {
         self.history.take(self.world, line)
     }
 
-    /// A controller's word is a file, so that it needs no player to be running. The file's time says
-    /// when the word was first given.
     pub fn cue(folder: &Path, row: &str) -> Result<()> {
-        make_private_folder(folder)?;
-        match File::create_new(cue_file(folder, row)) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            made => {
-                // The file system's own clock is coarser, and may be another machine's.
-                let file = made?;
-                file.set_modified(SystemTime::now())?;
-                file.sync_all()?;
-            }
-        }
-        Ok(File::open(folder)?.sync_all()?)
+        cues::give(folder, row, SystemTime::now())
+    }
+
+    /// Notes how wrong the clock is by which cues are dated, since a branch cannot ask the servers.
+    pub fn note_clock(&mut self, error: Option<ClockError>) -> Result<()> {
+        let ahead_us = error.map_or(0, |error| error.ahead_us);
+        let is_news = ahead_us.abs_diff(self.history.clock_ahead_us) > CLOCK_SLACK_US;
+        if is_news { self.write(Line::Clock { ahead_us }) } else { Ok(()) }
     }
 
     /// A cue was for the command that could not be sent, and not for whatever is put in its place.
     /// It goes first, so that a crash leaves the row awaiting another.
     pub fn skip(&mut self, row: &Inject, problem: &anyhow::Error) -> Result<()> {
         if row.on_cue {
-            fs::remove_file(cue_file(&self.folder, &row.number))?;
-            File::open(&self.folder)?.sync_all()?;
+            cues::withdraw(&self.folder, &row.number)?;
         }
         self.end(&row.number, Fate::skipped(problem))
     }
 
     /// When the row was given its cue, by this machine's clock.
     pub fn cued_at(folder: &Path, row: &str) -> Option<SystemTime> {
-        fs::metadata(cue_file(folder, row)).and_then(|file| file.modified()).ok()
+        cues::given_at(folder, row)
     }
 
     pub fn folder(&self) -> &Path {
         &self.folder
     }
-}
-
-fn cue_file(folder: &Path, row: &str) -> PathBuf {
-    folder.join(format!("cue-{row}"))
 }
 
 impl Fate {

@@ -6,6 +6,7 @@ mod amendments;
 mod bad_input;
 mod branches;
 mod clocks;
+mod cues;
 mod exercise;
 mod gateways;
 mod injects;

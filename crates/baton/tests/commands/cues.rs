@@ -1,0 +1,51 @@
+//! Cues that wait while their folder is copied, or their world branched.
+
+use std::{fs, process::Command};
+
+use crate::{
+    shell::list,
+    world::{step, with_waiting_world},
+};
+
+#[test]
+fn a_row_that_was_cued_before_a_branch_plays_in_it_at_its_time_though_no_player_ever_ran() {
+    let shell = with_waiting_world("--grid 1x1");
+    let rows = "number,time,cue,command\n\
+                1,00:00:01,yes,\"spawn fire --at 5,5\"\n\
+                2,00:00:01,yes,\"spawn fire --at 6,6\"";
+    fs::write(shell.path("list.csv"), rows).unwrap();
+    shell.ok("inject list.csv --cue 1");
+    let (up, _) = shell.up(".");
+    let first = step(&shell, 10);
+    shell.ok("inject list.csv --cue 2");
+    shell.ok(&format!("record kept --until {}", step(&shell, 5)));
+    assert!(up.end("TERM").success());
+
+    shell.ok(&format!("branch kept again --at {first}"));
+    let report = shell.json("inject list.csv -w again --report");
+    let states = Vec::from_iter(list(&report["rows"]).iter().map(|row| &row["state"]));
+    assert_eq!(states, ["waiting", "awaits_cue"]);
+    shell.ok("init-disks again");
+    let _up = shell.up("again");
+    shell.ok("clock start -w again");
+    assert!(shell.start("inject list.csv -w again").line().contains("applied at 00:00:01"));
+}
+
+#[test]
+fn cues_play_in_the_order_in_which_they_were_given_from_a_copy_of_their_folder() {
+    let shell = with_waiting_world("--grid 1x1");
+    let rows = String::from_iter((1..=6).map(|n| format!("{n},,yes,set @0 cue-{n}\n")));
+    let rows = format!("number,time,cue,command\n0,0,,\"spawn fire --at 5,5\"\n{rows}");
+    fs::write(shell.path("list.csv"), rows).unwrap();
+    let given = ["4", "1", "6", "2", "5", "3"];
+    given.iter().for_each(|row| _ = shell.ok(&format!("inject list.csv --cue {row}")));
+    fs::rename(shell.path("injects"), shell.path("old")).unwrap();
+    let copy =
+        Command::new("cp").arg("-r").args(["old", "injects"].map(|it| shell.path(it))).status();
+    assert!(copy.unwrap().success());
+
+    let _up = shell.up(".");
+    shell.ok("clock start");
+    let played = shell.ok("inject list.csv");
+    assert_eq!(Vec::from_iter(played.lines().skip(1).map(|line| &line[..1])), given);
+}
