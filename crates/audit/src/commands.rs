@@ -337,7 +337,6 @@ impl Ledger {
     }
 
     fn report_lost(&mut self, id: CommandId, site: Site) {
-        self.counts.lost += 1;
         let end = site.region.and_then(|region| self.ends.get(region.index()));
         // An acknowledgement after the recording's end cannot be checked. The exception is a
         // command that history has already answered for good, which cannot take effect later.
@@ -345,8 +344,10 @@ impl Ledger {
             // Either the region lost the command or the recorder fell behind. We cannot tell which,
             // so it does not pass.
             let message = format_args!("{} was acknowledged after the recording ends", name(id));
+            self.counts.unchecked += 1;
             return self.log.report(Breach::Uncheckable, site, message);
         }
+        self.counts.lost += 1;
         let message = format_args!("{} was acknowledged there, and is not in that tick", name(id));
         self.log.report(Breach::LostCommand, site, message);
     }

@@ -104,6 +104,8 @@ pub struct CommandCounts {
     pub unanswered: u64,
     /// Acknowledged, but absent from history.
     pub lost: u64,
+    /// Acknowledged at a tick after the end of what was checked.
+    pub unchecked: u64,
 }
 
 impl AddAssign for CommandCounts {
@@ -113,6 +115,7 @@ impl AddAssign for CommandCounts {
         self.rejected += other.rejected;
         self.unanswered += other.unanswered;
         self.lost += other.lost;
+        self.unchecked += other.unchecked;
     }
 }
 

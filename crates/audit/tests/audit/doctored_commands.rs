@@ -61,7 +61,8 @@ fn an_acknowledgement_past_the_end_of_the_recording_is_no_pass() {
         Some(Fate::Applied { region: answer.region, tick: Tick(1_000_000) }),
     );
     let findings = doctor.audit();
-    assert!(!findings.ok && findings.commands.sent.lost == 1);
+    let CommandCounts { lost, unchecked, .. } = findings.commands.sent;
+    assert_eq!((findings.ok, lost, unchecked), (false, 0, 1));
     let found = |kind| findings.violations.iter().any(|violation| violation.kind == kind);
     assert!(found(Breach::Uncheckable) && !found(Breach::LostCommand));
 }

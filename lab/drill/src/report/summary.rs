@@ -58,10 +58,13 @@ impl Report {
             self.flow.handoffs;
         write!(f, "\nhandoffs   {done} done ({per_s:.0} a second, {peak_per_s} at the peak), ")?;
         writeln!(f, "{refused} refused, {abandoned} abandoned, {open_at_end} open")?;
-        let super::CommandCounts { offered, acknowledged, rejected, unanswered, lost } =
+        let super::CommandCounts { offered, acknowledged, rejected, unanswered, lost, unchecked } =
             self.commands;
         write!(f, "commands   {offered} offered, {acknowledged} acknowledged, ")?;
-        writeln!(f, "{rejected} rejected, {unanswered} unanswered, {lost} lost")?;
+        writeln!(
+            f,
+            "{rejected} rejected, {unanswered} unanswered, {lost} lost, {unchecked} unchecked"
+        )?;
         writeln!(f, "leaders    {} changes", self.flow.leader_changes)?;
         for (agency, ticks) in &self.throttled {
             writeln!(f, "throttled  agency {agency}, in {ticks} ticks of its regions")?;

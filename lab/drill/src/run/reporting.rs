@@ -58,6 +58,7 @@ pub(super) fn report(
         stampede_bystander_tick_lag_ms: measure.stampede_bystander_tick_lag_ms(stage),
         commands: CommandCounts {
             lost: findings.commands.sent.lost,
+            unchecked: findings.commands.sent.unchecked,
             ..commands.counts(&ledger.sieges)
         },
         command_ms: commands.latency(&ledger.sieges, &ledger.schedule),
