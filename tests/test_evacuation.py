@@ -47,7 +47,9 @@ def drill(folder, *arguments):
 
     report = json.loads((folder / "drill.json").read_text())
     assert all(lie["acts"] > 0 for lie in report["faults"][1:])
-    recorded = subprocess.check_output([BATON, "audit", folder / "recording", "--json"])
+    recorded = subprocess.check_output(
+        [BATON, "audit", folder / "recording", "--its-own-world", "--json"]
+    )
     for audit in (report["audit"], json.loads(recorded)):
         assert audit["ok"] and audit["ticks_checked"] >= outcome.roll["ticks"]
         assert audit["reused_ids"] == {}, "a command was replayed"

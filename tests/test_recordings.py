@@ -19,6 +19,10 @@ def baton(*arguments: object) -> dict:
     return json.loads(done.stdout)
 
 
+def read(*arguments: object) -> dict:
+    return baton(*arguments, "--its-own-world")
+
+
 @dataclass
 class Trip:
     recording: Path
@@ -46,21 +50,21 @@ def trip(world, tmp_path_factory) -> Trip:
 
 
 def test_a_riders_chain_is_proven_by_the_handoff_of_its_bus(trip):
-    findings = baton("audit", trip.recording)
+    findings = read("audit", trip.recording)
     assert (findings["entities"], findings["handoffs"]["done"]) == (4, 1)
-    _, crossing = baton("custody", trip.bus, trip.recording)["owners"]
+    _, crossing = read("custody", trip.bus, trip.recording)["owners"]
     assert (crossing["from"], crossing["region"], crossing["aboard"]) == (0, 1, None)
     assert crossing["release"]["tick"] < crossing["accept"]["tick"] == crossing["since"]
     assert all(len(crossing[side]["signers"]) >= 3 for side in ["release", "accept"])
     for rider in trip.riders:
-        born, carried = baton("custody", rider, trip.recording)["owners"]
+        born, carried = read("custody", rider, trip.recording)["owners"]
         assert (born["by"], born["region"]) == ("spawn", 0)
         assert carried == {**crossing, "aboard": trip.bus}
 
 
 def test_duckdb_finds_one_owner_at_every_tick_and_the_riders_with_the_bus(trip, tmp_path):
     file = tmp_path / "trip.parquet"
-    exported = baton("export", trip.recording, file, "--to", trip.last_tick)
+    exported = read("export", trip.recording, file, "--to", trip.last_tick)
     database = duckdb.connect()
     database.read_parquet(str(file)).create_view("trip")
 
@@ -69,7 +73,7 @@ def test_duckdb_finds_one_owner_at_every_tick_and_the_riders_with_the_bus(trip, 
 
     assert rows("select count(*) from trip") == [(exported["rows"],)]
     for entity in [trip.bus, *trip.riders]:
-        born, crossed = (o["since"] for o in baton("custody", entity, trip.recording)["owners"])
+        born, crossed = (o["since"] for o in read("custody", entity, trip.recording)["owners"])
         owners = [(tick, int(tick >= crossed)) for tick in range(born, trip.last_tick + 1)]
         assert rows("select tick, region from trip where entity = ? order by 1", entity) == owners
 
@@ -101,7 +105,7 @@ def test_duckdb_reads_an_export_of_many_row_groups(make_world, tmp_path):
     world = make_world("--population", 10_000)
     baton("record", tmp_path / "kept", "--world", world.folder, "--until", 30)
     file = tmp_path / "town.parquet"
-    baton("export", tmp_path / "kept", file, "--to", 30)
+    read("export", tmp_path / "kept", file, "--to", 30)
     census = f"select tick, count(*), count(distinct entity) from '{file}' group by 1 order by 1"
     assert duckdb.sql(census).fetchall() == [(tick, 10_000, 10_000) for tick in range(31)]
     groups = f"select num_row_groups > 1 from parquet_file_metadata('{file}')"
@@ -116,7 +120,7 @@ def test_gdal_opens_the_geojson_and_finds_the_bus_on_the_earth(trip, tmp_path):
         return done.stdout
 
     file = tmp_path / "trip.geojson"
-    exported = baton("export", trip.recording, file, "--to", trip.last_tick)
+    exported = read("export", trip.recording, file, "--to", trip.last_tick)
     summary = ogrinfo("-so")
     for line in [f"Feature Count: {exported['rows']}", "Geometry: Point", "time: DateTime"]:
         assert line in summary

@@ -147,6 +147,8 @@ class World:
         if ours != theirs:
             self.baton.record.complain(52, "two agencies with the same loads have different worlds")
         (self.folder / "first").mkdir()
+        # A link to nowhere keeps its clients from saving amendments, so each must learn them anew.
+        (self.folder / "first/amendments").symlink_to("nowhere/at/all")
         shutil.copy(self.folder / "operator/world.toml", self.folder / "first")
 
     def _make_servers(self):

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::Spans;
+use crate::{Attestation, Spans};
 
 /// Whether the entries hold every command that was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -75,6 +75,8 @@ pub enum Entry {
     /// How far each region has got, so that a recorder can go on without reading all that came
     /// before. No check rests on it.
     Bookmark(Spans),
+    /// It follows the entries that it names.
+    Attestation(Attestation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

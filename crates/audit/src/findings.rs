@@ -10,7 +10,7 @@ use crate::{Breach, Coverage};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Findings {
-    /// Whether every promise held. Checking nothing is itself a violation.
+    /// Whether all that the entries can show has held. Checking nothing is itself a violation.
     pub ok: bool,
     /// The earliest few of each kind, in order of tick.
     pub violations: Vec<Violation>,
@@ -46,6 +46,12 @@ pub struct Findings {
 }
 
 impl Findings {
+    /// Whether a promise is shown to have broken. If not, and yet it is not `ok`, something could not
+    /// be checked.
+    pub fn shows_a_breach(&self) -> bool {
+        self.violations.iter().any(|violation| violation.kind != Breach::Uncheckable)
+    }
+
     pub fn has(&self, kind: Breach) -> bool {
         self.violations.iter().any(|violation| violation.kind == kind)
     }

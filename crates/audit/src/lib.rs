@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod attestation;
 mod auditor;
 mod branch;
 mod breach;
@@ -42,6 +43,7 @@ mod timeline;
 mod vouched;
 mod watchers;
 
+pub use attestation::Attestation;
 pub use auditor::{Auditor, Owned};
 pub use branch::Branch;
 pub use breach::Breach;
@@ -51,7 +53,7 @@ pub use findings::*;
 pub use recording::*;
 pub use schedules::{Schedules, recorded_schedule};
 pub use timeline::*;
-pub use vouched::{Unvouched, vouched_blocks};
+pub use vouched::{Source, Unvouched, vouched_blocks};
 
 fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
     use rayon::prelude::*;

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use baton_protocol::*;
 
 use crate::{
-    Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError, Unvouched,
+    Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError, Source, Unvouched,
     vouched::{Lineages, Vouched},
 };
 
@@ -37,9 +37,12 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn open(world: Arc<World>, dir: &Path) -> Result<Self, TimelineError> {
-        let vouched = Vouched::of(&world, dir)?;
-        Self::within(&vouched, world, dir)
+    pub fn open<'a>(
+        world: Arc<World>,
+        source: impl Into<Source<'a>>,
+    ) -> Result<Self, TimelineError> {
+        let source = source.into();
+        Self::within(&Vouched::of(&world, source)?, world, source.dir)
     }
 
     pub(crate) fn within(

@@ -1,9 +1,14 @@
 //! A recording, and the world against which it is read.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use baton_protocol::World;
-use baton_setup::{FileError, WorldFolder};
+use anyhow::{Context, Result};
+use baton_audit::Source;
+use baton_protocol::{AgencyId, Party, World};
+use baton_setup::WorldFolder;
 
 use crate::world_path::open_world;
 
@@ -27,22 +32,42 @@ pub fn cut_short_note(unread_bytes: u64) -> String {
 pub struct RecordingPath {
     /// The recording
     pub folder: PathBuf,
-    // With our own world and its amendments, retired keys cannot forge a recording. That gain was
-    // not measured. It is off so that a recording can be read by itself, even one that ends before
-    // later amendments. Give it whenever the recording is someone else's. See
-    // journal/bugs/M36-reader-without-amendments.md.
-    /// Your own copy of the world file [default: the one in the recording, and not $BATON_WORLD]
-    #[arg(long, short, value_name = "PATH")]
-    world: Option<PathBuf>,
+    /// Your own copy of the world file, or the folder that holds it
+    #[arg(long, short, env = "BATON_WORLD", default_value = ".", value_name = "PATH")]
+    world: PathBuf,
+    // With this a recording can be read by itself, even one of format 8 that ends before later
+    // amendments. It is off because whoever hands over a recording can put any world in it. Turn it on
+    // for one that you made yourself. See journal/bugs/M162-another-worlds-recording.md.
+    /// Believe the world file that is in the recording, in place of --world
+    #[arg(long)]
+    its_own_world: bool,
+}
+
+/// A recording, with the reader's world and the folder that its file is in.
+pub struct OpenRecording<'a> {
+    pub world: Arc<World>,
+    pub home: WorldFolder,
+    dir: &'a Path,
+    /// The agencies whose keys are in that folder.
+    ours: Vec<AgencyId>,
 }
 
 impl RecordingPath {
-    pub fn world(&self) -> Result<Arc<World>, FileError> {
-        Ok(self.open_world()?.0)
+    pub fn open(&self) -> Result<OpenRecording<'_>> {
+        let advice = "name your own copy of the recording's world with --world, or give \
+                      --its-own-world if you trust whoever made the recording";
+        let (world, home) = match self.its_own_world {
+            true => open_world(&self.folder)?,
+            false => open_world(&self.world).context(advice)?,
+        };
+        let mut ours = home.own_agencies(&world);
+        ours.retain(|agency| home.read_key(&world, Party::Agency(*agency)).is_ok());
+        Ok(OpenRecording { world, home, dir: &self.folder, ours })
     }
+}
 
-    /// The world, and the folder that its file is in.
-    pub fn open_world(&self) -> Result<(Arc<World>, WorldFolder), FileError> {
-        open_world(self.world.as_ref().unwrap_or(&self.folder))
+impl OpenRecording<'_> {
+    pub fn source(&self) -> Source<'_> {
+        Source { dir: self.dir, believed: &self.ours }
     }
 }

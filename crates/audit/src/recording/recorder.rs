@@ -1,8 +1,10 @@
 //! Writing a recording, and going on with one.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{DirBuilder, File, Permissions, TryLockError},
     io::{self, BufWriter, Read, Seek, SeekFrom, Write},
+    mem,
     os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
@@ -13,7 +15,7 @@ use super::{
     ENTRIES_FILE, Recording, RecordingError, RecordingProblem, Spans, at, extend_spans,
     frames::{BUFFER_BYTES, Preamble, write_frame},
 };
-use crate::{Coverage, Entry};
+use crate::{Attestation, Coverage, Entry};
 
 /// A bookmark follows this many bytes of entries. That is as much as a recorder reads before it goes
 /// on, however long the recording is, and meanwhile the servers drop the ticks that it lacks.
@@ -30,6 +32,9 @@ pub struct Recorder {
     spans: Spans,
     /// The edition that the last amendment in it makes.
     edition: EditionId,
+    /// The headers that have yet to be signed: each region's last, and the proofs of checkpoints.
+    unsigned_tips: BTreeMap<RegionId, Hash>,
+    unsigned_proofs: BTreeSet<Hash>,
 }
 
 impl Recorder {
@@ -104,6 +109,8 @@ impl Recorder {
             preamble,
             spans,
             edition: EditionId::FIRST,
+            unsigned_tips: BTreeMap::new(),
+            unsigned_proofs: BTreeSet::new(),
         };
         recorder.sync_file()?;
         Ok(recorder)
@@ -115,7 +122,29 @@ impl Recorder {
             self.write(&Entry::Bookmark(self.spans.clone()))?;
         }
         extend_spans(&mut self.spans, self.genesis, entry);
+        match entry {
+            Entry::Block(block) => {
+                self.unsigned_tips.insert(block.header().region, block.header().hash());
+            }
+            Entry::Checkpoint { proof, .. } => _ = self.unsigned_proofs.insert(proof.header.hash()),
+            _ => {}
+        }
         self.write(entry)
+    }
+
+    /// Signs what has been appended since the last time. A client must have verified all of it.
+    pub fn sign(&mut self, agency: AgencyId, key: &SecretKey) -> Result<(), RecordingError> {
+        let mut headers = mem::take(&mut self.unsigned_proofs);
+        headers.extend(mem::take(&mut self.unsigned_tips).into_values());
+        if headers.is_empty() {
+            return Ok(());
+        }
+        self.append(&Entry::Attestation(Attestation::sign(
+            self.preamble.world,
+            agency,
+            key,
+            headers,
+        )))
     }
 
     fn write(&mut self, entry: &Entry) -> Result<(), RecordingError> {

@@ -182,8 +182,33 @@ fn the_vouched_blocks_are_those_of_the_recordings_own_chain_as_far_as_it_is_beli
     let decoy = retiring(END, 1).block(WEST, 20);
     let entries = [&[Entry::Block(decoy)], &story.entries()[..]].concat();
     let dir = story.record(&entries);
-    let blocks = vouched_blocks(&story.fixture.world, dir.path()).unwrap();
+    let blocks = vouched_blocks(&story.fixture.world, dir.path().into()).unwrap();
     let mut due = story.blocks(WEST);
     due.pop();
     assert_eq!(Vec::from_iter(blocks.filter(|it| it.header().region == WEST)), due);
+}
+
+#[test]
+fn an_outlived_roster_is_believed_as_far_as_the_readers_own_recorder_has_signed() {
+    let (story, us) = (retiring(20, 2), AgencyId(1));
+    let world = &story.fixture.world;
+    // It is signed in this agency's name, with that one's key, as far as this tick.
+    let read = |(name, key): (u16, usize), tick| {
+        let mut entries = story.entries();
+        let headers = world.region_ids().map(|region| story.block(region, tick).header().hash());
+        let key = &story.fixture.agency_keys[key];
+        let signed = Attestation::sign(world.id(), AgencyId(name), key, headers.collect());
+        let is_later =
+            |it: &mut Entry| matches!(it, Entry::Block(it) if it.header().last_tick.0 > tick);
+        let later = Vec::from_iter(entries.extract_if(.., is_later));
+        entries.extend([Entry::Attestation(signed)].into_iter().chain(later));
+        let folder = story.record(&entries);
+        let source = Source { dir: folder.path(), believed: &[us] };
+        let until = custody(world.detached(), source, FIRST).ok().map(|found| found.until.0);
+        (until, audit_recording(world.detached(), source).unwrap().ok)
+    };
+    assert_eq!(read((1, 1), END), (Some(END), true));
+    assert_eq!(read((1, 1), END - BLOCK_TICKS), (Some(END - BLOCK_TICKS), false));
+    assert_eq!(read((2, 2), END), (None, false));
+    assert_eq!(read((1, 2), END), (None, false));
 }

@@ -2,8 +2,9 @@
 
 use std::{fmt, process::ExitCode};
 
-use anyhow::Result;
-use baton_audit::{CommandCounts, Findings, HandoffCounts, audit_recording};
+use anyhow::{Result, ensure};
+use baton_audit::{Breach, CommandCounts, Coverage, Findings, HandoffCounts, audit_recording};
+use baton_console::OutcomeUnknown;
 use baton_protocol::Hash;
 use serde::Serialize;
 
@@ -12,14 +13,15 @@ use crate::{
     recording_path::{RecordingPath, cut_short_note},
 };
 
-/// Check a recording against every promise, trusting only the world file
+/// Check a recording against the promises, trusting only your own world file
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  baton-lab run scenarios/small.toml --record kept && baton audit kept
+  baton-lab run scenarios/small.toml --record kept && baton audit kept --its-own-world
   baton record kept --world town --until 2400 && baton audit kept --world town
 
-Exits with 0 if every promise held, 1 if one broke, and 2 if the recording cannot be read.")]
+Exits with 0 if all that it checked has held, 1 if a promise broke, 2 if the recording cannot be
+read or is of another world, and 3 if no breach is shown but something could not be checked.")]
 pub struct Audit {
     #[command(flatten)]
     recording: RecordingPath,
@@ -36,12 +38,12 @@ struct Audited {
 
 impl Audit {
     pub fn run(self) -> Result<ExitCode> {
-        let world = self.recording.world()?;
-        let audited = Audited {
-            world: world.id(),
-            findings: audit_recording(world, &self.recording.folder)?,
-        };
+        let recording = self.recording.open()?;
+        let findings = audit_recording(recording.world.clone(), recording.source())?;
+        let audited = Audited { world: recording.world.id(), findings };
         self.output.show(&audited)?;
+        let is_open = !audited.findings.ok && !audited.findings.shows_a_breach();
+        ensure!(!is_open, OutcomeUnknown("the recording cannot be checked in full".into()));
         Ok(exit_code(audited.findings.ok))
     }
 }
@@ -51,7 +53,6 @@ impl fmt::Display for Audited {
         let Self { world, findings } = self;
         let Findings { start_tick, ticks_checked, entities, checkpoints, snapshots, .. } = findings;
         let HandoffCounts { done, refused, abandoned, open_at_end, .. } = findings.handoffs;
-        let CommandCounts { acknowledged, rejected, unanswered, lost, .. } = findings.commands.sent;
         writeln!(f, "world\t{world}")?;
         writeln!(f, "checked\t{ticks_checked} ticks after tick {start_tick}, {entities} entities")?;
         writeln!(f, "\t{} checkpoints, {} snapshots", checkpoints.checked, snapshots.checked)?;
@@ -59,8 +60,7 @@ impl fmt::Display for Audited {
             f,
             "handoffs\t{done} done, {refused} refused, {abandoned} abandoned, {open_at_end} open"
         )?;
-        write!(f, "commands\t{acknowledged} acknowledged, {rejected} rejected, ")?;
-        writeln!(f, "{unanswered} unanswered, {lost} lost")?;
+        self.write_commands(f)?;
         for (agency, count) in &findings.reused_ids {
             write!(f, "reused ids\t{count} of agency {agency}: unless it signed different ")?;
             writeln!(f, "commands under one id, its commands were replayed")?;
@@ -71,13 +71,52 @@ impl fmt::Display for Audited {
                 listed(culprits.map(|(server, agency)| format!("server {server} ({agency})")));
             writeln!(f, "evidence\t{} in region {}: {culprits}", proof.offence, proof.region)?;
         }
-        findings.violations.iter().try_for_each(|violation| writeln!(f, "BROKEN\t{violation}"))?;
+        for violation in &findings.violations {
+            match violation.kind {
+                Breach::Uncheckable => writeln!(f, "UNCHECKED\t{}", violation.message)?,
+                _ => writeln!(f, "BROKEN\t{violation}")?,
+            }
+        }
         if findings.cut_short {
             write!(f, "\n{}", cut_short_note(findings.unread_bytes))?;
         }
-        if findings.ok {
-            return writeln!(f, "\nEvery promise held.");
+        self.write_verdict(f)
+    }
+}
+
+impl Audited {
+    fn write_commands(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Findings { commands, coverage, .. } = &self.findings;
+        let CommandCounts { acknowledged, rejected, unanswered, lost, unchecked, .. } =
+            commands.sent;
+        write!(f, "commands\t{} applied", commands.applied)?;
+        if *coverage == Coverage::Complete || commands.sent.offered > 0 {
+            write!(f, "; {acknowledged} acknowledged, {rejected} rejected, ")?;
+            write!(f, "{unanswered} unanswered, {lost} lost, {unchecked} unchecked")?;
         }
-        writeln!(f, "\nPromises were broken: {} violations.", findings.violation_count)
+        writeln!(f)
+    }
+
+    fn write_verdict(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Findings { ok, start_tick, ticks_checked, coverage, violation_count, .. } =
+            &self.findings;
+        if self.findings.shows_a_breach() {
+            return writeln!(f, "\nPromises were broken: {violation_count} violations.");
+        } else if !ok {
+            return writeln!(
+                f,
+                "\nNo promise is shown to have broken, but not all could be checked."
+            );
+        }
+        let ticks = format!("from tick {start_tick} to {}", start_tick.plus(*ticks_checked));
+        writeln!(f, "\nThe promises about entities, handoffs and blocks held {ticks}.")?;
+        match coverage {
+            Coverage::Complete => writeln!(f, "So did those about commands."),
+            Coverage::Passive => writeln!(
+                f,
+                "Not checked: that each command which took effect was sent, and that none which was \
+                 acknowledged is lost. A recorder does not see commands being sent."
+            ),
+        }
     }
 }

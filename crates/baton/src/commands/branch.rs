@@ -9,14 +9,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_audit::{Recording, Timeline};
+use baton_audit::{Recording, Timeline, learn_amendments};
 use baton_protocol::*;
 use baton_setup::{Card, WorldFolder, make_private_folder};
 use serde::Serialize;
 
 use crate::{
-    as_signed::check_is_as_we_signed, injects, loads::with_genesis, output::Output, parse::When,
-    recording_path::RecordingPath, view::WorldView, world_path::new_folder,
+    as_signed::check_is_as_we_signed,
+    injects,
+    loads::with_genesis,
+    output::{Output, remark},
+    parse::When,
+    recording_path::RecordingPath,
+    view::WorldView,
+    world_path::new_folder,
 };
 
 /// From a recording, make a new world that goes on from one of its ticks
@@ -64,7 +70,8 @@ struct Branched {
 impl Branch {
     pub fn run(self) -> Result<ExitCode> {
         let folder = new_folder(&self.out)?;
-        let (parent, parent_folder) = self.recording.open_world()?;
+        let recording = self.recording.open()?;
+        let (parent, parent_folder) = (recording.world.clone(), recording.home.clone());
         // The branch would be linked to them, and `baton check` would take their marks for ours.
         let sent_keys = WorldFolder::new(&self.recording.folder).keys_folder();
         ensure!(
@@ -72,7 +79,7 @@ impl Branch {
             "{} came with the recording, which has no keys of its own: name ours with --world",
             sent_keys.display()
         );
-        let timeline = Timeline::open(parent.clone(), &self.recording.folder)?;
+        let timeline = Timeline::open(parent.clone(), recording.source())?;
         let tick = match self.at {
             Some(when) => when.tick_in(&parent)?,
             None => self.last_tick(&parent)?.min(timeline.believed_until()),
@@ -80,10 +87,15 @@ impl Branch {
         let baton_audit::Branch { edition, genesis } = timeline.branch_at(tick)?;
         let entities = count_once(&genesis)?;
 
-        // Not the newest that we know, which depends on what our folder and our recording hold.
-        let members = parent.edition_named(edition);
-        let lacking = || format!("amendment {edition} is neither recorded nor beside --world");
-        let members = members.with_context(lacking)?;
+        learn_amendments(&parent, &self.recording.folder)?;
+        let members = unretired_members(&parent, edition)?;
+        if members.id() > edition {
+            remark(format!(
+                "A server of tick {tick} has been retired since, so the branch has the members of \
+                 amendment {}. An agency that does not know of it gets another id.",
+                members.id()
+            ));
+        }
         let retired = members.server_ids().filter(|it| members.is_retired(*it)).collect();
         let mut charter = parent.charter_with(members);
         for (region, heir) in members.heirs_to_seatless_stewards() {
@@ -115,7 +127,7 @@ impl Branch {
                  the parent was made, make the branch anew with --keys-lost"
             ),
         }
-        injects::inherit((&parent, &parent_folder), (&world, &folder), &self.recording.folder)?;
+        injects::inherit((&parent, &parent_folder), (&world, &folder), recording.source())?;
         // It goes last, so that a branch that was cut short cannot be taken for a whole one.
         folder.write_world(&world)?;
         self.output.show(&Branched { world: WorldView::new(&world), entities })?;
@@ -127,6 +139,15 @@ impl Branch {
         let last = world.region_ids().map(|region| Some(spans.get(&region)?[1])).min();
         last.flatten().context("the recording has no tick of some region")
     }
+}
+
+/// The first edition from `then` on that has no server which is known to be retired, since its key may
+/// have leaked. It is not simply the newest, so that the branch's id depends on as little as can be.
+fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
+    let later = (then.0..=u16::MAX).map_while(|id| parent.edition_named(EditionId(id)));
+    let mut sound =
+        later.filter(|it| it.active_servers().all(|it| !parent.edition().is_retired(it)));
+    sound.next().with_context(|| format!("amendment {then} is neither recorded nor beside --world"))
 }
 
 /// Returns whether the card gives new keys to an agency that has enrolled here. Anyone may have

@@ -24,8 +24,8 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  baton export kept tracks.parquet --every 20
-  baton export kept moment.geojson --from 1200 --to 1200 --kind vehicle
+  baton export kept tracks.parquet --world town --every 20
+  baton export kept moment.geojson --world town --from 1200 --to 1200 --kind vehicle
 
 There is one row, or feature, for each entity at each tick; docs/recordings.md has the columns.
 Only certified ticks are written. Whether they keep the promises is for `baton audit` to say.")]
@@ -63,8 +63,9 @@ struct Exported {
 impl Export {
     pub fn run(self) -> Result<ExitCode> {
         ensure!(self.to.is_none() || self.from <= self.to, "--to must not be before --from");
-        let (world, name) = (self.recording.world()?, self.file.display());
-        let timeline = Timeline::open(world.clone(), &self.recording.folder)?;
+        let recording = self.recording.open()?;
+        let (world, name) = (recording.world.clone(), self.file.display());
+        let timeline = Timeline::open(world.clone(), recording.source())?;
         let open: fn(&World, File) -> Result<Box<dyn Sink>> =
             match self.file.extension().and_then(|extension| extension.to_str()) {
                 Some("parquet") => parquet::open,

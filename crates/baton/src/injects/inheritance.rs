@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use baton_audit::recorded_schedule;
+use baton_audit::{Source, recorded_schedule};
 use baton_client::Issued;
 use baton_protocol::*;
 use baton_setup::{WorldFolder, wall_time};
@@ -21,13 +21,13 @@ use super::{
 pub fn inherit(
     (parent, old): (&Arc<World>, &WorldFolder),
     (branch, new): (&World, &WorldFolder),
-    recording: &Path,
+    recording: Source,
 ) -> Result<()> {
     let first = branch.first_tick();
     for (Agency { name, .. }, agency) in branch.edition().agencies().iter().zip(0..) {
         let folders = [old, new].map(|folder| folder.injects_folder(name));
         let mut history = History::read(parent, &folders[0])?;
-        inherit_cues(&history, &folders, (parent, recording), first)?;
+        inherit_cues(&history, &folders, (parent, recording.dir), first)?;
         let Some(client) = history.client else { continue };
         settle(&mut history, (AgencyId(agency), client), (parent, recording), first)?;
         let History { sent, mut fates, syntax, .. } = history;
@@ -83,7 +83,7 @@ fn inherit_cues(
 fn settle(
     History { sent, permits, fates, .. }: &mut History,
     (agency, client): (AgencyId, ClientId),
-    (world, recording): (&Arc<World>, &Path),
+    (world, recording): (&Arc<World>, Source),
     until: Tick,
 ) -> Result<()> {
     let (mut rows, mut inquiries) = (Vec::new(), Vec::new());
@@ -100,7 +100,7 @@ fn settle(
         return Ok(());
     }
     consult(world, recording, &mut inquiries)?;
-    let schedules = recorded_schedule(world, recording)?;
+    let schedules = recorded_schedule(world, recording.dir)?;
     for (row, inquiry) in rows.into_iter().zip(inquiries) {
         let fate = match inquiry.showing() {
             Showing::Answered((tick, Ok(entity))) => {

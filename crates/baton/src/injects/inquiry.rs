@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path, slice, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use baton_audit::vouched_blocks;
+use baton_audit::{Source, vouched_blocks};
 use baton_client::{Client, Error, Issued};
 use baton_protocol::*;
 
@@ -74,7 +74,7 @@ impl Inquiry {
 }
 
 /// Reads a recording once for all of them, and no further than they need.
-pub fn consult(world: &Arc<World>, recording: &Path, inquiries: &mut [Inquiry]) -> Result<()> {
+pub fn consult(world: &Arc<World>, recording: Source, inquiries: &mut [Inquiry]) -> Result<()> {
     let mut verifier = Verifier::new(world.clone());
     for block in vouched_blocks(world, recording)? {
         if !inquiries.iter().any(|it| matches!(it.showing(), Showing::Gap)) {
@@ -102,7 +102,7 @@ pub fn find_answer(
     recording: Option<&Path>,
 ) -> Result<Option<Finding>> {
     if let Some(recording) = recording {
-        consult(client.world(), recording, slice::from_mut(&mut inquiry))?;
+        consult(client.world(), recording.into(), slice::from_mut(&mut inquiry))?;
     }
     if inquiry.found.is_some() {
         return Ok(inquiry.found);

@@ -29,7 +29,7 @@ fn a_malformed_world_file_names_its_line_and_key() {
     let shell = Shell::new();
     shell.ok("init w");
     shell.edit("w/world.toml", "tick_hz = 20", "tick_hz = 0");
-    for command in ["check w", "up w", "status -w w", "serve -w w --key none", "audit w"] {
+    for command in ["check w", "up w", "status -w w", "serve -w w --key none", "audit w -w w"] {
         shell.fails(command, "w/world.toml:7: tick_hz: must be from 1 to 1000");
     }
 }

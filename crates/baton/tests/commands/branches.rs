@@ -182,13 +182,13 @@ fn a_branch_during_a_split_has_every_entity_once_and_plays_on() {
     let ticks = born["certificate"]["tick"].as_u64().unwrap() - u64::from(split);
     await_recorded(&shell, "later", ticks);
     assert!(recorder.end("TERM").success());
-    let findings = shell.json("audit later");
+    let findings = shell.json("audit later --its-own-world");
     assert_eq!(
         (&findings["start_tick"], &findings["entities"]),
         (&json!(split), &json!(before.len() + 1))
     );
     let (rider, _) = riders.first_key_value().unwrap();
-    assert!(list(&shell.json(&format!("custody {rider} later"))["owners"]).len() > 1);
+    assert!(list(&shell.json(&format!("custody {rider} later -w {branch}"))["owners"]).len() > 1);
 }
 
 #[test]

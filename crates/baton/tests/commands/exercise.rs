@@ -106,7 +106,8 @@ fn send_trucks(sender: u32, client: &Client, shared: &Shared) {
 /// Waits until a recording that is being made has passed `tick` in every region.
 pub fn await_recorded(shell: &Shell, folder: &str, tick: u64) {
     eventually(|| {
-        let findings: Value = shell.run(&format!("audit {folder} --json")).out.parse().ok()?;
+        let findings: Value =
+            shell.run(&format!("audit {folder} --its-own-world --json")).out.parse().ok()?;
         (findings["ticks_checked"].as_u64()? > tick).then_some(())
     });
 }

@@ -147,3 +147,23 @@ fn a_recorder_that_dies_at_its_first_write_can_be_run_again() {
     shell.ok("record kept --until 5");
     shell.ok("audit kept");
 }
+
+#[test]
+fn a_recording_is_read_against_the_readers_own_world_and_the_audit_says_what_it_checked() {
+    let mut shell = with_world("--grid 1x1 --population 10");
+    let _up = shell.up(".");
+    shell.ok("record kept --until 5");
+    let verdict = shell.ok("audit kept");
+    assert!(
+        verdict.contains("blocks held from tick 0 to") && verdict.contains("Not checked: that")
+    );
+    assert!(!verdict.contains("Every promise") && !verdict.contains("0 lost"), "{verdict}");
+
+    let lines = ["audit kept", "custody 0 kept", "export kept a.parquet", "branch kept again"];
+    fs::remove_file(shell.path("world.toml")).unwrap();
+    lines.iter().for_each(|line| shell.fails(line, "or give --its-own-world"));
+    shell.ok("init ours --grid 1x1 --population 10");
+    shell.variables.push(("BATON_WORLD", "ours".into()));
+    lines.iter().for_each(|line| shell.fails(line, "recorded in another world"));
+    lines.iter().for_each(|line| _ = shell.ok(&format!("{line} --its-own-world")));
+}

@@ -48,7 +48,7 @@ fn guests_are_served_and_audited_until_they_say_that_they_are_done() {
 
     let report: Value = fs::read_to_string(shell.path("report.json")).unwrap().parse().unwrap();
     assert!(report["faults"][0]["acts"].as_u64() > Some(0));
-    for audit in [&report["audit"], &shell.json("audit kept")] {
+    for audit in [&report["audit"], &shell.json("audit kept --its-own-world")] {
         assert_eq!((&audit["ok"], &audit["entities"]), (&json!(true), &json!(100 + trucks)));
         assert_eq!(audit["reused_ids"], json!({}), "a command was replayed");
         assert!(audit["handoffs"]["done"].as_u64() >= Some(trucks));

@@ -37,7 +37,10 @@ fn unequal_regions_carry_every_motion_and_the_recording_can_be_audited_again() {
     assert!(report.figure("audit.checkpoints.checked") > 0.0);
     assert!(report.figure("audit.snapshots.checked") > 0.0);
 
-    let audit = Command::new(programs::baton()).arg("audit").arg(drill.path("kept")).output();
+    let audit = Command::new(programs::baton())
+        .args(["audit", "--its-own-world"])
+        .arg(drill.path("kept"))
+        .output();
     assert_eq!(audit.unwrap().status.code(), Some(0));
 }
 

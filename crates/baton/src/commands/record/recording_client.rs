@@ -12,7 +12,7 @@ use baton_client::{Error, News, Options, Session, Ticket, VerifiedBlock, Verifie
 use baton_protocol::*;
 use baton_transport::{Endpoint, now};
 
-use crate::output::listed;
+use crate::{connection::agency_with, output::listed};
 
 const GLANCE: Duration = Duration::from_millis(50);
 /// The most that a crash can take from the recording.
@@ -40,6 +40,7 @@ pub struct RecordingClient {
     session: Session,
     endpoint: Endpoint,
     recorder: Recorder,
+    signer: (AgencyId, SecretKey),
     /// What the servers know the recording by.
     id: u64,
     tracks: Vec<Track>,
@@ -76,6 +77,7 @@ impl RecordingClient {
             session: Session::new(world.clone(), &[], Options::new(ClientId(rand::random())))?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
             recorder,
+            signer: (agency_with(&world, key)?, key.clone()),
             id,
             tracks: world.region_ids().map(track).collect(),
             requests: BTreeMap::new(),
@@ -126,8 +128,9 @@ impl RecordingClient {
         Ok(())
     }
 
-    /// Saves what has been written, and tells the servers how far that goes.
+    /// Signs and saves what has been written, and tells the servers how far that goes.
     fn sync(&mut self) -> Result<()> {
+        self.recorder.sign(self.signer.0, &self.signer.1)?;
         self.recorder.sync()?;
         let tracks = self.session.world().region_ids().zip(&self.tracks);
         let ticks = tracks.filter_map(|(region, track)| Some((region, track.ticks?[1])));
@@ -155,7 +158,8 @@ impl RecordingClient {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<()> {
+    pub fn finish(mut self) -> Result<()> {
+        self.recorder.sign(self.signer.0, &self.signer.1)?;
         self.recorder.finish()?;
         self.failure.map_or(Ok(()), Err).context("a recording has no gaps, so this one ends here")
     }
