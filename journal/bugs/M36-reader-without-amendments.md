@@ -1,6 +1,6 @@
 # M36. Retired keys mislead a reader that knows of no amendment
 
-**State:** fixed in part
+**State:** narrowed. The rest is [a limit](../../docs/limits.md#retired-keys).
 
 **Found by.** Not recorded.
 
@@ -12,6 +12,9 @@
 It waits half a second for that, and again after each amendment. False offers cannot keep it from asking the honest server.
 A command is sent meanwhile, unless its tick is five minutes beyond what the world is known to have reached, and is neither answered nor refused. Three tests demand a first answer within 150 ms though one server is silent, so a client with a command gives up on a server that has taken its link
 and says nothing for 120 ms, or for as long as the link took. One that is far away takes long over its link, and is waited for.
+
+Every client now saves the amendments that it learns, where only `baton amend` did, so a folder is misled only about changes that none of its clients has seen. Recorders sign their files ([M162](M162-another-worlds-recording.md)),
+so nobody need set their amendments aside to read their own.
 
 **Tried and given up.** Keys that destroy themselves were only thought through. A leaver that is dead when it is replaced (promise 48) destroys nothing, and a branch needs the keys of its tick's members (58).
 If every replica erased its key at each adoption, too few would be left for a quorum. That needs keys that evolve, and stops only a thief who comes afterwards, not an agency that has kept a copy or a backup.
@@ -26,7 +29,8 @@ So only knowledge from outside helps: the folder `amendments`, or one honest ser
 
 **Tests.** `retired_keys_that_answer_first_cannot_mislead_a_new_reader_that_reaches_one_honest_server`, `retired_keys_that_answer_first_cannot_answer_or_refuse_a_new_clients_command`, `retired_keys_that_answer_first_cannot_postdate_a_new_clients_command`, `a_new_reader_waits_only_briefly_for_a_server_that_says_nothing`.
 
-Expected to fail: `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment`.
+`status_reaches_servers_that_have_moved_though_its_folder_lacks_the_amendments` demands the saving. `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment` was expected to fail,
+and is deleted: it demanded what the proof above rules out.
 
 **Attacked.** The wait did not cover the time ([R41](R41-retired-keys-tell-the-time.md)), and held answers without limit ([R42](R42-held-answers-fill-memory.md)).
 The proof stands for a reader that hears no honest server: keys that evolve, leases and longer waits all fail on world A. A command used to end the wait, though an honest server was 80 ms away.

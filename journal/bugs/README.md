@@ -305,7 +305,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M33](M33-signing-for-a-strangers-key.md): An agency signed for a server in its name whose key another had
 - [M34](M34-slow-resume.md): A long recording could not be resumed in time
 - [M35](M35-forged-head-remembered.md): A replica that was shown a forged head never voted again
-- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (**fixed in part**)
+- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (the rest is **a limit**)
 - [M37](M37-leaver-not-told.md): A leaver that led was not told that its newcomer was ready
 - [M40](M40-branch-from-forged-recording.md): A branch believed a recording that retired keys had forged
 - [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
@@ -341,6 +341,16 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs (**open**)
 - [M137](M137-two-outages-count-as-one.md): Two short outages with one block between them count as one (**open**)
 - [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
+- [M160](M160-a-recorder-that-was-down.md): A recorder that was down for some minutes lost history for good, and nothing warned
+- [M161](M161-cues-lost-or-reordered.md): A branch lost cues, and `cp -r` reordered them
+- [M162](M162-another-worlds-recording.md): The audit passed another world's recording, failed a true one, and claimed too much
+- [M163](M163-a-branch-seats-a-retired-key.md): A branch gave a retired key its seats back
+- [M164](M164-files-that-anyone-could-read.md): Other users of a machine could read recordings, exports, branches and journals
+- [M165](M165-unchecked-commands-called-lost.md): Commands that could not be checked were counted as lost
+- [M166](M166-a-steward-with-no-seats.md): An agency with no seats stayed a steward, and could close a town for good
+- [M167](M167-a-name-with-an-ipv6-address.md): A server whose name had an IPv6 address was unreachable, and a late address stopped it for good
+- [M168](M168-tools-that-misinform.md): Four tools said what was not so
+- [M169](M169-a-false-offer-holds-up-surveys.md): One liar made `baton amend submit` take 20 s
 - [M145](M145-up-leaves-out-a-leaver.md): `baton up` did not start a leaver that still had its vote
 - [M146](M146-status-reads-the-wrong-roster.md): `baton status` read a group by a roster that did not sit yet
 - [M147](M147-no-resume-with-a-leaver.md): A resume was refused though a quorum of the sitting roster had stopped

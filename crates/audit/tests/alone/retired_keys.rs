@@ -151,16 +151,6 @@ fn a_forged_checkpoint_cannot_hide_behind_a_false_genesis() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M36")]
-fn retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment() {
-    let story = retiring(20, 2);
-    let first = retiring(20, 0).fixture.world.clone();
-    let found = custody(first, story.record(&story.entries()).path(), FIRST);
-    let is_believed = found.is_ok_and(|it| it.retired.is_some());
-    assert!(!is_believed, "known issue M36: it takes the first roster for the present one");
-}
-
-#[test]
 fn a_fork_that_retired_keys_could_have_forged_is_counted_as_lapsed_and_convicts_nobody() {
     let found = |replaced| {
         let story = retiring(20, replaced);
