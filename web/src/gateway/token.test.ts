@@ -1,5 +1,5 @@
-import { expect, test } from "vitest";
-import { splitFragment } from "./token";
+import { expect, test, vi } from "vitest";
+import { meetRun, splitFragment } from "./token";
 
 test("a link holds a token, a camera or both", () => {
   expect(splitFragment("#token=a+b/c=")).toEqual({ token: "a+b/c=", camera: "" });
@@ -7,4 +7,9 @@ test("a link holds a token, a camera or both", () => {
   expect(splitFragment("#pass=ab&15")).toEqual({ pass: "ab", camera: "15" });
   expect(splitFragment("#15/-33.5/150")).toBeNull();
   expect(splitFragment("#token=")).toBeNull();
+});
+
+test("a page keeps to the first run that it is told of", () => {
+  vi.stubGlobal("sessionStorage", { getItem: () => "a secret" });
+  expect(["ours", "an impostor's", "ours"].map(meetRun)).toEqual([true, false, true]);
 });

@@ -48,6 +48,7 @@ export function takeToken(given: string) {
 function keep(name: string, secret: string) {
   for (const old of [TOKEN, RUNS_SECRET]) sessionStorage.removeItem(old);
   sessionStorage.setItem(name, secret);
+  run = null;
 }
 
 /** What one request bears, and whether an answer to it is to be believed. */
@@ -72,10 +73,10 @@ export async function credentials(): Promise<Credentials> {
   };
 }
 
-/** Learns the name of the gateway's run. Returns whether to ask again. */
+/** Learns the name of the run. A secret has only one, so it keeps the first. Returns whether to ask again. */
 export function meetRun(name: string): boolean {
-  run = name;
-  return endsWithRun();
+  run ??= name;
+  return endsWithRun() && run === name;
 }
 
 const bearing = (secret: string) => ({ authorization: `Bearer ${secret}` });
