@@ -37,11 +37,12 @@ class Baton:
     def __init__(self, path, folder, record, isolated):
         self.path, self.folder, self.record, self.isolated = path, folder, record, isolated
         self.processes = []
+        self.variables: dict[str, str] = {}
         self.clocks = None  # unless the parties have clocks of their own
 
     def popen(self, words, party=None, program=None, **streams):
         """`program` is the start of the command line, if that is not just `baton`."""
-        env = {**os.environ, "XDG_STATE_HOME": str(self.folder / "state")}
+        env = {**os.environ, **self.variables, "XDG_STATE_HOME": str(self.folder / "state")}
         env |= self.clocks.variables(party) if self.clocks else {}
         group = party if self.isolated else None
         argv = [*(program or [self.path]), *map(str, words)]

@@ -97,6 +97,8 @@ class World:
         for name, value in limits.items():
             file.write_text(re.sub(rf"\b{name} = \d+", f"{name} = {value}", file.read_text()))
         self.keep_ticks = limits["keep_ticks"]
+        if limits is LIMITS[-1]:  # No run would fill the usual budget, and so drop a block.
+            self.baton.variables["BATON_HISTORY_MIB"] = "0"
 
     def _fire(self, rng):
         """One of the crowd, which is there to make checkpoints and logs large."""

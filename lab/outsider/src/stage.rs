@@ -200,6 +200,8 @@ impl Stage {
     fn on_the_world(&self, program: &Path, subcommand: &str) -> Command {
         let mut command = Command::new(program);
         command.arg(subcommand).arg("--world").arg(&self.folder);
+        // No run would fill the usual budget, and readers must meet ticks that are gone.
+        command.env("BATON_HISTORY_MIB", "0");
         command
     }
 
