@@ -70,9 +70,7 @@ impl Identity {
     /// The world, and the key of one of its agencies.
     pub fn credentials(&self) -> Result<(Arc<World>, SecretKey)> {
         let (world, folder) = self.world.open()?;
-        folder.keep_amendments(&world, |error| {
-            tracing::warn!(%error, "an amendment cannot be saved, so the next start will not know it");
-        });
+        keep_amendments(&folder, &world);
         let Some(path) = &self.key else {
             return self.key_in(&folder, &world).map(|key| (world, key));
         };
@@ -100,6 +98,13 @@ impl Identity {
         };
         Ok(folder.read_key(world, Party::Agency(agency))?)
     }
+}
+
+/// A folder that cannot be written to is no reason to stop.
+pub fn keep_amendments(folder: &WorldFolder, world: &World) {
+    folder.keep_amendments(world, |error| {
+        tracing::warn!(%error, "an amendment cannot be saved, so the next start will not know it");
+    });
 }
 
 pub fn agency_with(world: &World, key: &SecretKey) -> Result<AgencyId> {

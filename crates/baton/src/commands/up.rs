@@ -18,6 +18,7 @@ use baton_protocol::{AgencyId, Party, ServerId, World};
 use baton_setup::WorldFolder;
 
 use crate::{
+    connection::keep_amendments,
     output::{remark, say},
     own_server::HistoryBudget,
     stop,
@@ -57,6 +58,7 @@ impl Up {
         let mut servers = folder.own_servers(&world);
         servers.extend(own_leavers(&world, &folder));
         ensure!(!servers.is_empty(), "{} has no server's key", self.world.display());
+        keep_amendments(&folder, &world);
         let surveyor = Surveyor::new(&world, &folder);
         for server in surveyor.answering(&servers) {
             servers.retain(|own| *own != server);
