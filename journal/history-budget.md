@@ -17,6 +17,8 @@ Servers kept `keep_ticks`, two minutes, whatever room they had. A recorder that 
 A segment counts with its events, and with the checkpoints that its blocks go on from. Each region keeps its oldest checkpoint whose blocks all fit. So a running region needs nothing in a segment that
 has fallen out, and compaction copies only what halted regions need, as before. With a budget of 0 the store behaves exactly as it did.
 
+120 seeds of the simulator passed with a budget of 24 segments on every server, set by hand. It runs with none, so that its old seeds keep their course.
+
 The extra history is not backfilled. Replacing three disks of a group within its span loses it, as would three budgets of 0.
 
 ## What it costs
