@@ -68,8 +68,8 @@ pub enum Entry {
     /// This agency also commands through clients that record nothing, as a hostile one would.
     /// So a command of its own that nobody is known to have offered is no forgery.
     Unrecorded(AgencyId),
-    /// A schedule that a client found to be in force. The audit verifies it.
-    Schedule(Arc<SignedSchedule>),
+    /// What recordings of format 8 have in place of a `Clock`.
+    Schedule(Arc<format8::SignedSchedule>),
     /// Amendments come in order, each before any block of the edition that it makes.
     Amendment(Arc<Enacted>),
     /// How far each region has got, so that a recorder can go on without reading all that came
@@ -77,6 +77,8 @@ pub enum Entry {
     Bookmark(Spans),
     /// It follows the entries that it names.
     Attestation(Attestation),
+    /// An entry of the council that put a new schedule in force. The audit verifies it.
+    Clock(Arc<CertifiedEntry>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

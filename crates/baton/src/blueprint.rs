@@ -41,6 +41,9 @@ pub struct Blueprint {
     /// After an outage of everything that is longer than this, the world waits to be resumed
     #[arg(long, default_value_t = Limits::default().outage_s, value_name = "SECONDS")]
     outage: u32,
+    /// For how long regions play on while they are cut off from the council, which keeps the clock
+    #[arg(long, default_value_t = Limits::default().lease_s, value_name = "SECONDS")]
+    lease: u32,
     // More patches may spread a hot spot that nobody expected, but that gain was not measured. They
     // are off because of their cost: two a server took 12% more traffic than one, and four took 26%
     // more, and 11% more CPU. Try them if you cannot tell where the crowds will be. See
@@ -173,6 +176,7 @@ impl Draft<'_> {
             limits: Limits {
                 speed_max: blueprint.speed_max,
                 outage_s: blueprint.outage,
+                lease_s: blueprint.lease,
                 ..Limits::default()
             },
             agencies,

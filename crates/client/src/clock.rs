@@ -132,8 +132,6 @@ impl Clock {
         let edition = self.world.edition();
         self.groups = edition.groups().map(<[_]>::to_vec).collect();
         self.sources.resize(edition.servers().len(), Source::default());
-        let retired = edition.server_ids().filter(|server| edition.is_retired(*server));
-        retired.for_each(|server| self.agreement.forget(server));
     }
 
     /// Forgets what the groups were taken to agree on, and works it out again from their answers.

@@ -1,4 +1,4 @@
-//! Passing a schedule that lacks signatures to other agencies, by way of the servers.
+//! Passing a motion that lacks signatures to other agencies, by way of the servers.
 //!
 //! It is left with every server, and each agency looks only in its own. So no other agency's server
 //! can hide a draft, or pass off an old one as new.
@@ -10,7 +10,7 @@ use baton_protocol::*;
 use crate::{connection::Connection, servers::Servers, tuning::DRAFTS_POLL};
 
 struct Posted {
-    draft: Arc<SignedSchedule>,
+    draft: Arc<SignedMotion>,
     until: Moment,
     sent: BTreeMap<ServerId, Option<Connection>>,
 }
@@ -22,11 +22,11 @@ pub(crate) struct Drafts {
     watcher: Option<AgencyId>,
     asked_last: Option<ServerId>,
     next_poll: Moment,
-    found: BTreeMap<AgencyId, Arc<SignedSchedule>>,
+    found: BTreeMap<AgencyId, Arc<SignedMotion>>,
 }
 
 impl Drafts {
-    pub fn post(&mut self, now: Now, draft: Arc<SignedSchedule>) {
+    pub fn post(&mut self, now: Now, draft: Arc<SignedMotion>) {
         let until = now.steady + DRAFT_LIFETIME / 2;
         self.posted = Some(Posted { draft, until, sent: BTreeMap::new() });
     }
@@ -35,13 +35,13 @@ impl Drafts {
         self.watcher = Some(agency);
     }
 
-    pub fn on_answer(&mut self, from: AgencyId, drafts: Vec<(AgencyId, Arc<SignedSchedule>)>) {
+    pub fn on_answer(&mut self, from: AgencyId, drafts: Vec<(AgencyId, Arc<SignedMotion>)>) {
         if self.watcher == Some(from) {
             self.found = drafts.into_iter().collect();
         }
     }
 
-    pub fn take(&mut self) -> BTreeMap<AgencyId, Arc<SignedSchedule>> {
+    pub fn take(&mut self) -> BTreeMap<AgencyId, Arc<SignedMotion>> {
         mem::take(&mut self.found)
     }
 

@@ -58,15 +58,15 @@ pub enum Error {
     Recalled,
     #[error("the clock is unchanged: {0}")]
     Schedule(ScheduleError),
-    /// A signed schedule cannot be taken back, so it may come into force whatever has been said
-    /// against it.
-    #[error("the outcome is unknown: {}, but it may yet take effect", hindrance(*.holding, *.why))]
-    ScheduleUnconfirmed { holding: usize, why: Option<ScheduleError> },
+    /// A signature cannot be taken back, so the council may yet carry the change.
+    #[error("the outcome is unknown: {}, but it may yet take effect", hindrance(*.why))]
+    ScheduleUnconfirmed { why: Option<ScheduleError> },
+    /// Nothing was signed.
     #[error(
-        "{heard} of {servers} servers answer, but some group has no quorum that has stopped, so its \
-         region may have gone further. Start its servers, or use `baton clock catch-up`"
+        "the clock is unchanged: a change takes {needed} of the council's servers, which are {}, and \
+         only {heard} answer", numbers(.council)
     )]
-    OutageUncertain { heard: usize, servers: usize },
+    NoCouncil { council: Vec<ServerId>, heard: usize, needed: usize },
     #[error("the network failed: {0}")]
     Network(String),
     #[error("the client has stopped")]
@@ -80,11 +80,15 @@ impl From<ScheduleError> for Error {
     }
 }
 
-fn hindrance(holding: usize, why: Option<ScheduleError>) -> String {
+fn hindrance(why: Option<ScheduleError>) -> String {
     match why {
-        Some(why) => format!("the change is not in force ({why})"),
-        None => format!("only {holding} agencies' servers have confirmed the change"),
+        Some(why) => format!("the change is not known to be in force ({why})"),
+        None => "the council has not decided the change".into(),
     }
+}
+
+fn numbers(of: &[impl ToString]) -> String {
+    Vec::from_iter(of.iter().map(ToString::to_string)).join(", ")
 }
 
 fn waiting_for(regions: &[RegionId]) -> String {
@@ -92,8 +96,7 @@ fn waiting_for(regions: &[RegionId]) -> String {
 }
 
 fn named(regions: &[RegionId]) -> String {
-    let names: Vec<_> = regions.iter().map(RegionId::to_string).collect();
-    format!("region{} {}", if names.len() == 1 { "" } else { "s" }, names.join(", "))
+    format!("region{} {}", if regions.len() == 1 { "" } else { "s" }, numbers(regions))
 }
 
 pub(crate) fn check_region(world: &World, region: RegionId) -> Result<(), Error> {

@@ -12,6 +12,8 @@ pub struct Report {
     /// What the server says of its replicas, unproven. A region is left out unless the server has a
     /// seat in one of its rosters that may be open. [`GroupReport`](crate::GroupReport) says which counts.
     pub replicas: Vec<ReplicaStatus>,
+    /// What it says of its seat in the council, unproven.
+    pub council: Option<Standing>,
     /// The server's evidence that passed verification.
     pub convictions: Vec<Conviction>,
     /// How many pieces of its evidence failed verification.
@@ -60,7 +62,13 @@ impl Report {
                 Err(_) => false_evidence += 1,
             }
         }
-        Self { replicas: status.replicas, false_evidence, convictions, full_links }
+        Self {
+            replicas: status.replicas,
+            council: status.council,
+            false_evidence,
+            convictions,
+            full_links,
+        }
     }
 }
 
@@ -78,6 +86,7 @@ mod tests {
         let status = ServerStatus {
             server: ServerId(0),
             replicas,
+            council: None,
             evidence: Vec::new(),
             full_links: Vec::new(),
         };
@@ -90,7 +99,8 @@ mod tests {
     fn a_full_link_is_named_once_and_leads_to_a_server_that_exists() {
         let to = |server| (FullLink::To(ServerId(server)), 9);
         let (replicas, evidence, full_links) = (Vec::new(), Vec::new(), [3, 4, 3].map(to).into());
-        let status = ServerStatus { server: ServerId(0), replicas, evidence, full_links };
+        let status =
+            ServerStatus { server: ServerId(0), replicas, council: None, evidence, full_links };
         let verifier = &mut Verifier::new(Fixture::grid(2, 1, 1).world);
         assert_eq!(Report::check(ServerId(0), status, verifier).full_links, [to(3)]);
     }

@@ -1,12 +1,10 @@
-//! Putting a signed schedule in force. It goes to every server, so that it reaches both sides of a
-//! split, and so that no server can keep it from the rest.
-//!
-//! No refusal is final. Servers that had it sooner may have signed receipts, to which liars can add
-//! theirs. Even if a rival has outranked it, ticks may have been played by it, or the next built on it.
+//! Putting a signed motion to the council, and reading its decision from the clock's log.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_protocol::*;
+use baton_protocol::{
+    ClockEntry, Hashable, Moment, Now, Request, ScheduleError, ServerId, SignedMotion,
+};
 
 use crate::{
     Error, News, Ticket, connection::Connection, servers::Servers, tuning::SUBMIT_LINGER,
@@ -15,45 +13,51 @@ use crate::{
 
 struct Submission {
     ticket: Ticket,
-    signed: Arc<SignedSchedule>,
-    rank: Rank,
+    signed: Arc<SignedMotion>,
     deadline: Moment,
     sent: BTreeMap<ServerId, Option<Connection>>,
-    refusals: BTreeMap<ServerId, ScheduleError>,
+    outcome: Option<Result<(), Error>>,
 }
 
 impl Submission {
-    /// Sends it to whoever lacks it, and returns the result once there is one.
+    /// Sends it to the council's seats, and returns the result once there is one.
     fn advance(&mut self, now: Now, servers: &mut Servers) -> Option<Result<(), Error>> {
-        let (world, mut is_waiting) = (servers.world().clone(), false);
-        for server in world.edition().server_ids() {
-            servers.want(now, server);
-            let request = || Request::Schedule(self.signed.clone());
-            servers.ask_once(server, self.sent.entry(server).or_default(), request);
-            is_waiting |= servers.clock.agreement.held_by(server) < Some(self.rank)
-                && !self.refusals.contains_key(&server)
-                && !servers.is_lost(now, server);
+        let (world, number) = (servers.world().clone(), self.signed.motion.number);
+        for server in servers.clock.agreement.entry().council(&world).servers() {
+            let request = || Request::Motion(self.signed.clone());
+            servers.ask_once(*server, self.sent.entry(*server).or_default(), request);
         }
-        let holding = servers.clock.agreement.agencies(|held, _| held == self.rank);
-        let result = match self.refusal(&world) {
-            _ if holding > world.f() => Ok(()),
-            None if now.steady < self.deadline => return None,
-            why => Err(Error::ScheduleUnconfirmed { holding, why }),
-        };
-        // A server that took it passes it on even to those that refused, so it is worth waiting if
-        // one has.
-        let is_disputed = result.is_err() && holding > 0;
-        self.deadline = self.deadline.min(now.steady + SUBMIT_LINGER);
-        (now.steady >= self.deadline || !(is_waiting || is_disputed)).then_some(result)
+        if self.outcome.is_none() {
+            self.outcome = outcome(servers.clock.agreement.entry(), &self.signed);
+        }
+        // A change is made once it is decided. We linger so that the caller can see who has heard of it.
+        let mut is_waiting = false;
+        for server in world.edition().active_servers() {
+            servers.want(now, server);
+            let has_heard =
+                servers.clock.agreement.held_by(server).is_some_and(|it| it.motions >= number);
+            is_waiting |= !has_heard && !servers.is_lost(now, server);
+        }
+        let is_carried = self.outcome.as_ref().is_some_and(Result::is_ok);
+        if is_carried {
+            self.deadline = self.deadline.min(now.steady + SUBMIT_LINGER);
+        }
+        let is_over = self.outcome.is_some() && !(is_carried && is_waiting);
+        (is_over || now.steady >= self.deadline)
+            .then(|| self.outcome.take().unwrap_or(Err(Error::ScheduleUnconfirmed { why: None })))
     }
+}
 
-    /// A reason for which more than f agencies' servers have refused it.
-    fn refusal(&self, world: &World) -> Option<ScheduleError> {
-        self.refusals.values().copied().find(|why| {
-            let servers = self.refusals.iter().filter(|(_, other)| *other == why);
-            let agencies = servers.map(|(server, _)| world.edition().agency_of(*server));
-            std::collections::BTreeSet::from_iter(agencies).len() > world.f()
-        })
+/// What this entry says has become of a motion, if anything.
+pub(crate) fn outcome(entry: &ClockEntry, signed: &SignedMotion) -> Option<Result<(), Error>> {
+    let (motion, decision) = (signed.motion, entry.decision?);
+    match entry.motions.checked_sub(motion.number)? {
+        0 if decision.motion == motion.hash() => {
+            Some(decision.refusal.map_or(Ok(()), |why| Err(why.into())))
+        }
+        0 => Some(Err(ScheduleError::Stale.into())),
+        // An entry tells only of the last decision, and we have missed the one that was about this.
+        _ => Some(Err(Error::ScheduleUnconfirmed { why: Some(ScheduleError::Stale) })),
     }
 }
 
@@ -61,15 +65,8 @@ impl Submission {
 pub(crate) struct Submissions(Vec<Submission>);
 
 impl Submissions {
-    pub fn add(&mut self, ticket: Ticket, signed: Arc<SignedSchedule>, deadline: Moment) {
-        let (rank, sent, refusals) = (signed.schedule.rank(), BTreeMap::new(), BTreeMap::new());
-        self.0.push(Submission { ticket, signed, rank, deadline, sent, refusals });
-    }
-
-    pub fn on_refusal(&mut self, server: ServerId, id: Hash, why: ScheduleError) {
-        for submission in self.0.iter_mut().filter(|it| it.rank.id() == id) {
-            submission.refusals.insert(server, why);
-        }
+    pub fn add(&mut self, ticket: Ticket, signed: Arc<SignedMotion>, deadline: Moment) {
+        self.0.push(Submission { ticket, signed, deadline, sent: BTreeMap::new(), outcome: None });
     }
 
     pub fn step(&mut self, now: Now, servers: &mut Servers, updates: &mut Updates) -> Moment {

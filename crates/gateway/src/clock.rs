@@ -58,14 +58,13 @@ impl Gateway {
         let (client, timeout) = (self.client.clone(), self.timeout);
         let enact = move || {
             let _turn = turn;
-            let mut signed = SignedSchedule::unsigned(client.draft(change, at_us, timeout)?);
+            let mut signed = SignedMotion::unsigned(client.draft(change, at_us, timeout)?);
             client.sign(&mut signed)?;
             client.enact(signed, timeout)
         };
         blocking(enact).await.map_err(|error| match error {
             baton_client::Error::ScheduleUnconfirmed {
                 why: Some(ScheduleError::Unsigned { .. }),
-                ..
             } => {
                 let ours = &self.world().edition().agency(self.client.agency()).name;
                 let advice = format!("the others' gateways need --countersign {ours}");
@@ -73,7 +72,7 @@ impl Gateway {
             }
             error => error.into(),
         })?;
-        tracing::info!(?change, "the clock was changed");
+        tracing::info!(?change, unreached = ?self.client.unreached(), "the clock was changed");
         // Any other code would tell the caller that it is safe to ask again.
         self.time(api::GetTimeRequest::default()).await.map_err(|error| {
             Code::Unknown.because(format!("the clock was changed, but cannot be read: {error}"))
@@ -108,12 +107,9 @@ fn change_in(world: &World, request: &api::ClockChange) -> Result<ClockChange> {
 /// The clock at a moment when this tick is the newest that is due.
 pub fn describe(client: &Client, tick: Tick, phase: Phase) -> api::Clock {
     let (edition, schedule) = (client.world().edition(), client.schedule());
-    let signed = client.signed_schedule();
-    let signers = signed.iter().flat_map(|signed| signed.signers());
-    let runs_from_us = match phase {
-        Phase::Interrupted => client.clock().runs_from_us(client.world(), client.time().unix_us),
-        _ => phase.ends_us(),
-    };
+    let clock = client.clock();
+    let signers = clock.entry(client.world()).signers.iter().copied();
+    let runs_from_us = clock.entry(client.world()).runs_from_us(phase, client.time().unix_us);
     let word = match phase {
         Phase::NotStarted { .. } => api::Phase::NotStarted,
         Phase::Running { .. } => api::Phase::Running,

@@ -120,7 +120,7 @@ impl From<baton_client::Error> for Error {
             Schedule(_) => Code::Impossible,
             Recalled => Code::Expired,
             ScheduleUnconfirmed { .. } | ClockSetBack => Code::Unknown,
-            OutageUncertain { .. } | PauseOverrun { .. } | MayBeRunning(_) => Code::Unavailable,
+            NoCouncil { .. } | PauseOverrun { .. } | MayBeRunning(_) => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,
         };
         code.because(error)

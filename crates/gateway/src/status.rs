@@ -198,6 +198,7 @@ mod tests {
         let replica =
             ReplicaStatus { leader: Seat(leader), entities, ..replica_status(tick, held) };
         Some(Report {
+            council: Some(Standing::Voting),
             replicas: vec![replica; 3],
             convictions: Vec::new(),
             false_evidence: 0,

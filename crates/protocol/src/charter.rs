@@ -7,6 +7,7 @@ use crate::*;
 /// The longest side of a world: 2,000 km. That leaves room in an `i32` for a step past the edge.
 pub const WORLD_SIDE_MM_MAX: i32 = 2_000_000_000;
 pub const F_MAX: u8 = 10;
+pub const LEASE_S_LEAST: u32 = 5;
 /// Every start, and every resume, is before this. It is some 9,000 years away.
 pub const START_UNIX_MS_MAX: u64 = 1 << 48;
 
@@ -45,6 +46,14 @@ pub struct Parent {
 }
 
 impl Charter {
+    /// See [`World::id`].
+    pub(crate) fn id(&self) -> Hash {
+        match self.format {
+            format8::FORMAT => Hash::of(Domain::World, self),
+            _ => Hash::of(Domain::World, &(self, self.limits.lease_s)),
+        }
+    }
+
     /// See [`World::first_tick`].
     pub fn first_tick(&self) -> Tick {
         self.parent.as_ref().map_or(Tick(0), |parent| parent.tick)
@@ -89,6 +98,10 @@ pub struct Limits {
     /// When ticks have been due for this long and no region has committed one, the servers stop
     /// the clock, and wait for the agencies to resume or to catch up.
     pub outage_s: u32,
+    /// For how long regions play on without hearing from the council. Format 8 had no such setting, so
+    /// the world's id covers it [apart](Charter::id).
+    #[borsh(skip)]
+    pub lease_s: u32,
 }
 
 impl Limits {
@@ -115,6 +128,7 @@ impl Default for Limits {
             newcomer_ticks: 6_000,
             speed_max: 10,
             outage_s: 60,
+            lease_s: 600,
         }
     }
 }

@@ -31,6 +31,18 @@ pub enum ReplicaTrouble<'a> {
     Restoring,
 }
 
+impl Standing {
+    /// Why the council cannot count on a seat that stands so.
+    pub fn trouble(self) -> Option<ReplicaTrouble<'static>> {
+        match self {
+            Self::CatchingUp => Some(ReplicaTrouble::CatchingUp),
+            Self::Rejoining => Some(ReplicaTrouble::Rejoining),
+            Self::Doubtful => Some(ReplicaTrouble::Doubtful),
+            Self::Restoring | Self::Voting => None,
+        }
+    }
+}
+
 impl ReplicaStatus {
     /// The worst of its troubles, in a world that tolerates `f` faults. `None` means that it votes, is
     /// level with its group, and has on its disk all the recent history that is to be had.

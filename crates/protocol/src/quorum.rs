@@ -8,7 +8,8 @@
 /// A count of distinct seats that have said the same.
 #[derive(Clone, Copy, Debug)]
 pub struct Quorum {
-    f: usize,
+    /// How many sure seats it takes.
+    size: usize,
     sure: usize,
     all: usize,
 }
@@ -16,7 +17,12 @@ pub struct Quorum {
 impl Quorum {
     /// Counts seats of a group that bears `f` faults. Each item says whether its seat is doubtful.
     pub fn count(f: usize, doubts: impl IntoIterator<Item = bool>) -> Self {
-        doubts.into_iter().fold(Self { f, sure: 0, all: 0 }, Self::with)
+        Self::count_to(2 * f + 1, doubts)
+    }
+
+    /// The same where it takes `size` sure seats.
+    pub(crate) fn count_to(size: usize, doubts: impl IntoIterator<Item = bool>) -> Self {
+        doubts.into_iter().fold(Self { size, sure: 0, all: 0 }, Self::with)
     }
 
     /// The least value that a quorum has not exceeded. Each comes with whether its seat is doubtful.
@@ -35,7 +41,7 @@ impl Quorum {
 
     /// How many seats it takes, with these among them.
     pub fn needed(self) -> usize {
-        2 * self.f + 1 + usize::from(self.sure < self.all)
+        self.size + usize::from(self.sure < self.all)
     }
 
     pub fn is_met(self) -> bool {

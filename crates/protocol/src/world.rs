@@ -38,6 +38,7 @@ pub struct World {
     amending: Mutex<Keeper>,
     assembled_unix_ms: u64,
     first_schedule: Arc<Schedule>,
+    first_entry: Hashed<ClockEntry>,
 }
 
 type Keep = dyn Fn(&World) + Send + Sync;
@@ -59,12 +60,13 @@ impl World {
         check::groups(&charter)?;
         let (bounds, neighbours) = check::tiling(&charter)?;
         let on_map = |plan: &RegionPlan| MapRegion { bounds: plan.bounds, genesis: plan.genesis };
-        let id = Hash::of(Domain::World, &charter);
+        let id = charter.id();
         Ok(Self {
             id,
             editions: boxcar::vec![Arc::new(Edition::first(&charter, id, keys))],
             amending: Mutex::default(),
             first_schedule: Arc::new(Schedule::of(&charter)),
+            first_entry: Hashed::new(ClockEntry::first(&charter)),
             assembled_unix_ms: charter.assembled_unix_ms,
             name: charter.name,
             tick_hz: charter.tick_hz,
@@ -133,6 +135,7 @@ impl World {
             editions: self.editions.clone(),
             amending: Mutex::new(self.keeper().clone()),
             first_schedule: self.first_schedule.clone(),
+            first_entry: self.first_entry.clone(),
             parent: self.parent(),
             ..*self
         })
@@ -173,6 +176,16 @@ impl World {
     /// The charter's own schedule. The one in force may be newer, so ask a client or a server.
     pub fn first_schedule(&self) -> &Arc<Schedule> {
         &self.first_schedule
+    }
+
+    /// The entry that the clock's log begins with.
+    pub fn first_entry(&self) -> &Hashed<ClockEntry> {
+        &self.first_entry
+    }
+
+    /// Whether its council must be [founded](Founding) before it can vote.
+    pub fn is_older_than_its_council(&self) -> bool {
+        self.first_edition().format() <= format8::FORMAT
     }
 
     /// The start that the charter names, if any.

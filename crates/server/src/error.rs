@@ -28,6 +28,8 @@ pub enum ServerError {
     WrongGenesis(RegionId),
     #[error("it has no forgotten votes in region {0}: it votes there already, or has no seat")]
     NotForgotten(RegionId),
+    #[error("this server has forgotten no vote in the council, so there is nothing to trust")]
+    NotForgottenInCouncil,
     /// After a failed write or sync nothing is known of what the disk holds, so there is no retry.
     #[error("the disk failed, so the server stops rather than promise what it cannot keep: {0}")]
     Disk(io::Error),

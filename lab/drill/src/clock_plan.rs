@@ -10,13 +10,13 @@ use crate::{
     scenario::{Harm, Scenario, Who},
 };
 
-/// Each schedule is signed this long before it takes effect.
+/// Each motion is signed this long before it takes effect.
 const LEAD_US: i64 = 2_000_000;
 
 pub struct ClockPlan {
-    /// Each schedule, in order, with the Unix time at which to submit it.
-    pub changes: Vec<(i64, Schedule)>,
-    /// The last of them, which says when every tick of the run is due.
+    /// Each motion, in order, with the Unix time at which to submit it.
+    pub changes: Vec<(i64, ClockMotion)>,
+    /// What they all lead to, which says when every tick of the run is due.
     pub schedule: Schedule,
     /// Of each `[[clock]]`, in the file's order.
     pub windows: Vec<Window>,
@@ -53,9 +53,12 @@ impl ClockPlan {
                 (speed, _) => ClockChange::Resume(speed),
             };
             schedule = schedule.changed(change, at_us).expect("the change suits the phase");
-            changes.push((at_us - LEAD_US, schedule.clone()));
+            changes.push((
+                at_us - LEAD_US,
+                ClockMotion { number: schedule.number(), change, at_us, follows_outage: false },
+            ));
         }
-        // No server can take a schedule while all are down, so it goes before that.
+        // The council can decide nothing while all are down, so it goes before that.
         let stops_all = |it: &&crate::scenario::Fault| {
             it.who == Who::All && (it.harm.ends_process() || it.harm == Harm::Pause)
         };

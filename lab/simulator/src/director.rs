@@ -1,7 +1,7 @@
 //! Changes the clock while the faults strike, and sets it going again after the healing.
 //!
-//! In a storm it is careless. It drafts from any server's schedule, gives little notice or sends a
-//! schedule long after signing it, reaches only some servers, and has rivals signed. In a calm it
+//! In a storm it is careless. It drafts from any server's entry, gives little notice or sends a
+//! motion long after signing it, reaches only some servers, and has rivals signed. In a calm it
 //! may still reach a single server or have rivals signed, but gives a pause enough notice.
 
 use std::{sync::Arc, time::Duration};
@@ -23,9 +23,7 @@ use crate::{
 /// The seeds from this one up to the towns' have a director.
 pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
 /// Time for a schedule to go from one server to all, while nothing is wrong.
-const NOTICE: Duration = ms(600);
-/// How many times faster than real time the clock goes to a region that is ahead of it.
-const HURRY: u32 = 5;
+const NOTICE: Duration = ms(2_000);
 /// A long storm holds no more ticks than this, so that the commander's commands outlast it.
 const LONG_STORM_TICKS_MAX: f64 = 3_000.0;
 
@@ -35,13 +33,9 @@ pub struct Director {
     dice: Dice,
     next: Moment,
     heals: Moment,
-    /// In a long storm its signers look at every group before they give up the time of an outage, as
-    /// real ones do. The clock could otherwise be set back by minutes.
     is_long: bool,
-    /// When the hurrying clock must have reached a region that has overrun a pause in a long storm.
-    pub hurry_ends: Option<Moment>,
-    /// Schedules that were signed, and are being held back.
-    withheld: Vec<Arc<SignedSchedule>>,
+    /// Motions that were signed, and are being held back.
+    withheld: Vec<Arc<SignedMotion>>,
     pub tally: Tally,
 }
 
@@ -55,20 +49,9 @@ pub fn clocks(servers: &[Server]) -> impl Iterator<Item = (ServerId, &ClockState
     honest.filter_map(|server| Some((server.id, server.honest_node()?.clock())))
 }
 
-/// The highest schedule that an honest server holds.
+/// The newest entry that an honest server holds.
 pub fn newest<'a>(world: &World, servers: &'a [Server]) -> Option<&'a ClockState> {
-    clocks(servers).map(|(_, clock)| clock).max_by_key(|clock| clock.agreed(world).rank())
-}
-
-/// Whether a quorum of every group holds this schedule, and has stopped its clock no later.
-fn is_shared(world: &World, clock: &ClockState, servers: &[Server]) -> bool {
-    let shares = |theirs: &ClockState| {
-        theirs.schedule == clock.schedule
-            && theirs.interrupted_at.is_some_and(|tick| Some(tick) <= clock.interrupted_at)
-    };
-    let sharing = Vec::from_iter(clocks(servers).filter(|it| shares(it.1)).map(|it| it.0));
-    let count = |group: &[ServerId]| group.iter().filter(|id| sharing.contains(id)).count();
-    world.edition().groups().all(|group| count(group) >= world.quorum())
+    clocks(servers).map(|(_, clock)| clock).max_by_key(|clock| clock.entry(world).rank())
 }
 
 /// Whether the clock runs at real time, and no other speed is on its way.
@@ -90,8 +73,8 @@ impl Director {
         is_long: bool,
     ) -> Self {
         let next = Moment(0) + ms(400) + dice.up_to(ms(1_000));
-        let (hurry_ends, withheld, tally) = Default::default();
-        Self { stage, plot, dice, next, heals, is_long, hurry_ends, withheld, tally }
+        let (withheld, tally) = Default::default();
+        Self { stage, plot, dice, next, heals, is_long, withheld, tally }
     }
 
     pub fn meddle(&mut self, now: Moment, servers: &[Server], network: &mut Network) {
@@ -110,14 +93,11 @@ impl Director {
         self.tally.saw(Seen::Interruptions, clock.interrupted_at.is_some());
         let mut signed = Vec::new();
         for rival in 0..self.dice.among([1, 1, 1, 2]) {
-            let Some(schedule) = self.draft(now, clock) else { continue };
-            if self.is_long && schedule.follows_outage() && !is_shared(&world, clock, servers) {
-                continue;
-            }
+            let Some(motion) = self.draft(now, clock) else { continue };
             self.tally.saw(Seen::RivalSchedules, rival > 0 && !signed.is_empty());
             let signers = if self.dice.percent(10) { world.f() } else { world.f() + 1 };
             self.tally.saw(Seen::SchedulesUnsigned, signers == world.f());
-            signed.push(self.sign(schedule, signers));
+            signed.push(self.sign(motion, signers));
         }
         if is_careless && self.dice.percent(20) {
             std::mem::swap(&mut signed, &mut self.withheld);
@@ -126,7 +106,7 @@ impl Director {
         signed.into_iter().for_each(|signed| self.deliver(now, signed, servers, network));
     }
 
-    fn draft(&mut self, now: Moment, clock: &ClockState) -> Option<Schedule> {
+    fn draft(&mut self, now: Moment, clock: &ClockState) -> Option<ClockMotion> {
         use ClockChange::{CatchUp, Pause, Resume, Start, Step};
         let (world, dice) = (&self.stage.world, &mut self.dice);
         let storm_ticks = (self.heals - Moment(0)).as_secs_f64() * f64::from(world.tick_hz());
@@ -145,13 +125,13 @@ impl Director {
         };
         self.tally.saw(Seen::Pauses, change == Pause);
         self.tally.saw(Seen::ChangesOfSpeed, matches!(change, ClockChange::Speed(_)));
-        Some(clock.draft(world, change, at_us).ok()?.drafted_at(unix_us(now)))
+        Some(clock.draft(world, change, at_us))
     }
 
-    fn sign(&mut self, schedule: Schedule, signers: usize) -> Arc<SignedSchedule> {
-        let mut signed = SignedSchedule::unsigned(schedule);
+    fn sign(&mut self, motion: ClockMotion, signers: usize) -> Arc<SignedMotion> {
+        let mut signed = SignedMotion::unsigned(motion);
         for key in self.dice.shuffled(&self.stage.agency_keys) {
-            if signed.signatures.len() < signers {
+            if signed.signatures.count() < signers {
                 // An agency with no seat cannot sign.
                 signed.sign(&self.stage.world, key).ok();
             }
@@ -162,15 +142,15 @@ impl Director {
     fn deliver(
         &mut self,
         now: Moment,
-        signed: Arc<SignedSchedule>,
+        signed: Arc<SignedMotion>,
         servers: &[Server],
         network: &mut Network,
     ) {
-        let is_seated = |id: &ServerId| self.stage.world.edition().hosted_by(*id).next().is_some();
+        let is_seated = |id: &ServerId| self.stage.world.edition().council().seat_of(*id).is_some();
         let one = self.dice.pick(clocks(servers).map(|(id, _)| id).filter(is_seated));
         let share = self.dice.among([0, 0, 40, 100]);
         self.tally.saw(Seen::SchedulesSentToSome, share < 100);
-        let frame = bytes::Bytes::from(encode(&Request::Schedule(signed)));
+        let frame = bytes::Bytes::from(encode(&Request::Motion(signed)));
         for server in servers.iter().filter(|it| Some(it.id) == one || self.dice.percent(share)) {
             let host = server.id.index();
             network.send_as_client(now, (host, AgencyId(0)), host, frame.clone());
@@ -189,20 +169,11 @@ impl Director {
         let clock = client.clock().clone();
         let is_seated = |id: &ServerId| world.edition().hosted_by(*id).next().is_some();
         for (id, theirs) in clocks(servers).filter(|(id, _)| is_seated(id)) {
-            let [ours, its] =
-                [&clock, theirs].map(|it| (it.agreed(&world).rank(), it.interrupted_at));
+            let [ours, its] = [&clock, theirs].map(|it| (it.agreed(&world), it.interrupted_at));
             require!(ours == its, "server {id} has the clock {its:?}, and a client has {ours:?}");
         }
         let (schedule, phase) = (clock.in_force(&world), clock.phase_at(&world, unix_us(now)));
-        let due = schedule.tick_at(unix_us(now));
-        let honest =
-            servers.iter().filter(|it| !it.repute.has_lied).filter_map(Server::honest_node);
-        let ticks =
-            Vec::from_iter(honest.flat_map(|node| node.status().replicas).map(|it| it.tick));
-        // A group that has overrun a pause waits for the clock, which must then hurry to it.
-        let lead = ticks.iter().max().map_or(0, |furthest| furthest.since(due));
-        let speed = if lead > 3 * world.tick_hz() { Speed::times(HURRY.into()) } else { None }
-            .unwrap_or(Speed::REAL);
+        let speed = Speed::REAL;
         let is_set = ends_at_speed(&schedule, speed);
         if !is_set && now >= self.next {
             self.tally.saw(Seen::Interruptions, phase == Phase::Interrupted);
@@ -213,18 +184,14 @@ impl Director {
                 ClockChange::Resume(Some(speed)),
                 ClockChange::Speed(speed),
             ];
-            let mut changes = catches_up.then_some(ClockChange::CatchUp).into_iter().chain(changes);
-            let draft = changes.find_map(|change| clock.draft(&world, change, at_us).ok());
-            let draft = draft.expect("one suits every phase").drafted_at(unix_us(now));
-            client.submit(now, self.sign(draft, world.f() + 1));
+            let changes = catches_up.then_some(ClockChange::CatchUp).into_iter().chain(changes);
+            let mut drafts = changes.map(|change| clock.draft(&world, change, at_us));
+            let draft = drafts.find(|draft| clock.preview(&world, draft, unix_us(now)).is_ok());
+            client.submit(now, self.sign(draft.expect("one suits every phase"), world.f() + 1));
             self.next = now + NOTICE;
         }
-        // The time for that is fixed once, so a region that keeps ahead of the clock earns no more.
-        if self.is_long && is_set && speed != Speed::REAL && phase.is_running() {
-            self.hurry_ends.get_or_insert(now + ms(1_000) * lead / (HURRY * world.tick_hz()));
-        }
         let is_real = is_set && keeps_real_time(&schedule, unix_us(now));
-        require!(is_real, "the world is {phase}, with a region {lead} ticks ahead of the clock");
+        require!(is_real, "the world is {phase}");
         Ok(())
     }
 }
@@ -240,7 +207,7 @@ mod tests {
         let adjust = |it: &mut Charter| it.start_unix_ms = Some(DAWN_UNIX_US as u64 / 1_000);
         let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
         let (first, now_us) = (world.first_schedule(), unix_us(Moment(0) + ms(5_000)));
-        let hurry = ClockChange::Speed(Speed::times(HURRY.into()).unwrap());
+        let hurry = ClockChange::Speed(Speed::FASTEST);
         let hurried = first.changed(hurry, now_us + 600_000).unwrap();
         assert!(keeps_real_time(first, now_us) && !keeps_real_time(&hurried, now_us));
     }

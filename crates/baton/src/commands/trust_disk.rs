@@ -31,8 +31,11 @@ On a backup it may contradict its own votes, exactly as a liar would.";
 #[command(after_help = WARNING)]
 pub struct TrustDisk {
     /// The halted regions in which this server is to be trusted
-    #[arg(required_unless_present = "moved", value_name = "REGION")]
+    #[arg(required_unless_present_any = ["moved", "council"], value_name = "REGION")]
     regions: Vec<RegionId>,
+    /// Trust it in the clock's council, when that alone has lost too many disks. A region includes this
+    #[arg(long, conflicts_with_all = ["regions", "moved"])]
+    council: bool,
     #[command(flatten)]
     server: ServerPaths,
     // This revives a halted group. With two disks of four lost and one trusted, 15 runs of 15 were
@@ -65,6 +68,9 @@ impl TrustDisk {
         ensure!(server.data.is_dir(), "there is no folder {data}: first let the server catch up");
         let heights = server
             .with_disk(|disk| trust_disk(&server.world, &server.key, disk, &regions, now()))?;
+        if self.council {
+            say(format!("{} will vote in the council", server.name()))?;
+        }
         for (region, height) in regions.iter().zip(heights) {
             say(format!("{} will vote in region {region}, above height {height}", server.name()))?;
         }

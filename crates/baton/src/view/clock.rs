@@ -34,21 +34,24 @@ pub struct ClockView {
 
 impl ClockView {
     pub fn of(client: &Client, time: Time) -> Self {
-        Self::new(client.world(), &client.clock(), time.unix_us)
+        let (world, clock) = (client.world(), client.clock());
+        Self::new(world, clock.entry(world), clock.interrupted_at, time.unix_us)
     }
 
-    pub fn new(world: &World, clock: &ClockState, unix_us: i64) -> Self {
-        let (schedule, phase) = (clock.in_force(world), clock.phase_at(world, unix_us));
+    /// `stop` is where the clock is interrupted.
+    pub fn new(world: &World, entry: &ClockEntry, stop: Option<Tick>, unix_us: i64) -> Self {
+        let schedule = entry.schedule.stopped_at(stop.unwrap_or(Tick::NEVER));
+        let phase = stop.map_or(schedule.phase_at(unix_us), |_| Phase::Interrupted);
         let tick = schedule.tick_at(unix_us);
         let last_tick = schedule.next_pause(tick).or(schedule.last_tick());
-        let signers = clock.schedule.iter().flat_map(|signed| signed.signers());
+        let signers = entry.signers.iter().copied();
         Self {
             state: phase.name(),
             phase,
             tick,
             exercise_s: f64::from(tick.0) / f64::from(world.tick_hz()),
             speed: schedule.speed_at(tick.next()).as_f64(),
-            runs_from: clock.runs_from_us(world, unix_us).map(utc),
+            runs_from: entry.runs_from_us(phase, unix_us).map(utc),
             last_tick,
             stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),
             schedule: schedule.number(),

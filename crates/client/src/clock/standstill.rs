@@ -20,11 +20,11 @@ impl Standstill {
 }
 
 impl Clock {
-    /// A server counts for a region only if it `has_vote` there.
+    /// `voters` gives those of a region's newest roster, and of the one before, that still have a vote.
     pub fn standstill(
         &self,
         now: Now,
-        has_vote: impl Fn(RegionId, ServerId) -> bool,
+        voters: impl Fn(RegionId) -> [Vec<ServerId>; 2],
     ) -> Standstill {
         let stood = |server: &ServerId| {
             let source = &self.sources[server.index()];
@@ -34,13 +34,12 @@ impl Clock {
             let unix_us = source.sample?.hold(then).unix_us;
             self.agreement.stands(*server, unix_us).then_some(source.answered)
         };
-        let by_quorum = |region| {
-            let group = self.world.edition().group(region).iter();
-            let mut all =
-                Vec::from_iter(group.filter(|it| has_vote(region, **it)).filter_map(stood));
+        let by_quorum = |roster: Vec<ServerId>| {
+            let mut all = Vec::from_iter(roster.iter().filter_map(stood));
             all.sort_unstable();
-            (region, all.into_iter().rev().nth(self.world.quorum() - 1))
+            all.into_iter().rev().nth(self.world.quorum() - 1)
         };
-        Standstill(self.world.region_ids().map(by_quorum).collect())
+        let by_either = |region| (region, voters(region).into_iter().filter_map(by_quorum).max());
+        Standstill(self.world.region_ids().map(by_either).collect())
     }
 }

@@ -66,6 +66,7 @@ mod tests {
             let replicas = vec![ReplicaStatus { stall, ..replica_status(40, 0) }];
             let report = Report {
                 replicas,
+                council: None,
                 convictions: Vec::new(),
                 false_evidence: 0,
                 full_links: Default::default(),

@@ -299,8 +299,7 @@ fn a_history_is_read_to_its_end_in_a_paused_world_and_across_a_step() {
         let mut schedule = Schedule::clone(bench.fixture.world.first_schedule());
         let mut change = |bench: &mut Bench, change| {
             schedule = schedule.changed(change, bench.now().unix_us).unwrap();
-            let schedule = Some(bench.fixture.agree(schedule.clone()));
-            say(bench, 0..4, &ClockState { schedule, interrupted_at: None });
+            say(bench, 0..4, &bench.fixture.clock(schedule.clone()));
         };
         let has_all = |bench: &Bench, reader| {
             bench.blocks(reader).count() == bench.groups[WEST.index()].blocks.len()

@@ -13,7 +13,7 @@ use crate::{
 fn slow_down(bench: &mut Bench, speed: Speed) {
     let first = bench.fixture.world.first_schedule();
     let schedule = first.changed(ClockChange::Speed(speed), bench.now().unix_us).unwrap();
-    let state = ClockState { schedule: Some(bench.fixture.agree(schedule)), interrupted_at: None };
+    let state = bench.fixture.clock(schedule);
     let servers = 0..bench.servers.len() as u16;
     say(bench, servers, &state);
 }

@@ -60,8 +60,7 @@ fn a_pause_that_a_region_has_run_past_lasts_until_the_resume_that_is_planned() {
         bench.run_until(|bench| bench.answers().count() == 1);
     });
     let (pause, at_us) = (bench.servers[0].clock.clone(), bench.now().unix_us + 25_000_000);
-    let resume = pause.draft(&bench.fixture.world, ClockChange::Resume(None), at_us).unwrap();
-    let planned = ClockState { schedule: Some(bench.fixture.agree(resume)), ..pause };
+    let planned = bench.fixture.clock_after(&pause, ClockChange::Resume(None), at_us);
     let phase = Phase::Paused { resumes_us: Some(at_us) };
     assert_eq!(say(&mut bench, 0..4, &planned), phase);
     assert_eq!(bench.ask(|session, now| session.time(now)).tick, tick);

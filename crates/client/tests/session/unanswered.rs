@@ -109,9 +109,8 @@ fn stand_still(bench: &mut Bench, state: ClockState) {
     say(bench, 0..4, &state);
     stall_all(bench, true);
     bench.run_ms(10_000);
-    let resume = state.draft(&bench.fixture.world, ClockChange::Resume(None), bench.now().unix_us);
-    let schedule = Some(bench.fixture.agree(resume.unwrap()));
-    say(bench, 0..4, &ClockState { schedule, interrupted_at: None });
+    let resumed = bench.fixture.clock_after(&state, ClockChange::Resume(None), bench.now().unix_us);
+    say(bench, 0..4, &resumed);
     stall_all(bench, false);
 }
 
@@ -120,7 +119,7 @@ fn a_rejection_that_is_held_back_gets_one_last_word_whatever_happens_meanwhile()
     let mishaps: [fn(&mut Bench); 5] = [
         |bench| stall_all(bench, true),
         |bench| stand_still(bench, paused(bench, 0)),
-        |bench| stand_still(bench, ClockState { schedule: None, interrupted_at: Some(Tick(1)) }),
+        |bench| stand_still(bench, ClockState { certified: None, interrupted_at: Some(Tick(1)) }),
         |bench| {
             bench.sleep_ms(10_000);
             bench.trim_to(WEST, bench.tick().minus(5));

@@ -15,7 +15,7 @@ use baton_protocol::*;
 use tokio_util::sync::CancellationToken;
 
 const GLANCE: Duration = Duration::from_millis(50);
-/// Every server syncs each schedule to its disk.
+/// Every server syncs each decision to its disk.
 const SIGNATURES_APART: Duration = Duration::from_secs(1);
 const CATCH_UP_WITHIN_US: u64 = 10_000_000;
 const SUBMIT_TIME: Duration = Duration::from_secs(2);
@@ -24,17 +24,15 @@ pub struct Countersigner {
     client: Arc<Client>,
     director: AgencyId,
     /// The last that we signed, with the signatures that it has gathered, and when.
-    signed: Option<(SignedSchedule, Instant)>,
+    signed: Option<(SignedMotion, Instant)>,
     /// The last that we refused, so that the log tells of it once.
-    refused: Option<Hash>,
+    refused: Option<ClockMotion>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 enum Refusal {
     #[error("the director has not signed it")]
     NotTheDirectors,
-    #[error("it makes several changes at once")]
-    SeveralChanges,
     #[error("it agrees to catch up at another time than now")]
     CatchUpNotNow,
     #[error(transparent)]
@@ -61,58 +59,54 @@ impl Countersigner {
     }
 
     /// A draft that is passed over is considered again for as long as the servers show it.
-    fn consider(&mut self, draft: &SignedSchedule) {
-        let is_too_soon = |(ours, at): &(SignedSchedule, Instant)| {
-            ours.schedule == draft.schedule || at.elapsed() < SIGNATURES_APART
+    fn consider(&mut self, draft: &SignedMotion) {
+        let is_too_soon = |(ours, at): &(SignedMotion, Instant)| {
+            ours.motion == draft.motion || at.elapsed() < SIGNATURES_APART
         };
         if self.signed.as_ref().is_some_and(is_too_soon) || !self.client.time().is_confirmed() {
             return;
         }
-        let number = draft.schedule.number();
+        let number = draft.motion.number;
         match self.sign(draft.clone()) {
             Ok(signed) => {
                 tracing::info!(number, "countersigned the director's change of the clock");
                 self.pass_on(signed.clone());
                 self.signed = Some((signed, Instant::now()));
             }
-            Err(why) if self.refused.replace(draft.schedule.id()) != Some(draft.schedule.id()) => {
+            Err(why) if self.refused.replace(draft.motion) != Some(draft.motion) => {
                 tracing::warn!(number, %why, "refused to countersign a change of the clock");
             }
             Err(_) => {}
         }
     }
 
-    fn sign(&self, mut draft: SignedSchedule) -> Result<SignedSchedule, Refusal> {
-        let (world, clock) = (self.client.world(), self.client.clock());
-        judge(world, self.director, clock.agreed(world), &draft, self.client.time().unix_us)?;
-        self.client.check_draft(&draft.schedule)?;
+    fn sign(&self, mut draft: SignedMotion) -> Result<SignedMotion, Refusal> {
+        judge(self.client.world(), self.director, &draft, self.client.time().unix_us)?;
+        self.client.preview(&draft.motion)?;
         self.client.sign(&mut draft)?;
         Ok(draft)
     }
 
     /// With f above 1, adds the signatures of the other agencies that countersign.
-    fn gather(&mut self, drafts: &BTreeMap<AgencyId, Arc<SignedSchedule>>) {
+    fn gather(&mut self, drafts: &BTreeMap<AgencyId, Arc<SignedMotion>>) {
         let world = self.client.world();
         let Some((ours, _)) = &mut self.signed else { return };
-        if ours.signatures.len() > world.f() {
+        if ours.signatures.count() > world.f() {
             return;
         }
-        let mut all = BTreeMap::from_iter(ours.signatures.iter().copied());
-        for theirs in
-            drafts.values().filter(|it| it.schedule == ours.schedule && is_sound(world, it))
-        {
-            all.extend(theirs.signatures.iter().copied());
+        let motion = ours.motion;
+        for theirs in drafts.values().filter(|it| it.motion == motion && is_sound(world, it)) {
+            ours.signatures.merge(&theirs.signatures);
         }
-        ours.signatures = all.into_iter().collect();
-        if ours.signatures.len() > world.f() {
+        if ours.signatures.count() > world.f() {
             let complete = ours.clone();
             self.pass_on(complete);
         }
     }
 
-    /// We submit it ourselves, so that the director cannot keep a complete schedule for later.
-    fn pass_on(&self, signed: SignedSchedule) {
-        if signed.signatures.len() <= self.client.world().f() {
+    /// We submit it ourselves, so that the director cannot keep a complete motion for later.
+    fn pass_on(&self, signed: SignedMotion) {
+        if signed.signatures.count() <= self.client.world().f() {
             self.client.post_draft(signed);
         } else if let Err(why) = self.client.submit(signed, SUBMIT_TIME).wait() {
             tracing::warn!(%why, "a countersigned change of the clock was not taken");
@@ -121,7 +115,7 @@ impl Countersigner {
 }
 
 /// Whether it has no false signature, though it may have too few.
-fn is_sound(world: &World, signed: &SignedSchedule) -> bool {
+fn is_sound(world: &World, signed: &SignedMotion) -> bool {
     matches!(signed.check(world), Ok(()) | Err(ScheduleError::Unsigned { .. }))
 }
 
@@ -129,16 +123,13 @@ fn is_sound(world: &World, signed: &SignedSchedule) -> bool {
 fn judge(
     world: &World,
     director: AgencyId,
-    held: &Schedule,
-    draft: &SignedSchedule,
+    draft: &SignedMotion,
     now_us: i64,
 ) -> Result<(), Refusal> {
-    let new = &draft.schedule;
-    if !is_sound(world, draft) || !draft.signers().any(|signer| signer == director) {
+    let ClockMotion { change, at_us, .. } = draft.motion;
+    if !is_sound(world, draft) || !draft.signatures.signers().any(|signer| signer == director) {
         Err(Refusal::NotTheDirectors)
-    } else if new.spans().len() > held.spans().len() + 1 {
-        Err(Refusal::SeveralChanges)
-    } else if new.new_catch_up_us(held).is_some_and(|at| at.abs_diff(now_us) > CATCH_UP_WITHIN_US) {
+    } else if change == ClockChange::CatchUp && at_us.abs_diff(now_us) > CATCH_UP_WITHIN_US {
         Err(Refusal::CatchUpNotNow)
     } else {
         Ok(())
@@ -156,39 +147,36 @@ mod tests {
     const LATER_US: i64 = NOW_US + 3_600_000_000;
 
     fn verdict(
-        changes: &[(ClockChange, i64)],
-        spoil: fn(&mut SignedSchedule),
+        (change, at_us): (ClockChange, i64),
+        spoil: fn(&mut SignedMotion),
     ) -> Result<(), Refusal> {
         let Fixture { world, agency_keys, .. } = Fixture::grid(1, 1, 1);
-        let held = Schedule::clone(world.first_schedule());
-        let change = |from: Schedule, (change, at_us): &_| from.changed(*change, *at_us).unwrap();
-        let mut draft = SignedSchedule::unsigned(changes.iter().fold(held.clone(), change));
+        let mut draft =
+            SignedMotion::unsigned(ClockMotion { number: 1, change, at_us, follows_outage: false });
         draft.sign(&world, &agency_keys[0]).unwrap();
         spoil(&mut draft);
-        judge(&world, AgencyId(0), &held, &draft, NOW_US)
+        judge(&world, AgencyId(0), &draft, NOW_US)
     }
 
     #[test]
     fn only_what_one_button_could_ask_is_signed() {
         let faster = Speed(baton_protocol::Speed::FASTEST);
         for change in [(Pause, SOON_US), (Pause, LATER_US), (faster, SOON_US), (CatchUp, SOON_US)] {
-            assert_eq!(verdict(&[change], |_| {}), Ok(()));
+            assert_eq!(verdict(change, |_| {}), Ok(()));
         }
-        let twice = [(faster, SOON_US), (faster, LATER_US)];
-        assert_eq!(verdict(&twice, |_| {}), Err(Refusal::SeveralChanges));
-        assert_eq!(verdict(&[(CatchUp, LATER_US)], |_| {}), Err(Refusal::CatchUpNotNow));
+        assert_eq!(verdict((CatchUp, LATER_US), |_| {}), Err(Refusal::CatchUpNotNow));
     }
 
     #[test]
     fn the_directors_own_signature_is_needed() {
-        let forged = |draft: &mut SignedSchedule| draft.signatures[0].1.0[0] ^= 1;
-        let anothers = |draft: &mut SignedSchedule| {
+        let forged = |draft: &mut SignedMotion| draft.signatures.0[0].1.0[0] ^= 1;
+        let anothers = |draft: &mut SignedMotion| {
             let Fixture { world, agency_keys, .. } = Fixture::grid(1, 1, 1);
-            draft.signatures.clear();
+            draft.signatures.0.clear();
             draft.sign(&world, &agency_keys[1]).unwrap();
         };
         for spoil in [forged, anothers] {
-            assert_eq!(verdict(&[(Pause, SOON_US)], spoil), Err(Refusal::NotTheDirectors));
+            assert_eq!(verdict((Pause, SOON_US), spoil), Err(Refusal::NotTheDirectors));
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Agreeing on the block at one height.
 
+mod driver;
 mod early;
 mod logged_votes;
 mod malachite;
 mod vote_set;
 mod voter;
 
+pub(crate) use driver::{Driver, Poll};
 pub(crate) use early::Early;
 pub use logged_votes::LoggedVotes;
 pub(crate) use vote_set::{VoteSet, is_proposal};

@@ -12,6 +12,8 @@ impl Speed {
     pub const SLOWEST: Self = Self(10);
     pub const REAL: Self = Self(100);
     pub const FASTEST: Self = Self(1_000);
+    /// See [`Span::is_leap`](crate::Span::is_leap).
+    pub(super) const LEAP: Self = Self(u16::MAX);
 
     /// `None` unless it is from 0.1 to 10.
     pub fn times(times: f64) -> Option<Self> {

@@ -12,6 +12,9 @@ fn require(holds: bool, key: impl ToString, problem: impl ToString) -> Result<()
 
 pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
     charter.format.require_readable().or_else(|problem| require(false, "format", problem))?;
+    let has_own_lease = charter.limits.lease_s != Limits::default().lease_s;
+    let problem = "is not a setting of format 8: give `baton upgrade` the lease";
+    require(charter.format > format8::FORMAT || !has_own_lease, "limits.lease_s", problem)?;
     require((1..=1_000).contains(&charter.tick_hz), "tick_hz", "must be from 1 to 1000")?;
     require((1..=F_MAX).contains(&charter.f), "f", format_args!("must be from 1 to {F_MAX}"))?;
     let starts_in_time = charter.start_unix_ms < Some(START_UNIX_MS_MAX);
@@ -56,6 +59,7 @@ impl Limits {
         let is_speed = Speed::times(self.speed_max.into()).is_some();
         require(is_speed, "limits.speed_max", "must be from 1 to 10")?;
         require(self.outage_s >= 5, "limits.outage_s", "must be at least 5")?;
+        require(self.lease_s >= LEASE_S_LEAST, "limits.lease_s", "must be at least 5")?;
         require(self.mempool_bytes > 0, "limits.mempool_bytes", "must be at least 1")?;
         require(
             self.checkpoint_delay_ticks > 0,

@@ -5,6 +5,7 @@
 mod amendments;
 mod certificates;
 mod charters;
+mod clock;
 mod evidence;
 mod hashes;
 mod packed;

@@ -93,6 +93,10 @@ impl Node {
         let seals = Seal::all_marked(&self.key, self.world.id(), self.store.sequence(), &leaves);
         self.verifier.remember(Party::Server(self.me), seals[0].stamp(*first));
         for (vote, seal) in votes.into_iter().zip(seals) {
+            if vote.region == COUNCIL {
+                self.with_councillor(now, |it, chamber| it.on_sealed(chamber, vote, seal));
+                continue;
+            }
             self.with_replica(vote.region, now, out, |replica, context| {
                 replica.on_sealed(context, vote, seal)
             });

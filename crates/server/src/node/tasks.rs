@@ -20,7 +20,7 @@ impl Node {
                 self.sender.on_up(server);
                 self.heartbeat(now, server);
                 self.remind_of_liars(server);
-                self.clock.on_up(server);
+                self.clock.gossip.on_up(server);
                 self.members.on_up(server);
                 self.greet(Link::Server(server), out);
             }
@@ -36,7 +36,7 @@ impl Node {
                     Link::Server(server) => self.on_peer_down(server),
                     Link::Client { .. } => {
                         self.subscribers.forget(link);
-                        self.clock.forget_client(link);
+                        self.clock.audience.forget(link);
                     }
                 }
             }

@@ -55,7 +55,8 @@ impl Store {
 
     /// Appends each fence that `replace` changes, and returns whether there was any.
     pub(super) fn replace_fences(&mut self, replace: impl Fn(Fence) -> Fence) -> bool {
-        let changed = self.regions().filter(|it| replace(self.fence(*it)) != self.fence(*it));
+        let groups = self.regions().chain([COUNCIL]);
+        let changed = groups.filter(|it| replace(self.fence(*it)) != self.fence(*it));
         let changed = Vec::from_iter(changed);
         for region in &changed {
             self.append(*region, &LogRecord::Fence(replace(self.fence(*region))));

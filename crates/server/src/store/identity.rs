@@ -89,12 +89,14 @@ pub fn init(
         checkpoint_file::write(&*disk, (region, Height(0)), &bytes, &mut || {})?;
         store.append(region, &LogRecord::Fence(Fence::Above(Height(0))));
     }
+    store.trust_council();
     Ok(store.flush(1)?)
 }
 
 /// Lets a stopped server vote again in groups that lost more than f disks, and so can never commit
 /// its nonce. It may contradict a vote that it has forgotten: `docs/operating.md` says when that
-/// is safe. Returns, for each region, the height above which it will vote.
+/// is safe. It is trusted in the council too, or with no region there alone. Returns, for each region,
+/// the height above which it will vote.
 pub fn trust_disk(
     world: &Arc<World>,
     key: &SecretKey,
@@ -119,6 +121,12 @@ pub fn trust_disk(
         if store.is_blank() { now.unix_us.try_into().unwrap_or(0) } else { 0 };
     for (region, height) in regions.iter().zip(&heights) {
         store.append(*region, &LogRecord::Fence(Fence::Above(*height)));
+    }
+    // A council that sits on these groups has lost the same disks.
+    if store.fence(COUNCIL) == Fence::Forgotten {
+        store.trust_council();
+    } else if regions.is_empty() {
+        return Err(ServerError::NotForgottenInCouncil);
     }
     store.flush(store.sequence().max(earlier_incarnations) + 1)?;
     store.drop_anchor()?;

@@ -65,8 +65,9 @@ fn amend(site: &mut Site) {
 
 fn change_clock(site: &mut Site, change: ClockChange) {
     let (Some(node), now_us) = (site.node(SERVERS[0]), site.unix_us()) else { return };
-    if let Ok(draft) = node.clock().draft(node.world(), change, now_us + 200_000) {
-        site.request(&SERVERS, &Request::Schedule(site.fixture.agree(draft.drafted_at(now_us))));
+    let motion = node.clock().draft(node.world(), change, now_us + 200_000);
+    if node.clock().preview(node.world(), &motion, now_us).is_ok() {
+        site.request(&SERVERS, &Request::Motion(site.fixture.agree(motion)));
     }
 }
 

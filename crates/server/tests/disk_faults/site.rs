@@ -175,7 +175,8 @@ impl Site {
     /// Whether `baton status` would let an operator replace a disk.
     pub fn is_healthy(&self) -> bool {
         let replicas = self.replicas();
-        SERVERS.iter().all(|it| self.node(*it).is_some())
+        let sits_well = |node: &Node| node.status().council.is_none_or(|it| it == Standing::Voting);
+        SERVERS.iter().all(|it| self.node(*it).is_some_and(sits_well))
             && replicas.len() == 8
             && replicas.iter().all(|(_, it)| it.trouble(1).is_none() && it.unheard.is_empty())
     }

@@ -1,171 +1,336 @@
-//! Servers that have seen different things of an outage.
+//! When the world is interrupted, and when it is not.
 
 use std::time::Duration;
 
 use baton_group::ClockNews;
 use baton_protocol::ClockChange::*;
 
-use crate::{cluster::*, council::*, kept_schedules::far_behind};
+use crate::{cluster::*, crews::*};
+
+const LIAR: u16 = 1;
 
 /// Server 0 gets the last second's votes 50 s into an outage, and locks their blocks. No other saw that.
 /// It returns after 70 s, with server 0 alone switched on.
-fn outage_with_a_lone_witness() -> Council {
-    let (mut council, mut delayed) = (Council::new(), Vec::new());
-    council.testnet.run_altering(Duration::from_secs(1), |from, to, frame| {
+fn outage_with_a_lone_witness() -> Crews {
+    let (mut crews, mut delayed) = (Crews::new(), Vec::new());
+    crews.testnet.run_altering(Duration::from_secs(1), |from, to, frame| {
         if to == Link::Server(ServerId(0)) {
             delayed.push((from, std::mem::replace(frame, encode(&PeerFrame::default()).into())));
         }
     });
-    (1..8).for_each(|server| council.switch_off(server));
-    council.run_ms(50_000);
+    (1..8).for_each(|server| crews.switch_off(server));
+    crews.run_ms(50_000);
     for (from, frame) in delayed {
-        council.testnet.deliver(ServerId(0), LinkEvent::Frame(Link::Server(from), frame));
-        council.run_ms(1);
+        crews.testnet.deliver(ServerId(0), LinkEvent::Frame(Link::Server(from), frame));
+        crews.run_ms(1);
     }
-    council.run_ms(20_000);
-    assert_eq!(council.node(0).clock().interrupted_at, None);
-    council
+    crews.run_ms(20_000);
+    crews
 }
 
 /// With server 1 down, neither a block nor a resume can do without it.
 #[test]
 fn a_server_that_alone_saw_the_world_move_joins_an_interruption_and_its_resume() {
-    let mut council = outage_with_a_lone_witness();
-    (2..8).for_each(|server| council.switch_on(server));
-    council.run_ms(5_000);
-    let stops = [0, 2, 3].map(|server| council.node(server).clock().interrupted_at);
+    let mut crews = outage_with_a_lone_witness();
+    (2..8).for_each(|server| crews.switch_on(server));
+    crews.run_ms(5_000);
+    let stops = [0, 2, 3].map(|server| crews.node(server).clock().interrupted_at);
     assert!(stops[0].is_some() && stops == [stops[0]; 3], "{stops:?}");
 
-    council.change(Resume(None));
-    council.run_ms(1_200);
-    assert_eq!(council.replica(0, HOME).tick.since(stops[0].unwrap()), 19);
-}
-
-/// Servers 1 and 5 are one agency's. Server 2 is as one that has just come back, and has yet to ask
-/// the others.
-#[test]
-fn one_agency_and_a_server_that_is_just_back_cannot_talk_a_witness_into_an_interruption() {
-    let mut council = outage_with_a_lone_witness();
-    let holds = council.fixture.world.first_schedule().id();
-    let mut say = |servers: &[u16], ask| {
-        for server in servers {
-            let news = ClockNews { holds, ask, ..Default::default() };
-            council.tell(*server, 0, HOME, Message::Clock(news));
-        }
-        council.run_ms(500);
-        council.node(0).clock().interrupted_at.is_some()
-    };
-    assert!((0..10).all(|_| !say(&[1, 5], true)));
-    assert!((0..3).all(|_| !say(&[1, 2, 5], true)));
-    assert!((0..3).any(|_| say(&[1, 2, 5], true)));
-    assert!(!say(&[2], false));
+    crews.change(Resume(None));
+    crews.run_ms(1_200);
+    assert_eq!(crews.replica(0, HOME).tick.since(stops[0].unwrap()), 19);
 }
 
 /// Server 5 lies, and server 6 is as one that hears nobody. Neither is in the group of server 0, whose
 /// blocks come seconds apart.
 #[test]
 fn a_liar_and_a_deaf_server_cannot_interrupt_a_world_that_is_behind_and_slow() {
-    let mut council = far_behind();
-    [5, 6].into_iter().for_each(|server| council.switch_off(server));
-    council.testnet.one_way = Duration::from_millis(1_500);
-    let holds = council.node(0).clock().agreed(&council.fixture.world).id();
-    let before = council.replica(0, HOME).tick;
+    let mut crews = far_behind();
+    [5, 6].into_iter().for_each(|server| crews.switch_off(server));
+    crews.testnet.one_way = Duration::from_millis(1_500);
+    let before = crews.replica(0, HOME).tick;
     for n in 0..900 {
         for server in [5, 6] {
-            let news = ClockNews { holds, ask: true, ..Default::default() };
-            council.tell(server, 0, HOME, Message::Clock(news));
+            let news = ClockNews { ask: true, ..Default::default() };
+            crews.tell(server, 0, HOME, Message::Clock(news));
         }
-        council.run_ms(100);
-        assert_eq!(council.node(0).clock().interrupted_at, None, "after {n}00 ms");
+        crews.run_ms(100);
+        assert_eq!(crews.node(0).clock().interrupted_at, None, "after {n}00 ms");
     }
-    assert!(council.replica(0, HOME).tick > before);
+    assert!(crews.replica(0, HOME).tick > before);
 }
 
 /// Every server is off for longer than `outage_s`, and has then been on for three seconds.
-fn outage(council: &mut Council) {
-    (0..8).for_each(|server| council.switch_off(server));
-    council.run_ms(70_000);
-    (0..8).for_each(|server| council.switch_on(server));
-    council.run_ms(3_000);
+fn outage(crews: &mut Crews) {
+    crews.switch_off_for(70_000, 0..8);
+    crews.run_ms(3_000);
 }
 
-fn interrupted(council: &Council) -> usize {
-    (0..8).filter(|server| council.node(*server).clock().interrupted_at.is_some()).count()
+fn interrupted(crews: &Crews) -> usize {
+    (0..8).filter(|server| crews.node(*server).clock().interrupted_at.is_some()).count()
 }
 
-/// The group between the two is never on, so nobody passes word from the one to the other.
+/// The groups beside it are never on, so only the council passes word from the rest.
 #[test]
-#[should_panic(expected = "known issue M136")]
 fn a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs() {
-    let mut council = Council::with(|charter| {
-        for n in 0..4 {
-            let key = SecretKey::from_seed([50 + n; 32]).public();
-            let address = format!("127.0.0.2:{n}");
-            charter.servers.push(Server { agency: AgencyId(n.into()), key, address });
+    let mut crews = Crews::of_twelve(|_| {});
+    assert!(
+        (0..4).all(|it| crews.fixture.world.edition().council().seat_of(ServerId(it)).is_some())
+    );
+    (4..8).for_each(|server| crews.switch_off(server));
+    crews.switch_off_for(70_000, 0..4);
+    crews.run_ms(20_000);
+    crews.assert_level();
+}
+
+/// The council is off too, and so is the first to hear nothing. But the east has played on.
+#[test]
+fn an_outage_of_the_councils_own_group_is_caught_up_unasked() {
+    let mut crews = Crews::new();
+    crews.switch_off_for(300_000, 0..4);
+    crews.run_ms(10_000);
+    crews.assert_level();
+    assert_eq!(crews.node(0).schedule(), crews.fixture.world.first_schedule());
+}
+
+/// The lease is far longer than the outage, and must not be played.
+#[test]
+fn an_outage_of_everything_is_played_only_if_it_is_shorter_than_outage_s() {
+    for (off_ms, is_interrupted) in [(58_000, false), (61_000, true), (500_000, true)] {
+        let mut crews = Crews::new();
+        crews.run_ms(7_000);
+        let before = crews.ticks();
+        crews.switch_off_for(off_ms, 0..8);
+        crews.run_ms(10_000);
+        if is_interrupted {
+            assert_eq!(interrupted(&crews), 8, "after {off_ms} ms");
+            assert!(
+                matches!(crews.ticks()[..], [it] if it <= before[0] + 2),
+                "{:?}",
+                crews.ticks()
+            );
+        } else {
+            crews.assert_level();
         }
-        charter.regions[BORDERING.index()].servers = (9..13).map(ServerId).collect();
-    });
-    (0..4).for_each(|server| council.switch_off(server));
-    council.run_ms(70_000);
-    (0..4).for_each(|server| council.switch_on(server));
-    let reached_abroad = council.replica(4, ABROAD).tick;
-    assert!(reached_abroad > Tick(20 * 70));
-    council.run_ms(20_000);
-    let tick = council.replica(0, HOME).tick;
-    assert!(tick > reached_abroad, "known issue M136: it still stands at tick {tick}");
+    }
+}
+
+/// The power returns for a few blocks, and each outage lasts for three quarters of `outage_s`.
+#[test]
+fn two_short_outages_with_a_moment_between_them_do_not_interrupt_the_world() {
+    let mut crews = Crews::new();
+    crews.switch_off_for(45_000, 0..8);
+    let before = crews.replica(0, HOME).tick;
+    while crews.replica(0, HOME).tick <= before.next() {
+        crews.run_ms(1);
+    }
+    crews.switch_off_for(45_000, 0..8);
+    crews.run_ms(10_000);
+    crews.assert_level();
+}
+
+/// The east misses the evening's pause while it is off, and is switched on first in the morning.
+#[test]
+fn a_group_that_was_off_for_a_pause_does_not_play_the_night() {
+    let mut crews = Crews::new();
+    (4..8).for_each(|server| crews.switch_off(server));
+    crews.change(Pause);
+    crews.run_ms(1_000);
+    let paused = crews.ticks();
+    (0..4).for_each(|server| crews.switch_off(server));
+    crews.run_ms(100_000);
+    (4..8).for_each(|server| crews.switch_on(server));
+    crews.run_ms(5_000);
+    let motion = crews.node(4).clock().draft(&crews.fixture.world, CatchUp, crews.unix_us());
+    crews.submit(&Request::Motion(crews.fixture.agree(motion)));
+    crews.run_ms(5_000);
+    (0..4).for_each(|server| crews.switch_on(server));
+    crews.run_ms(5_000);
+    crews.assert_level();
+    assert_eq!(crews.ticks(), paused);
+}
+
+#[test]
+fn a_group_that_has_run_past_a_pause_hides_no_later_outage() {
+    let mut crews = Crews::new();
+    crews.change(Pause);
+    crews.run_split(200_000, 4..8);
+    crews.run_ms(5_000);
+    crews.change(Resume(None));
+    crews.run_ms(1_000);
+    outage(&mut crews);
+    assert_eq!(interrupted(&crews), 8);
+}
+
+/// It takes a quorum's keys of one group. They keep showing it, through the outage and after it.
+#[test]
+fn colluders_who_keep_showing_a_tick_that_they_have_certified_early_hide_no_outage() {
+    let mut crews = Crews::new();
+    let before = crews.ticks()[0];
+    (0..8).filter(|it| *it != 4).for_each(|server| crews.switch_off(server));
+    for _ in 0..7 {
+        crews.show_forged(LIAR, 4, Tick(1_000_000));
+        crews.run_ms(10_000);
+    }
+    assert!(crews.node(4).clock().interrupted_at.is_some());
+    (0..8).filter(|it| *it != 4).for_each(|server| crews.switch_on(server));
+    (0..4).for_each(|seat| crews.show_forged(5, seat, Tick(1_000_000)));
+    crews.run_ms(20_000);
+    assert!(interrupted(&crews) == 8 && crews.ticks()[0] <= before + 2, "{:?}", crews.ticks());
+}
+
+/// They certify each tick that is due by the time that they show it.
+#[test]
+fn colluders_can_have_at_most_a_lease_of_an_outage_played() {
+    let mut crews = Crews::with(|charter| charter.limits.lease_s = 30);
+    let leased = crews.entry(0).leased;
+    crews.switch_off_for(600_000, 0..8);
+    for tick in (100..12_000).step_by(100).map(Tick) {
+        (0..4).for_each(|seat| crews.show_forged(5, seat, tick));
+        crews.run_ms(200);
+    }
+    assert_eq!((interrupted(&crews), crews.ticks()), (8, vec![leased.0 / 100 * 100]));
+}
+
+#[test]
+fn one_agency_cannot_end_an_interruption_by_saying_that_the_world_moves() {
+    let mut crews = Crews::new();
+    outage(&mut crews);
+    let furthest = crews.fixture.world.first_schedule().tick_at(crews.unix_us());
+    for witness in [LIAR, 5] {
+        let news = ClockNews { furthest, ask: true, ..Default::default() };
+        (0..8).for_each(|to| crews.tell(witness, to, HOME, Message::Clock(news.clone())));
+    }
+    crews.run_ms(20_000);
+    assert_eq!(interrupted(&crews), 8);
 }
 
 #[test]
 fn a_catch_up_that_is_planned_for_later_plays_nothing_before_its_time() {
-    let mut council = Council::new();
-    outage(&mut council);
-    let stood = council.replica(0, HOME).tick;
-    council.submit(&Request::Schedule(council.agreed(CatchUp, 30_000_000)));
-    council.run_ms(29_900);
-    assert_eq!(council.node(0).schedule().number(), 1);
-    assert_eq!((interrupted(&council), council.replica(0, HOME).tick), (8, stood));
-    council.run_ms(3_000);
-    assert_eq!(interrupted(&council), 0);
-    assert!(council.replica(0, HOME).tick.since(stood) > 20 * 100);
+    let mut crews = Crews::new();
+    outage(&mut crews);
+    let stood = crews.replica(0, HOME).tick;
+    crews.submit(&Request::Motion(crews.agreed(CatchUp, 30_000_000)));
+    crews.run_ms(29_900);
+    assert_eq!(crews.node(0).schedule().number(), 1);
+    assert_eq!((interrupted(&crews), crews.replica(0, HOME).tick), (8, stood));
+    crews.run_ms(3_000);
+    assert_eq!(interrupted(&crews), 0);
+    assert!(crews.replica(0, HOME).tick.since(stood) > 20 * 100);
 }
 
 #[test]
 fn a_catch_up_that_is_planned_for_later_excuses_no_outage_meanwhile() {
-    let mut council = Council::new();
-    council.submit(&Request::Schedule(council.agreed(CatchUp, 600_000_000)));
-    council.run_ms(1_000);
-    outage(&mut council);
-    assert_eq!((council.node(0).schedule().number(), interrupted(&council)), (1, 8));
+    let mut crews = Crews::new();
+    crews.submit(&Request::Motion(crews.agreed(CatchUp, 600_000_000)));
+    crews.run_ms(1_000);
+    outage(&mut crews);
+    assert_eq!((crews.node(0).schedule().number(), interrupted(&crews)), (1, 8));
 }
 
 #[test]
 fn a_catch_up_that_was_abandoned_is_refused_once_its_time_has_passed() {
-    let mut council = Council::new();
-    outage(&mut council);
-    let abandoned = council.agreed(CatchUp, 3_000_000);
-    council.run_ms(14_000);
-    council.submit(&Request::Schedule(abandoned.clone()));
-    (1..8).for_each(|server| council.offer(0, server, &abandoned));
-    council.run_ms(3_000);
-    assert_eq!((council.node(1).schedule().number(), interrupted(&council)), (0, 8));
+    let mut crews = Crews::new();
+    outage(&mut crews);
+    let abandoned = crews.agreed(CatchUp, 3_000_000);
+    crews.run_ms(14_000);
+    crews.submit(&Request::Motion(abandoned.clone()));
+    (1..8).for_each(|server| crews.offer(0, server, &abandoned));
+    crews.run_ms(3_000);
+    assert_eq!((crews.node(1).schedule().number(), interrupted(&crews)), (0, 8));
 }
 
 #[test]
 fn a_catch_up_that_a_resume_or_a_pause_has_overtaken_does_not_play_the_next_outage() {
     for is_interrupted in [true, false] {
-        let mut council = Council::new();
+        let mut crews = Crews::new();
         if is_interrupted {
-            outage(&mut council);
+            outage(&mut crews);
         }
-        council.submit(&Request::Schedule(council.agreed(CatchUp, 100_000_000)));
+        crews.submit(&Request::Motion(crews.agreed(CatchUp, 100_000_000)));
         let changes = if is_interrupted { &[Resume(None)][..] } else { &[Pause, Resume(None)] };
         for change in changes {
-            council.run_ms(1_000);
-            council.change(*change);
+            crews.run_ms(1_000);
+            crews.change(*change);
         }
-        council.run_ms(1_000);
-        outage(&mut council);
-        council.run_ms(40_000);
-        assert_eq!(interrupted(&council), 8);
+        crews.run_ms(1_000);
+        outage(&mut crews);
+        crews.run_ms(40_000);
+        assert_eq!(interrupted(&crews), 8);
     }
+}
+
+/// A world that is more than `outage_s` behind the clock, and still committing.
+fn far_behind() -> Crews {
+    let mut crews = Crews::new();
+    crews.change(Speed(baton_protocol::Speed::FASTEST));
+    crews.run_ms(1_000);
+    crews.testnet.one_way = Duration::from_millis(200);
+    crews.run_ms(200_000);
+    assert_eq!(crews.node(0).clock().interrupted_at, None);
+    crews
+}
+
+#[test]
+fn restarts_one_at_a_time_are_no_outage_in_a_world_that_is_behind() {
+    let mut crews = far_behind();
+    for server in 0..8 {
+        crews.switch_off(server);
+        crews.switch_on(server);
+        crews.run_ms(10_000);
+    }
+    let before = crews.replica(0, HOME).tick;
+    crews.run_ms(10_000);
+    let progress = crews.replica(0, HOME).tick.since(before);
+    assert_eq!(crews.node(0).clock().interrupted_at, None, "{progress} ticks passed in 10 s");
+}
+
+/// Their disks say that the world last moved over a minute ago, so they must hear the council.
+#[test]
+fn long_absences_one_at_a_time_are_no_outage_in_a_world_that_is_behind() {
+    let mut crews = far_behind();
+    for server in 0..2 {
+        crews.switch_off(server);
+        crews.run_ms(61_000);
+        crews.switch_on(server);
+        crews.run_ms(10_000);
+        assert_eq!(crews.node(server).clock().interrupted_at, None, "server {server}");
+    }
+}
+
+#[test]
+fn only_a_long_power_cut_interrupts_a_world_that_is_behind() {
+    let mut crews = far_behind();
+    for (off_ms, is_interrupted) in [(5_000, false), (50_000, false), (61_000, true)] {
+        (0..8).for_each(|server| crews.switch_off(server));
+        crews.run_ms(off_ms);
+        (0..8).for_each(|server| crews.switch_on(server));
+        crews.run_ms(20_000);
+        let stop = crews.node(0).clock().interrupted_at;
+        assert_eq!(stop.is_some(), is_interrupted, "after {off_ms} ms");
+    }
+}
+
+#[test]
+fn slowing_down_a_world_that_is_behind_does_not_interrupt_it() {
+    let mut crews = far_behind();
+    crews.submit(&Request::Motion(crews.agreed(Speed(baton_protocol::Speed::REAL), 2_000_000)));
+    crews.run_ms(10_000);
+    let clock = crews.node(0).clock();
+    assert_eq!((clock.agreed(&crews.fixture.world).number(), clock.interrupted_at), (2, None));
+}
+
+#[test]
+fn hearing_of_an_old_commit_during_an_outage_is_no_sign_that_the_world_moves() {
+    let mut crews = Crews::new();
+    crews.switch_off(3);
+    crews.run_ms(1_000);
+    (0..8).for_each(|server| crews.switch_off(server));
+    // Two servers are no quorum, but server 3 can fetch what it has missed.
+    crews.run_ms(50_000);
+    [0, 3].into_iter().for_each(|server| crews.switch_on(server));
+    crews.run_ms(20_000);
+    let stops = [0, 3].map(|server| crews.node(server).clock().interrupted_at);
+    assert!(stops[0].is_some() && stops[0] == stops[1], "{stops:?}");
 }

@@ -161,8 +161,8 @@ fn a_leaver_that_missed_a_resume_hears_of_it_while_its_seat_is_still_its_own() {
     let change = |row: &mut Row, change, to: &[u16]| {
         let at_us = testing::at(&row.fixture.world, row.testnet.now).unix_us + 200_000;
         let draft = row.testnet.machines[0].clock().draft(&row.fixture.world, change, at_us);
-        let signed = row.fixture.agree(draft.unwrap());
-        row.request(to.iter().copied(), &Request::Schedule(signed));
+        let signed = row.fixture.agree(draft);
+        row.request(to.iter().copied(), &Request::Motion(signed));
     };
     let everyone = Vec::from_iter(0..12);
     row.run_ms(200, |_, _| false);
@@ -250,7 +250,7 @@ fn a_spare_that_has_run_for_longer_than_an_outage_takes_its_seat_and_the_schedul
     let at_us = testing::at(&row.fixture.world, row.testnet.now).unix_us + 200_000;
     let slower = ClockChange::Speed(Speed::times(0.5).unwrap());
     let draft = row.testnet.machines[0].clock().draft(&row.fixture.world, slower, at_us);
-    row.request(0..12, &Request::Schedule(row.fixture.agree(draft.unwrap())));
+    row.request(0..12, &Request::Motion(row.fixture.agree(draft)));
     run_linked(&mut row, 15);
     row.reseat(&[EAST]);
     let message = Message::Editions(Editions::Have(EditionId(9)));
@@ -262,7 +262,11 @@ fn a_spare_that_has_run_for_longer_than_an_outage_takes_its_seat_and_the_schedul
     }
     assert_votes_in(&row, SPARES[0], EAST);
     let [spare, mate] = [SPARES[0].into(), 8].map(|it: usize| row.testnet.machines[it].clock());
-    assert!(spare == mate && spare.schedule.is_some() && spare.interrupted_at.is_none());
+    assert!(
+        spare == mate
+            && spare.agreed(&row.fixture.world).number() == 1
+            && spare.interrupted_at.is_none()
+    );
 }
 
 /// It is cut off from the moment that its mates have told it how far they are until they have gone on

@@ -229,10 +229,10 @@ impl Storm {
 
     fn change_the_clock(&mut self, change: ClockChange) {
         let at_us = testing::at(&self.charter, self.testnet.now).unix_us;
-        let newest = self.nodes().max_by_key(|it| it.schedule().number());
-        let draft = |it: &Node| it.clock().draft(&self.fixture.world, change, at_us + 200_000).ok();
-        let Some(draft) = newest.and_then(draft) else { return };
-        let request = Request::Schedule(self.fixture.agree(draft.drafted_at(at_us)));
+        let newest = self.nodes().max_by_key(|it| it.clock().entry(it.world()).rank());
+        let draft = |it: &Node| it.clock().draft(&self.fixture.world, change, at_us + 200_000);
+        let Some(draft) = newest.map(draft) else { return };
+        let request = Request::Motion(self.fixture.agree(draft));
         self.charter.clone().edition().server_ids().for_each(|it| self.request(it, &request));
     }
 

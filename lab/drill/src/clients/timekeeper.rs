@@ -1,12 +1,12 @@
-//! Signs and submits the scenario's schedules, and tells the ledger and the audit of each that comes
-//! into force, whoever signed it.
+//! Signs and submits the scenario's motions, and tells the ledger and the audit of each schedule that
+//! comes into force, whoever signed it.
 
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use baton_audit::Entry;
 use baton_client::News;
-use baton_protocol::{Schedule, SignedSchedule};
+use baton_protocol::{ClockMotion, SignedMotion};
 use baton_transport::now;
 
 use super::{
@@ -20,26 +20,26 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(super) fn run(context: &ThreadContext) -> Result<()> {
     let stage = context.stage();
     let mut station = Station::reader(stage, stage.peaceful_agency(0), None)?;
-    // Connect in advance, to every server if there will be schedules to submit.
+    // Connect in advance, to every server if there will be motions to submit.
     let regions = stage.world.region_ids().filter(|_| !stage.clock.changes.is_empty());
     station.session.confirm_time(now(), &Vec::from_iter(regions), PATIENCE)?;
     let (mut changes, mut submitted) = (stage.clock.changes.iter().peekable(), None);
     while context.is_open() {
         let is_due = |(at_us, _): &&(i64, _)| submitted.is_none() && *at_us <= now().unix_us;
-        if let Some((_, schedule)) = changes.next_if(is_due) {
-            let ticket = station.session.submit(now(), sign(stage, schedule)?, PATIENCE)?;
-            submitted = Some((ticket, schedule.number()));
+        if let Some((_, motion)) = changes.next_if(is_due) {
+            let ticket = station.session.submit(now(), sign(stage, *motion)?, PATIENCE)?;
+            submitted = Some((ticket, motion.number));
         }
         station.turn(GLANCE);
         while let Some(update) = station.session.next_update() {
             match (update.news, submitted) {
-                (News::Schedule(signed), _) => {
-                    context.shared.ledger().schedule = signed.schedule.clone();
-                    context.record(Entry::Schedule(signed));
+                (News::Schedule(certified), _) => {
+                    context.shared.ledger().schedule = certified.entry.schedule.clone();
+                    context.record(Entry::Clock(certified));
                 }
                 (News::Submitted(_), _) => submitted = None,
                 (News::Failed(of, why), Some((ticket, number))) if of == ticket => {
-                    bail!("schedule {number}: {why}")
+                    bail!("motion {number}: {why}")
                 }
                 _ => {}
             }
@@ -48,9 +48,9 @@ pub(super) fn run(context: &ThreadContext) -> Result<()> {
     Ok(())
 }
 
-fn sign(stage: &Stage, schedule: &Schedule) -> Result<Arc<SignedSchedule>> {
-    let mut signed = SignedSchedule::unsigned(schedule.clone());
+fn sign(stage: &Stage, motion: ClockMotion) -> Result<Arc<SignedMotion>> {
+    let mut signed = SignedMotion::unsigned(motion);
     let mut signers = stage.agency_keys.iter().filter(|key| signed.sign(&stage.world, key).is_ok());
-    signers.nth(stage.world.f()).context("too few agencies can sign the schedule")?;
+    signers.nth(stage.world.f()).context("too few agencies can sign the motion")?;
     Ok(Arc::new(signed))
 }

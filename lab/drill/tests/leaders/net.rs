@@ -145,8 +145,8 @@ impl Net {
     pub fn pause_world(&mut self) {
         for change in [ClockChange::Pause, ClockChange::Resume(None)] {
             let (node, now_us) = (self.node(1), self.unix_us());
-            let draft = node.clock().draft(node.world(), change, now_us + 500_000).unwrap();
-            let request = Request::Schedule(self.fixture.agree(draft.drafted_at(now_us)));
+            let draft = node.clock().draft(node.world(), change, now_us + 500_000);
+            let request = Request::Motion(self.fixture.agree(draft));
             (0..self.testnet.machines.len() as u16).for_each(|to| self.request(0, to, &request));
             self.run(20 * TICK);
         }

@@ -48,7 +48,10 @@ impl Repute {
     /// has just brought a stale server back.
     pub fn on_status(&mut self, status: &ServerStatus, shown: bool, knows_its_seats: bool) -> bool {
         let is_sure = |standing| matches!(standing, Standing::Voting | Standing::Restoring);
-        let voting = status.replicas.iter().all(|replica| is_sure(replica.standing));
+        let voting = status.replicas.iter().all(|replica| is_sure(replica.standing))
+            && status
+                .council
+                .is_none_or(|it| !matches!(it, Standing::Rejoining | Standing::Doubtful));
         let was_rejoined = self.rejoined;
         self.rejoined = voting && knows_its_seats && (shown || self.memory != Memory::Stale);
         self.rejoined && !was_rejoined && self.memory == Memory::Stale

@@ -181,7 +181,7 @@ impl RecordingClient {
                 let mut convictions = reports.flat_map(|report| report.convictions);
                 convictions.try_for_each(|proven| self.on_evidence(proven.evidence, proven.servers))
             }
-            News::Schedule(signed) => Ok(self.recorder.append(&Entry::Schedule(signed))?),
+            News::Schedule(entry) => Ok(self.recorder.append(&Entry::Clock(entry))?),
             News::Fork(evidence) => {
                 match evidence.verify(&mut Verifier::new(self.session.world().clone())) {
                     Err(ProofError::Retired) => Ok(()),

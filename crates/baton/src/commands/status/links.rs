@@ -65,7 +65,13 @@ mod tests {
             let (replicas, convictions, full_links) = (vec![], vec![], vec![(link, queue_ms)]);
             (
                 ServerId(server),
-                Some(Report { replicas, convictions, false_evidence: 0, full_links }),
+                Some(Report {
+                    replicas,
+                    council: Some(Standing::Voting),
+                    convictions,
+                    false_evidence: 0,
+                    full_links,
+                }),
             )
         };
         let to_2 = FullLink::To(ServerId(2));

@@ -7,6 +7,7 @@ fn report(standing: Standing, tick: u32, held: u64) -> Report {
     let replica = ReplicaStatus { standing, ..replica_status(tick, held) };
     Report {
         replicas: vec![replica],
+        council: Some(Standing::Voting),
         convictions: Vec::new(),
         false_evidence: 0,
         full_links: Vec::new(),

@@ -7,6 +7,7 @@ use super::*;
 fn account(replicas: Vec<ReplicaStatus>, evidence: Vec<Evidence>) -> Response {
     Response::Status(Box::new(ServerStatus {
         server: ServerId(0),
+        council: None,
         replicas,
         evidence,
         full_links: Vec::new(),
@@ -54,6 +55,7 @@ fn progress(said: &[&[ReplicaStatus]]) -> (usize, Option<Progress>) {
     let report = |replicas: &&[ReplicaStatus]| {
         Some(Report {
             replicas: replicas.to_vec(),
+            council: None,
             convictions: Vec::new(),
             false_evidence: 0,
             full_links: Vec::new(),
@@ -127,6 +129,7 @@ fn a_group_is_stalled_if_more_than_f_say_so_and_at_most_f_deny_it() {
             let replicas = vec![ReplicaStatus { stall, ..replica_status(40, 0) }];
             Some(Report {
                 replicas,
+                council: None,
                 convictions: Vec::new(),
                 false_evidence: 0,
                 full_links: Vec::new(),

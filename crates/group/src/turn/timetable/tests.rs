@@ -4,10 +4,7 @@ use baton_protocol::testing::Fixture;
 use baton_region::StandardRules;
 
 use super::*;
-use crate::{
-    Member, Peers,
-    tuning::{PRECOMMIT_HOLD_MAX, ROUND_TRIP_MAX},
-};
+use crate::{Member, Peers};
 
 /// It is due at 500 ms.
 const TICK: Tick = Tick(10);
@@ -82,12 +79,4 @@ fn a_leader_that_is_a_little_nearer_than_we_are_is_expected_to_wait_for_batches(
         }
     }
     assert_eq!(expected(30), with_round_trip(30, |it| it.prevote_time(TICK)));
-}
-
-/// The round trip may have been measured in an overload that has just ended, and then a polka takes no time.
-#[test]
-fn a_precommit_can_be_held_from_the_earliest_prevote_until_its_tick_is_due() {
-    let lead = |it: Timetable| it.due(Tick(100)) - it.prevote_time(Tick(100));
-    let longest = with_round_trip(ROUND_TRIP_MAX.as_millis() as u64, lead);
-    assert!(longest < PRECOMMIT_HOLD_MAX, "a prevote may be {longest:?} early");
 }

@@ -11,7 +11,9 @@ use crate::Folder;
 fn numbers_that_a_start_left_out_stay_suspect_until_every_replica_has_forgotten() {
     let mut rig = Rig::new();
     let skipped = rig.store.sequence() + 1..100;
-    for (sequence, region, expected) in [(100, WEST, vec![skipped]), (101, EAST, vec![])] {
+    let steps =
+        [(100, WEST, vec![skipped.clone()]), (101, EAST, vec![skipped]), (102, COUNCIL, vec![])];
+    for (sequence, region, expected) in steps {
         rig.store.append(region, &LogRecord::Fence(Fence::Forgotten));
         rig.store.flush(sequence).unwrap();
         assert_eq!(rig.after_power_loss().store.skipped(), expected);

@@ -1,0 +1,60 @@
+//! The council's part of `baton status`.
+
+use std::fmt;
+
+use baton_client::Report;
+use baton_protocol::{ServerId, Standing, World};
+use serde::Serialize;
+
+use crate::view::ServerView;
+
+#[derive(Serialize)]
+pub struct CouncilRow {
+    /// Without one the clock cannot be changed, and the regions stop when their lease ends.
+    quorum: bool,
+    seats: Vec<CouncilSeat>,
+}
+
+#[derive(Serialize)]
+struct CouncilSeat {
+    #[serde(flatten)]
+    server: ServerView,
+    /// Null if it did not answer.
+    standing: Option<Standing>,
+}
+
+impl CouncilRow {
+    pub fn new(world: &World, reports: &[(ServerId, Option<Report>)]) -> Self {
+        let council = world.edition().council();
+        let seat = |server: &ServerId| {
+            let report = reports.iter().find(|(id, _)| id == server).and_then(|it| it.1.as_ref());
+            let standing = report.and_then(|report| report.council);
+            CouncilSeat { server: ServerView::new(world, *server), standing }
+        };
+        let seats = Vec::from_iter(council.servers().iter().map(seat));
+        // While seats change hands, those that are catching up vote in the old council.
+        let voters =
+            seats.iter().filter_map(|it| it.standing).filter(|it| *it != Standing::Rejoining);
+        Self { quorum: council.count(voters.map(|it| it == Standing::Doubtful)).is_met(), seats }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.seats.iter().all(|seat| seat.standing.is_some_and(|it| it.trouble().is_none()))
+    }
+}
+
+impl fmt::Display for CouncilRow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.quorum {
+            writeln!(
+                f,
+                "\nNO COUNCIL: too few of its servers vote. The clock cannot be changed, and the \
+                 regions stop when their lease ends"
+            )?;
+        }
+        self.seats.iter().try_for_each(|CouncilSeat { server, standing }| {
+            let trouble = standing.and_then(Standing::trouble);
+            trouble.map_or(Ok(()), |trouble| writeln!(f, "in the council, {server} is {trouble}"))
+        })
+    }
+}

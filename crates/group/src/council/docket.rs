@@ -1,0 +1,128 @@
+//! The business that waits for the council, and whether a proposer's agenda is sound.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_protocol::{
+    Agenda, COUNCIL_SEATS_MAX, ClockEntry, EditionId, Hash, Moment, Round, ServerId, SignedMotion,
+};
+
+use super::Chamber;
+use crate::tuning::council::{
+    BETWEEN_ENTRIES, BETWEEN_REJOINS, NEWCOMERS_AWAITED, TIME_TOLERANCE, TIME_TOLERANCE_ROUNDS,
+    WORD_LASTS,
+};
+
+#[derive(Default)]
+pub(super) struct Docket {
+    /// The first well-signed one that we have seen with the next number.
+    motion: Option<Arc<SignedMotion>>,
+    /// What each seat or newcomer last said of itself, and when: a nonce, or else that it is ready.
+    words: BTreeMap<ServerId, (Option<Hash>, Moment)>,
+    /// The newest edition that we know, and since when.
+    newest: (EditionId, Moment),
+}
+
+impl Docket {
+    pub fn motion(&self) -> Option<&Arc<SignedMotion>> {
+        self.motion.as_ref()
+    }
+
+    /// Returns whether it is new business.
+    pub fn add_motion(&mut self, chamber: &mut Chamber, signed: Arc<SignedMotion>) -> bool {
+        self.review(chamber);
+        let is_new = self.motion.is_none()
+            && chamber.entry.awaits(&signed.motion)
+            && chamber.verifier.motion(&signed).is_ok();
+        if is_new {
+            self.motion = Some(signed);
+        }
+        is_new
+    }
+
+    pub fn add_word(&mut self, now: Moment, from: ServerId, nonce: Option<Hash>) {
+        self.words.insert(from, (nonce, now));
+    }
+
+    /// Drops what is done or out of date.
+    pub fn review(&mut self, chamber: &Chamber) {
+        let (entry, newest) = (chamber.entry, chamber.world.edition().id());
+        if self.newest.0 != newest {
+            self.newest = (newest, chamber.now);
+            // A signer may have lost its seats.
+            self.motion.take_if(|signed| signed.check(chamber.world).is_err());
+        }
+        self.motion.take_if(|signed| !entry.awaits(&signed.motion));
+        self.words.retain(|server, (nonce, at)| {
+            let is_listed = nonce.is_some_and(|nonce| entry.rejoins.contains(&(*server, nonce)));
+            !is_listed && chamber.now - *at < WORD_LASTS
+        });
+    }
+
+    /// How long after the last entry the next is due, if there is business that should not wait.
+    pub fn urgency(&self, chamber: &Chamber) -> Option<Duration> {
+        let (entry, unix_us) = (chamber.entry, chamber.unix_us);
+        let is_interrupted = entry.interrupted_at(chamber.world).is_some();
+        let furthest = chamber.frontier.map(|it| it.tick()).filter(|it| entry.allows(*it, unix_us));
+        let moves_clock =
+            |tick| entry.is_behind(tick, unix_us) || (is_interrupted && tick > entry.reached);
+        let is_urgent = self.motion.is_some()
+            || furthest.is_some_and(moves_clock)
+            || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
+            || self.next_edition(chamber) != entry.next_edition;
+        // A liar can ask to rejoin for ever, and each entry goes to every server.
+        let has_rejoins = self.rejoins().next().is_some();
+        is_urgent.then_some(BETWEEN_ENTRIES).or(has_rejoins.then_some(BETWEEN_REJOINS))
+    }
+
+    pub fn agenda(&self, chamber: &Chamber) -> Agenda {
+        Agenda {
+            time_us: chamber.unix_us,
+            next_edition: self.next_edition(chamber),
+            frontier: chamber.frontier.cloned(),
+            motion: self.motion.clone(),
+            rejoins: self.rejoins().collect(),
+        }
+    }
+
+    /// The entry that a proposer's agenda makes, if we may prevote it. Leaving business out is no
+    /// fault: the next entry follows at once, and has another proposer.
+    pub fn accept(
+        &self,
+        chamber: &mut Chamber,
+        agenda: &Agenda,
+        round: Round,
+    ) -> Option<ClockEntry> {
+        let tolerance = TIME_TOLERANCE * round.next().0.min(TIME_TOLERANCE_ROUNDS);
+        let is_sound = u128::from(agenda.time_us.abs_diff(chamber.unix_us))
+            <= tolerance.as_micros()
+            && agenda.rejoins.len() <= 2 * COUNCIL_SEATS_MAX
+            && (agenda.next_edition == chamber.entry.next_edition
+                || self.may_hand_over(chamber, agenda.next_edition))
+            && agenda.frontier.iter().all(|it| it.verify(chamber.verifier).is_ok())
+            && agenda.motion.iter().all(|it| chamber.verifier.motion(it).is_ok());
+        is_sound.then(|| chamber.entry.next(chamber.world, agenda))
+    }
+
+    fn rejoins(&self) -> impl Iterator<Item = (ServerId, Hash)> {
+        self.words.iter().filter_map(|(server, (nonce, _))| Some((*server, (*nonce)?)))
+    }
+
+    fn next_edition(&self, chamber: &Chamber) -> EditionId {
+        let (sitting, newest) = (chamber.entry.next_edition, self.newest.0);
+        if self.may_hand_over(chamber, newest) { newest } else { sitting }
+    }
+
+    /// A newcomer that cannot vote is a fault, and with the liars it might leave the new council no
+    /// quorum to let it rejoin. But one that never comes must not keep the others out for good.
+    fn may_hand_over(&self, chamber: &Chamber, to: EditionId) -> bool {
+        let edition = chamber.world.edition_named(to).filter(|_| to > chamber.entry.next_edition);
+        let Some(council) = edition.map(|it| it.council()) else { return false };
+        let is_ready = |server: &&ServerId| {
+            chamber.council().seat_of(**server).is_some()
+                || self.words.get(server).is_some_and(|(nonce, _)| nonce.is_none())
+        };
+        let is_overdue = chamber.now - self.newest.1 >= NEWCOMERS_AWAITED;
+        let needed = if is_overdue { council.quorum() } else { council.servers().len() };
+        council.servers().iter().filter(is_ready).count() >= needed
+    }
+}

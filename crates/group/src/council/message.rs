@@ -1,0 +1,47 @@
+//! What servers say to each other about the clock.
+
+use std::sync::Arc;
+
+use baton_protocol::{
+    Agenda, Certificate, CertifiedEntry, ClockEntry, EditionId, Frontier, Hash, Hashed, Height,
+    SignedMotion, SignedVote, Tick,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// What any server tells its contacts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockNews {
+    /// The [`ClockEntry::rank`] of the sender's entry.
+    pub holds: (EditionId, Height),
+    /// That entry, unless the receiver has said that it holds it.
+    pub entry: Option<Arc<CertifiedEntry>>,
+    /// The latest tick that the sender knows any region to have reached.
+    pub furthest: Tick,
+    /// The proof of that, if the council needs it and the receiver lacks it.
+    pub frontier: Option<Frontier>,
+    /// Whether that tick is not yet due by the sender's own clock.
+    pub is_ahead: bool,
+    /// Whether the receiver is to reply with its own news.
+    pub ask: bool,
+}
+
+/// What the council's seats tell each other, and what a newcomer tells them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CouncilMessage {
+    /// The sender's own. A proposal of a new entry comes with its agenda.
+    Vote(SignedVote, Option<Arc<Agenda>>),
+    Polka(Polka),
+    /// Passed on, in case a client reached only the sender.
+    Motion(Arc<SignedMotion>),
+    /// The sender may have forgotten its votes, and asks for an entry with this nonce.
+    Rejoin(Hash),
+    /// The sender has a seat in the newest edition's council, and can vote as soon as that sits.
+    Ready,
+}
+
+/// An entry that a quorum has prevoted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Polka {
+    pub entry: Hashed<ClockEntry>,
+    pub certificate: Certificate,
+}

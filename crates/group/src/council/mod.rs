@@ -1,0 +1,280 @@
+//! A server's seat on the council, which orders every change of the clock.
+//!
+//! The council is one more Tendermint group, with no ticks and no chain: each entry holds the clock's
+//! whole state, so a seat that is behind needs only the newest. The `docket` holds its business, and a
+//! `sitting` agrees on one entry. Servers that have no seat have a [`Councillor`] too, which idles.
+
+mod ballots;
+mod docket;
+mod message;
+mod sitting;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_protocol::{
+    CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height, Moment,
+    ProofError, Seal, ServerId, SignedMotion, SignedVote, Standing, Verifier, Vote, World,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use docket::Docket;
+pub use message::{ClockNews, CouncilMessage, Polka};
+use sitting::Sitting;
+
+use crate::{
+    Fence,
+    tuning::{LAST_MATES_AWAITED, council::REPEAT_EVERY},
+};
+
+/// What the server lends its councillor for one call.
+pub struct Chamber<'a> {
+    pub world: &'a World,
+    pub now: Moment,
+    /// The time by the server's groups.
+    pub unix_us: i64,
+    /// The newest entry that the server has, and the furthest that it knows any region to have got.
+    pub entry: &'a Hashed<ClockEntry>,
+    pub frontier: Option<&'a Frontier>,
+    pub verifier: &'a mut Verifier,
+    pub effects: &'a mut Vec<CouncilEffect>,
+}
+
+impl<'a> Chamber<'a> {
+    /// The council that votes on the next entry.
+    fn council(&self) -> &'a Council {
+        self.entry.council(self.world)
+    }
+
+    fn next_rank(&self) -> (EditionId, Height) {
+        (self.entry.next_edition, self.entry.height.next())
+    }
+
+    fn tell_council(&mut self, message: CouncilMessage) {
+        self.effects.push(CouncilEffect::Send(self.council().servers().to_vec(), message));
+    }
+}
+
+/// What a councillor asks of its server, in order.
+#[derive(Debug)]
+pub enum CouncilEffect {
+    /// To each of these but the server itself.
+    Send(Vec<ServerId>, CouncilMessage),
+    LogFence(Fence),
+    /// They replace those that were logged before.
+    LogVotes(CouncilVotes),
+    /// Seal this once all that has been logged is on disk, and give it to [`Councillor::on_sealed`].
+    Sign(Vote),
+    Commit(Arc<CertifiedEntry>),
+}
+
+/// All that a seat must remember across a crash: its votes in its newest round, and its lock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CouncilVotes {
+    votes: Vec<Vote>,
+    lock: Option<Polka>,
+}
+
+impl CouncilVotes {
+    /// The rank of the entry that they are about.
+    fn rank(&self) -> Option<(EditionId, Height)> {
+        self.votes.first().map(|vote| (vote.edition, vote.height))
+    }
+
+    /// A restart resumes in the newest round, and so cannot contradict the votes of earlier ones.
+    fn add(&mut self, vote: Vote, lock: Option<Polka>) {
+        let is_in_order = |ours: &Vote| ours.round <= vote.round && !ours.shares_slot_with(&vote);
+        assert!(self.votes.iter().all(is_in_order), "the driver voted twice in one slot");
+        self.votes.retain(|ours| ours.round == vote.round);
+        self.votes.push(vote);
+        self.lock = lock.or(self.lock.take());
+    }
+}
+
+pub struct Councillor {
+    me: ServerId,
+    fence: Fence,
+    /// Any vote that we have forgotten is older than an entry that lists this.
+    nonce: Hash,
+    logged: CouncilVotes,
+    docket: Docket,
+    /// The rank of the entry that we have followed, and when we got it.
+    followed: Option<((EditionId, Height), Moment)>,
+    /// When each colleague's first heartbeat came. It shows us if our disk is old.
+    greeted: BTreeMap<ServerId, Moment>,
+    sitting: Option<Sitting>,
+    next_word: Moment,
+}
+
+impl Councillor {
+    /// With what the log says. `nonce` must never have been used before.
+    pub fn new(me: ServerId, fence: Fence, logged: CouncilVotes, nonce: Hash) -> Self {
+        let (docket, followed, greeted, sitting, next_word) = Default::default();
+        Self { me, fence, nonce, logged, docket, followed, greeted, sitting, next_word }
+    }
+
+    /// The servers that a seat or a newcomer must have links to. They are none for any other server.
+    pub fn colleagues(world: &World, entry: &ClockEntry, me: ServerId) -> BTreeSet<ServerId> {
+        let councils = [entry.council(world), world.edition().council()];
+        let mut all = BTreeSet::from_iter(councils.into_iter().flat_map(Council::servers).copied());
+        if all.remove(&me) { all } else { BTreeSet::new() }
+    }
+
+    /// `None` unless the server has a seat, or is about to. All are catching up while seats change hands.
+    pub fn standing(&self, world: &World, entry: &ClockEntry) -> Option<Standing> {
+        let standing = match self.fence {
+            Fence::Forgotten | Fence::Copied(_) => Standing::Rejoining,
+            Fence::Doubted(_) => Standing::Doubtful,
+            Fence::Above(_) if entry.council(world) != world.edition().council() => {
+                Standing::CatchingUp
+            }
+            Fence::Above(_) => Standing::Voting,
+        };
+        (!Self::colleagues(world, entry, self.me).is_empty()).then_some(standing)
+    }
+
+    /// Stops voting and asks to rejoin, because the server's disk has been shown to be old. `nonce`
+    /// must be fresh.
+    pub fn forget_votes(&mut self, chamber: &mut Chamber, nonce: Hash) {
+        *self = Self::new(self.me, Fence::Forgotten, CouncilVotes::default(), nonce);
+        chamber.effects.push(CouncilEffect::LogFence(self.fence));
+    }
+
+    pub fn on_heartbeat(&mut self, now: Moment, from: ServerId) {
+        self.greeted.entry(from).or_insert(now);
+    }
+
+    /// Takes a motion from a client, or one that a seat has passed on.
+    pub fn on_motion(&mut self, chamber: &mut Chamber, signed: Arc<SignedMotion>) {
+        if chamber.council().seat_of(self.me).is_some() && self.docket.add_motion(chamber, signed) {
+            self.next_word = Moment(0);
+        }
+    }
+
+    /// An error means that the sender has misbehaved. Call [`Councillor::advance`] afterwards.
+    pub fn on_message(
+        &mut self,
+        chamber: &mut Chamber,
+        from: ServerId,
+        message: CouncilMessage,
+    ) -> Result<(), ProofError> {
+        // It may know of an amendment or an entry that we do not.
+        if !Self::colleagues(chamber.world, chamber.entry, self.me).contains(&from) {
+            return Ok(());
+        }
+        self.follow(chamber);
+        let seat = chamber.council().seat_of(from);
+        match (message, &mut self.sitting) {
+            (CouncilMessage::Vote(signed, agenda), Some(sitting)) if Some(signed.seat) == seat => {
+                return sitting.on_vote(chamber, signed, agenda);
+            }
+            (CouncilMessage::Polka(polka), Some(sitting)) => {
+                return sitting.on_polka(chamber, polka);
+            }
+            (CouncilMessage::Vote(..) | CouncilMessage::Polka(_), _) => {}
+            (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),
+            (CouncilMessage::Rejoin(nonce), _) => {
+                self.docket.add_word(chamber.now, from, Some(nonce))
+            }
+            (CouncilMessage::Ready, _) => self.docket.add_word(chamber.now, from, None),
+        }
+        Ok(())
+    }
+
+    /// Answers a [`CouncilEffect::Sign`].
+    pub fn on_sealed(&mut self, chamber: &mut Chamber, vote: Vote, seal: Seal) {
+        self.follow(chamber);
+        let seat = chamber.council().seat_of(self.me);
+        if let Some((sitting, seat)) = self.sitting.as_mut().zip(seat)
+            && (vote.edition, vote.height) == chamber.next_rank()
+        {
+            sitting.on_sealed(chamber, SignedVote { vote, seat, seal });
+        }
+    }
+
+    /// Does all that can be done now, and returns when to call again if nothing arrives.
+    pub fn advance(&mut self, chamber: &mut Chamber) -> Moment {
+        let followed_at = self.follow(chamber);
+        self.docket.review(chamber);
+        let alarm = self.send_word(chamber);
+        let Some(sitting) = &mut self.sitting else { return alarm };
+        // By the entry's own time, the seats expect the next together, whenever each has started.
+        let period = chamber.entry.renewal_period(chamber.world);
+        let age_us = chamber.unix_us.saturating_sub(chamber.entry.time_us).max(0) as u64;
+        let left = period.saturating_sub(Duration::from_micros(age_us));
+        let wait = self.docket.urgency(chamber).unwrap_or(period);
+        let due = (followed_at + wait).min(chamber.now + left);
+        sitting.advance(chamber, (&self.docket, due), &mut self.logged).min(alarm)
+    }
+
+    /// Sits at the height after the server's entry if we may, and returns when we got that entry.
+    fn follow(&mut self, chamber: &mut Chamber) -> Moment {
+        let entry = chamber.entry;
+        if self.followed.take_if(|(rank, _)| *rank != entry.rank()).is_some() {
+            self.sitting = None;
+        }
+        if self.must_rejoin() && entry.rejoins.contains(&(self.me, self.nonce)) {
+            self.fence = Fence::Above(entry.height);
+            chamber.effects.push(CouncilEffect::LogFence(self.fence));
+            self.next_word = Moment(0);
+        }
+        if self.logged.rank() < Some(chamber.next_rank()) {
+            self.logged = CouncilVotes::default();
+        }
+        if self.sitting.is_none() {
+            let seat = chamber.council().seat_of(self.me).filter(|_| self.may_vote(chamber));
+            self.sitting = seat.map(|seat| Sitting::begin(chamber, seat, &self.logged));
+        }
+        self.followed.get_or_insert((entry.rank(), chamber.now)).1
+    }
+
+    fn may_vote(&self, chamber: &Chamber) -> bool {
+        let (entry, next) = (chamber.entry, chamber.next_rank());
+        let is_founded = entry.height > Height(0) || !chamber.world.is_older_than_its_council();
+        is_founded
+            && matches!(self.fence, Fence::Above(fence) | Fence::Doubted(fence) if next.1 > fence)
+            && self.logged.rank() <= Some(next)
+            && self.has_heard_colleagues(chamber)
+    }
+
+    /// A vote of ours would hide the stamp by which a colleague can show that our disk is old. So we first
+    /// hear a quorum, and give the rest a moment.
+    fn has_heard_colleagues(&self, chamber: &Chamber) -> bool {
+        let council = chamber.council();
+        let mut heard =
+            Vec::from_iter(council.servers().iter().filter_map(|it| self.greeted.get(it)));
+        heard.sort();
+        heard.len() + 1 == council.servers().len()
+            || heard
+                .get(council.quorum() - 2)
+                .is_some_and(|at| chamber.now - **at >= LAST_MATES_AWAITED)
+    }
+
+    fn must_rejoin(&self) -> bool {
+        !matches!(self.fence, Fence::Above(_))
+    }
+
+    /// Keeps telling the seats of the business that we have for them. Returns when to do so again.
+    fn send_word(&mut self, chamber: &mut Chamber) -> Moment {
+        let sits = chamber.council().seat_of(self.me).is_some();
+        let will_sit = chamber.world.edition().council().seat_of(self.me).is_some();
+        let word = match self.must_rejoin() {
+            true => (sits || will_sit).then_some(CouncilMessage::Rejoin(self.nonce)),
+            false => (!sits && will_sit).then_some(CouncilMessage::Ready),
+        };
+        let motion = self.docket.motion().cloned().map(CouncilMessage::Motion);
+        if word.is_none() && motion.is_none() {
+            return Moment::NEVER;
+        }
+        if chamber.now >= self.next_word {
+            self.next_word = chamber.now + REPEAT_EVERY;
+            if sits && self.must_rejoin() {
+                self.docket.add_word(chamber.now, self.me, Some(self.nonce));
+            }
+            word.into_iter().chain(motion).for_each(|message| chamber.tell_council(message));
+        }
+        self.next_word
+    }
+}

@@ -1,0 +1,312 @@
+//! One seat's part in one height of the council: Tendermint's rounds, on the driver that regions use.
+//!
+//! The driver would count votes to two thirds, and the council's quorum is another. So it is shown only
+//! whole polkas, and we run its timeouts.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::{
+    Agenda, CertifiedEntry, ClockEntry, EntryProof, Hash, Hashed, Moment, ProofError, Round, Seat,
+    SignedVote, Vote, VoteKind,
+};
+
+use super::{
+    Chamber, CouncilEffect, CouncilMessage, CouncilVotes, Polka, ballots::Ballots, docket::Docket,
+};
+use crate::{
+    agreement::{Driver, Poll, is_proposal},
+    tuning::{
+        ROUND_MAX,
+        council::{GROWING_ROUNDS, PROPOSAL_WAIT, REPEAT_EVERY, ROUNDS_PER_DRIVER, STEP_WAIT},
+    },
+};
+
+/// The height after `last`, as the driver sees it.
+struct NextEntry {
+    now: Moment,
+    last: Hashed<ClockEntry>,
+    seats: usize,
+    polkas: Vec<(Round, Hash)>,
+}
+
+impl NextEntry {
+    fn of(chamber: &Chamber, ballots: &Ballots) -> Self {
+        Self {
+            now: chamber.now,
+            last: chamber.entry.clone(),
+            seats: chamber.council().servers().len(),
+            polkas: ballots.polkas.iter().map(|(round, it)| (*round, it.entry.hash())).collect(),
+        }
+    }
+}
+
+impl Poll for NextEntry {
+    fn now(&self) -> Moment {
+        self.now
+    }
+
+    /// The seats take turns, so one that is dead or censors costs one round or one entry.
+    fn proposer(&self, round: Round) -> Seat {
+        Seat(((self.last.height.0 as usize + round.0 as usize) % self.seats) as u8)
+    }
+
+    fn vote(&self, round: Round, kind: VoteKind, value: Option<Hash>) -> Vote {
+        self.last.vote_on_next(round, kind, value)
+    }
+
+    fn last_held_polka(&self, before: Round) -> Option<(Round, Hash)> {
+        self.polkas.iter().rfind(|(round, _)| *round < before).copied()
+    }
+}
+
+pub(super) struct Sitting {
+    seat: Seat,
+    driver: Driver,
+    /// The round in which the driver was made. It forgets nothing, so a long height gets a new one.
+    driver_since: Round,
+    ballots: Ballots,
+    /// That of our own proposal, until it is sealed.
+    agenda: Option<Arc<Agenda>>,
+    /// When the next entry fell due.
+    opened: Option<Moment>,
+    /// The step that a quorum has taken and we wait out, and since when.
+    waiting: Option<((Round, VoteKind), Moment)>,
+    next_repeat: Moment,
+}
+
+impl Sitting {
+    /// Begins the height, or takes it up where our logged votes show that we left it.
+    pub fn begin(chamber: &mut Chamber, seat: Seat, logged: &CouncilVotes) -> Self {
+        let mut ballots = Ballots::default();
+        ballots.polkas.extend(logged.lock.clone().map(|lock| (lock.certificate.round, lock)));
+        let driver = Self::driver(&NextEntry::of(chamber, &ballots), seat, logged);
+        chamber.effects.extend(logged.votes.iter().copied().map(CouncilEffect::Sign));
+        Self {
+            seat,
+            driver_since: driver.round,
+            driver,
+            ballots,
+            agenda: None,
+            opened: None,
+            waiting: None,
+            next_repeat: Moment(0),
+        }
+    }
+
+    fn driver(poll: &NextEntry, seat: Seat, logged: &CouncilVotes) -> Driver {
+        let mut driver = Driver::start(poll, seat, poll.seats);
+        let lock = logged.lock.as_ref().map(|it| (it.entry.hash(), &it.certificate));
+        driver.retrace(poll, lock, &logged.votes);
+        driver
+    }
+
+    pub fn on_vote(
+        &mut self,
+        chamber: &mut Chamber,
+        signed: SignedVote,
+        agenda: Option<Arc<Agenda>>,
+    ) -> Result<(), ProofError> {
+        let (vote, poll) = (signed.vote, NextEntry::of(chamber, &self.ballots));
+        let is_in_order = match vote.kind {
+            VoteKind::Proposal { polka } => {
+                signed.seat == poll.proposer(vote.round)
+                    && polka.map_or(agenda.is_some(), |polka| polka < vote.round)
+            }
+            kind => matches!(kind, VoteKind::Prevote | VoteKind::Precommit),
+        };
+        let is_ours = vote == poll.vote(vote.round, vote.kind, vote.value);
+        if is_in_order && is_ours && vote.round <= ROUND_MAX {
+            chamber.verifier.council_vote(&signed)?;
+            self.ballots.add(self.driver.round, signed, agenda.filter(|_| is_proposal(&vote)));
+        }
+        Ok(())
+    }
+
+    pub fn on_polka(&mut self, chamber: &mut Chamber, polka: Polka) -> Result<(), ProofError> {
+        let (round, next) = (polka.certificate.round, chamber.next_rank());
+        if polka.entry.rank() == next
+            && round <= ROUND_MAX
+            && !self.ballots.polkas.contains_key(&round)
+        {
+            chamber.verifier.council_quorum(&polka.entry, VoteKind::Prevote, &polka.certificate)?;
+            self.keep_polka(chamber, polka);
+        }
+        Ok(())
+    }
+
+    /// Takes one of our own votes, now that it is on disk and sealed.
+    pub fn on_sealed(&mut self, chamber: &mut Chamber, signed: SignedVote) {
+        let agenda = self.agenda.take_if(|_| is_proposal(&signed.vote));
+        // The agenda of a proposal from before a restart is gone, so that is no proposal.
+        self.on_vote(chamber, signed.clone(), agenda.clone()).ok();
+        self.send_last_polka(chamber);
+        chamber.tell_council(CouncilMessage::Vote(signed, agenda));
+        self.next_repeat = chamber.now + REPEAT_EVERY;
+    }
+
+    /// Votes as far as it can now, and returns when to call again. The next entry is `due` then.
+    pub fn advance(
+        &mut self,
+        chamber: &mut Chamber,
+        (docket, due): (&Docket, Moment),
+        logged: &mut CouncilVotes,
+    ) -> Moment {
+        if let Some(decided) = self.ballots.quorums(chamber.council(), VoteKind::Precommit).pop() {
+            let (entry, proof) = (decided.entry, EntryProof::Council(decided.certificate));
+            chamber.effects.push(CouncilEffect::Commit(Arc::new(CertifiedEntry { entry, proof })));
+            return chamber.now;
+        }
+        if chamber.now >= due {
+            self.opened.get_or_insert(chamber.now);
+        }
+        let deadline = loop {
+            let round = self.driver.round;
+            self.follow_others(chamber);
+            self.propose(chamber, docket);
+            self.examine(chamber, docket);
+            let deadline = self.run_timeouts(chamber);
+            if !self.log_votes(chamber, logged) && self.driver.round == round {
+                break deadline;
+            }
+        };
+        self.forget_old_rounds(chamber, logged);
+        deadline.min(self.repeat(chamber)).min(self.opened.map_or(due, |_| Moment::NEVER))
+    }
+
+    fn follow_others(&mut self, chamber: &Chamber) {
+        for polka in self.ballots.quorums(chamber.council(), VoteKind::Prevote) {
+            if !self.ballots.polkas.contains_key(&polka.certificate.round) {
+                self.keep_polka(chamber, polka);
+            }
+        }
+        let reached = self.ballots.round_reached(chamber.council());
+        self.driver.skip_to(&NextEntry::of(chamber, &self.ballots), reached);
+    }
+
+    fn keep_polka(&mut self, chamber: &Chamber, polka: Polka) {
+        self.ballots.polkas.insert(polka.certificate.round, polka.clone());
+        let poll = NextEntry::of(chamber, &self.ballots);
+        self.driver.skip_to(&poll, polka.certificate.round);
+        self.driver.show_polka(&poll, polka.entry.hash(), &polka.certificate);
+    }
+
+    fn propose(&mut self, chamber: &Chamber, docket: &Docket) {
+        let (poll, round) = (NextEntry::of(chamber, &self.ballots), self.driver.round);
+        if !self.driver.wants_value || self.round_began().is_none() {
+            return;
+        }
+        // A seat that is locked refuses any other entry, and the quorum may need its vote.
+        if let Some((polka, value)) = poll.last_held_polka(round) {
+            return self.driver.propose_again(&poll, polka, value);
+        }
+        let agenda = docket.agenda(chamber);
+        self.driver.propose(&poll, Hashed::new(chamber.entry.next(chamber.world, &agenda)).hash());
+        self.agenda = Some(Arc::new(agenda));
+    }
+
+    /// Tells the driver whether this round's proposal is valid, once we can say.
+    fn examine(&mut self, chamber: &mut Chamber, docket: &Docket) {
+        let round = self.driver.round;
+        let Some((vote, agenda)) = self.ballots.proposal(round).filter(|_| !self.driver.judged)
+        else {
+            return;
+        };
+        // Honest seats have checked an entry that has a polka, when its time was right.
+        let is_vouched_for =
+            self.ballots.polkas.values().any(|it| Some(it.entry.hash()) == vote.value);
+        let is_valid = match (vote.kind, agenda) {
+            _ if is_vouched_for => true,
+            (VoteKind::Proposal { polka: None }, Some(agenda)) => {
+                let entry = docket.accept(chamber, &agenda, round).map(Hashed::new);
+                let entry = entry.filter(|entry| Some(entry.hash()) == vote.value);
+                entry.map(|entry| self.ballots.keep_entry(round, entry)).is_some()
+            }
+            _ => return,
+        };
+        self.driver.judge(&NextEntry::of(chamber, &self.ballots), &vote, is_valid);
+    }
+
+    /// From when a proposal is awaited. Round 0 has none until the entry is due.
+    fn round_began(&self) -> Option<Moment> {
+        if self.driver.round == Round(0) { self.opened } else { Some(self.driver.round_began) }
+    }
+
+    /// Ends the present step if its time is up. Otherwise returns when that will be.
+    fn run_timeouts(&mut self, chamber: &Chamber) -> Moment {
+        let (poll, council) = (NextEntry::of(chamber, &self.ballots), chamber.council());
+        let round = self.driver.round;
+        let grown = |wait: Duration| wait * round.next().0.min(GROWING_ROUNDS);
+        if self.driver.awaits_proposal() {
+            let deadline = self.round_began().map_or(Moment::NEVER, |at| at + grown(PROPOSAL_WAIT));
+            if chamber.now >= deadline {
+                self.driver.give_up_on_proposal(&poll);
+            }
+            return deadline;
+        }
+        let has_precommitted = self.driver.has_precommitted();
+        let step = (round, if has_precommitted { VoteKind::Precommit } else { VoteKind::Prevote });
+        if !self.ballots.has_quorum_at(council, step) {
+            return Moment::NEVER;
+        }
+        self.waiting.take_if(|(waited, _)| *waited != step);
+        let deadline = self.waiting.get_or_insert((step, chamber.now)).1 + grown(STEP_WAIT);
+        if chamber.now >= deadline || self.ballots.is_hopeless(council, step) {
+            match has_precommitted {
+                true => self.driver.skip_to(&poll, round.next()),
+                false => self.driver.give_up_on_polka(&poll),
+            }
+        }
+        deadline
+    }
+
+    /// Logs what the driver wants signed, and asks for the signatures. Returns whether there was any.
+    fn log_votes(&mut self, chamber: &mut Chamber, logged: &mut CouncilVotes) -> bool {
+        let asked = std::mem::take(&mut self.driver.asked);
+        for vote in &asked {
+            let is_lock = vote.kind == VoteKind::Precommit && vote.value.is_some();
+            let polka = || self.ballots.polkas[&vote.round].clone();
+            logged.add(*vote, is_lock.then(polka));
+        }
+        if !asked.is_empty() {
+            chamber.effects.push(CouncilEffect::LogVotes(logged.clone()));
+        }
+        chamber.effects.extend(asked.iter().copied().map(CouncilEffect::Sign));
+        !asked.is_empty()
+    }
+
+    fn forget_old_rounds(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
+        let round = self.driver.round;
+        if round.since(self.driver_since) >= ROUNDS_PER_DRIVER {
+            let poll = NextEntry::of(chamber, &self.ballots);
+            (self.driver, self.driver_since) = (Self::driver(&poll, self.seat, logged), round);
+            self.driver.skip_to(&poll, round);
+            for Polka { entry, certificate } in self.ballots.polkas.values() {
+                self.driver.show_polka(&poll, entry.hash(), certificate);
+            }
+        }
+        self.ballots.forget_before(round);
+    }
+
+    /// Any message may be lost, so our last votes are sent again until the height ends.
+    fn repeat(&mut self, chamber: &mut Chamber) -> Moment {
+        if self.ballots.cast_by(self.seat).next().is_none() {
+            return Moment::NEVER;
+        }
+        if chamber.now >= self.next_repeat {
+            self.next_repeat = chamber.now + REPEAT_EVERY;
+            self.send_last_polka(chamber);
+            for (signed, agenda) in self.ballots.cast_by(self.seat) {
+                chamber.tell_council(CouncilMessage::Vote(signed.clone(), agenda.clone()));
+            }
+        }
+        self.next_repeat
+    }
+
+    /// After a failed round a liar could otherwise keep a polka from each next proposer.
+    fn send_last_polka(&self, chamber: &mut Chamber) {
+        let last = self.ballots.polkas.values().last();
+        if let Some(polka) = last.filter(|_| self.driver.round > Round(0)) {
+            chamber.tell_council(CouncilMessage::Polka(polka.clone()));
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The world's clock, as one ordered log. `docs/clock.md` has the rules.
+//!
+//! Agencies sign a `motion`, and the `council` decides it in an `entry`. Each entry holds the whole
+//! state of the clock, so the newest is all that anyone needs. A `frontier` tells the council how far
+//! the regions have got, and `state` is what a server or a client goes by.
+
+mod certified;
+mod council;
+mod entry;
+mod founding;
+mod frontier;
+mod motion;
+mod signatures;
+mod state;
+
+pub use self::{
+    certified::{CertifiedEntry, EntryProof},
+    council::{COUNCIL, COUNCIL_SEATS_MAX, Council},
+    entry::{Agenda, ClockEntry, Decision},
+    founding::{Founding, SignedFounding},
+    frontier::Frontier,
+    motion::{ClockMotion, SignedMotion},
+    signatures::Signatures,
+    state::ClockState,
+};

@@ -1,0 +1,71 @@
+//! Who sits on the council: one server of each agency, taken from as few groups as can be.
+//!
+//! The council must bear f faults in each of those groups, so that it asks for no more trust than the
+//! groups do. A few agencies are left out where that takes it: five have a council of four, on one group.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use crate::{AgencyId, Edition, F_MAX, Quorum, RegionId, Seat, ServerId};
+
+/// What the council's votes name as their region. No map has so many.
+pub const COUNCIL: RegionId = RegionId(u16::MAX);
+/// As many as the largest group has. Further agencies have no seat.
+pub const COUNCIL_SEATS_MAX: usize = 3 * F_MAX as usize + 1;
+
+/// The council of one edition, by seat.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Council(Vec<ServerId>);
+
+impl Council {
+    pub(crate) fn of(edition: &Edition, f: usize) -> Self {
+        let (mut seats, mut chosen) = (BTreeMap::<AgencyId, ServerId>::new(), Vec::new());
+        let mut council = Self::default();
+        loop {
+            // Regions are numbered across the map, so groups with distant numbers seldom fail together.
+            let merit = |(region, group): &(usize, &[ServerId])| {
+                let new = group.iter().filter(|it| !seats.contains_key(&edition.agency_of(**it)));
+                let distance = chosen.iter().map(|other: &usize| other.abs_diff(*region)).min();
+                (new.count(), distance, Reverse(*region))
+            };
+            let best = edition.groups().enumerate().max_by_key(merit);
+            let ((region, group), before) = (best.expect("a world has a region"), seats.len());
+            for server in group {
+                seats.entry(edition.agency_of(*server)).or_insert(*server);
+            }
+            chosen.push(region);
+            let larger = Self(seats.values().copied().collect());
+            let bears_them = larger.faults() >= f * chosen.len();
+            if seats.len() == before || seats.len() > COUNCIL_SEATS_MAX || !bears_them {
+                return council;
+            }
+            council = larger;
+        }
+    }
+
+    pub fn servers(&self) -> &[ServerId] {
+        &self.0
+    }
+
+    pub fn server_at(&self, seat: Seat) -> Option<ServerId> {
+        self.0.get(seat.index()).copied()
+    }
+
+    pub fn seat_of(&self, server: ServerId) -> Option<Seat> {
+        self.0.iter().position(|it| *it == server).map(|seat| Seat(seat as u8))
+    }
+
+    /// How many seats may lie.
+    pub fn faults(&self) -> usize {
+        (self.0.len() - 1) / 3
+    }
+
+    /// Any two sets of so many seats share an honest one.
+    pub fn quorum(&self) -> usize {
+        (self.0.len() + self.faults()) / 2 + 1
+    }
+
+    /// Counts seats. Each item says whether its seat is doubtful.
+    pub fn count(&self, doubts: impl IntoIterator<Item = bool>) -> Quorum {
+        Quorum::count_to(self.quorum(), doubts)
+    }
+}

@@ -1,0 +1,252 @@
+//! One entry of the council's log, and the four rules that make the next.
+//!
+//! - **K1, level.** The clock leaps to a region that has run ahead of it, as far as a lease allowed.
+//! - **K2, order.** One motion of each number is carried or refused, for good.
+//! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
+//! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AgencyId, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain, EditionId, Frontier,
+    Hash, Hashable, Height, Phase, Round, SPANS_MAX, Schedule, ScheduleError, ServerId,
+    SignedMotion, Tick, Vote, VoteKind, World,
+};
+
+/// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
+const AHEAD_US: i64 = 2_000_000;
+/// No change takes effect sooner than this after its entry's time, so none touches a tick that was due.
+const NOTICE_US: i64 = 100_000;
+/// A motion that is later than this is refused. One that is less late takes effect at once.
+const LATE_US_MAX: i64 = 10_000_000;
+const RENEWALS_PER_OUTAGE: u32 = 6;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockEntry {
+    /// The edition whose council has voted on it, and the one whose council votes on the next.
+    pub edition: EditionId,
+    pub next_edition: EditionId,
+    pub height: Height,
+    /// Its proposer's time. A later entry's may be earlier, if the council's clocks have been set back.
+    pub time_us: i64,
+    pub schedule: Schedule,
+    /// The agencies that made the last change.
+    pub signers: Vec<AgencyId>,
+    /// When the ticks that an outage has missed are to be played, or 0.
+    pub catch_up_us: i64,
+    /// The ticks up to this one may be played however late.
+    pub reached: Tick,
+    /// No tick after this one may be played.
+    pub leased: Tick,
+    /// The last tick that a lease has allowed under an earlier schedule, and so the furthest that an
+    /// honest region can be ahead. Renewals never raise it, or colluders could race the clock.
+    pub level_max: Tick,
+    pub lease_s: u32,
+    /// How many motions have been decided, and what became of the last.
+    pub motions: u64,
+    pub decision: Option<Decision>,
+    /// The nonces of servers that may have forgotten their votes in the council.
+    pub rejoins: Vec<(ServerId, Hash)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decision {
+    pub motion: Hash,
+    pub refusal: Option<ScheduleError>,
+}
+
+/// What a proposer puts before the council. The next entry follows from it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Agenda {
+    pub time_us: i64,
+    pub next_edition: EditionId,
+    pub frontier: Option<Frontier>,
+    pub motion: Option<Arc<SignedMotion>>,
+    pub rejoins: Vec<(ServerId, Hash)>,
+}
+
+impl Hashable for ClockEntry {
+    const DOMAIN: Domain = Domain::ClockEntry;
+}
+
+impl ClockEntry {
+    /// The entry that a checked charter gives. It leases the first ticks of an agreed start, unless the
+    /// world is older than its council, and so waits to be [founded](crate::Founding).
+    pub(crate) fn first(charter: &Charter) -> Self {
+        let (schedule, tick) = (Schedule::of(charter), charter.first_tick());
+        let start_us = schedule.due(tick).filter(|_| charter.format > crate::format8::FORMAT);
+        let lease_s = charter.limits.lease_s;
+        let leased = start_us.map_or(tick, |start_us| schedule.tick_at(start_us + micros(lease_s)));
+        Self {
+            edition: EditionId::FIRST,
+            next_edition: EditionId::FIRST,
+            height: Height(0),
+            time_us: 0,
+            schedule,
+            signers: Vec::new(),
+            catch_up_us: 0,
+            reached: tick,
+            leased,
+            level_max: tick,
+            lease_s,
+            motions: 0,
+            decision: None,
+            rejoins: Vec::new(),
+        }
+    }
+
+    /// Of two entries, the one of greater rank is the newer. The edition comes first, so that the
+    /// keys of a council that has been replaced cannot outbid its successor.
+    pub fn rank(&self) -> (EditionId, Height) {
+        (self.edition, self.height)
+    }
+
+    /// The council that votes on the next entry. This one must have been checked.
+    pub fn council<'a>(&self, world: &'a World) -> &'a Council {
+        world
+            .edition_named(self.next_edition)
+            .expect("a checked entry names a known edition")
+            .council()
+    }
+
+    /// The entry after this one. The agenda's proofs must have been checked.
+    pub fn next(&self, world: &World, agenda: &Agenda) -> Self {
+        let Agenda { time_us, next_edition, .. } = *agenda;
+        let mut next = Self {
+            edition: self.next_edition,
+            next_edition,
+            height: self.height.next(),
+            time_us,
+            rejoins: agenda.rejoins.clone(),
+            ..self.clone()
+        };
+        let frontier = agenda.frontier.as_ref().map(Frontier::tick);
+        if let Some(tick) = frontier.filter(|tick| self.allows(*tick, time_us)) {
+            if self.is_behind(tick, time_us) {
+                next.schedule = self.schedule.levelled(tick, time_us);
+            }
+            next.reached = self.reached.max(tick);
+        }
+        if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
+            next.decide(world, signed);
+        }
+        if next.lapse(world, next.reached, time_us).is_none() {
+            next.renew(world);
+        }
+        next
+    }
+
+    /// Whether an honest region could have reached this tick by now.
+    pub fn allows(&self, tick: Tick, unix_us: i64) -> bool {
+        tick <= self.level_max || (tick <= self.leased && !self.is_behind(tick, unix_us))
+    }
+
+    /// K1: whether the clock must leap if a region has reached this tick.
+    pub fn is_behind(&self, tick: Tick, unix_us: i64) -> bool {
+        tick > self.schedule.tick_at(unix_us.saturating_add(AHEAD_US))
+    }
+
+    /// K2: whether this motion has the next number.
+    pub fn awaits(&self, motion: &ClockMotion) -> bool {
+        motion.number.checked_sub(self.motions) == Some(1)
+    }
+
+    fn decide(&mut self, world: &World, signed: &SignedMotion) {
+        let (motion, stop) = (signed.motion, self.lapse(world, self.reached, self.time_us));
+        let at_us = motion.at_us.max(self.time_us + NOTICE_US);
+        let carried = match motion.at_us < self.time_us - LATE_US_MAX {
+            true => Err(ScheduleError::RewritesPast),
+            false => self.carrying(world, ClockMotion { at_us, ..motion }, stop),
+        };
+        let refusal = carried.as_ref().err().copied();
+        if let Ok(carried) = carried {
+            *self = Self { signers: signed.signatures.signers().collect(), ..carried };
+        }
+        self.motions = motion.number;
+        self.decision = Some(Decision { motion: motion.hash(), refusal });
+    }
+
+    /// This entry with a motion's change made. `stop` is where an outage has stopped the clock.
+    pub(crate) fn carrying(
+        &self,
+        world: &World,
+        ClockMotion { change, at_us, follows_outage, .. }: ClockMotion,
+        stop: Option<Tick>,
+    ) -> Result<Self, ScheduleError> {
+        if change == ClockChange::CatchUp {
+            let schedule = self.schedule.changed(change, at_us)?;
+            return Ok(Self { schedule, catch_up_us: at_us, ..self.clone() });
+        }
+        // A proposer may lack the frontier which shows that there was no outage, or keep it back.
+        let schedule = match stop.filter(|_| follows_outage) {
+            Some(stop) => self.schedule.changed_from(stop, change, at_us)?,
+            None => self.schedule.changed(change, at_us)?,
+        };
+        schedule.check(world)?;
+        // A full schedule forgets its oldest span, and that must be one which has been played.
+        if schedule.spans().iter().filter(|span| span.last > self.reached).count() > SPANS_MAX / 2 {
+            return Err(ScheduleError::TooManyPlans);
+        }
+        // The old lease was for the old schedule's times.
+        let (level_max, leased) = (self.level_max.max(self.leased), self.reached);
+        Ok(Self { schedule, catch_up_us: 0, level_max, leased, ..self.clone() })
+    }
+
+    /// K3: the tick at which the world is interrupted, if no region is known to be beyond `furthest`.
+    pub fn lapse(&self, world: &World, furthest: Tick, unix_us: i64) -> Option<Tick> {
+        let reached = self.reached.max(furthest);
+        // A catch-up that is planned for later excuses nothing yet.
+        let excused_us = if self.catch_up_us <= unix_us { self.catch_up_us } else { 0 };
+        let since_us = self.schedule.due_us(reached.next()).max(excused_us);
+        (unix_us.saturating_sub(since_us) > micros(world.limits().outage_s)).then_some(reached)
+    }
+
+    /// The same, as the council saw it when it made this entry.
+    pub fn interrupted_at(&self, world: &World) -> Option<Tick> {
+        self.lapse(world, self.reached, self.time_us)
+    }
+
+    /// When a clock that stands still in this phase will move, if that has been agreed.
+    pub fn runs_from_us(&self, phase: Phase, unix_us: i64) -> Option<i64> {
+        match phase {
+            Phase::Interrupted => Some(self.catch_up_us).filter(|at_us| *at_us > unix_us),
+            phase => phase.ends_us(),
+        }
+    }
+
+    /// K4. A split may begin just before a renewal, so the lease is longer by that, with time to spare.
+    fn renew(&mut self, world: &World) {
+        let spare_us = 2 * self.renewal_period(world).as_micros() as i64;
+        self.reached = self.schedule.tick_at(self.time_us);
+        let leased = self.schedule.tick_at(self.time_us + micros(self.lease_s) + spare_us);
+        // A region may hold an earlier entry that has a later time.
+        self.leased = self.leased.max(leased);
+    }
+
+    /// How often the council makes an entry when it has no other business.
+    pub fn renewal_period(&self, world: &World) -> Duration {
+        Duration::from_secs(world.limits().outage_s.min(self.lease_s).into()) / RENEWALS_PER_OUTAGE
+    }
+
+    /// A vote on the entry after this one.
+    pub fn vote_on_next(&self, round: Round, kind: VoteKind, value: Option<Hash>) -> Vote {
+        let (edition, height) = (self.next_edition, self.height.next());
+        Vote { edition, region: COUNCIL, height, round, kind, value }
+    }
+
+    /// Checks that nothing in it is out of range, whoever has certified it.
+    pub(crate) fn is_sound(&self, world: &World) -> bool {
+        let agencies = world.edition().agencies().len();
+        self.schedule.check(world).is_ok()
+            && [self.time_us, self.catch_up_us].into_iter().all(Schedule::is_time)
+            && self.lease_s >= crate::LEASE_S_LEAST
+            && self.edition <= self.next_edition
+            && self.signers.iter().all(|agency| agency.index() < agencies)
+    }
+}
+
+fn micros(seconds: u32) -> i64 {
+    i64::from(seconds) * 1_000_000
+}

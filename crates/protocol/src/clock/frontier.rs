@@ -1,0 +1,34 @@
+//! Proof that a region has reached a tick.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Certificate, Commit, Hashed, Header, ProofError, Tick, Verifier, VoteKind};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Frontier {
+    Committed(Arc<Commit>),
+    /// With its polka. A commit reaches the disk a moment after clients hear of it, so after a power
+    /// cut the locks may be its only trace.
+    Locked(Hashed<Header>, Certificate),
+}
+
+impl Frontier {
+    pub fn tick(&self) -> Tick {
+        match self {
+            Self::Committed(commit) => commit.header.last_tick,
+            Self::Locked(header, _) => header.last_tick,
+        }
+    }
+
+    pub fn verify(&self, verifier: &mut Verifier) -> Result<(), ProofError> {
+        match self {
+            Self::Committed(commit) => verifier.commit(commit),
+            Self::Locked(header, polka) => {
+                verifier.quorum(&header.vote(polka.round, VoteKind::Prevote), &polka.seals)?;
+                verifier.require_open(header)
+            }
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! The clock's log: who signs a motion, who sits on the council, and the rules that make an entry.
+
+use std::sync::Arc;
+
+use baton_protocol::{
+    ClockChange::{CatchUp, Pause, Resume, Start, Step},
+    ScheduleError::*,
+    testing::Fixture,
+    *,
+};
+use proptest::prelude::*;
+
+use crate::schedules::{DAWN, S, waiting};
+
+/// A log whose council commits whatever it is given. Times are in seconds after dawn.
+struct Log {
+    fixture: Fixture,
+    entry: ClockEntry,
+}
+
+impl Log {
+    /// The world has run since dawn.
+    fn running() -> Self {
+        let fixture = waiting();
+        let mut log = Self { entry: ClockEntry::clone(fixture.world.first_entry()), fixture };
+        assert_eq!(log.decide(-1, Start(Speed::REAL), 0), None);
+        log
+    }
+
+    fn add(&mut self, time_us: i64, frontier: Option<u32>, motion: Option<ClockMotion>) {
+        let header = |tick| Header { last_tick: Tick(tick), ..Header::default() };
+        let agenda = Agenda {
+            time_us,
+            next_edition: EditionId::FIRST,
+            frontier: frontier
+                .map(|it| Frontier::Committed(self.fixture.certify(header(it)).into())),
+            motion: motion.map(|it| self.fixture.agree(it)),
+            rejoins: Vec::new(),
+        };
+        self.entry = self.entry.next(&self.fixture.world, &agenda);
+    }
+
+    fn renew(&mut self, s: i64, frontier: Option<u32>) {
+        self.add(DAWN + s * S, frontier, None);
+    }
+
+    fn motion(&self, change: ClockChange, at_s: i64) -> ClockMotion {
+        let (number, at_us) = (self.entry.motions + 1, DAWN + at_s * S);
+        ClockMotion { number, change, at_us, follows_outage: self.stop().is_some() }
+    }
+
+    /// Returns the refusal.
+    fn decide(&mut self, s: i64, change: ClockChange, at_s: i64) -> Option<ScheduleError> {
+        self.add(DAWN + s * S, None, Some(self.motion(change, at_s)));
+        self.entry.decision.unwrap().refusal
+    }
+
+    fn stop(&self) -> Option<u32> {
+        self.entry.interrupted_at(&self.fixture.world).map(|tick| tick.0)
+    }
+
+    fn tick_at(&self, s: i64) -> u32 {
+        self.entry.schedule.tick_at(DAWN + s * S).0
+    }
+}
+
+#[test]
+fn a_motion_needs_true_signatures_of_two_agencies_with_seats() {
+    let Log { fixture, .. } = &Log::running();
+    let world = &fixture.world;
+    let good = SignedMotion::clone(&fixture.agree(ClockState::default().draft(world, Pause, DAWN)));
+    let refusal = |spoil: &dyn Fn(&mut SignedMotion)| {
+        let mut signed = good.clone();
+        spoil(&mut signed);
+        signed.check(world).unwrap_err()
+    };
+    assert_eq!(good.check(world), Ok(()));
+    assert_eq!(refusal(&|it| it.signatures.0.truncate(1)), Unsigned { got: 1, needed: 2 });
+    assert_eq!(refusal(&|it| it.signatures.0[1] = it.signatures.0[0]), BadSignature(AgencyId(0)));
+    assert_eq!(refusal(&|it| it.signatures.0[1].1.0[0] ^= 1), BadSignature(AgencyId(1)));
+    assert_eq!(refusal(&|it| it.motion.at_us += 1), BadSignature(AgencyId(0)));
+    assert_eq!(refusal(&|it| it.motion.follows_outage = true), BadSignature(AgencyId(0)));
+    assert_eq!(good.check(&Fixture::grid(1, 1, 1).world), Err(BadSignature(AgencyId(0))));
+
+    let seatless = SecretKey::from_seed([7; 32]);
+    let bytes = Hash::of(Domain::ScheduleSigned, &(world.id(), good.motion.hash()));
+    assert_eq!(refusal(&|it| it.signatures.0[1] = (AgencyId(4), seatless.sign(&bytes.0))), NoSeat);
+    assert_eq!(good.clone().sign(world, &fixture.server_keys[0]), Err(NoSeat));
+}
+
+#[test]
+fn a_signer_is_told_why_a_motion_would_be_refused() {
+    let log = Log::running();
+    let certified = Some(log.fixture.certify_entry(log.entry.clone()));
+    let (clock, pause) = (ClockState { certified, interrupted_at: None }, log.motion(Pause, 20));
+    let refusal = |motion| clock.preview(&log.fixture.world, &motion, DAWN + 20 * S).err();
+    let (asked, allowed) = (Speed::FASTEST, Speed::times(5.0).unwrap());
+    assert_eq!(refusal(pause), None);
+    assert_eq!(refusal(ClockMotion { number: 1, ..pause }), Some(Stale));
+    assert_eq!(refusal(ClockMotion { number: 3, ..pause }), Some(Premature));
+    assert_eq!(refusal(log.motion(Pause, 19)), Some(RewritesPast));
+    assert_eq!(refusal(ClockMotion { follows_outage: true, ..pause }), Some(NotInterrupted));
+    assert_eq!(
+        refusal(log.motion(ClockChange::Speed(asked), 20)),
+        Some(TooFast { asked, allowed })
+    );
+}
+
+#[test]
+fn a_refusal_uses_up_its_number_and_changes_nothing_else() {
+    let mut log = Log::running();
+    let (before, kept) = (log.entry.clone(), log.motion(Pause, 60));
+    assert_eq!(log.decide(20, Pause, 9), Some(RewritesPast));
+    log.add(DAWN + 21 * S, None, Some(kept));
+    let ClockEntry { schedule, signers, level_max, motions, .. } = log.entry;
+    assert_eq!((schedule, signers, level_max), (before.schedule, before.signers, before.level_max));
+    assert_eq!(motions, 2);
+}
+
+/// A full schedule would forget a span that is still to be played, and the world would leap over it.
+#[test]
+fn plans_cannot_fill_the_schedule() {
+    let mut log = Log::running();
+    log.decide(1, Pause, 100);
+    let refusal = (0..SPANS_MAX as i64).find_map(|n| log.decide(1, Step(1), 200 + n));
+    assert_eq!((refusal, log.entry.schedule.base()), (Some(TooManyPlans), Tick(0)));
+}
+
+#[test]
+fn a_lease_is_renewed_unless_the_world_has_been_out_and_is_never_taken_back() {
+    let mut log = Log::running();
+    log.renew(60, None);
+    assert_eq!((log.entry.reached, log.entry.leased), (Tick(1_200), Tick(20 * 680)));
+    log.renew(59, None);
+    assert_eq!(log.entry.leased, Tick(20 * 680));
+    log.renew(200, Some(1_300));
+    assert_eq!((log.stop(), log.entry.leased), (Some(1_300), Tick(20 * 680)));
+    // A region has played on under its lease.
+    log.renew(201, Some(4_000));
+    assert_eq!((log.stop(), log.entry.leased), (None, Tick(20 * 821)));
+}
+
+#[test]
+fn an_outages_time_is_given_up_only_if_the_signers_and_the_council_both_see_it() {
+    for (signers_see, council_sees) in [(true, true), (true, false), (false, true)] {
+        let mut log = Log::running();
+        let pause = ClockMotion { follows_outage: signers_see, ..log.motion(Pause, 500) };
+        log.add(DAWN + 100 * S, (!council_sees).then_some(2_000), Some(pause));
+        let last = if signers_see && council_sees { 0 } else { 10_000 };
+        assert_eq!(log.entry.schedule.last_tick(), Some(Tick(last)));
+    }
+}
+
+#[test]
+fn a_catch_up_ends_an_interruption_at_its_time() {
+    let mut log = Log::running();
+    log.renew(100, None);
+    assert_eq!(log.decide(101, CatchUp, 200), None);
+    log.renew(199, None);
+    assert_eq!(log.stop(), Some(0));
+    log.renew(200, None);
+    assert_eq!((log.stop(), log.entry.reached), (None, Tick(4_000)));
+}
+
+#[test]
+fn the_clock_leaps_as_far_as_a_lease_allowed_and_keeps_its_plans() {
+    let mut log = Log::running();
+    let leased = log.entry.leased.0;
+    log.decide(1, Pause, 10);
+    log.decide(2, Resume(Speed::times(2.0)), 1_000);
+    log.renew(50, Some(leased + 1));
+    assert_eq!(log.tick_at(60), 200);
+    log.renew(60, Some(leased));
+    assert_eq!([59, 60, 1_000, 1_001].map(|s| log.tick_at(s)), [200, leased, leased, leased + 40]);
+    let resumes_us = Some(DAWN + 1_000 * S);
+    assert_eq!(
+        [59, 61].map(|s| log.entry.schedule.phase_at(DAWN + s * S)),
+        [Phase::Paused { resumes_us }; 2]
+    );
+}
+
+#[test]
+fn a_running_clock_goes_on_from_its_leap_and_a_planned_pause_stays_at_its_tick() {
+    let mut log = Log::running();
+    log.decide(1, Pause, 100);
+    log.renew(10, Some(240));
+    assert_eq!(log.tick_at(10), 200, "a block is agreed on a little early");
+    log.renew(10, Some(1_000));
+    assert_eq!([10, 11, 60, 200].map(|s| log.tick_at(s)), [1_000, 1_020, 2_000, 2_000]);
+    assert_eq!(log.entry.schedule.phase_at(DAWN + 10 * S), Phase::Running { speed: Speed::REAL });
+}
+
+proptest! {
+    #[test]
+    fn no_entry_retimes_a_tick_that_was_due_and_a_frontier_that_counts_is_soon_due(
+        steps in prop::collection::vec((0..8usize, 0.1..5.0f64, 1..3 * S, 0..20i64, 0..2_000u32), 1..25)
+    ) {
+        let (mut log, mut now_us) = (Log::running(), DAWN);
+        for (kind, speed, gap_us, lead_s, ahead) in steps {
+            now_us += gap_us;
+            let speed = Speed::times(speed);
+            let changes = [Pause, Resume(None), Resume(speed), Step(30), ClockChange::Speed(speed.unwrap())];
+            let motion = changes.get(kind).map(|it| log.motion(*it, (now_us - DAWN) / S + lead_s));
+            let (held, played) = (log.entry.clone(), log.entry.schedule.tick_at(now_us));
+            let frontier = motion.is_none().then_some(played.plus(ahead));
+            log.add(now_us, frontier.map(|it| it.0), motion);
+            let next = &log.entry.schedule;
+            prop_assert_eq!(next.check(&log.fixture.world), Ok(()));
+            prop_assert!((1..=played.0).all(|tick| next.due(Tick(tick)) == held.schedule.due(Tick(tick))));
+            let counted = frontier.filter(|it| held.allows(*it, now_us));
+            prop_assert!(counted <= Some(next.tick_at(now_us + 2 * S)));
+            prop_assert!(log.entry.leased.max(log.entry.level_max) >= held.leased.max(held.level_max));
+        }
+    }
+}
+
+/// So many agencies, with a row of regions that each have servers of their own, and take the agencies in turn.
+fn council_of(agencies: u16, f: u8, regions: u16) -> Council {
+    let (size, key) = (3 * u16::from(f) + 1, |n: u16| {
+        SecretKey::from_seed(Hash::of(Domain::World, &n).0).public()
+    });
+    let fixture = Fixture::with(
+        regions,
+        1,
+        f,
+        |_, _| Vec::new(),
+        |charter| {
+            let agency = |n| Agency { name: format!("a{n}"), key: key(n), quotas: Quotas::LIFTED };
+            let server = |n| Server {
+                agency: AgencyId(n % agencies),
+                key: key(1_000 + n),
+                address: String::new(),
+            };
+            charter.agencies = (0..agencies).map(agency).collect();
+            charter.servers = (0..size * regions).map(server).collect();
+            for (region, n) in charter.regions.iter_mut().zip(0..) {
+                region.servers = (size * n..size * (n + 1)).map(ServerId).collect();
+            }
+        },
+    );
+    fixture.world.edition().council().clone()
+}
+
+#[test]
+fn the_council_bears_f_faults_in_each_of_its_groups_and_two_quorums_share_an_honest_seat() {
+    for (f, agencies) in
+        [1, 2].into_iter().flat_map(|f| (3 * u16::from(f) + 1..45).map(move |it| (f, it)))
+    {
+        let council = council_of(agencies, f, 45);
+        let (seats, faults, quorum) = (council.servers().len(), council.faults(), council.quorum());
+        let groups = council.servers().iter().map(|it| it.0 / (3 * u16::from(f) + 1));
+        let groups = std::collections::BTreeSet::from_iter(groups).len();
+        assert!(faults >= usize::from(f) * groups && seats <= COUNCIL_SEATS_MAX, "{agencies}");
+        assert!(2 * quorum > seats + faults && quorum + faults <= seats, "{agencies}");
+    }
+    let seats =
+        [4, 5, 6, 7, 8, 9, 10, 12].map(|agencies| council_of(agencies, 1, 30).servers().len());
+    assert_eq!(seats, [4, 4, 4, 7, 8, 8, 10, 12]);
+}
+
+#[test]
+fn the_councils_groups_are_far_apart() {
+    let regions = council_of(12, 1, 30).servers().iter().map(|it| it.0 / 4).collect::<Vec<_>>();
+    assert_eq!(regions, [[0; 4], [13; 4], [29; 4]].concat());
+}
+
+#[test]
+fn the_lease_is_part_of_a_new_worlds_id_and_no_setting_of_an_older_one() {
+    let with = |format, lease_s| {
+        let mut charter = Charter { format, ..Fixture::grid(1, 1, 1).world.to_charter() };
+        charter.limits.lease_s = lease_s;
+        World::new(charter).map(Arc::new)
+    };
+    assert_ne!(with(FORMAT, 600).unwrap().id(), with(FORMAT, 601).unwrap().id());
+    assert_eq!(with(FORMAT, 4).unwrap_err().key, "limits.lease_s");
+    assert_eq!(with(format8::FORMAT, 601).unwrap_err().key, "limits.lease_s");
+    let older = with(format8::FORMAT, 600).unwrap();
+    assert_eq!(older.first_entry().leased, Tick(0), "it plays nothing until it is founded");
+}

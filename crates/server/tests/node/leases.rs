@@ -1,0 +1,200 @@
+//! Groups that are cut off from the council: how long they play on, and how the world is levelled.
+
+use baton_group::ClockNews;
+use baton_protocol::ClockChange::*;
+
+use crate::{cluster::*, crews::*};
+
+/// The world falls into three parts, each with a third of the council. The next renewal was almost due.
+#[test]
+fn a_split_of_ten_minutes_stops_no_group_and_heals_within_three_seconds() {
+    let mut crews = Crews::of_twelve(|_| {});
+    crews.run_ms(8_900);
+    let height = crews.entry(0).height;
+    let side = |server: u16| (server / 4).clamp(1, 3);
+    for _ in 0..10 {
+        crews.run_linking(60_000, |from, to| side(from) == side(to));
+        crews.assert_level();
+    }
+    assert!((0..20).all(|server| crews.entry(server).height == height));
+    crews.run_ms(3_000);
+    assert!((0..20).all(|server| crews.entry(server).height > height));
+    crews.run_ms(30_000);
+    crews.assert_level();
+}
+
+#[test]
+fn a_group_that_is_cut_off_for_longer_than_its_lease_stops_and_then_catches_up() {
+    let mut crews = Crews::with(|charter| charter.limits.lease_s = 30);
+    let leased = crews.entry(4).leased;
+    crews.run_split(200_000, 4..8);
+    assert_eq!(
+        (crews.replica(4, ABROAD).tick, crews.node(4).clock().interrupted_at),
+        (leased, Some(leased))
+    );
+    crews.run_ms(5_000);
+    crews.assert_level();
+}
+
+/// Their groups all have their quorums.
+#[test]
+fn a_council_that_is_silent_for_a_lease_and_an_outage_interrupts_the_world() {
+    for (silent_ms, is_interrupted) in [(60_000, false), (110_000, true)] {
+        let mut crews = Crews::with(|charter| charter.limits.lease_s = 30);
+        let leased = crews.entry(0).leased;
+        crews.run_screening(silent_ms, |_, _, message| !matches!(message, Message::Council(_)));
+        assert_eq!(crews.ticks(), [leased.0]);
+        crews.run_ms(5_000);
+        if is_interrupted {
+            assert_eq!(crews.ticks(), [leased.0]);
+            crews.change(Resume(None));
+            crews.run_ms(1_000);
+        }
+        crews.assert_level();
+    }
+}
+
+/// Each list of changes is made while the east is cut off, and the split lasts for so long after each.
+#[test]
+fn whatever_a_group_has_missed_the_world_is_level_soon_after_it_is_connected() {
+    let slow = Speed(baton_protocol::Speed::SLOWEST);
+    let lists: [&[_]; 5] = [
+        &[Pause],
+        &[slow],
+        &[Pause, Resume(None)],
+        &[Pause, Step(5)],
+        &[slow, Pause, Resume(None)],
+    ];
+    for (changes, ms) in lists.iter().flat_map(|it| [(it, 1_000), (it, 100_000), (it, 700_000)]) {
+        let mut crews = Crews::new();
+        for change in *changes {
+            crews.change(*change);
+            crews.run_split(ms, 4..8);
+        }
+        let (before, played) = (crews.node(0).schedule().clone(), crews.replica(0, HOME).tick);
+        let ahead = crews.replica(4, ABROAD).tick;
+        crews.run_ms(25_000);
+        crews.assert_level();
+        let after = crews.node(0).schedule();
+        assert!(crews.ticks()[0] >= ahead.0 && after.number() == changes.len() as u64);
+        assert_eq!(after.last_tick().is_some(), before.last_tick().is_some(), "{changes:?}");
+        assert!((0..=played.0).map(Tick).all(|tick| after.due(tick) == before.due(tick)));
+    }
+}
+
+#[test]
+fn a_group_that_misses_a_pause_plays_no_more_than_its_lease_of_the_night() {
+    let mut crews = Crews::with(|charter| charter.limits.lease_s = 30);
+    let leased = crews.entry(4).leased;
+    crews.change(Pause);
+    crews.run_split(3_600_000, 4..8);
+    crews.run_ms(5_000);
+    assert_eq!((crews.ticks(), crews.last_ticks()), (vec![leased.0], vec![Some(leased.0)]));
+    assert!(leased < Tick(20 * 42));
+}
+
+/// The east is back only after the morning's resume has been planned.
+#[test]
+fn levelling_keeps_a_planned_resume() {
+    let mut crews = Crews::new();
+    crews.change(Pause);
+    crews.run_split(30_000, 4..8);
+    let resume = crews.agreed(Resume(None), 60_000_000);
+    crews.submit(&Request::Motion(resume.clone()));
+    crews.run_split(1_000, 4..8);
+    crews.run_ms(50_000);
+    crews.assert_level();
+    let resumes_us = Some(resume.motion.at_us);
+    assert_eq!(crews.node(0).schedule().phase_at(crews.unix_us()), Phase::Paused { resumes_us });
+    crews.run_ms(10_000);
+    crews.assert_level();
+}
+
+#[test]
+fn a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_pause() {
+    let mut crews = Crews::new();
+    crews.change(Pause);
+    crews.run_split(200_000, 4..8);
+    crews.change(Resume(None));
+    crews.run_split(1_000, 4..8);
+    crews.switch_off_for(70_000, 0..4);
+    crews.run_ms(10_000);
+    crews.assert_level();
+}
+
+/// The council has given up an outage's time, and the east had gone further than it knew.
+#[test]
+fn a_resume_without_a_group_gives_up_none_of_its_ticks() {
+    let mut crews = Crews::new();
+    (0..4).for_each(|server| crews.switch_off(server));
+    crews.run_ms(20_000);
+    let ahead = crews.replica(4, ABROAD).tick;
+    (4..8).for_each(|server| crews.switch_off(server));
+    crews.run_ms(100_000);
+    (0..4).for_each(|server| crews.switch_on(server));
+    crews.run_ms(3_000);
+    crews.change(Resume(None));
+    crews.run_ms(1_000);
+    assert!(crews.replica(0, HOME).tick < Tick(60));
+    (4..8).for_each(|server| crews.switch_on(server));
+    crews.run_ms(3_000);
+    crews.assert_level();
+    assert!(crews.ticks()[0] > ahead.0);
+}
+
+/// The pause reaches the east at each moment of a block's making.
+#[test]
+fn a_block_that_a_pause_overtakes_is_committed_only_once_the_clock_has_been_levelled_with_it() {
+    let mut were_levelled = 0;
+    for late_ms in (150..300).step_by(3) {
+        let mut crews = Crews::new();
+        crews.change(Pause);
+        crews.run_split(late_ms, 4..8);
+        let planned = crews.node(0).schedule().last_tick().unwrap();
+        let pause =
+            ClockNews { entry: crews.node(0).clock().certified.clone(), ..Default::default() };
+        (4..8).for_each(|to| crews.tell(0, to, ABROAD, Message::Clock(pause.clone())));
+        crews.run_split(50, 4..8);
+        let committed = crews.replica(4, ABROAD).tick.max(planned);
+        crews.run_split(5_000, 4..8);
+        assert_eq!(crews.replica(4, ABROAD).tick, committed);
+        crews.run_ms(3_000);
+        crews.assert_level();
+        let [last] = crews.ticks()[..] else { panic!("{:?}", crews.ticks()) };
+        were_levelled += u32::from(last > committed.0);
+    }
+    assert!(were_levelled > 0);
+}
+
+#[test]
+fn colluders_can_move_a_pause_by_a_lease_and_cannot_race_a_clock_that_nobody_has_changed() {
+    let mut crews = Crews::with(|charter| charter.limits.lease_s = 30);
+    let show_all = |crews: &mut Crews| {
+        for tick in (100..3_000).step_by(100).map(Tick) {
+            (0..4).for_each(|seat| crews.show_forged(5, seat, tick));
+            crews.run_ms(150);
+        }
+    };
+    show_all(&mut crews);
+    assert_eq!(crews.node(0).schedule(), crews.fixture.world.first_schedule());
+    let leased = crews.entry(0).leased;
+    crews.change(Pause);
+    crews.run_ms(1_000);
+    (0..3).for_each(|_| show_all(&mut crews));
+    assert_eq!(crews.last_ticks(), [Some(leased.0 / 100 * 100)]);
+}
+
+/// Its own servers do not find it ahead. After a leap it would be as far ahead again.
+#[test]
+fn the_clock_does_not_leap_to_a_group_whose_clocks_are_fast() {
+    let mut crews = Crews::new();
+    crews.change(Speed(baton_protocol::Speed::REAL));
+    crews.run_ms(1_000);
+    let before = crews.node(0).schedule().clone();
+    let header = Header { region: ABROAD, last_tick: Tick(1_000), ..Header::default() };
+    let frontier = Some(Frontier::Committed(crews.fixture.certify(header).into()));
+    let news = ClockNews { frontier, is_ahead: false, ..Default::default() };
+    (0..4).for_each(|seat| crews.tell(5, seat, HOME, Message::Clock(news.clone())));
+    crews.run_ms(12_000);
+    assert_eq!(*crews.node(0).schedule(), before);
+}
