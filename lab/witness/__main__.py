@@ -19,6 +19,7 @@ from . import (
     operations,
     pileups,
     record,
+    splits,
     strains,
     verdict,
 )
@@ -47,12 +48,12 @@ def play(
     only=(),
     crowd=0,
     keep_disks=False,
-    splits=True,
+    with_splits=True,
     commands_min=0,
     with_python=False,
 ):
     program, folder = Path(shutil.which(program) or program).resolve(), folder.resolve()
-    isolated = splits and network.isolate()
+    isolated = with_splits and network.isolate()
     (folder / "logs").mkdir(parents=True)
     baton = Baton(program, folder, record.Recorder(folder / "record.jsonl"), isolated)
     has_strains = are_drawn(strains, seed, only)
@@ -60,7 +61,7 @@ def play(
         baton.clocks = Clocks(folder / "clocks")
     python = (with_python or has_strains) and _python_clients()
     for is_missing, text in [
-        (splits and not isolated, "network splits: they need root, `nft` and `ip`"),
+        (with_splits and not isolated, "network splits: they need root, `nft` and `ip`"),
         (has_strains and not baton.clocks, "wrong clocks: they need `rustc`"),
         (python is None, "gRPC and the Python package: run this with `.venv/bin/python`"),
     ]:
@@ -75,7 +76,7 @@ def play(
 
 
 def main():
-    kinds = operations, hardships, strains, mishaps, errands, pileups, disturbances
+    kinds = operations, hardships, strains, mishaps, errands, pileups, splits, disturbances
     names = [it.__name__ for rounds in kinds for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(

@@ -429,6 +429,111 @@ def play_the_ticks_that_were_given_up(record):
     return 45
 
 
+def _split_for_long(record, pause=(), **wrong):
+    """The world was paused at tick 9, and a region that was cut off played on to tick 500."""
+    told = {"code": 0, "error": "", "last_tick": 9, "unreached": [0], **dict(pause or ())}
+    right = {
+        "at": 1, "since": 0, "healed": 1, "far": [0], "near": [], "council_is_near": True,
+        "speed": 1, "reached": 500, "is_level": True, "unread": None,
+        "clock": {"state": "paused", "last_tick": 500}, "pause": None if pause is None else told,
+    }  # fmt: skip
+    record["long_split"].append(right | wrong)
+
+
+def stop_a_group_that_is_cut_off(record):
+    since = record["end"][0]["at"]
+    _split_for_long(record, None, since=since, healed=since + 20, clock={"state": "running"})
+    return 29
+
+
+def interrupt_a_world_for_a_split(record):
+    _split_for_long(record, None, clock={"state": "interrupted"})
+    return 45
+
+
+def lose_a_pause_in_a_split(record):
+    _split_for_long(record, clock={"state": "running"})
+    return 42
+
+
+def move_a_pause_back(record):
+    _split_for_long(record, clock={"state": "paused", "last_tick": 8})
+    return 42
+
+
+def pause_a_world_after_refusing_to(record):
+    _split_for_long(record, {"code": 2}, council_is_near=False)
+    return 43
+
+
+def refuse_a_pause_with_a_quorum_of_the_council(record):
+    _split_for_long(record, {"code": 3})
+    return 44
+
+
+def name_no_group_that_missed_a_pause(record):
+    _split_for_long(record, {"unreached": []})
+    return 41
+
+
+def play_on_beyond_the_lease(record):
+    _split_for_long(record, reached=1000)
+    return 40
+
+
+def move_a_pause_that_every_group_had(record):
+    moved = {"at": 1, "told": 9, "tick": 10, "speed": 1, "keeps_a_quorum": True}
+    record["moved_pause"].append(moved)
+    return 41
+
+
+def leave_a_region_ahead(record):
+    _split_for_long(record, is_level=False)
+    return 30
+
+
+def answer_no_snapshot_after_a_split(record):
+    _split_for_long(record, unread="ask for tick 9")
+    return 46
+
+
+def put_off_a_command_after_a_split(record):
+    failures = [{"region": 0, "what": "command", "code": "unknown"}]
+    record["unserved"].append({"at": 1, "gateway": "gateway-agency-0", "failures": failures})
+    return 16
+
+
+def _close_and_open(record, code, events):
+    """A closure that ended with `code`, and an opening that was acknowledged at tick 20."""
+    ticks = [it for it in record["tick"] if (it["reader"], it["region"]) == ("subscriber", 0)]
+    for tick, kinds in events:
+        ticks[tick - 1]["events"].append({"event": "closed", "kinds": kinds})
+    record["closure"] += [
+        {"at": 0.1, "sent": 0, "region": 0, "kinds": ["person"], "code": code, "tick": None},
+        {"at": 0.3, "sent": 0.2, "region": 0, "kinds": [], "code": None, "tick": 20},
+    ]
+
+
+def undo_an_opening_with_an_old_closure(record):
+    _close_and_open(record, "unknown", [(20, []), (20, ["person"])])
+    return 17
+
+
+def apply_a_closure_that_failed(record):
+    _close_and_open(record, "interrupted", [(19, ["person"]), (20, [])])
+    return 14
+
+
+def apply_a_closure_twice(record):
+    _close_and_open(record, "unknown", [(18, ["person"]), (19, ["person"]), (20, [])])
+    return 12
+
+
+def lose_an_opening(record):
+    _close_and_open(record, "unknown", [])
+    return 10
+
+
 def lose_both_rivals(record):
     record["rivals"].append({"at": 1, "before": 1, "told": [[2, 0], [3, 2]], "after": 1})
     return 42
@@ -533,6 +638,22 @@ DOCTORINGS = [
     answer_no_read_in_a_pause,
     run_on_after_an_outage,
     play_the_ticks_that_were_given_up,
+    stop_a_group_that_is_cut_off,
+    interrupt_a_world_for_a_split,
+    lose_a_pause_in_a_split,
+    move_a_pause_back,
+    pause_a_world_after_refusing_to,
+    refuse_a_pause_with_a_quorum_of_the_council,
+    name_no_group_that_missed_a_pause,
+    play_on_beyond_the_lease,
+    move_a_pause_that_every_group_had,
+    leave_a_region_ahead,
+    answer_no_snapshot_after_a_split,
+    put_off_a_command_after_a_split,
+    undo_an_opening_with_an_old_closure,
+    apply_a_closure_that_failed,
+    apply_a_closure_twice,
+    lose_an_opening,
     lose_both_rivals,
     let_a_rival_that_failed_win,
     crash_a_player_on_a_full_disk,

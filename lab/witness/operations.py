@@ -4,7 +4,6 @@ A world is healthy before each, and only `lose_too_many_disks` leaves a group wi
 faulty servers.
 """
 
-import re
 import shutil
 import time
 
@@ -20,6 +19,13 @@ def none(stage, rng):
 
 
 # The clock
+
+
+def _clock_if_level(stage):
+    """A pause that a group has missed moves up to that group's tick, and the others follow."""
+    clock = stage.operate("clock").value
+    is_level = set(stage.ticks.values()) == {clock.get("tick")}
+    return clock if is_level or clock.get("state") != "paused" else None
 
 
 def pause_and_step(stage, rng):
@@ -38,19 +44,17 @@ def pause_and_step(stage, rng):
         )
         if stage.schedule_told > clock["schedule"]:
             return  # an outage came before the pause, and the world has been resumed
-        now = stage.eventually(
-            46, "answer about the clock", lambda: stage.operate("clock").value, in_a_pause=True
-        )
-        if (now["state"], now["tick"]) != ("paused", last):
+        now = stage.eventually(41, "level world", lambda: _clock_if_level(stage), in_a_pause=True)
+        if now["state"] != "paused" or now["tick"] < last:
             stage.record.complain(
                 42, f"the world was paused at tick {last}, and now the clock is {now}"
             )
-        if past := {region: tick for region, tick in stage.ticks.items() if tick > last}:
-            if stage.keeps_a_quorum:
-                stage.record.complain(
-                    41, f"the pause is at tick {last}, but regions went on: {past}"
-                )
-            stage.record.note(f"regions ran past the pause: {past}")
+        elif now["tick"] > last:
+            stage.record.add(
+                "moved_pause", told=last, tick=now["tick"], speed=now["speed"],
+                keeps_a_quorum=stage.keeps_a_quorum,
+            )  # fmt: skip
+            last = now["tick"]
         ticks = rng.choice([1, 3, 20])
         clock = stage.change_clock(f"step {ticks}")
         if clock and clock["last_tick"] != last + ticks:
@@ -93,13 +97,10 @@ def overreach(stage, rng):
 
 def close_a_region(stage, rng):
     """Vehicles are refused for a while, and the aircraft must still be let in."""
-    stewards = re.findall(
-        r'steward = "(.*)"', (stage.world.folder / "first/world.toml").read_text()
-    )
     region = rng.choice(stage.world.regions)
 
     def send(line):
-        return stage.operate(f"send --agency {stewards[region]} {line}").ok
+        return stage.operate(f"send --agency {stage.world.stewards[region]} {line}").ok
 
     stage.record.note(f"closing region {region}: {send(f'close {region} vehicle')}")
     time.sleep(2)

@@ -12,7 +12,17 @@ import traceback
 from collections import defaultdict
 from functools import partial
 
-from . import clients, disturbances, errands, hardships, mishaps, operations, pileups, strains
+from . import (
+    clients,
+    disturbances,
+    errands,
+    hardships,
+    mishaps,
+    operations,
+    pileups,
+    splits,
+    strains,
+)
 from .processes import HANG_S, Process
 from .stage import Stage, Stuck
 from .world import SHAPES, World
@@ -143,7 +153,8 @@ class Play:
 
     def choose(self, weights, rng):
         impossible = set() if self.baton.clocks else set(strains.NEED_CLOCKS)
-        for rounds in () if self.baton.isolated else (disturbances, hardships, strains, mishaps):
+        with_splits = disturbances, hardships, strains, mishaps, splits
+        for rounds in () if self.baton.isolated else with_splits:
             impossible |= rounds.NEED_ISOLATION
         choices = [it for it in weights if it not in impossible]
         choices = [it for it in choices if it.__name__ in self.only] or choices
@@ -155,7 +166,7 @@ class Play:
         weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
         if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
             weights.pop(hardships.fill_the_disks, None)
-        for rounds in (strains, mishaps, errands, pileups):
+        for rounds in (strains, mishaps, errands, pileups, splits):
             weights |= rounds.WEIGHTS if are_drawn(rounds, self.seed, self.only) else {}
         return weights
 

@@ -80,7 +80,7 @@ def main():
             seed=1,
             seconds=12,
             only=["none", "nothing"],
-            splits=False,
+            with_splits=False,
             commands_min=COMMANDS_MIN,
             with_python=True,
         )

@@ -9,6 +9,7 @@ from . import (
     check_errands,
     check_operating,
     check_reads,
+    check_splits,
     check_strains,
     check_unknowns,
 )
@@ -39,6 +40,7 @@ def judge(record):
         check_operating.check(record, history, complain)
         check_strains.check(record, history, complain)
         check_errands.check(record, complain)
+        check_splits.check(record, history, complain)
     return complaints
 
 

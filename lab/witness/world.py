@@ -10,6 +10,7 @@ from . import network
 from .processes import Process, Server
 
 OUTAGE_S = 8
+LEASE_S = 45  # longer than any disturbance, so that only the rounds of `splits.py` outlast it
 SIDE_M = 1000
 DEGREE_M = 111_000  # near enough, at the world's origin on the equator
 
@@ -90,15 +91,15 @@ class World:
             )
         cards = " ".join(f"{it}/{it}.card.toml" for it in self.agencies)
         grid = f"{shape.columns}x{shape.rows}"
-        self.baton.must(
-            f"assemble {cards} --out operator -f {shape.f} --grid {grid} --outage {OUTAGE_S}"
-        )
+        times = f"--outage {OUTAGE_S} --lease {LEASE_S}"
+        self.baton.must(f"assemble {cards} --out operator -f {shape.f} --grid {grid} {times}")
         limits, file = rng.choice(LIMITS), self.folder / "operator/world.toml"
         for name, value in limits.items():
             file.write_text(re.sub(rf"\b{name} = \d+", f"{name} = {value}", file.read_text()))
         self.keep_ticks = limits["keep_ticks"]
         if limits is LIMITS[-1]:  # No run would fill the usual budget, and so drop a block.
             self.baton.variables["BATON_HISTORY_MIB"] = "0"
+        self.stewards = re.findall(r'steward = "(.*)"', file.read_text())
 
     def _fire(self, rng):
         """One of the crowd, which is there to make checkpoints and logs large."""
