@@ -435,6 +435,24 @@ An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix 
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
 With the recall that replaced that wait, the same run holds every promise.
 
+## The first runs of the long splits
+
+These tried the rounds of `splits.py` while they were written, each with `--only`. `89dbdb8d` has no lease and no council, so a wrapper dropped `--lease` and made up the seats.
+The other program was the council before it was finished, so those runs are no check of the finished one.
+
+| program | rounds | seeds | result |
+| --- | --- | --- | --- |
+| 89dbdb8d | `pause_across_a_long_split` | 80000 | **broke 16, 30, 40, 41 and 46**: a group played 2,732 ticks past the pause, and the world could not be read |
+| 89dbdb8d | `close_across_an_outage` | 80001, 80002 | **broke 17**, in 4 rounds of 5: the old closure undid the opening. 80001 also reported 30, since the witness took each acknowledgement for an error |
+| 89dbdb8d | `split_for_long` | 80003, 80005, 80006, 80007 | held, 16 rounds |
+| the council | those three, and `pause_and_step` | 80000, 80002, 80005, 80008, 80010 | **no verdict**: the witness wrote its event list in a newer form than that program read |
+| the council | the same, with the list in the older form | 80000, 80008, 80010 | held, 13 rounds. Some had other rounds or fewer seconds than the first time |
+
+`tests/test_council.py` has the six stories that showed these faults by hand. On `89dbdb8d` each of its twelve tests fails with its own fault, and on that council all passed.
+
+**One check changed.** `pause_and_step` demanded that a pause stay at its tick, and let a group run past it in a round that cost some group its quorum. It now demands that the world become level,
+and in such a round lets the pause move up by at most a lease. In any other round the pause must still stay where it was. Nobody else has read that change yet.
+
 ## The unknown outcomes of seed 50935
 
 On `f53ebba` this seed held with 3,107 commands whose outcome was unknown. A second run had 3,130, and each was traced in its record:
