@@ -28,11 +28,20 @@ impl Hashable for Founding {
 }
 
 impl Founding {
-    /// A region that had run past a pause is levelled. A disk that comes late may be a lease further on.
+    /// The schedule that was in force.
+    pub fn agreed<'a>(&'a self, world: &'a World) -> &'a Schedule {
+        self.schedule.as_deref().map_or(world.first_schedule(), |held| &held.schedule)
+    }
+
+    /// A disk that comes late may be a lease further on.
+    pub fn level_max(&self, world: &World) -> Tick {
+        self.reached.plus(self.lease_s.saturating_mul(world.tick_hz()))
+    }
+
+    /// A region that had run past a pause is levelled.
     pub(super) fn entry(&self, world: &World) -> ClockEntry {
-        let held = self.schedule.as_deref();
-        let schedule = held.map_or(&**world.first_schedule(), |it| &it.schedule);
-        let leased = self.reached.plus(self.lease_s.saturating_mul(world.tick_hz()));
+        let (held, schedule) = (self.schedule.as_deref(), self.agreed(world));
+        let leased = self.level_max(world);
         ClockEntry {
             edition: self.edition,
             next_edition: self.edition,

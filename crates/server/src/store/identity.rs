@@ -35,7 +35,7 @@ pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), 
 
 /// The format that a disk is marked with, or `None` if its identity file is missing or damaged.
 /// Refuses a disk of another world or server, or of a format that we cannot read.
-pub fn disk_format(
+pub(super) fn disk_format(
     disk: &dyn Disk,
     world: &World,
     me: ServerId,
@@ -53,7 +53,7 @@ pub fn disk_format(
 }
 
 /// Marks a disk with our format, in one step. No older Baton opens it afterwards.
-pub fn mark_format(disk: &dyn Disk, world: &World, me: ServerId) -> io::Result<()> {
+pub(super) fn mark_format(disk: &dyn Disk, world: &World, me: ServerId) -> io::Result<()> {
     let mark = encode(&(world.id(), me, FORMAT));
     let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
     write_whole(disk, IDENTITY, parts.into_iter(), &mut || {})

@@ -55,6 +55,12 @@ impl WorldFolder {
         key.with_extension(format!("load-signed-for-{:.16}", without_entities(world).id()))
     }
 
+    /// Where one of our agencies keeps the one founding that it has signed.
+    pub fn founding_mark(&self, world: &World, agency: AgencyId) -> PathBuf {
+        let key = self.key_file(world, Party::Agency(agency));
+        key.with_extension(format!("founding-signed-for-{:.16}", world.id()))
+    }
+
     pub fn mark_branch(&self, branch: &World) -> Result<(), FileError> {
         file::replace(&self.branch_mark(branch), &[])
     }

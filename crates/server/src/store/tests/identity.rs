@@ -117,6 +117,6 @@ fn an_older_disk_is_refused_until_it_is_marked_with_our_format() {
     assert!(error.unwrap().to_string().contains("`baton upgrade`"));
     assert!(*rig.disk.cache.files() == before);
 
-    mark_format(&*rig.disk, world, ServerId(0)).unwrap();
+    crate::store::identity::mark_format(&*rig.disk, world, ServerId(0)).unwrap();
     assert_eq!(rig.after_power_loss().store.fence(WEST), Fence::Above(Height(0)));
 }

@@ -1,0 +1,142 @@
+//! Upgrading a stopped server's disk from format 8, which had no council.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex},
+};
+
+use baton_group::LogRecord;
+use baton_protocol::{
+    CertifiedEntry, FORMAT, Format, Frontier, Now, RegionId, SecretKey, World, format8,
+};
+
+use super::{
+    Store,
+    identity::{disk_format, mark_format, server_with},
+    stored_region::StoredRegion,
+};
+use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
+
+/// Where a disk says that the world stood.
+pub struct Survey {
+    /// `None` for a folder that is empty, or whose identity file is lost.
+    pub format: Option<Format>,
+    pub schedule: Option<Arc<format8::SignedSchedule>>,
+    /// The furthest block of its regions.
+    pub frontier: Option<Frontier>,
+    /// The council's newest entry, if the disk has been given one.
+    pub entry: Option<Arc<CertifiedEntry>>,
+}
+
+/// Reads a disk's whole log, and adds its amendments to the world. It writes nothing.
+pub fn survey_disk(
+    world: &Arc<World>,
+    key: &SecretKey,
+    disk: Arc<dyn Disk>,
+) -> Result<Survey, ServerError> {
+    let disk = Arc::new(Untouched { disk, writes: Mutex::default() });
+    let (mut store, format) = open_any_format(world, key, disk)?;
+    let frontiers = store.index.regions.iter().flat_map(|(id, it)| store.frontiers(*id, it));
+    let frontier = frontiers.max_by_key(Frontier::tick);
+    store.check()?;
+    let (schedule, entry) = (store.index.clock.format8_schedule.take(), store.index.clock.entry);
+    Ok(Survey { format, schedule, frontier, entry })
+}
+
+/// Logs the founding, and then marks the disk with our format. Until that last step no server starts on
+/// it, so this can be repeated after a crash.
+pub fn upgrade_disk(
+    world: &Arc<World>,
+    key: &SecretKey,
+    disk: Arc<dyn Disk>,
+    founded: &Arc<CertifiedEntry>,
+    now: Now,
+) -> Result<(), ServerError> {
+    let (mut store, format) = open_any_format(world, key, disk.clone())?;
+    // A disk that has lost its votes must stay blank. It rejoins, and its mates send it the founding.
+    if !store.is_blank() && store.index.clock.entry.is_none() {
+        store.keep_clock(founded.clone());
+        if format == Some(format8::FORMAT) {
+            store.trust_council();
+        }
+        // As at a start, the numbers that are left out can still show that the disk is an old one.
+        store.flush(store.sequence().max(now.unix_us.try_into().unwrap_or(0)) + 1)?;
+    }
+    if format != Some(FORMAT) {
+        mark_format(&*disk, world, server_with(world, key)?)?;
+    }
+    Ok(())
+}
+
+fn open_any_format(
+    world: &Arc<World>,
+    key: &SecretKey,
+    disk: Arc<dyn Disk>,
+) -> Result<(Store, Option<Format>), ServerError> {
+    let mut format = None;
+    let (store, _) = Store::open_if(world.clone(), key, disk, SEGMENT_BYTES, |disk, world, me| {
+        format = disk_format(disk, world, me)?;
+        Ok(())
+    })?;
+    Ok((store, format))
+}
+
+impl Store {
+    /// A region's last commit and its lock. A commit is logged after clients have heard of it, so the
+    /// last tick that they were served may be here only as a lock.
+    fn frontiers(&self, region: RegionId, stored: &StoredRegion) -> Vec<Frontier> {
+        let head = stored.blocks.keys().rev().find_map(|height| self.logged(region, *height));
+        let locks = stored.logged_votes.records().filter_map(|record| match record {
+            LogRecord::Lock { block, polka } => Some(Frontier::Locked(block.header.clone(), polka)),
+            _ => None,
+        });
+        locks.chain(head.map(|(logged, _)| Frontier::Committed(logged.commit))).collect()
+    }
+}
+
+/// A disk whose files stay as they are. Opening a log mends a flush that was torn, and reads it back,
+/// so what is written over a file's bytes is kept in memory.
+struct Untouched {
+    disk: Arc<dyn Disk>,
+    writes: Mutex<BTreeMap<(String, u64), Vec<u8>>>,
+}
+
+impl Disk for Untouched {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = self.disk.read_at(name, offset, len)?;
+        let writes = self.writes.lock().expect("nothing panics while holding the lock");
+        for ((_, at), written) in writes.iter().filter(|((file, _), _)| file == name) {
+            let old = bytes.iter_mut().skip(at.saturating_sub(offset) as usize);
+            let new = written.iter().skip(offset.saturating_sub(*at) as usize);
+            old.zip(new).for_each(|(old, new)| *old = *new);
+        }
+        Ok(bytes)
+    }
+
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut writes = self.writes.lock().expect("nothing panics while holding the lock");
+        writes.insert((name.into(), offset), bytes.into());
+        Ok(())
+    }
+
+    fn sync(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn is_slow(&self) -> bool {
+        false
+    }
+
+    fn rename(&self, _from: &str, _to: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! The file in which the agencies of a format-8 world agree on where it stood, and sign that.
+//!
+//! An agency signs only one founding, since two would fork the clock. So the file first goes round
+//! unsigned, and each agency raises it to what its own disks hold.
+
+use std::{collections::BTreeSet, path::Path, sync::Arc};
+
+use baton_protocol::{
+    EditionId, Enacted, Founding, Frontier, Hash, RegionId, ScheduleError, ServerId,
+    SignedFounding, Verifier, World, decode, encode, format8,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{FileError, file};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FoundingFile {
+    world: Hash,
+    /// All of them up to the founding's edition, since an agency may have missed the last.
+    amendments: Vec<Arc<Enacted>>,
+    /// The proof of the founding's tick, so that no one agency can move the clock.
+    frontier: Option<Frontier>,
+    /// The servers whose disks it has been raised to.
+    surveyed: BTreeSet<ServerId>,
+    pub signed: SignedFounding,
+}
+
+impl FoundingFile {
+    /// For a world that has not moved.
+    pub fn new(world: &World, lease_s: u32, unix_us: i64) -> Self {
+        let founding = Founding {
+            edition: EditionId::FIRST,
+            follows: world.first_edition().hash(),
+            schedule: None,
+            reached: world.first_tick(),
+            founded_us: unix_us,
+            lease_s,
+        };
+        let (amendments, frontier, surveyed) = Default::default();
+        let signed = SignedFounding::unsigned(founding);
+        Self { world: world.id(), amendments, frontier, surveyed, signed }
+    }
+
+    /// Checks every proof in the file, and adds its amendments to the world. Its signatures may be too
+    /// few. `None` if there is no such file.
+    pub fn read(path: &Path, world: &Arc<World>) -> Result<Option<Self>, FileError> {
+        let check = |bytes: Vec<u8>| {
+            let file: Self = decode(&bytes).map_err(|_| "is no founding, or is damaged")?;
+            file.check(world).map(|()| file)
+        };
+        let read = file::read_if_there(path)?.map(check).transpose();
+        read.map_err(|problem| FileError::new(path, problem))
+    }
+
+    fn check(&self, world: &Arc<World>) -> Result<(), &'static str> {
+        (self.world == world.id()).then_some(()).ok_or("is the founding of another world")?;
+        let (mut verifier, founding) = (Verifier::new(world.clone()), self.founding());
+        let is_sound = self.amendments.iter().all(|it| verifier.learn(it.clone()).is_ok())
+            && matches!(self.signed.check(world), Ok(()) | Err(ScheduleError::Unsigned { .. }))
+            && founding.schedule.iter().all(|held| held.check(world).is_ok())
+            && self.frontier.iter().all(|frontier| frontier.verify(&mut verifier).is_ok())
+            && self.frontier.as_ref().map_or(world.first_tick(), Frontier::tick)
+                == founding.reached;
+        is_sound.then_some(()).ok_or("has a false proof: it is damaged or forged")
+    }
+
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        file::replace(path, &encode(self))
+    }
+
+    pub fn founding(&self) -> &Founding {
+        &self.signed.founding
+    }
+
+    /// Whether a schedule would have replaced the founding's.
+    pub fn lacks_schedule(&self, held: &format8::SignedSchedule) -> bool {
+        self.founding().schedule.as_ref().is_none_or(|ours| ours.rank() < held.rank())
+    }
+
+    /// Takes in the world's amendments and what a server's disk holds. It must not be signed yet.
+    pub fn raise(
+        &mut self,
+        world: &World,
+        server: ServerId,
+        schedule: Option<&Arc<format8::SignedSchedule>>,
+        frontier: Option<&Frontier>,
+        unix_us: i64,
+    ) {
+        assert!(self.signed.signatures.count() == 0, "a signed founding is never changed");
+        let before = self.founding().clone();
+        let schedule = schedule.filter(|held| self.lacks_schedule(held));
+        let frontier = frontier.filter(|it| it.tick() > before.reached);
+        self.surveyed.insert(server);
+        self.amendments = world.amendments_after(EditionId::FIRST).cloned().collect();
+        self.frontier = frontier.cloned().or(self.frontier.take());
+        let raised = Founding {
+            edition: world.edition().id(),
+            follows: world.edition().hash(),
+            schedule: schedule.or(before.schedule.as_ref()).cloned(),
+            reached: frontier.map_or(before.reached, Frontier::tick),
+            ..before
+        };
+        if raised != *self.founding() {
+            self.signed.founding = Founding { founded_us: unix_us, ..raised };
+        }
+    }
+
+    pub fn has_surveyed(&self, server: ServerId) -> bool {
+        self.surveyed.contains(&server)
+    }
+
+    /// The first region of which more than f disks have yet to be read, with their servers. Those
+    /// could be all that hold its last tick, or the clock's last change.
+    pub fn unsurveyed(&self, world: &World) -> Option<(RegionId, Vec<ServerId>)> {
+        let missing = |region| {
+            let group = world.edition().group(region).iter().copied();
+            (region, Vec::from_iter(group.filter(|server| !self.surveyed.contains(server))))
+        };
+        world.region_ids().map(missing).find(|(_, servers)| servers.len() > world.f())
+    }
+}
