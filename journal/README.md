@@ -65,6 +65,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [tokens](tokens.md): the gateway always needs a token, with separate ones to view, command and control.
 - [gateway-tls](gateway-tls.md): the gateway takes a lasting token only over TLS, with a certificate of its own, and its map is built in.
 - [countersigning](countersigning.md): drafts of the clock wait on the servers for other agencies' gateways, which sign only what a button could ask.
+- [upgrade](upgrade.md): a world of format 8 goes on in place, and its agencies sign one record to found its council.
 - [branches](branches.md): a branch is a new world whose ticks count on from its parent's, and open handoffs are taken back.
 - [tables](tables.md): one reader for loads, populations and event lists, in any format.
 - [injects-and-loads](injects-and-loads.md): signed loads go into genesis, and an inject is written down before it is sent.

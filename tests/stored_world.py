@@ -4,6 +4,7 @@ Its addresses are part of its id, so it runs in a network namespace of its own.
 """
 
 import contextlib
+import hashlib
 import json
 import os
 import shutil
@@ -27,6 +28,11 @@ def until(attempt):
             if time.monotonic() > end:
                 raise
             time.sleep(0.1)
+
+
+def contents(folder):
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {path: hashlib.blake2b(path.read_bytes()).digest() for path in files}
 
 
 def pick(value, keys):

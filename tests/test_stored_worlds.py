@@ -1,18 +1,11 @@
 """Every world that a release has stored opens whole, and plays on."""
 
-import hashlib
-
 import pytest
 
 from stored_checks import check_files, check_going_on, check_standing, switch_on
-from stored_world import STORED, unpacked
+from stored_world import STORED, contents, unpacked
 
 CASES = sorted(str(it.relative_to(STORED).with_suffix("")) for it in STORED.glob("*/*.json"))
-
-
-def contents(folder):
-    files = (path for path in folder.rglob("*") if path.is_file())
-    return {path: hashlib.blake2b(path.read_bytes()).digest() for path in files}
 
 
 @pytest.mark.parametrize("case", CASES)

@@ -188,7 +188,9 @@ impl Upgrade {
 
     fn upgrade(&self, Ours { world, folder, disks }: &Ours, file: &FoundingFile) -> Result<()> {
         let founded = Arc::new(CertifiedEntry::founded(world, file.signed.clone())?);
-        disks.iter().try_for_each(|disk| disk.require_within(file))?;
+        disks
+            .iter()
+            .try_for_each(|disk| disk.require_no_other(&founded).and(disk.require_within(file)))?;
         if !self.check {
             folder.write_amendments(world)?;
             file.write(&folder.founding_file())?;

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
-use baton_protocol::{CertifiedEntry, FORMAT, Frontier, Party, ServerId, World};
+use baton_protocol::{CertifiedEntry, EntryProof, FORMAT, Frontier, Party, ServerId, World};
 use baton_server::{Survey, survey_disk, upgrade_disk};
 use baton_setup::{FoundingFile, WorldFolder};
 use baton_transport::now;
@@ -66,6 +66,15 @@ impl OwnDisk {
             self.server.name(),
             founding.reached
         );
+        Ok(())
+    }
+
+    /// Two foundings would be two clocks.
+    pub fn require_no_other(&self, founded: &CertifiedEntry) -> Result<()> {
+        let is_founding = |it: &&Arc<CertifiedEntry>| matches!(it.proof, EntryProof::Founding(_));
+        let held = self.survey.entry.as_ref().filter(is_founding);
+        let name = self.server.name();
+        ensure!(held.is_none_or(|it| it.entry == founded.entry), "{name} has another founding");
         Ok(())
     }
 

@@ -14,6 +14,7 @@ mod job_order;
 mod old_disks;
 mod starts;
 mod trimming;
+mod upgrades;
 
 use std::time::Duration;
 
