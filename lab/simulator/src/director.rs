@@ -13,7 +13,7 @@ use crate::{
     clients::Client,
     clock::DAWN_UNIX_US,
     dice::{Dice, ms},
-    judge::{Failure, require},
+    judge::Failure,
     network::Network,
     server::Server,
     stage::Stage,
@@ -22,8 +22,8 @@ use crate::{
 
 /// The seeds from this one up to the towns' have a director.
 pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
-/// Time for a schedule to go from one server to all, while nothing is wrong.
-const NOTICE: Duration = ms(2_000);
+/// Time for the council to carry a motion and for all to hear of it, while nothing is wrong.
+const NOTICE: Duration = ms(600);
 /// A long storm holds no more ticks than this, so that the commander's commands outlast it.
 const LONG_STORM_TICKS_MAX: f64 = 3_000.0;
 
@@ -97,7 +97,7 @@ impl Director {
             self.tally.saw(Seen::RivalSchedules, rival > 0 && !signed.is_empty());
             let signers = if self.dice.percent(10) { world.f() } else { world.f() + 1 };
             self.tally.saw(Seen::SchedulesUnsigned, signers == world.f());
-            signed.push(self.sign(motion, signers));
+            signed.push(self.sign(motion, signers, &world));
         }
         if is_careless && self.dice.percent(20) {
             std::mem::swap(&mut signed, &mut self.withheld);
@@ -128,13 +128,14 @@ impl Director {
         Some(clock.draft(world, change, at_us))
     }
 
-    fn sign(&mut self, motion: ClockMotion, signers: usize) -> Arc<SignedMotion> {
-        let mut signed = SignedMotion::unsigned(motion);
-        for key in self.dice.shuffled(&self.stage.agency_keys) {
-            if signed.signatures.count() < signers {
-                // An agency with no seat cannot sign.
-                signed.sign(&self.stage.world, key).ok();
-            }
+    /// The signers hold seats both in the newest edition and in the one that is `known` to the sender.
+    fn sign(&mut self, motion: ClockMotion, signers: usize, known: &World) -> Arc<SignedMotion> {
+        let (world, mut signed) = (&self.stage.world, SignedMotion::unsigned(motion));
+        let (seated, known) =
+            (world.edition().seated_agencies(), known.edition().seated_agencies());
+        let agencies = self.dice.shuffled(seated.iter().filter(|it| known.contains(it)));
+        for agency in agencies.into_iter().take(signers) {
+            signed.sign(world, &self.stage.agency_keys[agency.index()]).expect("it has a seat");
         }
         Arc::new(signed)
     }
@@ -157,42 +158,45 @@ impl Director {
         }
     }
 
-    /// After the healing, demands that all agree on the clock and have obeyed it, and then has a real
-    /// client set it to real time. It fails until that is done.
+    /// After the healing, has a real client set the clock to real time, once all agree on it. Returns
+    /// why that is not yet done. An error fails the run at once.
     pub fn restore(
         &mut self,
         now: Moment,
         servers: &[Server],
         client: &mut Client,
-    ) -> Result<(), Failure> {
-        let world = self.stage.world.clone();
-        let clock = client.clock().clone();
+    ) -> Result<Option<String>, Failure> {
+        let (world, clock) = (self.stage.world.clone(), client.clock().clone());
         let is_seated = |id: &ServerId| world.edition().hosted_by(*id).next().is_some();
         for (id, theirs) in clocks(servers).filter(|(id, _)| is_seated(id)) {
-            let [ours, its] = [&clock, theirs].map(|it| (it.agreed(&world), it.interrupted_at));
-            require!(ours == its, "server {id} has the clock {its:?}, and a client has {ours:?}");
+            let [ours, its] = [&clock, theirs]
+                .map(|it| (it.entry(&world).motions, it.agreed(&world), it.interrupted_at));
+            if ours != its {
+                return Ok(Some(format!(
+                    "server {id} has the clock {its:?}, and a client {ours:?}"
+                )));
+            }
         }
         let (schedule, phase) = (clock.in_force(&world), clock.phase_at(&world, unix_us(now)));
-        let speed = Speed::REAL;
-        let is_set = ends_at_speed(&schedule, speed);
-        if !is_set && now >= self.next {
+        if !ends_at_speed(&schedule, Speed::REAL) && now >= self.next {
             self.tally.saw(Seen::Interruptions, phase == Phase::Interrupted);
             let at_us = unix_us(now + NOTICE);
             let catches_up = phase == Phase::Interrupted && self.dice.percent(50);
             let changes = [
-                ClockChange::Start(speed),
-                ClockChange::Resume(Some(speed)),
-                ClockChange::Speed(speed),
+                ClockChange::Start(Speed::REAL),
+                ClockChange::Resume(Some(Speed::REAL)),
+                ClockChange::Speed(Speed::REAL),
             ];
             let changes = catches_up.then_some(ClockChange::CatchUp).into_iter().chain(changes);
             let mut drafts = changes.map(|change| clock.draft(&world, change, at_us));
             let draft = drafts.find(|draft| clock.preview(&world, draft, unix_us(now)).is_ok());
-            client.submit(now, self.sign(draft.expect("one suits every phase"), world.f() + 1));
+            let draft =
+                draft.ok_or(Failure::new(format!("no change suits a world that is {phase}")))?;
+            let signed = self.sign(draft, world.f() + 1, client.world());
+            client.submit(now, signed)?;
             self.next = now + NOTICE;
         }
-        let is_real = is_set && keeps_real_time(&schedule, unix_us(now));
-        require!(is_real, "the world is {phase}");
-        Ok(())
+        Ok((!keeps_real_time(&schedule, unix_us(now))).then(|| format!("the world is {phase}")))
     }
 }
 

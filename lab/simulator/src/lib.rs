@@ -7,7 +7,6 @@
 
 mod clients;
 mod clock;
-mod council;
 mod dice;
 mod director;
 mod disk;
@@ -16,6 +15,7 @@ mod inbox;
 mod judge;
 mod links;
 mod network;
+mod operators;
 mod server;
 mod simulation;
 mod stage;
@@ -23,11 +23,11 @@ mod sweep;
 mod tally;
 mod town;
 
-pub use council::FIRST_COUNCIL_SEED;
 pub use director::FIRST_CLOCK_SEED;
 pub use faults::{FIRST_LONG_SEED, FIRST_STALLED_SEED, Plot};
 pub use judge::Failure;
 pub use links::LinkSizes;
+pub use operators::FIRST_AMENDED_SEED;
 pub use simulation::{Passed, plot_of, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;

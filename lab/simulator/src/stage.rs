@@ -24,7 +24,7 @@ pub struct Stage {
     pub world: Arc<World>,
     /// The world as it began, which is all that the first servers and the clients are given.
     pub charter: Arc<World>,
-    /// The agency of each server, those that a council may add included.
+    /// The agency of each server, those that amendments may add included.
     pub hosts: Vec<AgencyId>,
     /// Whether its regions wait only a moment for a newcomer.
     pub is_impatient: bool,

@@ -8,7 +8,8 @@ use baton_region::StandardRules;
 
 use crate::{dice::Dice, stage};
 
-/// The seeds from this one on, up to those with a council, have a town. They take several times as long as the others.
+/// The seeds from this one on, up to those with amendments, have a town. They take several times as
+/// long as the others.
 pub const FIRST_TOWN_SEED: u64 = 1_000_000_000_000;
 /// It has no server in any world, so it never lies.
 pub const AGENCY: AgencyId = AgencyId(0);

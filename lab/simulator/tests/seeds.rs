@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
-    FIRST_CLOCK_SEED, FIRST_COUNCIL_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
+    FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDemanded, AsDrawn},
     Plot, Summary, plot_of, simulate, sweep,
 };
@@ -197,7 +197,7 @@ const SIEGE_SEEDS: usize = 80;
 /// For each of three plots.
 const TOWN_SEEDS: usize = 6;
 const STALLED_SEEDS: usize = 60;
-const COUNCIL_SEEDS: usize = 60;
+const AMENDED_SEEDS: usize = 60;
 const LONG_SEEDS: usize = 30;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
@@ -274,7 +274,7 @@ fn worlds_outlast_pauses_speeds_and_schedules_that_are_partial_late_or_in_confli
 #[test]
 fn seats_change_hands_in_storms_and_retired_keys_forge_in_vain() {
     let counts =
-        BTreeMap::from_iter(pass((FIRST_COUNCIL_SEED..).take(COUNCIL_SEEDS)).tally.counts());
+        BTreeMap::from_iter(pass((FIRST_AMENDED_SEED..).take(AMENDED_SEEDS)).tally.counts());
     let changes = ["seen.GroupsChangedAgain", "path.AmendmentAdopted", "path.SeatedUnready"];
     let forgeries = ["seen.BlocksForgedByRetiredKeys", "seen.ForksForgedByRetiredKeys"];
     for name in changes.into_iter().chain(forgeries) {

@@ -47,7 +47,7 @@ impl Chronicle {
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
         let Header { edition, region, leader, last_tick, .. } = **block.header();
-        let edition = self.world.edition_named(edition).expect("the council knows every edition");
+        let edition = self.world.edition_named(edition).expect("the judge knows every edition");
         let leader = edition.group(region)[leader.index()];
         self.heads.insert(region, block.certified.commit.clone());
         let (_, before) = std::mem::replace(&mut self.tips[region.index()], (last_tick, leader));

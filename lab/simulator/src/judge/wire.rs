@@ -28,7 +28,7 @@ fn slot(signer: ServerId, vote: &Vote) -> Slot {
 }
 
 fn group_for<'a>(world: &'a World, vote: &Vote) -> &'a [ServerId] {
-    world.edition_named(vote.edition).expect("the council knows every edition").group(vote.region)
+    world.edition_named(vote.edition).expect("the judge knows every edition").group(vote.region)
 }
 
 pub struct Wire {

@@ -7,10 +7,10 @@ use baton_group::{Envelope, Message};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 
-use super::Council;
+use super::Operators;
 use crate::{clients::OBSERVER, judge::Judge, network::Network, server::Server, tally::Seen};
 
-impl Council {
+impl Operators {
     pub(super) fn forge(
         &mut self,
         now: Moment,

@@ -25,15 +25,15 @@ use crate::{
     tally::Seen,
 };
 
-/// The seeds from this one up to the long storms' have a council, and storms that last this much longer.
-pub const FIRST_COUNCIL_SEED: u64 = 2_000_000_000_000;
+/// The seeds from this one up to the long storms' change their seats, and have storms that last this much longer.
+pub const FIRST_AMENDED_SEED: u64 = 2_000_000_000_000;
 pub const LONGER_STORM: Duration = ms(8_000);
-/// The servers that a council can add.
+/// The servers that the operators can add.
 pub const SPARES: usize = 5;
 /// How long every sound member must have been past a change, so that a power loss cannot undo that.
 const WHOLE_FOR: Duration = ms(500);
 
-pub struct Council {
+pub struct Operators {
     stage: Arc<Stage>,
     dice: Dice,
     verifier: Verifier,
@@ -44,7 +44,7 @@ pub struct Council {
     next_draft: Moment,
 }
 
-impl Council {
+impl Operators {
     pub fn new(stage: Arc<Stage>, dice: Dice) -> Self {
         let (verifier, next_draft) = (Verifier::new(stage.world.clone()), stage.due(Tick(5)));
         Self { stage, dice, verifier, drafted: None, changing: BTreeMap::new(), next_draft }
@@ -64,7 +64,7 @@ impl Council {
             require!(
                 drafted == Some(enacted.bill.amendment.hash())
                     && self.verifier.learn(enacted.clone()).is_ok(),
-                "server {host} has taken an amendment that the council never made"
+                "server {host} has taken an amendment that the operators never made"
             );
             judge.auditor.feed(Entry::Amendment(enacted.clone()));
             judge.tally.saw(Seen::Amendments, true);
