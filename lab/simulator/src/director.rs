@@ -178,7 +178,8 @@ impl Director {
             }
         }
         let (schedule, phase) = (clock.in_force(&world), clock.phase_at(&world, unix_us(now)));
-        if !ends_at_speed(&schedule, Speed::REAL) && now >= self.next {
+        let awaits_catch_up = unix_us(now - NOTICE) < clock.entry(&world).catch_up_us;
+        if !ends_at_speed(&schedule, Speed::REAL) && now >= self.next && !awaits_catch_up {
             self.tally.saw(Seen::Interruptions, phase == Phase::Interrupted);
             let at_us = unix_us(now + NOTICE);
             let catches_up = phase == Phase::Interrupted && self.dice.percent(50);

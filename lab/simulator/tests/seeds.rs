@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, thread};
 use baton_simulator::{
     FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDemanded, AsDrawn},
-    Plot, Summary, plot_of, simulate, sweep,
+    Plot, Summary, plot_of, retake, simulate, sweep,
 };
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
@@ -199,6 +199,7 @@ const TOWN_SEEDS: usize = 6;
 const STALLED_SEEDS: usize = 60;
 const AMENDED_SEEDS: usize = 60;
 const LONG_SEEDS: usize = 30;
+const TAKES: u32 = 200;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
     pass_on(AsDrawn, seeds)
@@ -326,10 +327,17 @@ fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
 #[test]
 #[should_panic(expected = "known issue R30")]
 fn no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_need() {
-    for seed in [40_021_530, 7_007_673, 40_165_286, 88_000_290] {
-        let failure = simulate(seed, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
-        assert!(!failure.contains("was deposed"), "known issue R30: in seed {seed}, {failure}");
-    }
+    let deposing = find_deposing(&[40_021_530, 7_007_673, 40_165_286, 88_000_290], AsDrawn);
+    assert_eq!(deposing, None, "known issue R30");
+}
+
+/// The first take of these seeds in which an honest leader is deposed.
+fn find_deposing(seeds: &[u64], sizes: LinkSizes) -> Option<String> {
+    let takes = (0..TAKES).flat_map(|take| seeds.iter().map(move |seed| (*seed, take)));
+    let mut failures = takes.filter_map(|(seed, take)| {
+        retake(seed, sizes, take).err().map(|why| format!("in take {take} of seed {seed}, {why}"))
+    });
+    failures.find(|failure| failure.contains("was deposed"))
 }
 
 #[test]
@@ -342,9 +350,7 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
 #[test]
 #[should_panic(expected = "known issue L52")]
 fn no_honest_leader_is_deposed_for_being_a_little_late_with_every_block() {
-    let failure = simulate(10_096_007_187, AsDemanded).err().map(|it| it.to_string());
-    let failure = failure.unwrap_or_default();
-    assert!(!failure.contains("was deposed"), "known issue L52: {failure}");
+    assert_eq!(find_deposing(&[10_096_007_187], AsDemanded), None, "known issue L52");
 }
 
 /// An entity lives in a forked region and next door, where a command applies that the first rejects.
