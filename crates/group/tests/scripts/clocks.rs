@@ -124,17 +124,20 @@ fn a_right_clock_is_left_alone_as_soon_as_its_mates_say_that_theirs_are_right_ag
 }
 
 #[test]
-#[should_panic(expected = "known issue C41")]
 fn a_block_that_was_prevoted_by_fast_clocks_waits_for_its_ticks_once_they_are_right() {
     let mut story = Story::solo(D);
-    story.measure(D, |_| (0, 2_000));
+    // By their clocks its last tick is due in 5 ms, so it is time to prevote and not yet to precommit.
+    let due_us = F1.world.first_schedule().due_us(Tick(40));
+    let ahead_ms = (due_us - story.clocks().unix_us) / 1_000 - 5;
+    story.measure(D, |_| (0, ahead_ms));
     let block = story.branch(HOME).draft(A, idle_for(40));
     story.propose(A, proposal(0, &block), &block);
     story.cast(&[A, B, C], prevote(0, &block));
+    assert!(story[D].has_sent(prevote(0, &block)) && !story[D].has_sent(precommit(0, &block)));
     story.measure(D, |_| (0, 0));
     story.run_until(|story| story[D].has_sent(precommit(0, &block)));
-    let early_us = F1.world.first_schedule().due_us(Tick(40)) - story.clocks().unix_us;
-    assert!(early_us <= 0, "known issue C41: its precommit has left {early_us} us early");
+    let early_us = due_us - story.clocks().unix_us;
+    assert!(early_us <= 0, "its precommit has left {early_us} us early");
 }
 
 #[test]
