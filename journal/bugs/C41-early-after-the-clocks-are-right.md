@@ -1,6 +1,6 @@
 # C41. A group ticks early for a second and a half after its clocks have been put right
 
-**State:** fixed in part
+**State:** fixed
 
 **Found by.** The outsider, in the last check.
 
@@ -24,3 +24,5 @@ Expected to fail: `a_block_that_was_prevoted_by_fast_clocks_waits_for_its_ticks_
 
 **Attacked.** On real processes, with four servers up, early ticks stopped within 0.17 s of the clocks being put right, in 16 tries of 16. Before the fix they went on for 1.4 to 2.6 s.
 One clock that jumped at random by up to an hour made no tick early. With one server dead, what is left showed in 4 tries of 16, and in 1 of 10 before the fix.
+
+**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `a_block_that_was_prevoted_by_fast_clocks_waits_for_its_ticks_once_they_are_right`.

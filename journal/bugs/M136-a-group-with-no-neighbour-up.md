@@ -1,6 +1,6 @@
 # M136. A group that returns while all its neighbours are down stands still in a world that runs
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the core, on real processes.
 
@@ -15,3 +15,5 @@ Either changes the protocol, and it was found too late for that. Nothing is lost
 **Cost.** None.
 
 **Tests.** Expected to fail: `a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs`.
+
+**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs`.

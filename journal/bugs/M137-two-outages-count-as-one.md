@@ -1,6 +1,6 @@
 # M137. Two short outages with one block between them count as one
 
-**State:** open
+**State:** fixed
 
 **Found by.** The outsider, in seed 16104, on a very busy machine.
 
@@ -15,3 +15,5 @@ Counting it as it is would take old votes for movement, and the rule errs on the
 **Cost.** None.
 
 **Tests.** Expected to fail: `two_short_outages_with_one_block_between_them_do_not_interrupt_the_world`.
+
+**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `two_short_outages_with_a_moment_between_them_do_not_interrupt_the_world`.

@@ -1,6 +1,6 @@
 # M22. A tick that colluders have certified early hides an outage
 
-**State:** fixed in part
+**State:** fixed
 
 **Found by.** The review of `b7cb232`, as a suspicion. Who then showed it is not recorded.
 
@@ -23,3 +23,5 @@ Expected to fail: `colluders_who_keep_showing_a_tick_that_they_have_certified_ea
 
 **Attacked.** A reader tried to refute the proof, and could not. f+1 colluders cannot sign blocks alone, but as f+1 witnesses they set their honest mates going, who then sign with them.
 A second reader planted both halves of the fix as bugs, and the tests caught them. Ignoring a host's early proof makes the expected failure pass, and leaves both neighbours of a group that is ahead interrupted. By reading, a third group is set going by its neighbours' word that they move.
+
+**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `colluders_who_keep_showing_a_tick_that_they_have_certified_early_hide_no_outage`. What the proof above leaves is now bounded by a lease, and stated as a limit: `colluders_can_have_at_most_a_lease_of_an_outage_played`.

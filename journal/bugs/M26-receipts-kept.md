@@ -1,6 +1,6 @@
 # M26. Receipts that were signed in a split could be completed long afterwards
 
-**State:** fixed in part
+**State:** fixed
 
 **Found by.** A second reader, attacking the fix of [M4](M4-withheld-schedules.md).
 
@@ -10,7 +10,7 @@ A resume went on from there, so the regions waited for as long as the liar had.
 **Cause.** A quorum's receipts convinced a server however late they came, and a receipt bound its signer to nothing. A second round of signatures alone would not help, since the liar can keep the last of those too.
 
 **Fix.** Receipts now only lead to pledges, and a quorum of one group's pledges puts a schedule in force. A server pledges only while its region has not left the schedule behind, and then keeps it from doing so.
-So the blocks themselves decide: a group either confirms the schedule, or gives it up by going on. [The argument](../../docs/clock.md#when-a-schedule-is-in-force) is with the clock.
+So the blocks themselves decide: a group either confirms the schedule, or gives it up by going on. [The argument](../council.md#what-it-replaced) is with the clock.
 What that left is [M60](M60-a-group-that-stood-still.md).
 
 **Cost.** A change takes one more flush and one more trip, and needs a group with 2f+1 servers that can vote, where any 2f+1 agencies' servers did before.
@@ -30,3 +30,5 @@ The simulator no longer takes the clock for settled while a server in service ha
 **Attacked.** One agency could halt a region with a pledge that an amendment had left nobody able to follow, which is [M71](M71-a-pledge-that-nobody-can-follow.md). Losing every holder does no harm ([M73](M73-both-holders-lost.md)).
 By reading, nothing came of the horizon's edges at f = 2, of rivals, of servers in several groups, or of a resume after an outage. Random storms then showed that a rival could move a horizon ([M91](M91-a-rival-moves-the-horizon.md)).
 Its changed test is [as strict](../changed-tests-exit-codes.md) as before.
+
+**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `a_pause_that_two_seats_took_while_they_were_cut_off_cannot_be_brought_out_later`.

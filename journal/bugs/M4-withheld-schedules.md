@@ -9,7 +9,7 @@
 **Cause.** A server acted on one party's word, took its own interruption as leave to change the past, and ranked rivals by a hash that the drafter chooses.
 
 **Fix.** A schedule is in force only with the receipts of 2f+1 agencies' servers. Only one that is marked `follows_outage` may give up missed ticks, so even a whole group that was off lets no old pause in.
-Rivals are ranked by when they were drafted. [The argument](../../docs/clock.md#when-a-schedule-is-in-force) also says what no rule can refuse: receipts that f+1 honest servers signed in time while cut off, until the next change.
+Rivals are ranked by when they were drafted. [The argument](../council.md#what-it-replaced) also says what no rule can refuse: receipts that f+1 honest servers signed in time while cut off, until the next change.
 
 **Cost.** A change needs servers of 2f+1 agencies and one more round trip. Schedules, `ClockNews` and the log's entry have new fields.
 

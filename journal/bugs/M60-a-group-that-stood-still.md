@@ -1,6 +1,6 @@
 # M60. Kept receipts can still be used while some group stands still
 
-**State:** fixed in part
+**State:** fixed
 
 **Found by.** The author of the fix of [M26](M26-receipts-kept.md), as what that fix left.
 
@@ -10,7 +10,7 @@ When it came back the liar showed it the receipts, it pledged, and a world at ti
 **Cause.** Any group could pledge on any servers' receipts, though it had never seen the schedule in time. And a pledge did not say how long it bound its signer, so two that had been given up still counted.
 
 **Fix.** A group pledges only on the receipts of 2f+1 of its own servers. A pledge names its step, and a quorum must name the same one, so its honest signers hold the region at one horizon.
-Servers pledge again as the region moves on, as far as [the stairs](../../docs/clock.md#when-a-schedule-is-in-force) of others' pledges allow.
+Servers pledge again as the region moves on, as far as [the stairs](../council.md#what-it-replaced) of others' pledges allow.
 
 **What is left.** f+1 honest servers of one group had the schedule in time, and that group has not played past it since: it lost power, the world is paused, or the change lies far ahead. The last can undo a rival that was drafted earlier.
 A group that has run past a pause, and waits for the clock, is beyond any horizon already. The clock alone frees its pledgers, so if f+1 of them go unheard for a step or two, their pledges can be kept until the clock is changed again.
@@ -45,3 +45,5 @@ A pledge is on disk before it leaves: `no_power_cut_takes_back_a_pledge_that_a_m
 The proof stands if a pause that has stopped the connected regions may not be taken back. Otherwise a change could wait for every group's pledges, and the clock could not be changed while one group is down.
 A third reader agrees on `council.rs`, whose world is the same at f = 1, and on `pledges.rs`. Three tests there have receipts of the group's own servers, without which nobody would now pledge and they would test nothing.
 One of them retires two signers by two amendments, in the same 37 s. The refitted planted bugs of the clock are the same bugs, and each was seen to be caught.
+
+**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `a_pause_that_two_seats_took_while_they_were_cut_off_cannot_be_brought_out_later`, `servers_that_were_off_are_no_way_to_bring_out_a_pause_that_was_signed_long_ago`, `an_abandoned_motion_cannot_undo_a_later_change`.

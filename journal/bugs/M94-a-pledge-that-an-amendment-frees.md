@@ -1,6 +1,6 @@
 # M94. A pledge that an amendment had freed still counted
 
-**State:** fixed in part
+**State:** fixed
 
 **Found by.** A second reader, attacking the fix of [M93](M93-a-pledge-for-step-0.md).
 
@@ -40,3 +40,5 @@ Expected to fail: `a_pledge_that_was_given_up_after_two_amendments_makes_no_quor
 **Attacked.** A second reader found no new halt. `whatever_two_leavers_have_pledged_a_mate_can_add_a_stair_and_then_all_can_follow` tries 2,000 stairs with ties at f = 2, without running servers;
 `stairs_that_lose_a_leaver_to_a_second_amendment_do_not_halt_the_region` and `a_leavers_pledge_neither_stands_in_for_receipts_nor_completes_a_quorum` run them at f = 1. An open handover was otherwise attacked only by reading.
 The changed test is as strict about the promise: the old one forbade a pause that two honest pledges hold the region for, and the new one still forbids any that comes after the region has passed their step.
+
+**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `a_council_that_has_been_replaced_cannot_outbid_its_successor`, `a_seat_changes_hands_once_its_newcomer_can_vote_and_the_leaver_is_not_needed_after`.

@@ -34,7 +34,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
 - [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
 - [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
-- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right (**fixed in part**)
+- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
 - [C42](C42-a-dead-mates-clock.md): A dead mate's last clock reading counted for ever, so one wrong clock halted its group
 
 ## Storage and health
@@ -292,11 +292,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M17](M17-export-wall-times.md): An export gave wrong wall times after a newly seated agency had signed a schedule
 - [M20](M20-change-interrupts.md): A change of the clock interrupted a world that was behind
 - [M21](M21-liar-behind-schedules.md): A lying leader kept the lead for as long as the clock kept changing
-- [M22](M22-far-tick.md): A tick that colluders have certified early hides an outage (**fixed in part**)
+- [M22](M22-far-tick.md): A tick that colluders have certified early hides an outage
 - [M23](M23-refusal-not-final.md): A change of the clock that was said to have failed could still take effect
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
 - [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
-- [M26](M26-receipts-kept.md): Receipts that were signed in a split could be completed long afterwards (**fixed in part**: the rest is known issue M60)
+- [M26](M26-receipts-kept.md): Receipts that were signed in a split could be completed long afterwards
 - [M27](M27-lone-holder.md): A schedule stayed with its one holder if a receipt's signer was retired
 - [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
 - [M30](M30-swapped-closings.md): Whoever passed an amendment on could swap its closings
@@ -311,7 +311,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
 - [M42](M42-forged-checkpoint-kept.md): A replica that had been set right went on offering a forged checkpoint
 - [M50](M50-learner-confirms-a-standstill.md): While seats changed hands, a running world could be called interrupted
-- [M60](M60-a-group-that-stood-still.md): Kept receipts can still be used while some group stands still (**fixed in part**)
+- [M60](M60-a-group-that-stood-still.md): Kept receipts can still be used while some group stands still
 - [M70](M70-a-lone-witness.md): A server that alone saw the world move kept it from being resumed
 - [M71](M71-a-pledge-that-nobody-can-follow.md): After an amendment, a pledge that no mate could follow halted a region
 - [M72](M72-schedules-between-inspections.md): The simulator's judge missed schedules that came between two inspections
@@ -324,7 +324,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M91](M91-a-rival-moves-the-horizon.md): Taking a lower rival freed servers from their pledges
 - [M92](M92-lost-on-one-side.md): A change of the clock that had lost on one side of a split was said to have failed
 - [M93](M93-a-pledge-for-step-0.md): A liar's pledge for step 0 halted a region
-- [M94](M94-a-pledge-that-an-amendment-frees.md): A pledge that an amendment had freed still counted (**fixed in part**)
+- [M94](M94-a-pledge-that-an-amendment-frees.md): A pledge that an amendment had freed still counted
 - [M95](M95-a-retired-server-is-seated-again.md): A server that has lost its last seat may not hear that it has one again
 - [M110](M110-a-seat-for-a-retired-key.md): Agencies signed an amendment that gave a retired key a seat
 - [M111](M111-submit-waits-for-a-silent-server.md): A submission waited out its timeout twice for a silent server
@@ -338,8 +338,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M127](M127-a-checkpoint-too-large-for-the-link.md): A checkpoint that is deleted before the link can carry it is never fetched
 - [M128](M128-two-regions-wait-for-each-other.md): Two regions that a liar served slowly waited for each other
 - [M135](M135-a-catch-up-for-later.md): A catch-up took no notice of its time
-- [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs (**open**)
-- [M137](M137-two-outages-count-as-one.md): Two short outages with one block between them count as one (**open**)
+- [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs
+- [M137](M137-two-outages-count-as-one.md): Two short outages with one block between them count as one
 - [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
 - [M160](M160-a-recorder-that-was-down.md): A recorder that was down for some minutes lost history for good, and nothing warned
 - [M161](M161-cues-lost-or-reordered.md): A branch lost cues, and `cp -r` reordered them

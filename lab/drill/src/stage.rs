@@ -108,8 +108,8 @@ impl Draft {
             address,
         };
         // A scenario's outages are caught up with, since it has no operator to choose otherwise.
-        let outage_s =
-            setting.limits.outage_s.saturating_add(scenario.timed().end.as_secs() as u32);
+        let [outage_s, lease_s] = [setting.limits.outage_s, setting.limits.lease_s]
+            .map(|seconds| seconds.saturating_add(scenario.timed().end.as_secs() as u32));
         let world = Arc::new(World::new(Charter {
             format: FORMAT,
             name: scenario.name.clone(),
@@ -119,7 +119,7 @@ impl Draft {
             f: setting.f,
             origin: setting.origin,
             parent: None,
-            limits: Limits { outage_s, ..setting.limits },
+            limits: Limits { outage_s, lease_s, ..setting.limits },
             agencies: agency_keys.iter().enumerate().map(agency).collect(),
             servers: server_keys.iter().zip(addresses).zip(0..).map(server).collect(),
             regions,

@@ -1,0 +1,41 @@
+# The clock in one ordered log
+
+## What it replaced
+
+In format 8 a schedule was in force once one group had pledged for it. Receipts showed that it had come in time, and horizons and stairs kept a group from going on without it.
+Two groups need not share a server, so nothing chose between rivals but a rank. That was an unfinished second consensus, and it bred 80 bugs.
+With crashes alone it erased a confirmed pause. A group that missed a pause stayed ahead for good.
+
+Now a council orders every change, on the regions' Tendermint driver. [The clock's page](../docs/clock.md#how-it-works) has its four rules.
+Receipts, pledges, horizons, stairs, ranks, sightings of movement and the 1.1 s limit on a held precommit are deleted.
+That closed M60, M94, M22, M136, M137 and C41.
+
+## Where it differs from the first plan
+
+| plan | built | why |
+| --- | --- | --- |
+| One seat for every agency. | Whole groups, and only as many as let the council bear f faults in each. | Five seats on two groups bear one fault, and the two groups may have two. The simulator's seeds 10000000017, 10000000036 and 10000000094 halted the council within the promised faults. |
+| Agencies sign a schedule. | They sign an intent, and the council works out the schedule. | A signed schedule goes stale with every leap or outage. An intent that comes late takes effect now, and so harms no tick. |
+| An entry records an interruption. | Each reader derives it from the entry, its own time and the furthest frontier. | A council that was cut off cannot know that regions have played on under their lease. A stored interruption would need a rule to undo it. |
+| Part consensus from the region, behind build, execute and commit. | Only the driver is shared (`agreement/driver.rs`). | The council has no ticks, inputs, leader to judge or chain. The rest of the parting is left for crews, which need it. |
+| The council orders amendments too. | The clerk still does. | Not done. So M148 is open, and no seat of a region changes hands in a pause. |
+
+[Modelling the rules](clock-model.md) found four holes before they landed. The tests found two more:
+
+- A seat that started on an old disk voted before a colleague could show it its own later stamp. It now hears a quorum's heartbeats first, as a replica does.
+- A disk can rejoin its regions a moment before the council. Replacing the next one then halted the council alone, and `trust-disk` had no word for that. `baton status` and `/healthz` wait for both, and `--council` is the word.
+
+## The price
+
+- A region that hears nothing of the council stops after `lease_s`. Before, it played for ever, through any pause.
+- With four agencies the council is one group. While that group is down, the clock cannot be changed.
+- Each server passes each entry to each contact: about 1 KB every ten seconds.
+
+## The promises that were reworded
+
+| | was | what was added | why |
+| --- | --- | --- | --- |
+| 29 | A group that has 2f+1 sound and connected servers goes on committing, and so do its neighbours. | for at least `lease_s` after they last heard from the council | A group that plays without end cannot be paused. |
+| 30 | When servers and links come back, every region commits again and catches up within seconds, with no operator. | unless no region has committed for `outage_s` | That exception was already promise 45. A lease that has run out is a new way into it. |
+| 40 | Nothing commits before the start or in a pause, and no tick is committed before it is due. | A group that has missed a change goes by the schedule that it has, as far as its lease, and the clock is then levelled with it. | The first half was already so, with no bound. Levelling makes the other regions play ticks in a pause. |
+| 45 | A shorter or partial outage is caught up unasked. | unless it takes the council for longer than `lease_s` and `outage_s` together | Every region has then stood still for `outage_s`. |
