@@ -40,11 +40,11 @@ of every group. Those include an honest holder of every tick that was served. Th
 ## What was checked
 
 Eight worlds that the release stored open whole and play on, in about 8 s each. A ninth has a region 200 ticks past a pause.
-One upgrade of four disks is killed before each of its KILLS system calls that write, sync, rename or remove, and is finished by the next run.
+One upgrade of four disks is killed before each of its 112 system calls that write, sync, rename or remove, and is finished by the next run.
 The store's own test does the same with power losses and torn writes.
 
 ## What stays
 
 - One hostile agency can jam the founding, by showing different drafts to agencies that do not compare ids. The way out is a branch.
-- The founding's date is the word of whoever raised it last. Signers see it, and refuse one in the future. An early date would shift the times of the last ticks.
+- The founding's date is the word of whoever raised it last. Signers see it, and refuse one in the future. An early date would shift the times of the last ticks, by at most a lease.
 - A change of the clock that only late disks hold is undone, with a warning. At most f servers of each group can have it.
