@@ -91,7 +91,7 @@ def test_duckdb_finds_one_owner_at_every_tick_and_the_riders_with_the_bus(trip, 
 
 def test_an_export_is_geoparquet_with_a_point_for_each_row(trip, tmp_path):
     file = tmp_path / "trip.parquet"
-    baton("export", trip.recording, file, "--to", trip.last_tick)
+    read("export", trip.recording, file, "--to", trip.last_tick)
     metadata = f"select value from parquet_kv_metadata('{file}') where key = 'geo'"
     ((text,),) = duckdb.sql(metadata).fetchall()
     column = {"encoding": "WKB", "geometry_types": ["Point"]}
