@@ -78,7 +78,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
-            exp_annotations: { summary: a does not vote in 1 regions, runbook: replace-a-disk }
+            exp_annotations: { summary: a is not a full voter in 1 regions, runbook: replace-a-disk }
       - alertname: BatonBorderHeld
         eval_time: 1m
         exp_alerts:

@@ -43,7 +43,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not vote in {{ $value }} regions"
+          summary: "{{ $labels.instance }} is not a full voter in {{ $value }} regions"
           runbook: replace-a-disk
 
       - alert: BatonBorderHeld

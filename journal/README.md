@@ -21,6 +21,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [fail-over](fail-over.md): a leader is deposed when its lateness uses up a credit, which grows with the machine's own hiccups.
 - [proven-liars](proven-liars.md): the rotation of leaders stays, and replicas vote for no block in a proven liar's round.
 - [lost-disks](lost-disks.md): when a group has lost k disks, and k is over f, operators trust only k − f of them.
+- [old-disks](old-disks.md): a counter off the volume exposes a snapshot, and without it a vote counts only among 2f+2.
 - [editions](editions.md): a world is split into what never changes, an edition and a schedule, with one format number.
 - [clock](clock.md): pauses and speeds are signed schedules that servers gossip; how an outage of everything is told from one's own.
 - [amendments](amendments.md): seats change hands by signed amendments, which one region orders and each adopts once its newcomer is ready.

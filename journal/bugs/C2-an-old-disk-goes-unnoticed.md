@@ -1,6 +1,6 @@
 # C2. An old disk goes unnoticed, and with one liar the chain forks
 
-**State:** fixed in part
+**State:** fixed
 
 **Found by.** The review of `b7cb232`.
 
@@ -19,8 +19,9 @@ And a server voted once any 2f mates had answered, which may be f liars and f th
 - The gaps in the log's sequence numbers count as forgotten, until every replica has forgotten its votes.
 - After 2f answers, a replica waits up to 0.8 s for the other mates' heartbeats.
 - A folder that was copied is known by a file's time of birth (`store/copies.rs`), and its server rejoins. `baton trust-disk --moved` is the way out when many were moved at once.
+- A counter off the volume exposes a snapshot. Where it is lost, the server's vote counts only among 2f+2: see [old-disks](../old-disks.md).
 
-## What is left, and why no rule can close it
+## Why it was thought to be unfixable
 
 Take servers A, B, C and D, and a rollback that leaves no trace on D's machine, such as a snapshot of its volume. In one run, A, C and D commit a block while B is cut off. They must be able to, since B may be dead.
 Then C is cut off, D is rolled back, and A lies by acting as if that block had never been. In another run nobody lies: C is dead, and A, B and D were all stopped or cut off meanwhile, and come back whole.
@@ -28,7 +29,9 @@ B and D have the same disks, clocks and messages in both runs. In the second the
 
 Four ways round this fail. Having more servers record a vote before it counts does not help, since B may be dead. Clients and neighbours that hold the first block may be cut off with C.
 The time that has passed is the same in both runs. Rejoining after every start would halt the second run, and every group after a power cut.
-For one such disk it takes 3f+2 seats with quorums of 2f+2, and each further disk takes one more of both. Or it takes a counter in hardware that cannot be set back. So such a disk is one of the f faults.
+For one such disk it takes 3f+2 seats with quorums of 2f+2, and each further disk takes one more of both. Or it takes a counter in hardware that cannot be set back.
+
+The argument holds only if the second run must go on by itself, and if nothing but the disk tells the two runs apart. The counter tells them apart, unless the power has failed. Then the second run waits for an operator.
 
 ## Cost
 
@@ -38,8 +41,6 @@ The data folder has one more small file, written at each start, and the log has 
 ## Tests
 
 All of `crates/server/tests/servers/rollbacks.rs`, `a_replica_waits_a_moment_for_the_mates_that_have_not_answered` and `moving_every_server_to_a_new_volume_at_once`.
-`a_liar_and_an_old_disk_that_no_mate_knows_of_do_not_fork_the_chain` is expected to fail.
 
-**Attacked.** The argument stands: witnesses outside the group are more seats by another name, and a world of four servers has none, while waiting for every mate or for an operator halts the second run.
-The fences and the anchor were read against a power cut at each step, and no honest start looks like a copy, though a rotten anchor does, which costs one rejoining.
+**Attacked,** before there was a counter. The fences and the anchor were read against a power cut at each step, and no honest start looks like a copy, though a rotten anchor does, which costs one rejoining.
 `trust-disk --moved` took a backup without a word, and now warns while the server is still stopped.

@@ -8,7 +8,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 ## Consensus and old disks
 
 - [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
-- [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks (**fixed in part**)
+- [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks
 - [C3](C3-two-liars-draw-a-replica-on.md): Two liars halt a group of seven for good
 - [C4](C4-two-replicas-locked-in-turn.md): Two liars keep a group of seven from committing by locking two replicas in turn
 - [C5](C5-a-block-beyond-a-pause.md): A lying leader holds its region still through a step, or short of a pause
@@ -73,6 +73,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S47](S47-rot-side-by-side.md): Blocks that had rotted side by side were not fetched again
 - [S48](S48-compaction-beside-rot.md): Compaction dropped rotted blocks, and the server said that it lacked none
 - [S49](S49-a-row-of-rot-dropped-one-by-one.md): Compaction dropped a row of rotted blocks one by one
+- [S60](S60-disks-that-others-could-read.md): Other users of a machine could read a server's disk
+- [S61](S61-new-folders-not-synced.md): A power cut could take away a new folder, and the keys in it
 
 ## Hostile agencies and colluders
 
@@ -329,7 +331,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M110](M110-a-seat-for-a-retired-key.md): Agencies signed an amendment that gave a retired key a seat
 - [M111](M111-submit-waits-for-a-silent-server.md): A submission waited out its timeout twice for a silent server
 - [M116](M116-one-agencys-offers-fill-the-line.md): An agency with many servers kept a server with no seat from hearing of one
-- [M117](M117-history-lost-between-rejoining-and-health.md): Disks that are replaced as soon as each has rejoined lose the recent ticks (**open**)
+- [M117](M117-history-lost-between-rejoining-and-health.md): Disks that are replaced as soon as each has rejoined lose the recent ticks
 - [M118](M118-a-liar-gives-blocks-slowly.md): A liar that gave blocks slowly was the only mate that was asked
 - [M119](M119-a-liar-gives-its-offer-slowly.md): A liar's slow checkpoint held up the offers of honest mates
 - [M121](M121-a-liar-serves-an-honest-offer.md): A liar that served an honest mate's deleted offer held up the next

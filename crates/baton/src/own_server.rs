@@ -15,7 +15,7 @@ pub struct ServerPaths {
     world: WorldPath,
     /// The server's private key, which says which of the world's servers this is
     #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    pub key: PathBuf,
     /// The server's disk [default: data/server-N in the world's folder]
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,

@@ -3,10 +3,11 @@
 use std::{
     fs,
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::PermissionsExt,
     path::Path,
 };
 
+use baton_setup::{Readers, make_folder};
 use tempfile::NamedTempFile;
 
 use crate::StartError;
@@ -41,7 +42,7 @@ fn read(path: &Path) -> io::Result<String> {
 
 fn draft(path: &Path, content: &str) -> io::Result<NamedTempFile> {
     let folder = path.parent().ok_or(ErrorKind::InvalidInput)?;
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    make_folder(folder, Readers::Owner)?;
     let mut file = NamedTempFile::new_in(folder)?;
     file.write_all(content.as_bytes())?;
     file.as_file().sync_all()?;

@@ -30,6 +30,8 @@ pub enum ServerError {
     NotForgotten(RegionId),
     #[error("this server has forgotten no vote in the council, so there is nothing to trust")]
     NotForgottenInCouncil,
+    #[error("the second store cannot be kept in {0}")]
+    SecondStore(io::Error),
     /// After a failed write or sync nothing is known of what the disk holds, so there is no retry.
     #[error("the disk failed, so the server stops rather than promise what it cannot keep: {0}")]
     Disk(io::Error),

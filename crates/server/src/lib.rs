@@ -5,6 +5,7 @@
 
 mod backfill;
 mod clock;
+mod counter;
 mod disk;
 mod error;
 mod node;
@@ -17,6 +18,7 @@ pub mod testing;
 mod traffic;
 mod tuning;
 
+pub use counter::{Counter, CounterFolders, FileCounter, LogEnd, Reading, Verdict};
 pub use disk::{Disk, Folder};
 pub use error::ServerError;
 pub use node::{Config, Node};

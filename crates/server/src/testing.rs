@@ -1,6 +1,7 @@
 //! A fixture's servers on one thread, with time made up and a network that loses nothing.
 
 mod cached_disk;
+mod counters;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,8 +17,9 @@ use baton_protocol::{testing::Fixture, *};
 use baton_region::StandardRules;
 use bytes::Bytes;
 pub use cached_disk::CachedDisk;
+pub use counters::{MemoryCounter, RolledBackCounter};
 
-use crate::{Config, Disk, Job, Machine, Node, ServerError, init};
+use crate::{Config, Counter, Disk, Job, Machine, Node, ServerError, init};
 
 #[derive(Default)]
 pub struct MemoryDisk {
@@ -110,11 +112,20 @@ pub fn init_disk(fixture: &Fixture, server: ServerId, disk: Arc<dyn Disk>) {
         .expect("the disk is blank and sound");
 }
 
-/// Starts a server on whatever its disk holds.
+/// Starts a server on whatever its disk holds. Only its mates can show that the disk is old.
 pub fn start(
     fixture: &Fixture,
     server: ServerId,
     disk: Arc<dyn Disk>,
+    now: Moment,
+) -> Result<Node, ServerError> {
+    start_with_counter(fixture, server, (disk, Arc::new(RolledBackCounter)), now)
+}
+
+pub fn start_with_counter(
+    fixture: &Fixture,
+    server: ServerId,
+    (disk, counter): (Arc<dyn Disk>, Arc<dyn Counter>),
     now: Moment,
 ) -> Result<Node, ServerError> {
     let config = Config {
@@ -122,6 +133,7 @@ pub fn start(
         key: fixture.server_keys[server.index()].clone(),
         rules: Arc::new(StandardRules),
         disk,
+        counter,
         entropy: *blake3::hash(&encode(&(server, now.0))).as_bytes(),
         segment_bytes: 1 << 16,
         history_bytes: 0,

@@ -75,7 +75,7 @@ impl NewFile {
     /// It makes the file's folder if need be.
     pub fn begin(path: &Path, readers: Readers) -> Result<Self, FileError> {
         let begin = || {
-            fs::create_dir_all(folder_of(path))?;
+            make_folder(folder_of(path), Readers::Anyone)?;
             let permissions = Permissions::from_mode(readers as u32);
             let mut builder = tempfile::Builder::new();
             builder.prefix(UNFINISHED).permissions(permissions).tempfile_in(folder_of(path))
@@ -121,11 +121,22 @@ impl NewFile {
 
 /// Makes a folder that only its owner can enter. One that is there already is left as it is.
 pub fn make_private_folder(path: &Path) -> Result<(), FileError> {
-    let make = || {
-        fs::create_dir_all(folder_of(path))?;
-        DirBuilder::new().recursive(true).mode(0o700).create(path)
+    make_folder(path, Readers::Owner).map_err(|error| FileError::new(path, error))
+}
+
+/// Makes a folder and those above it, so that they outlast a power cut. A new name is durable only once
+/// the folder that holds it is synced. `readers` are those of the folder itself, if it is new.
+pub fn make_folder(path: &Path, readers: Readers) -> io::Result<()> {
+    if path.as_os_str().is_empty() || path.is_dir() {
+        return Ok(());
+    }
+    make_folder(path.parent().unwrap_or(Path::new("")), Readers::Anyone)?;
+    let mode = match readers {
+        Readers::Anyone => 0o777,
+        Readers::Owner => 0o700,
     };
-    make().map_err(|error| FileError::new(path, error))
+    DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    File::open(folder_of(path))?.sync_all()
 }
 
 fn folder_of(path: &Path) -> &Path {

@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Context, Result};
 use baton_protocol::{Entity, Kind, Motion, Party, Point, ServerId, Tick, World};
 use baton_region::{Rules, StandardRules};
-use baton_server::{Config, Folder, HISTORY_BUDGET, Node, SEGMENT_BYTES};
+use baton_server::{
+    Config, CounterFolders, FileCounter, Folder, HISTORY_BUDGET, Node, SEGMENT_BYTES,
+};
 use baton_setup::WorldFolder;
 use baton_transport::{Endpoint, now};
 
@@ -38,11 +40,15 @@ fn serve(folder: &WorldFolder, world: Arc<World>, server: ServerId) -> Result<()
     let key = folder.read_key(&world, Party::Server(server))?;
     let address = world.edition().server(server).address.parse()?;
     let endpoint = Endpoint::new(world.clone(), &key, Some(address))?;
+    let disk = Arc::new(Folder::open(folder.data_folder(server))?);
+    let folders = CounterFolders::new(folder.data_folder(server), folder.keys_folder());
+    let counter = Arc::new(FileCounter::open(&world, server, &folders)?);
     let config = Config {
         world,
         key,
         rules: Arc::new(SpeedLimit),
-        disk: Arc::new(Folder::open(folder.data_folder(server))?),
+        disk,
+        counter,
         entropy: rand::random(),
         segment_bytes: SEGMENT_BYTES,
         history_bytes: HISTORY_BUDGET,

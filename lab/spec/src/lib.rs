@@ -7,6 +7,7 @@ pub mod ahead;
 pub mod clock;
 pub mod council;
 pub mod handoff;
+pub mod old_disk;
 pub mod rejoin;
 pub mod reseat;
 mod vote;

@@ -2,14 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{DirBuilder, File, Permissions, TryLockError},
+    fs::{File, Permissions, TryLockError},
     io::{self, BufWriter, Read, Seek, SeekFrom, Write},
     mem,
-    os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt},
+    os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use baton_protocol::*;
+use baton_setup::{Readers, make_folder};
 
 use super::{
     ENTRIES_FILE, Recording, RecordingError, RecordingProblem, Spans, at, extend_spans,
@@ -42,7 +43,7 @@ impl Recorder {
     pub fn create(world: &World, dir: &Path, coverage: Coverage) -> Result<Self, RecordingError> {
         let path = dir.join(ENTRIES_FILE);
         at(&path, || {
-            DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+            make_folder(dir, Readers::Owner)?;
             // It gets its name once its preamble is on the disk, since nothing less can be resumed.
             let mut builder = tempfile::Builder::new();
             builder.prefix(".unfinished-").permissions(Permissions::from_mode(0o600));

@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{Path, PathBuf},
     process::ExitCode,
     sync::{
         Arc,
@@ -12,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use baton_region::StandardRules;
-use baton_server::{Config, Node, SEGMENT_BYTES};
+use baton_server::{Config, CounterFolders, FileCounter, Node, SEGMENT_BYTES, ServerError};
 use baton_transport::{Endpoint, now};
 use signal_hook::consts::SIGXFSZ;
 
@@ -47,6 +48,22 @@ pub struct Serve {
     metrics: Option<SocketAddr>,
     #[command(flatten)]
     history: HistoryBudget,
+    /// Where it keeps the counter that shows whether its disk is old. A snapshot of the data should
+    /// not include it [default: the key's folder]
+    #[arg(long, env = "BATON_COUNTER", value_name = "FOLDER")]
+    counter: Option<PathBuf>,
+    /// Where it keeps that counter while it runs: a folder in memory, which outlasts the process
+    /// [default: /dev/shm/baton-UID]
+    #[arg(long, env = "BATON_RUN_FOLDER", value_name = "FOLDER")]
+    run_folder: Option<PathBuf>,
+    // With this a power cut leaves no doubt, so a group goes on by itself though a mate stays dead.
+    // It is off because it takes a second device, and a second sync in each flush: with syncs of 2 ms a
+    // group's top speed fell from 155 to 90 blocks a second. Turn it on where power cuts are likely
+    // and operators are far. See journal/old-disks.md.
+    /// Sync the counter at each flush, so that it outlasts a power cut. Its folder must be on another
+    /// volume than the data
+    #[arg(long, env = "BATON_SECOND_STORE")]
+    second_store: bool,
     // With this the server ends with its parent, even if that is killed, so none is left running.
     // The gain was not measured. It is off because a service has no input, and would stop at once.
     // Turn it on when a program starts the server with a pipe, as `baton up` does. No journal entry
@@ -58,7 +75,14 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self) -> Result<ExitCode> {
+        let beside_key = self.server.key.parent().map(Path::to_owned).unwrap_or_default();
         let server = self.server.open()?;
+        let counter_folders = CounterFolders {
+            data: server.data.clone(),
+            lasting: Path::new(".").join(self.counter.unwrap_or(beside_key)),
+            volatile: self.run_folder,
+            is_second_store: self.second_store,
+        };
         let (world, name) = (&server.world, server.name());
         let public = &world.edition().server(server.id).address;
         let address = self.listen.unwrap_or_else(|| local_side(public));
@@ -81,14 +105,15 @@ impl Serve {
         let monitor = Monitor::new(world.clone(), server.id);
         let metrics = self.metrics.map(|address| monitor.listen(address)).transpose()?;
 
-        let node = server.with_disk(|disk| {
+        let (node, counter) = server.with_disk(|disk| {
+            let opened = FileCounter::open(world, server.id, &counter_folders);
+            let opened = Arc::new(opened.map_err(ServerError::SecondStore)?);
             let (world, key, rules) = (world.clone(), server.key.clone(), Arc::new(StandardRules));
-            let (entropy, segment_bytes) = (rand::random(), SEGMENT_BYTES);
+            let (counter, entropy, segment_bytes) = (opened.clone(), rand::random(), SEGMENT_BYTES);
             let history_bytes = self.history.bytes();
-            Node::start(
-                Config { world, key, rules, disk, entropy, segment_bytes, history_bytes },
-                now(),
-            )
+            let config =
+                Config { world, key, rules, disk, counter, entropy, segment_bytes, history_bytes };
+            Ok((Node::start(config, now())?, opened))
         })?;
         // A leaver still has the regions that have yet to hand its seats over.
         let regions = node.status().replicas.len();
@@ -98,8 +123,11 @@ impl Serve {
             say(format!("its metrics are at http://{address}/metrics"))?;
         }
         mark_disk_at_first_vote(&server, monitor.clone())?;
-        baton_server::serve(monitor.watch(node), endpoint, &stopping)
-            .with_context(|| format!("{name} failed"))?;
+        let served = baton_server::serve(monitor.watch(node), endpoint, &stopping);
+        if let Err(error) = counter.close() {
+            tracing::warn!(%error, "the counter was not saved, so a reboot will put the disk in doubt");
+        }
+        served.with_context(|| format!("{name} failed"))?;
         tracing::info!("{name} has stopped");
         Ok(ExitCode::SUCCESS)
     }

@@ -23,10 +23,10 @@ Agree with the group's other operators on which servers to trust, following docs
 
 /// Nothing in a folder tells a backup from a move, so only the operator can catch that mistake.
 const IF_A_BACKUP: &str = "\
-warning: if the server has run since this copy was made, do NOT start it: empty the folder first.
+warning: if this is a copy, and the server has run since it was made, do NOT start it: empty the folder first.
 On a backup it may contradict its own votes, exactly as a liar would.";
 
-/// A last resort: let a stopped server vote again in groups that lost more than f disks
+/// Let a stopped server vote again in halted groups: its disk is whole, or they lost more than f
 #[derive(clap::Args)]
 #[command(after_help = WARNING)]
 pub struct TrustDisk {
@@ -46,13 +46,13 @@ pub struct TrustDisk {
     /// Confirm that the groups' other operators have agreed
     #[arg(long)]
     agreed: bool,
-    // With this a copied disk votes without rejoining, so a group goes on though more than f were
-    // moved at once. The gain was not measured. It is off because a backup looks the same, and on
-    // one a server may contradict its own votes. Turn it on only for a whole copy of a stopped
-    // server's folder. See journal/bugs/C2-an-old-disk-goes-unnoticed.md.
-    /// Say instead that the data folder was moved: it was copied whole after the server's last stop,
-    /// and the original will never be started again. That is safe on any number of servers. Never say
-    /// it of a backup
+    // With this a copied or doubtful disk votes in full without rejoining, so a group goes on though
+    // more than f were moved at once, or lost power while a mate was dead. The gain was not measured. It is off because a backup looks the same, and on
+    // one a server may contradict its own votes. Turn it on only for a folder that has all
+    // that its server wrote. See journal/old-disks.md.
+    /// Say instead that the data folder is whole: it only lost power, or it was copied after the
+    /// server's last stop and the original will never be started again. That is safe on any number of
+    /// servers. Never say it of a backup or a snapshot
     #[arg(long, conflicts_with_all = ["regions", "agreed"])]
     moved: bool,
 }

@@ -206,9 +206,7 @@ impl Journal {
         let file = write_anew(folder)?;
         cues::write_moments(folder)?;
         // A journal that a power cut could take away would be of no use.
-        for made in folder.canonicalize()?.ancestors().take(3) {
-            File::open(made)?.sync_all()?;
-        }
+        File::open(folder)?.sync_all()?;
         let history = History::read(world, folder)?;
         let mut journal = Self { world: world.id(), folder: folder.into(), file, _lock, history };
         if journal.history.client.is_none() {

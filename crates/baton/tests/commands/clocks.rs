@@ -18,7 +18,8 @@ use std::{
 use baton_protocol::*;
 use baton_region::StandardRules;
 use baton_server::{
-    Config, Folder, HISTORY_BUDGET, Job, Machine, Node, SEGMENT_BYTES, ServerError,
+    Config, CounterFolders, FileCounter, Folder, HISTORY_BUDGET, Job, Machine, Node, SEGMENT_BYTES,
+    ServerError,
 };
 use baton_setup::WorldFolder;
 use baton_transport::Endpoint;
@@ -71,6 +72,8 @@ impl Server {
         let address = world.edition().server(id).address.parse().unwrap();
         let endpoint = Endpoint::new(world.clone(), &key, Some(address)).unwrap();
         let disk = Arc::new(Folder::open(folder.data_folder(id)).unwrap());
+        let folders = CounterFolders::new(folder.data_folder(id), folder.keys_folder());
+        let counter = Arc::new(FileCounter::open(&world, id, &folders).unwrap());
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();
         let thread = thread::spawn(move || {
@@ -80,6 +83,7 @@ impl Server {
                 key,
                 rules,
                 disk,
+                counter,
                 entropy,
                 segment_bytes: SEGMENT_BYTES,
                 history_bytes: HISTORY_BUDGET,

@@ -15,6 +15,7 @@ mod leavers;
 mod loads;
 mod local_world;
 mod nights;
+mod old_disks;
 mod operating;
 mod outages;
 mod overruns;

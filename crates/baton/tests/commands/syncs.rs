@@ -156,3 +156,20 @@ fn a_real_server_stops_when_the_kernel_cannot_sync_its_log() {
     let log = fs::read_to_string(shell.path("errors.log")).unwrap();
     assert!(log.contains("the disk failed, so the server stops"), "{log}");
 }
+
+/// A power cut could otherwise lose keys whose card has gone out.
+#[test]
+fn each_new_folder_is_synced_into_the_one_above_it() {
+    if !can_trace() {
+        return;
+    }
+    let shell = Shell::new();
+    let strace = ["strace", "-ff", "-ttt", "-T", "-y", "-s0", "-otrace", "-e", "trace=fsync"];
+    let enrol = "enrol new/ours --name fire --server 127.0.0.1:7400";
+    assert!(shell.start_under(&strace, enrol).wait().success());
+    let calls = threads(&shell);
+    for folder in ["", "new", "new/ours", "new/ours/keys"] {
+        let path = shell.path(folder).canonicalize().unwrap();
+        assert!(calls.iter().flatten().any(|it| it.syncs(path.to_str().unwrap())), "{folder:?}");
+    }
+}

@@ -128,9 +128,11 @@ impl<'a> GroupReport<'a> {
         Quorum::count(world.f(), self.voters().map(|(_, it)| it == Standing::Doubtful)).is_met()
     }
 
-    /// The doubtful servers, if the group would have a quorum but for their doubt.
+    /// The doubtful servers, if their doubt may be all that halts the group. A mate that says that it
+    /// votes may not, so a stall counts too.
     pub fn halted_by_doubt(&self, world: &World) -> impl Iterator<Item = ServerId> {
-        let is_halted = self.voting() >= world.quorum() && !self.has_quorum(world);
+        let is_halted = self.voting() >= world.quorum()
+            && (!self.has_quorum(world) || self.stall(world).is_some());
         self.voters().filter(move |(_, it)| is_halted && *it == Standing::Doubtful).map(|it| it.0)
     }
 

@@ -119,6 +119,24 @@ fn a_liar_and_a_replica_that_is_behind_cannot_hide_what_one_honest_signer_knows(
     assert_eq!(read_now(&mut bench, &[WEST]), Ok(Tick(25)));
 }
 
+/// The same, but the honest signer has come back on an old disk.
+#[test]
+fn a_doubtful_replica_that_is_behind_makes_no_ceiling_with_2f_others() {
+    let timed_out = Err(Error::TimedOut(vec![WEST]));
+    let cases =
+        [(Conduct::Down, Some(Tick(20)), timed_out), (Conduct::Slow(50), None, Ok(Tick(25)))];
+    for (last_signer, laggard, now) in cases {
+        let mut bench = at_rest();
+        bench.group(WEST).is_stalled = false;
+        bench.run_ticks(5);
+        bench.group(WEST).is_stalled = true;
+        bench.servers[..3].iter_mut().for_each(|server| server.reach = Some(Tick(20)));
+        (bench.servers[1].reach, bench.servers[2].is_doubtful) = (laggard, true);
+        bench.set(ServerId(3), last_signer);
+        assert_eq!(read_now(&mut bench, &[WEST]), now);
+    }
+}
+
 #[test]
 fn what_a_group_said_before_a_read_began_does_not_count_for_it() {
     let mut bench = at_rest();

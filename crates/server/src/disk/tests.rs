@@ -1,7 +1,10 @@
 //! The real folder. The kernel refuses to sync `/dev/null`, so an operation that is given it in
 //! place of a file fails if, and only if, it really asks the kernel for the sync.
 
-use std::os::unix::fs::symlink;
+use std::{
+    fs::Permissions,
+    os::unix::fs::{PermissionsExt, symlink},
+};
 
 use tempfile::{TempDir, tempdir};
 
@@ -75,4 +78,31 @@ fn a_read_ends_where_the_file_does_and_few_files_stay_open() {
 fn a_second_server_cannot_use_the_folder() {
     let (_temporary, folder) = folder();
     assert!(Folder::open(&folder.path).err().unwrap().to_string().contains("another server"));
+}
+
+fn mode(path: &Path) -> u32 {
+    path.metadata().unwrap().permissions().mode() & 0o777
+}
+
+#[test]
+fn a_new_folder_and_its_files_are_private() {
+    let (_temporary, folder) = folder();
+    folder.write_at("log", 0, b"a vote").unwrap();
+    assert_eq!([mode(&folder.path), mode(&folder.path.join("log"))], [0o700, 0o600]);
+}
+
+#[test]
+fn an_open_folder_is_closed_at_the_next_start_but_what_is_not_ours_is_left_alone() {
+    for (other, folder_mode) in [("lost+found", 0o700), ("notes.txt", 0o755)] {
+        let temporary = tempdir().unwrap();
+        let files = ["log-00000001", "checkpoint-0-0", other].map(|it| temporary.path().join(it));
+        for file in &files {
+            fs::write(file, "").unwrap();
+            fs::set_permissions(file, Permissions::from_mode(0o644)).unwrap();
+        }
+        fs::set_permissions(&temporary, Permissions::from_mode(0o755)).unwrap();
+        Folder::open(&temporary).unwrap();
+        assert_eq!(files.map(|file| mode(&file)), [0o600, 0o600, 0o644]);
+        assert_eq!(mode(temporary.path()), folder_mode);
+    }
 }

@@ -22,7 +22,7 @@ impl Store {
     pub fn doubt_if_copied(&mut self) -> io::Result<bool> {
         let is_copy = self.is_copy()?;
         self.replace_fences(|fence| match fence {
-            Fence::Above(height) if is_copy => Fence::Copied(height),
+            Fence::Above(height) | Fence::Doubted(height) if is_copy => Fence::Copied(height),
             other => other,
         });
         Ok(is_copy)

@@ -9,6 +9,8 @@ use borsh::BorshDeserialize;
 
 use super::{
     Store, checkpoint_file,
+    doubt::FIRST_FLUSH,
+    entry::Entry,
     files::{read_if_there, write_whole},
     stored_region::StoredRegion,
 };
@@ -90,7 +92,7 @@ pub fn init(
         store.append(region, &LogRecord::Fence(Fence::Above(Height(0))));
     }
     store.trust_council();
-    Ok(store.flush(1)?)
+    Ok(store.flush(FIRST_FLUSH)?)
 }
 
 /// Lets a stopped server vote again in groups that lost more than f disks, and so can never commit
@@ -128,24 +130,27 @@ pub fn trust_disk(
     } else if regions.is_empty() {
         return Err(ServerError::NotForgottenInCouncil);
     }
+    store.log.append(&Entry::Vouched);
     store.flush(store.sequence().max(earlier_incarnations) + 1)?;
     store.drop_anchor()?;
     Ok(heights)
 }
 
-/// Takes the operator's word that a copied folder holds all that its server ever wrote, so that the
-/// server votes without rejoining. A mate that shows otherwise is still believed. Returns the regions
-/// in which it must rejoin all the same.
+/// Takes the operator's word that a folder which is a copy, or in doubt, holds all that its server ever
+/// wrote, so that the server votes without rejoining. A mate or a counter that shows otherwise is still
+/// believed. Returns the regions in which it must rejoin all the same.
 pub fn trust_moved_disk(
     world: &Arc<World>,
     key: &SecretKey,
     disk: Arc<dyn Disk>,
 ) -> Result<Vec<RegionId>, ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
-    if store.replace_fences(|fence| match fence {
-        Fence::Copied(height) => Fence::Above(height),
+    store.replace_fences(|fence| match fence {
+        Fence::Copied(height) | Fence::Doubted(height) => Fence::Above(height),
         other => other,
-    }) {
+    });
+    if !store.is_blank() {
+        store.log.append(&Entry::Vouched);
         store.flush(store.sequence() + 1)?;
     }
     store.drop_anchor()?;

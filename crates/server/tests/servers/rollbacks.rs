@@ -10,7 +10,7 @@ use baton_group::{Envelope, Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Node, PeerFrame,
-    testing::{self, MemoryDisk, TestNet},
+    testing::{self, MemoryCounter, MemoryDisk, TestNet},
     trust_moved_disk,
 };
 
@@ -26,11 +26,14 @@ type Files = BTreeMap<String, Vec<u8>>;
 struct Group {
     fixture: Fixture,
     disks: Vec<Arc<MemoryDisk>>,
+    counters: [Arc<MemoryCounter>; 4],
     testnet: TestNet<Node>,
     /// Frames to and from these are lost.
     cut_off: Vec<ServerId>,
+    /// And so are those between these two.
+    apart: Option<[ServerId; 2]>,
     /// Every vote that a server has sent in its own name.
-    signed: BTreeSet<(ServerId, Vote)>,
+    signed: BTreeMap<(ServerId, Vote), Seal>,
     /// The certified headers that clients have been given.
     delivered: Vec<Hashed<Header>>,
 }
@@ -40,19 +43,26 @@ impl Group {
     fn new() -> Self {
         let fixture = Fixture::grid(1, 1, 1);
         let disks = Vec::from_iter((0..4).map(|_| Arc::new(MemoryDisk::copy_of(Files::new()))));
+        let counters = <[Arc<MemoryCounter>; 4]>::default();
         let testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = disks[server.index()].clone();
             testing::init_disk(&fixture, server, disk.clone());
-            testing::start(&fixture, server, disk, Moment(0)).unwrap()
+            let counter = counters[server.index()].clone();
+            testing::start_with_counter(&fixture, server, (disk, counter), Moment(0)).unwrap()
         });
-        let (cut_off, signed, delivered) = Default::default();
-        let mut group = Self { fixture, disks, testnet, cut_off, signed, delivered };
+        let (cut_off, apart, signed, delivered) = Default::default();
+        let mut group =
+            Self { fixture, disks, counters, testnet, cut_off, apart, signed, delivered };
         group.run_ms(410, |_, _| false);
         group
     }
 
     fn run_ms(&mut self, ms: u64, is_lost: impl Fn(ServerId, &Message) -> bool) {
-        let Self { testnet, cut_off, signed, delivered, .. } = self;
+        self.run_losing(ms, |_, to, message| is_lost(to, message));
+    }
+
+    fn run_losing(&mut self, ms: u64, is_lost: impl Fn(ServerId, ServerId, &Message) -> bool) {
+        let Self { testnet, cut_off, apart, signed, delivered, .. } = self;
         testnet.run_altering(Duration::from_millis(ms), |from, to, bytes| {
             let Link::Server(to) = to else {
                 if let Response::Block(block) = decode(bytes).unwrap() {
@@ -62,14 +72,15 @@ impl Group {
             };
             let mut frame: PeerFrame = decode(bytes).unwrap();
             for Envelope { message, .. } in &frame.envelopes {
-                if let Message::Vote(SignedVote { vote, seat, .. }) = message
+                if let Message::Vote(SignedVote { vote, seat, seal }) = message
                     && seat.index() == from.index()
                 {
-                    signed.insert((from, *vote));
+                    signed.entry((from, *vote)).or_insert(seal.clone());
                 }
             }
-            frame.envelopes.retain(|envelope| !is_lost(to, &envelope.message));
-            if cut_off.contains(&from) || cut_off.contains(&to) {
+            frame.envelopes.retain(|envelope| !is_lost(from, to, &envelope.message));
+            let is_apart = apart.is_some_and(|it| it.contains(&from) && it.contains(&to));
+            if cut_off.contains(&from) || cut_off.contains(&to) || is_apart {
                 frame = PeerFrame::default();
             }
             *bytes = encode(&frame).into();
@@ -81,12 +92,29 @@ impl Group {
     }
 
     fn restart(&mut self, server: ServerId) {
-        let disk = self.disks[server.index()].clone();
-        let node = testing::start(&self.fixture, server, disk, self.testnet.now);
+        let (disk, counter) =
+            (self.disks[server.index()].clone(), self.counters[server.index()].clone());
+        let node =
+            testing::start_with_counter(&self.fixture, server, (disk, counter), self.testnet.now);
         self.testnet.machines[server.index()] = node.unwrap();
     }
 
+    /// A power cut, with no second store.
+    fn lose_power(&mut self, servers: &[ServerId]) {
+        for server in servers {
+            self.counters[server.index()].lose();
+            self.restart(*server);
+        }
+    }
+
+    /// The disk is put back block by block, so no file looks copied. The counter is put back with it.
     fn restart_on(&mut self, server: ServerId, files: Files) {
+        self.counters[server.index()].roll_back();
+        self.restart_on_snapshot(server, files);
+    }
+
+    /// The same for the disk alone.
+    fn restart_on_snapshot(&mut self, server: ServerId, files: Files) {
         *self.disks[server.index()].files() = files;
         self.restart(server);
     }
@@ -94,6 +122,7 @@ impl Group {
     /// The same on files that were made anew, as `cp` makes them.
     fn restart_on_copy(&mut self, server: ServerId, files: Files) {
         self.disks[server.index()] = Arc::new(MemoryDisk::copy_of(files));
+        self.counters[server.index()].roll_back();
         self.restart(server);
     }
 
@@ -154,15 +183,66 @@ impl Group {
         rival.map(|header| (header.first_tick, header.last_tick))
     }
 
+    /// `D` precommits a block, and only `A`, the liar, sees its votes. Then `D` comes back as `come_back`
+    /// says. Every mate answers it, and none has a lock or knows of those votes. `A` and `B` vote for
+    /// another block for a minute. Only then does `A` show `C` the first polka. Returns for how many
+    /// blocks at that height `A` can make a certificate.
+    fn certified_after(mut self, come_back: impl FnOnce(&mut Self)) -> usize {
+        let (before, tip) = (self.copy_disk(A), self.status(A).height);
+        self.cut_off = vec![B];
+        self.run_losing(100, |from, to, it| {
+            is_precommit(it)
+                || (to == C && (from == D || !is_by(A, it) && matches!(it, Message::Vote(_))))
+                || matches!(it, Message::Polka { .. })
+        });
+        let is_polka = |vote: &Vote| (vote.height, vote.kind) == (tip.next(), VoteKind::Prevote);
+        let polka = self.signed.iter().filter(|((by, vote), _)| *by == D && is_polka(vote));
+        let polka = polka.map(|((_, vote), seal)| SignedVote {
+            vote: *vote,
+            seat: Seat(3),
+            seal: seal.clone(),
+        });
+        let envelopes =
+            polka.map(|it| Envelope { region: RegionId(0), message: Message::Vote(it) });
+        let withheld = PeerFrame { heartbeat: None, envelopes: envelopes.collect() };
+
+        (self.cut_off, self.apart) = (vec![], Some([A, C]));
+        come_back(&mut self);
+        self.restart_on(A, before);
+        let is_old_head = |it: &Message| matches!(it, Message::Head { commit, .. } if commit.iter().all(|it| it.header.height <= tip));
+        let is_lost = |from, to, it: &Message| (from == C || to == C) && !is_old_head(it);
+        self.run_losing(60_000, is_lost);
+
+        self.testnet.deliver(C, LinkEvent::Frame(Link::Server(A), encode(&withheld).into()));
+        self.run_losing(100, is_lost);
+        self.certified_at(tip.next())
+    }
+
+    fn certified_at(&self, height: Height) -> usize {
+        let mut seals = BTreeMap::<Vote, Vec<(Seat, Seal)>>::new();
+        for ((by, vote), seal) in &self.signed {
+            if (vote.height, vote.kind) == (height, VoteKind::Precommit) {
+                seals.entry(*vote).or_default().push((Seat(by.0 as u8), seal.clone()));
+            }
+        }
+        let mut verifier = Verifier::new(self.fixture.world.clone());
+        seals.retain(|vote, seals| verifier.quorum(vote, seals).is_ok());
+        BTreeSet::from_iter(seals.keys().filter_map(|vote| vote.value)).len()
+    }
+
     /// Each server, height and step for which there are two different votes.
     fn double_votes(&self) -> BTreeSet<(ServerId, Height, VoteKind)> {
         let has_rival = |(server, vote): &&(ServerId, Vote)| {
             self.signed
-                .iter()
+                .keys()
                 .any(|(by, it)| by == server && it.shares_slot_with(vote) && it != vote)
         };
-        self.signed.iter().filter(has_rival).map(|(by, it)| (*by, it.height, it.kind)).collect()
+        self.signed.keys().filter(has_rival).map(|(by, it)| (*by, it.height, it.kind)).collect()
     }
+}
+
+fn is_by(server: ServerId, message: &Message) -> bool {
+    matches!(message, Message::Vote(signed) if signed.seat.index() == server.index())
 }
 
 fn is_precommit(message: &Message) -> bool {
@@ -304,15 +384,124 @@ fn an_old_disk_is_found_out_by_the_last_mate_to_answer() {
     assert_eq!(group.testnet.machines[D.index()].paths().get(&Path::VotesForgotten), Some(&1));
 }
 
-/// The disk is put back block by block, as from a snapshot of its volume, so no file looks copied. To `B`
-/// and `D` it is then just as if `D` had restarted on a whole disk and `C` were down for good.
+type ComeBack = fn(&mut Group, Files);
+
+/// The ways in which a snapshot of `D`'s volume comes back: while its counter lasts, after a power
+/// cut, and with a restart after that.
+const SNAPSHOTS: [ComeBack; 3] = [
+    |group, old| group.restart_on_snapshot(D, old),
+    |group, old| {
+        group.counters[D.index()].lose();
+        group.restart_on_snapshot(D, old);
+    },
+    |group, old| {
+        group.counters[D.index()].lose();
+        group.restart_on_snapshot(D, old);
+        group.restart(D);
+    },
+];
+
+/// To `B` it is just as if `D` had restarted on a whole disk and `C` were down for good.
 #[test]
-#[should_panic(expected = "known issue C2")]
 fn a_liar_and_an_old_disk_that_no_mate_knows_of_do_not_fork_the_chain() {
-    let group = Group::new();
+    for (way, come_back) in SNAPSHOTS.into_iter().enumerate() {
+        let group = Group::new();
+        let old = group.copy_disk(D);
+        assert_eq!(group.rival_after(|group| come_back(group, old)), None, "way {way}");
+    }
+}
+
+/// It would not help `D` to vote only when it is needed, to wait for every mate, or to take their locks.
+/// The last case shows that the script does fork the chain, if nothing tells `D` to doubt its disk.
+#[test]
+fn a_liar_and_an_old_disk_do_not_fork_the_chain_though_every_mate_answers_and_none_is_locked() {
+    let with_its_counter: ComeBack = |group, old| group.restart_on(D, old);
+    let ways = SNAPSHOTS.map(|way| (way, 1)).into_iter().chain([(with_its_counter, 2)]);
+    for (way, (come_back, blocks)) in ways.enumerate() {
+        let group = Group::new();
+        let old = group.copy_disk(D);
+        assert_eq!(group.certified_after(|group| come_back(group, old)), blocks, "way {way}");
+    }
+}
+
+#[test]
+fn a_counter_that_is_ahead_of_the_disk_is_believed_whatever_the_operator_says() {
+    let mut group = Group::new();
     let old = group.copy_disk(D);
-    let rival = group.rival_after(|group| group.restart_on(D, old));
-    assert_eq!(rival, None, "known issue C2: a client has two certified blocks for one tick");
+    group.run_ms(100, |_, _| false);
+    group.cut_off = vec![D];
+    *group.disks[D.index()].files() = old;
+    assert_eq!(group.say_moved(D), []);
+    assert_eq!(group.testnet.machines[D.index()].paths().get(&Path::VotesForgotten), Some(&1));
+    assert_eq!(group.say_moved(D), [RegionId(0)]);
+    group.cut_off.clear();
+    group.run_ms(1_000, |_, _| false);
+    assert_eq!((group.status(D).standing, group.double_votes()), (Standing::Voting, [].into()));
+}
+
+/// The power fails while the group is locked on a block, so its votes still matter.
+fn after_a_power_cut(dead: &[ServerId], has_second_store: bool) -> (Group, Tick) {
+    let mut group = Group::new();
+    group.run_ms(100, |_, it| is_precommit(it));
+    let tick = group.status(A).tick;
+    group.cut_off = dead.to_vec();
+    match has_second_store {
+        true => [A, B, C, D].into_iter().for_each(|server| group.restart(server)),
+        false => group.lose_power(&[A, B, C, D]),
+    }
+    group.run_ms(3_000, |_, _| false);
+    (group, tick)
+}
+
+fn assert_goes_on(mut group: Group, from: Tick, servers: &[ServerId]) {
+    group.run_ms(3_000, |_, _| false);
+    for server in servers {
+        let ReplicaStatus { standing, tick, .. } = group.status(*server);
+        assert!(standing == Standing::Voting && tick > from.plus(50), "{standing:?} at {tick}");
+    }
+    assert_eq!(group.double_votes(), [].into());
+}
+
+#[test]
+fn a_power_cut_needs_no_operator_if_all_come_back_or_have_a_second_store() {
+    let (group, tick) = after_a_power_cut(&[], false);
+    assert_goes_on(group, tick, &[A, B, C, D]);
+    let (group, tick) = after_a_power_cut(&[C], true);
+    assert_goes_on(group, tick, &[A, B, D]);
+}
+
+#[test]
+fn a_power_cut_with_a_dead_mate_halts_the_group_until_it_is_back_or_the_operators_vouch() {
+    for is_back in [true, false] {
+        let (mut group, tick) = after_a_power_cut(&[C], false);
+        // A restart changes nothing, though the counter then agrees with the disk.
+        group.restart(D);
+        group.run_ms(30_000, |_, _| false);
+        for server in [A, B, D] {
+            let status = group.status(server);
+            assert_eq!((status.standing, status.tick), (Standing::Doubtful, tick));
+        }
+        if is_back {
+            group.cut_off.clear();
+        }
+        for server in [A, B, D].into_iter().filter(|_| !is_back) {
+            group.counters[server.index()].lose();
+            assert_eq!(group.say_moved(server), []);
+            group.run_ms(1_000, |_, _| false);
+        }
+        assert_goes_on(group, tick, &[A, B, D]);
+    }
+}
+
+#[test]
+fn an_operators_word_holds_only_until_the_server_votes() {
+    let mut group = Group::new();
+    group.cut_off = vec![C];
+    assert_eq!(group.say_moved(D), []);
+    group.run_ms(1_000, |_, _| false);
+    group.lose_power(&[D]);
+    group.run_ms(2_000, |_, _| false);
+    assert_eq!(group.status(D).standing, Standing::Doubtful);
 }
 
 #[test]

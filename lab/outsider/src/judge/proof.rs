@@ -46,6 +46,8 @@ impl<'a> Proofs<'a> {
     /// Whether members of the region's group from 2f+1 agencies precommitted it, in one round.
     pub fn certifies(&mut self, commit: &Commit) -> bool {
         const PRECOMMIT: u8 = 2;
+        /// How the path of a doubtful vote begins.
+        const DOUBT: &[u8; 32] = b"baton: this disk may be too old.";
         let (header, certificate) = (&*commit.header, &commit.certificate);
         let Some(edition) = self.world.edition_named(header.edition) else { return false };
         let value = Some(hash(Domain::Header, header));
@@ -70,7 +72,9 @@ impl<'a> Proofs<'a> {
                 agencies.insert(server.agency);
             }
         }
-        agencies.len() > 2 * self.world.f()
+        let mut firsts = certificate.seals.iter().filter_map(|(_, seal)| seal.path.first());
+        let has_doubts = firsts.any(|sibling| sibling.0 == *DOUBT);
+        agencies.len() > 2 * self.world.f() + usize::from(has_doubts)
     }
 
     fn signed(&mut self, key: Digest, message: Digest, signature: [u8; 64]) -> bool {

@@ -16,7 +16,10 @@ use baton_drill::{
 use baton_group::Path;
 use baton_protocol::*;
 use baton_region::StandardRules;
-use baton_server::{Config, Job, Machine, Node, SLOW_SYNC, ServerError};
+use baton_server::{
+    Config, Counter, Job, Machine, Node, SLOW_SYNC, ServerError,
+    testing::{MemoryCounter, RolledBackCounter},
+};
 pub use repute::{Memory, Repute};
 pub use twins::Sides;
 use twins::Twins;
@@ -85,6 +88,8 @@ pub struct Server {
     /// What each process starts from.
     world_file: Arc<World>,
     pub disk: Arc<SimulatedDisk>,
+    /// A second store, unless a fault takes it away.
+    pub counter: Arc<MemoryCounter>,
     pub clock: Clock,
     pub role: Role,
     pub repute: Repute,
@@ -125,6 +130,7 @@ impl Server {
             world: world_file.clone(),
             world_file,
             disk,
+            counter: Arc::default(),
             clock: Clock::new(dice.roll(-3_000..3_000)),
             role: Role::Honest,
             repute: Repute::default(),
@@ -299,12 +305,13 @@ impl Server {
         self.interpreter = Interpreter::new(self.stage.world.clone());
         self.world = self.world_file.detached();
         let mut worlds = [self.world.clone(), self.world_file.detached()].into_iter();
-        let mut node = |disk: &Arc<SimulatedDisk>| {
+        let mut node = |disk: &Arc<SimulatedDisk>, counter: Arc<dyn Counter>| {
             let config = Config {
                 world: worlds.next().expect("a server has at most two nodes"),
                 key: self.stage.server_keys[self.id.index()].clone(),
                 rules: Arc::new(StandardRules),
                 disk: disk.clone(),
+                counter,
                 entropy: self.dice.bytes(),
                 segment_bytes: self.stage.segment_bytes,
                 history_bytes: 0,
@@ -312,13 +319,16 @@ impl Server {
             Node::start(config, self.clock.read(now))
         };
         let mut process = match &self.role {
-            Role::Honest => Process::Honest(Box::new(node(&self.disk)?)),
+            Role::Honest => Process::Honest(Box::new(node(&self.disk, self.counter.clone())?)),
             Role::Liar(order) => {
-                let node = node(&self.disk)?;
+                let node = node(&self.disk, self.counter.clone())?;
                 self.liar(node, order)
             }
             Role::Twins(sides, second) => {
-                let nodes = [node(&self.disk)?, node(second)?];
+                let nodes = [
+                    node(&self.disk, self.counter.clone())?,
+                    node(second, Arc::new(RolledBackCounter))?,
+                ];
                 Process::Twins(Box::new(Twins::new(nodes, sides.clone())))
             }
         };

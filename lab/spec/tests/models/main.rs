@@ -4,6 +4,7 @@ mod ahead;
 mod clock;
 mod council;
 mod handoff;
+mod old_disk;
 mod rejoin;
 mod reseat;
 mod search;

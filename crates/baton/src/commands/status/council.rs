@@ -38,6 +38,16 @@ impl CouncilRow {
         Self { quorum: council.count(voters.map(|it| it == Standing::Doubtful)).is_met(), seats }
     }
 
+    /// The doubtful seats, if the council would have a quorum but for their doubt.
+    pub fn halted_by_doubt(&self, world: &World) -> impl Iterator<Item = ServerView> {
+        let voters = self.seats.iter().filter(|it| it.standing.is_some_and(Standing::votes));
+        let is_halted =
+            !self.quorum && voters.clone().count() >= world.edition().council().quorum();
+        let doubtful =
+            voters.filter(move |it| is_halted && it.standing == Some(Standing::Doubtful));
+        doubtful.map(|seat| seat.server.clone())
+    }
+
     pub fn is_whole(&self) -> bool {
         self.seats.iter().all(|seat| seat.standing.is_some_and(|it| it.trouble().is_none()))
     }

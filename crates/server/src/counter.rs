@@ -1,0 +1,68 @@
+//! The number of the log's last flush, kept off the disk's volume.
+//!
+//! A disk that was put back from a snapshot looks whole, but its log ends before the counter. Nothing
+//! is signed until the counter has the number of the flush that holds it.
+
+mod files;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use files::{CounterFolders, FileCounter};
+
+pub trait Counter: Send + Sync {
+    /// What the counter, as the last run left it, says of a log that ends so.
+    fn judge(&self, log: LogEnd) -> Verdict;
+
+    /// Takes the last flush of a log that a start has found whole.
+    fn catch_up(&self, sequence: u64) -> io::Result<()>;
+
+    /// Takes a new flush, which is durable.
+    fn advance(&self, sequence: u64) -> io::Result<()>;
+
+    /// Whether [`Counter::advance`] waits for a device.
+    fn is_slow(&self) -> bool {
+        false
+    }
+}
+
+/// The sequence numbers of a log's last two flushes.
+#[derive(Clone, Copy, Debug)]
+pub struct LogEnd {
+    pub previous: u64,
+    pub last: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The log has every flush for which anything was signed.
+    Whole,
+    /// The counter was lost, as in a power cut.
+    Unknown,
+    /// The log lacks the flush of this number.
+    Old(u64),
+}
+
+/// What a counter holds. Of two readings, the greater is the newer.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Reading {
+    pub sequence: u64,
+    /// Whether nothing was signed for any later flush. Otherwise it only says that there was this one.
+    pub is_last: bool,
+}
+
+impl Reading {
+    pub fn judge(self, log: LogEnd) -> Verdict {
+        match self.sequence {
+            sequence if sequence > log.last => Verdict::Old(sequence),
+            // A server may die between a flush and its counting. A counter that is further behind has
+            // missed a run, which may have gone on beyond this log.
+            sequence if self.is_last && sequence >= log.previous => Verdict::Whole,
+            _ => Verdict::Unknown,
+        }
+    }
+}

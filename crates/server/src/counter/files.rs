@@ -1,0 +1,189 @@
+//! The counter of a real server, in two small files.
+//!
+//! The *volatile* one is in memory, and is written at each flush. It outlasts the process and not the
+//! machine. The *lasting* one is synced when a run first flushes, and again when the server stops. So a
+//! flush costs no sync, and only a power cut leaves the disk in doubt. A *second store* is a lasting
+//! file that is synced at each flush.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io,
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard},
+};
+
+use baton_protocol::{ServerId, World, decode, encode};
+use baton_setup::{Readers, make_folder};
+use rustix::process::geteuid;
+
+use super::{Counter, LogEnd, Reading, Verdict};
+
+/// Where a server's counter is kept.
+#[derive(Clone, Debug)]
+pub struct CounterFolders {
+    /// The server's data folder, which must exist.
+    pub data: PathBuf,
+    /// A folder that outlasts a reboot, and is no part of a snapshot of the data.
+    pub lasting: PathBuf,
+    /// A folder in memory. By default it is one of the user's own in `/dev/shm`.
+    pub volatile: Option<PathBuf>,
+    pub is_second_store: bool,
+}
+
+impl CounterFolders {
+    pub fn new(data: impl Into<PathBuf>, lasting: impl Into<PathBuf>) -> Self {
+        Self { data: data.into(), lasting: lasting.into(), volatile: None, is_second_store: false }
+    }
+}
+
+pub struct FileCounter {
+    volatile: Option<Cell>,
+    lasting: Option<Cell>,
+    is_second_store: bool,
+    at_start: Reading,
+    run: Mutex<Run>,
+}
+
+#[derive(Default)]
+struct Run {
+    counted: Option<u64>,
+    has_flushed: bool,
+}
+
+impl FileCounter {
+    /// Call it with the data folder locked. A file that cannot be written is done without, since that
+    /// can only put the disk in doubt. But a second store is a promise, and must work.
+    pub fn open(world: &World, server: ServerId, folders: &CounterFolders) -> io::Result<Self> {
+        let name = format!("counter-{:.16}-server-{server}", world.id());
+        let volatile = open_volatile(folders, &name).inspect_err(|error| {
+            tracing::warn!(%error, "with no counter in memory, a crash will put the disk in doubt");
+        });
+        let lasting = match open_lasting(folders, &name) {
+            Err(error) if folders.is_second_store => return Err(error),
+            lasting => lasting.inspect_err(|error| {
+                tracing::warn!(%error, "with no `--counter` folder, a reboot will put the disk in doubt");
+            }),
+        };
+        let (volatile, lasting) = (volatile.ok(), lasting.ok());
+        let at_start = volatile.iter().chain(&lasting).map(|cell| cell.at_start).max();
+        let (at_start, is_second_store) = (at_start.unwrap_or_default(), folders.is_second_store);
+        Ok(Self { volatile, lasting, is_second_store, at_start, run: Mutex::default() })
+    }
+
+    /// Makes the counter outlast a reboot. Call it only once the server can sign nothing more.
+    pub fn close(&self) -> io::Result<()> {
+        let Some(sequence) = self.run().counted else { return Ok(()) };
+        self.lasting.iter().try_for_each(|cell| cell.save(Reading { sequence, is_last: true }))
+    }
+
+    fn run(&self) -> MutexGuard<'_, Run> {
+        self.run.lock().expect("nothing panics while holding the lock")
+    }
+}
+
+impl Counter for FileCounter {
+    fn judge(&self, log: LogEnd) -> Verdict {
+        self.at_start.judge(log)
+    }
+
+    fn catch_up(&self, sequence: u64) -> io::Result<()> {
+        let reading = Reading { sequence, is_last: true };
+        match self.is_second_store {
+            true => self.lasting.iter().try_for_each(|cell| cell.save(reading))?,
+            false => self.volatile.iter().try_for_each(|cell| cell.write(reading))?,
+        }
+        self.run().counted = Some(sequence);
+        Ok(())
+    }
+
+    fn advance(&self, sequence: u64) -> io::Result<()> {
+        self.catch_up(sequence)?;
+        // This takes back what the last stop said, before anything is signed that would belie it.
+        if !self.is_second_store && !self.run().has_flushed {
+            let reading = Reading { sequence, is_last: false };
+            self.lasting.iter().try_for_each(|cell| cell.save(reading))?;
+            self.run().has_flushed = true;
+        }
+        Ok(())
+    }
+
+    fn is_slow(&self) -> bool {
+        self.is_second_store
+    }
+}
+
+fn open_volatile(folders: &CounterFolders, name: &str) -> io::Result<Cell> {
+    let own = || PathBuf::from(format!("/dev/shm/baton-{}", geteuid().as_raw()));
+    let folder = folders.volatile.clone().unwrap_or_else(own);
+    // The file is never synced, so one that has outlasted a boot must not be found. And copies of a
+    // world that run on one machine must not share it.
+    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
+    let place = blake3::hash(
+        &[&boot, folders.data.canonicalize()?.as_os_str().as_encoded_bytes()].concat(),
+    );
+    let open = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        // Anyone may make a name in `/dev/shm`, and whoever can write the counter can vouch for a disk.
+        let about = fs::symlink_metadata(&folder)?;
+        if !about.is_dir() || about.uid() != geteuid().as_raw() || about.mode() & 0o022 != 0 {
+            return Err(io::Error::other("it is not a folder that this user alone can write in"));
+        }
+        Cell::open(folder.join(format!("{name}-{:.16}", place.to_hex())))
+    };
+    open().map_err(|error| naming(&folder, error))
+}
+
+fn open_lasting(folders: &CounterFolders, name: &str) -> io::Result<Cell> {
+    let folder = &folders.lasting;
+    let open = || {
+        make_folder(folder, Readers::Owner)?;
+        if folders.is_second_store && folder.metadata()?.dev() == folders.data.metadata()?.dev() {
+            return Err(io::Error::other(
+                "it is on the data's own volume, and a second store must not be rolled back with that",
+            ));
+        }
+        let cell = Cell::open(folder.join(name))?;
+        File::open(folder)?.sync_all().map(|()| cell)
+    };
+    open().map_err(|error| naming(folder, error))
+}
+
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// A file that holds one reading and its CRC. A damaged one says nothing.
+struct Cell {
+    path: PathBuf,
+    file: File,
+    at_start: Reading,
+}
+
+impl Cell {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        let mut options = File::options();
+        let file =
+            options.read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        let mut bytes = Self::bytes_of(Reading::default());
+        let length = file.read_at(&mut bytes, 0)?;
+        let read = decode::<(Reading, u32)>(&bytes[..length]).ok().map(|(reading, _)| reading);
+        let at_start = read.filter(|it| Self::bytes_of(*it) == bytes).unwrap_or_default();
+        let cell = Self { path, file, at_start };
+        // This takes the file's room now, when a full volume can still be done without.
+        cell.file.write_all_at(&Self::bytes_of(at_start), 0).map(|()| cell)
+    }
+
+    fn bytes_of(reading: Reading) -> Vec<u8> {
+        encode(&(reading, crc32fast::hash(&encode(&reading))))
+    }
+
+    fn write(&self, reading: Reading) -> io::Result<()> {
+        self.file.write_all_at(&Self::bytes_of(reading), 0).map_err(|it| naming(&self.path, it))
+    }
+
+    fn save(&self, reading: Reading) -> io::Result<()> {
+        self.write(reading)?;
+        self.file.sync_data().map_err(|error| naming(&self.path, error))
+    }
+}

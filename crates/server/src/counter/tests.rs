@@ -1,0 +1,114 @@
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::{PermissionsExt, symlink},
+};
+
+use baton_protocol::{ServerId, testing::Fixture};
+use tempfile::{TempDir, tempdir, tempdir_in};
+
+use super::{Counter, CounterFolders, FileCounter, LogEnd, Verdict};
+
+struct Machine {
+    fixture: Fixture,
+    folders: CounterFolders,
+    root: TempDir,
+}
+
+impl Machine {
+    fn new() -> Self {
+        let root = tempdir().unwrap();
+        let folders = CounterFolders::new(root.path(), root.path().join("keys"));
+        let folders = CounterFolders { volatile: Some(root.path().join("run")), ..folders };
+        Self { fixture: Fixture::grid(1, 1, 1), folders, root }
+    }
+
+    fn open(&self) -> FileCounter {
+        FileCounter::open(&self.fixture.world, ServerId(0), &self.folders).unwrap()
+    }
+
+    fn run(&self, flushes: &[u64]) -> FileCounter {
+        let counter = self.open();
+        flushes.iter().for_each(|sequence| counter.advance(*sequence).unwrap());
+        counter
+    }
+
+    fn reboot(&self) {
+        fs::remove_dir_all(self.root.path().join("run")).unwrap();
+    }
+
+    fn judge(&self, last: u64) -> Verdict {
+        self.open().judge(LogEnd { previous: last - 1, last })
+    }
+}
+
+#[test]
+fn a_killed_server_finds_its_disk_whole_or_old() {
+    let machine = Machine::new();
+    machine.run(&[5, 6, 7]);
+    let verdicts = [6, 7, 8, 9].map(|last| machine.judge(last));
+    assert_eq!(verdicts, [Verdict::Old(7), Verdict::Whole, Verdict::Whole, Verdict::Unknown]);
+}
+
+#[test]
+fn a_clean_stop_outlasts_reboots_until_the_server_next_flushes() {
+    let machine = Machine::new();
+    machine.run(&[5, 6, 7]).close().unwrap();
+    for _ in 0..2 {
+        machine.reboot();
+        assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Whole]);
+    }
+    machine.run(&[20, 21, 22]);
+    machine.reboot();
+    let verdicts = [7, 20, 21, 22].map(|last| machine.judge(last));
+    assert_eq!(verdicts, [Verdict::Old(20), Verdict::Unknown, Verdict::Unknown, Verdict::Unknown]);
+}
+
+#[test]
+fn a_second_store_outlasts_a_power_cut_and_must_be_on_another_volume() {
+    let mut machine = Machine::new();
+    machine.folders.is_second_store = true;
+    let refusal = FileCounter::open(&machine.fixture.world, ServerId(0), &machine.folders).err();
+    assert!(refusal.unwrap().to_string().contains("on the data's own volume"));
+
+    let (data, other_volume) = ("/proc", tempdir_in(machine.root.path()).unwrap());
+    (machine.folders.data, machine.folders.lasting) = (data.into(), other_volume.path().into());
+    machine.run(&[5, 6, 7]);
+    machine.reboot();
+    assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Whole]);
+}
+
+#[test]
+fn a_damaged_counter_says_nothing() {
+    let machine = Machine::new();
+    machine.run(&[6]).close().unwrap();
+    machine.reboot();
+    let file = fs::read_dir(&machine.folders.lasting).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[0] = 7;
+    fs::write(&file, bytes).unwrap();
+    assert_eq!(machine.judge(7), Verdict::Unknown);
+}
+
+#[test]
+fn a_counter_in_memory_that_others_could_have_written_is_not_believed() {
+    let machine = Machine::new();
+    let [run, elsewhere] = ["run", "elsewhere"].map(|name| machine.root.path().join(name));
+    machine.run(&[5, 6]);
+    fs::set_permissions(&run, Permissions::from_mode(0o777)).unwrap();
+    assert_eq!(machine.judge(6), Verdict::Unknown);
+
+    fs::set_permissions(&run, Permissions::from_mode(0o700)).unwrap();
+    assert_eq!(machine.judge(6), Verdict::Whole);
+    fs::rename(&run, &elsewhere).and_then(|()| symlink(&elsewhere, &run)).unwrap();
+    assert_eq!(machine.judge(6), Verdict::Unknown);
+}
+
+#[test]
+fn a_server_whose_key_is_in_a_folder_that_it_cannot_write_still_counts_in_memory() {
+    let machine = Machine::new();
+    fs::write(&machine.folders.lasting, "no folder").unwrap();
+    machine.run(&[5, 6]).close().unwrap();
+    assert_eq!(machine.judge(6), Verdict::Whole);
+    machine.reboot();
+    assert_eq!(machine.judge(6), Verdict::Unknown);
+}

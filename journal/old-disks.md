@@ -1,0 +1,70 @@
+# Telling an old disk from a whole one
+
+**Problem.** A snapshot of a server's volume looks like a whole disk. If no mate in reach remembers the lost votes, the server votes again, and with f liars
+the region forks ([C2](bugs/C2-an-old-disk-goes-unnoticed.md)). We had a proof that no rule could close this. It assumed that a group must go on by itself after any restart, and that the server has only its disk to go by.
+
+## The rule
+
+`lab/spec/src/old_disk.rs` searches one height of two rounds, with one liar and one rollback.
+
+| a server that cannot rule out an old disk | result |
+| --- | --- |
+| votes in full when the group cannot do without it | forks in 9 steps |
+| waits for every mate, and then votes in full | forks in 9 steps. It passed C2's first test |
+| also takes the mates' highest lock | forks in 11 steps: a mate can lock after it has answered |
+| counts only among 2f+2 in polkas, or only in certificates | forks in 11 and 12 steps |
+| **counts only among 2f+2 in both** | no fork in 373,148 states |
+
+It ends its doubt as a server with an empty disk rejoins, by a nonce. A read of "now" rests on the same overlap of quorums, so a reach is counted by the same rule.
+Rejoining with no vote at every start would be safe too, but no group would survive a power cut.
+
+**Where the mark goes.** Stored votes and certificates had to keep their bytes.
+
+- *A field of the vote.* It changes every stored vote, and a certificate's seals would no longer sign one thing.
+- *The top bit of the stamp's sequence number.* A liar may have set that in a stored certificate, which would then be invalid. And one stamp covers all of a server's regions, so one halted group would keep it doubtful in all.
+- *A fixed sibling at the foot of the seal's Merkle path.* Chosen. It is under the signature, belongs to one vote, and takes 32 bytes only while there is doubt.
+
+Malachite's driver gives all seats one weight. Hiding doubtful votes from it would keep its timeouts from starting, and showing them as nil would end rounds that can succeed. So it sees each as a vote for a block that does not exist, and is given the polka whole.
+
+## The counter
+
+Doubting every start would halt a group whenever one server restarts while another is down. So a counter off the volume says when the disk is whole.
+
+| where | lost by | cost of a flush |
+| --- | --- | --- |
+| in memory, and beside the key from a stop to the next run (default) | a power cut | 1 µs, against 180 to 200 for the log's sync |
+| synced to a second store | nothing | 430 to 480 µs with the log's |
+
+`/dev/shm` is the default because any user has it, and `$XDG_RUNTIME_DIR` ends with a login. The service's `RemoveIPC` empties it, so the service has a folder in `/run`.
+The second store is synced after the log, and not beside it. Otherwise a power cut could leave it ahead of a whole log, which is what a rollback looks like.
+
+Blocks a second of one region at `--tick-hz 1000`, with four servers of a debug build, in alternate runs. The machine's load was 38 to 56 on 32 cores. The second store was an overlay on the same device,
+and the slow syncs were delayed by strace. "No counter" is the same program with folders that it cannot write.
+
+| a sync takes | no counter | default | second store |
+| --- | --- | --- | --- |
+| 0.2 ms | 212, 206, 212, 227 | 192, 208, 222, 236 | 216, 221, 214, 246 |
+| 2 ms more | 195, 157, 154 | 197, 155, 142 | 93, 90, 77 |
+
+So the default costs nothing that shows, and a second store halves the top speed where the disk sets it. It was not measured on two real devices, nor in a scenario.
+
+**The price of the default.** After a power cut with a dead mate, the group waits for its operators. The old proof shows that this cannot be avoided without a second store.
+
+**A new disk, and an operator's word,** are on the disk itself, since `init-disks` and `trust-disk` may run far from the counter. They hold only while their flush is the log's last. A counter that is ahead overrules both.
+
+**Wrong guesses.**
+
+- A start first flushed such a disk at once, to use the word up. That is needless, since nothing is signed before the first ordinary flush. The extra sync also steered every simulated storm elsewhere:
+  L52's seed passed, and seed 3000077015006 failed as in [R70](bugs/R70-seeds-that-still-fail.md), with no disk in doubt. That gap in the simulator is still there.
+- A counter may be one flush behind a whole log, if the server died between the two. Two such deaths in a row would make it two, so a start brings the counter level.
+
+## Tests that changed
+
+| test | before | now |
+| --- | --- | --- |
+| `a_liar_and_an_old_disk_that_no_mate_knows_of_do_not_fork_the_chain` | expected to fail | the same script passes, with the counter kept, lost, and lost before two starts |
+| `…_though_every_mate_answers_and_none_is_locked` | | new. Every mate answers, and one locks only afterwards, so the first three rules above fork. Its last case puts the counter back too, and demands the fork |
+| the other tests of `rollbacks.rs`, and all that use `testing::start` | no counter | a counter that is rolled back with the disk, so the mates must still expose it |
+| waits and counts of `voting` in `downloads.rs`, `history.rs` and `recovery.rs`, the simulator's judge, and two lines of the witness | `voting` | `voting` or `restoring`, which is what `voting` meant. M117's own test still waits for `voting` |
+| the simulator | no counter | a second store. Where a disk is rolled back or loses its tail, the counter is kept, lost or rolled back too |
+| the drills, the outsider and the witness | no counter | the default, with the same limits. Their faults leave the machine's memory alone, so it serves as a second store. `old_disks.rs` covers its loss |
