@@ -11,7 +11,7 @@ use baton_protocol::*;
 use crate::{
     Plot, Tally,
     clients::Client,
-    clock::DAWN_UNIX_US,
+    clock::unix_us,
     dice::{Dice, ms},
     judge::Failure,
     network::Network,
@@ -24,6 +24,8 @@ use crate::{
 pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
 /// Time for the council to carry a motion and for all to hear of it, while nothing is wrong.
 const NOTICE: Duration = ms(600);
+/// The clock leaps to a region that is further ahead than this.
+const AHEAD_MAX: Duration = ms(2_000);
 /// A long storm holds no more ticks than this, so that the commander's commands outlast it.
 const LONG_STORM_TICKS_MAX: f64 = 3_000.0;
 
@@ -36,11 +38,9 @@ pub struct Director {
     is_long: bool,
     /// Motions that were signed, and are being held back.
     withheld: Vec<Arc<SignedMotion>>,
+    /// Those that enough agencies have signed, until the judge is told of them.
+    pub signed: Vec<ClockMotion>,
     pub tally: Tally,
-}
-
-fn unix_us(now: Moment) -> i64 {
-    DAWN_UNIX_US + now.0 as i64
 }
 
 /// What each honest server that is running holds.
@@ -73,8 +73,8 @@ impl Director {
         is_long: bool,
     ) -> Self {
         let next = Moment(0) + ms(400) + dice.up_to(ms(1_000));
-        let (withheld, tally) = Default::default();
-        Self { stage, plot, dice, next, heals, is_long, withheld, tally }
+        let (withheld, signed, tally) = Default::default();
+        Self { stage, plot, dice, next, heals, is_long, withheld, signed, tally }
     }
 
     pub fn meddle(&mut self, now: Moment, servers: &[Server], network: &mut Network) {
@@ -94,14 +94,14 @@ impl Director {
         let mut signed = Vec::new();
         for rival in 0..self.dice.among([1, 1, 1, 2]) {
             let Some(motion) = self.draft(now, clock) else { continue };
-            self.tally.saw(Seen::RivalSchedules, rival > 0 && !signed.is_empty());
+            self.tally.saw(Seen::RivalMotions, rival > 0 && !signed.is_empty());
             let signers = if self.dice.percent(10) { world.f() } else { world.f() + 1 };
-            self.tally.saw(Seen::SchedulesUnsigned, signers == world.f());
+            self.tally.saw(Seen::MotionsUnsigned, signers == world.f());
             signed.push(self.sign(motion, signers, &world));
         }
         if is_careless && self.dice.percent(20) {
             std::mem::swap(&mut signed, &mut self.withheld);
-            self.tally.saw(Seen::SchedulesSentLate, signed.len() as u64);
+            self.tally.saw(Seen::MotionsSentLate, signed.len() as u64);
         }
         signed.into_iter().for_each(|signed| self.deliver(now, signed, servers, network));
     }
@@ -137,6 +137,7 @@ impl Director {
         for agency in agencies.into_iter().take(signers) {
             signed.sign(world, &self.stage.agency_keys[agency.index()]).expect("it has a seat");
         }
+        self.signed.extend((signed.signatures.count() > world.f()).then_some(motion));
         Arc::new(signed)
     }
 
@@ -150,7 +151,7 @@ impl Director {
         let is_seated = |id: &ServerId| self.stage.world.edition().council().seat_of(*id).is_some();
         let one = self.dice.pick(clocks(servers).map(|(id, _)| id).filter(is_seated));
         let share = self.dice.among([0, 0, 40, 100]);
-        self.tally.saw(Seen::SchedulesSentToSome, share < 100);
+        self.tally.saw(Seen::MotionsSentToSome, share < 100);
         let frame = bytes::Bytes::from(encode(&Request::Motion(signed)));
         for server in servers.iter().filter(|it| Some(it.id) == one || self.dice.percent(share)) {
             let host = server.id.index();
@@ -158,8 +159,8 @@ impl Director {
         }
     }
 
-    /// After the healing, has a real client set the clock to real time, once all agree on it. Returns
-    /// why that is not yet done. An error fails the run at once.
+    /// After the healing, has a real client set the clock to real time, once all agree on it and no
+    /// region is ahead of it. Returns why that is not yet done. An error fails the run at once.
     pub fn restore(
         &mut self,
         now: Moment,
@@ -176,6 +177,16 @@ impl Director {
                     "server {id} has the clock {its:?}, and a client {ours:?}"
                 )));
             }
+        }
+        // A clock that was set going would catch up with a region, and hide that it was left ahead.
+        let level = clock.agreed(&world).tick_at(unix_us(now + AHEAD_MAX));
+        let honest = servers.iter().filter(|it| it.is_in_service()).filter_map(Server::honest_node);
+        if let Some(it) = honest.flat_map(|node| node.status().replicas).find(|it| it.tick > level)
+        {
+            return Ok(Some(format!(
+                "region {} is ahead of the clock, at tick {}",
+                it.region, it.tick
+            )));
         }
         let (schedule, phase) = (clock.in_force(&world), clock.phase_at(&world, unix_us(now)));
         let awaits_catch_up = unix_us(now - NOTICE) < clock.entry(&world).catch_up_us;
@@ -209,7 +220,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_is_about_to_hurry_is_not_restored() {
-        let adjust = |it: &mut Charter| it.start_unix_ms = Some(DAWN_UNIX_US as u64 / 1_000);
+        let adjust = |it: &mut Charter| it.start_unix_ms = Some(unix_us(Moment(0)) as u64 / 1_000);
         let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
         let (first, now_us) = (world.first_schedule(), unix_us(Moment(0) + ms(5_000)));
         let hurry = ClockChange::Speed(Speed::FASTEST);

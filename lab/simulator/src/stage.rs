@@ -122,6 +122,7 @@ impl Stage {
         if is_directed {
             charter.start_unix_ms = charter.start_unix_ms.filter(|_| dice.percent(70));
             charter.limits.outage_s = dice.among([5, 60]);
+            charter.limits.lease_s = dice.aside().among([LEASE_S_LEAST, 12, 30, 600, 600]);
         }
         let mut hosts = Vec::from_iter(charter.servers.iter().map(|server| server.agency));
         for _ in 0..spares {

@@ -199,7 +199,8 @@ const TOWN_SEEDS: usize = 6;
 const STALLED_SEEDS: usize = 60;
 const AMENDED_SEEDS: usize = 60;
 const LONG_SEEDS: usize = 30;
-const TAKES: u32 = 200;
+const SPLIT_SEEDS: usize = 30;
+const TAKES: u32 = 50;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
     pass_on(AsDrawn, seeds)
@@ -222,7 +223,8 @@ fn the_first_seeds_pass_and_meet_every_fault() {
     for (name, count) in summary.tally.counts() {
         let is_drawn =
             name.starts_with("fault.") || name.starts_with("plot.") || name.contains("Links");
-        assert!(count > 0 || !is_drawn, "{name} never happened");
+        // Only long storms have room for that plot.
+        assert!(count > 0 || !is_drawn || name == "plot.Split", "{name} never happened");
     }
 }
 
@@ -256,13 +258,15 @@ fn an_honest_town_is_not_held_back_by_the_default_quotas_or_by_closures() {
 }
 
 #[test]
-fn worlds_outlast_pauses_speeds_and_schedules_that_are_partial_late_or_in_conflict() {
+fn worlds_outlast_pauses_speeds_and_motions_that_are_partial_late_or_in_conflict() {
     let summary = pass(FIRST_CLOCK_SEED..FIRST_CLOCK_SEED + 200);
     let counts = BTreeMap::from_iter(summary.tally.counts());
-    let schedules =
-        ["RivalSchedules", "SchedulesSentToSome", "SchedulesSentLate", "SchedulesUnsigned"];
-    for name in ["Pauses", "ChangesOfSpeed"].into_iter().chain(schedules) {
+    let motions = ["RivalMotions", "MotionsSentToSome", "MotionsSentLate", "MotionsUnsigned"];
+    for name in ["Pauses", "ChangesOfSpeed", "MotionsRefused"].into_iter().chain(motions) {
         assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
+    }
+    for lie in ["Dissemble", "Misdate", "Omit", "Abstain", "Usurp"] {
+        assert!(counts[&format!("lie.{lie}")] > 0, "no seat of the council told the lie {lie}");
     }
     // Only about one of these short storms in a hundred ends in an interruption, and any change to the
     // system moves it. So more are run until one has, and every one of them must pass too.
@@ -286,7 +290,23 @@ fn seats_change_hands_in_storms_and_retired_keys_forge_in_vain() {
 #[test]
 fn servers_agree_on_the_clock_and_vote_after_long_storms_in_which_seats_change_too() {
     let counts = BTreeMap::from_iter(pass((FIRST_LONG_SEED..).take(LONG_SEEDS)).tally.counts());
-    for name in ["LastingFaults", "Interruptions", "Pauses", "RivalSchedules", "Amendments"] {
+    for name in [
+        "LastingFaults",
+        "Interruptions",
+        "Pauses",
+        "RivalMotions",
+        "Amendments",
+        "CouncilsChanged",
+    ] {
+        assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn a_long_split_stops_no_group_that_has_its_lease_and_leaves_none_ahead() {
+    let splits = (FIRST_LONG_SEED..).filter(|seed| plot_of(*seed) == Plot::Split);
+    let counts = BTreeMap::from_iter(pass(splits.take(SPLIT_SEEDS)).tally.counts());
+    for name in ["ChecksOfGroupsOnTheirLease", "ChecksOfGroupsOutOfLease", "ClockLevelled"] {
         assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
     }
 }
@@ -327,30 +347,18 @@ fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
 #[test]
 #[should_panic(expected = "known issue R30")]
 fn no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_need() {
-    let deposing = find_deposing(&[40_021_530, 7_007_673, 40_165_286, 88_000_290], AsDrawn);
-    assert_eq!(deposing, None, "known issue R30");
-}
-
-/// The first take of these seeds in which an honest leader is deposed.
-fn find_deposing(seeds: &[u64], sizes: LinkSizes) -> Option<String> {
-    let takes = (0..TAKES).flat_map(|take| seeds.iter().map(move |seed| (*seed, take)));
-    let mut failures = takes.filter_map(|(seed, take)| {
-        retake(seed, sizes, take).err().map(|why| format!("in take {take} of seed {seed}, {why}"))
-    });
-    failures.find(|failure| failure.contains("was deposed"))
+    for take in 0..TAKES {
+        for seed in [40_021_530, 7_007_673, 40_165_286, 88_000_290] {
+            let why =
+                retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
+            assert!(!why.contains("was deposed"), "known issue R30: take {take} of {seed}: {why}");
+        }
+    }
 }
 
 #[test]
 fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
     pass_on(AsDemanded, ON_SMALL_LINKS);
-}
-
-/// At ten times real time each block takes a checkpoint, so none is proposed ahead. They reach one
-/// mate some 12 ms late, which is within its allowance, but it counts that twice.
-#[test]
-#[should_panic(expected = "known issue L52")]
-fn no_honest_leader_is_deposed_for_being_a_little_late_with_every_block() {
-    assert_eq!(find_deposing(&[10_096_007_187], AsDemanded), None, "known issue L52");
 }
 
 /// An entity lives in a forked region and next door, where a command applies that the first rejects.

@@ -2,14 +2,15 @@
 //! forges, delays or withholds what it says. There is no IO, clock or ambient randomness here, so
 //! real processes and the simulator run the same liar.
 //!
-//! Each kind of lie is a `Strategy`. Besides its own, every liar but a staller plays `ring`, which
-//! backs its accomplices. With no orders it passes everything through untouched. It overhears only plain
+//! Each kind of lie is a `Strategy`. Besides its own, every liar but a staller or a councillor plays
+//! `ring`, which backs its accomplices. With no orders it passes everything through untouched. It overhears only plain
 //! frames, so whoever runs it passes what arrives through an [`Interpreter`].
 
 mod adversary;
 mod announce;
 mod bloat;
 mod censor;
+mod council;
 mod equivocate;
 mod false_slice;
 mod flood;
@@ -146,6 +147,7 @@ impl Liar {
         let (letters, mut adversary) = (tap.letters, lock(&self.adversary));
         adversary.memory.note_backlogs(|peer| self.wire.backlog(Link::Server(peer), out));
         adversary.schedule = self.node.schedule().clone();
+        adversary.clock = self.node.clock().clone();
         let mut letters = adversary.rewrite(now, letters);
         let delay = adversary.delay(&mut letters);
         self.wire.enqueue(now.steady + delay, letters, !adversary.is_flooding(), out);

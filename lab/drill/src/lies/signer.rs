@@ -57,8 +57,18 @@ impl LiarSigner {
 
     /// Where we have no seat, it is signed as the first seat's.
     pub fn sign(&self, vote: Vote) -> SignedVote {
-        let seat = self.seat_in(vote.region).unwrap_or_default();
+        self.sign_at(self.seat_in(vote.region).unwrap_or_default(), vote)
+    }
+
+    pub fn sign_at(&self, seat: Seat, vote: Vote) -> SignedVote {
         SignedVote { vote, seat, seal: self.seal(&self.server_key, vote.hash()) }
+    }
+
+    /// By our own agency alone, or by none if that has lost its seats.
+    pub fn sign_motion(&self, motion: ClockMotion) -> Arc<SignedMotion> {
+        let mut signed = SignedMotion::unsigned(motion);
+        signed.sign(&self.world, &self.agency_key).ok();
+        Arc::new(signed)
     }
 
     /// With our own agency's key, whichever agency they name.

@@ -47,6 +47,8 @@ pub(super) struct Scene<'a> {
     pub rng: &'a mut ChaCha8Rng,
     pub unix_us: i64,
     pub schedule: &'a Schedule,
+    /// The newest of the clock's log that its node holds.
+    pub entry: &'a ClockEntry,
     /// The newest tick that is due.
     pub tick: Tick,
     pub letters: &'a mut Vec<Letter>,

@@ -76,6 +76,11 @@ pub enum Lie {
     Announce,
     Frame,
     Stall,
+    Dissemble,
+    Misdate,
+    Omit,
+    Abstain,
+    Usurp,
 }
 
 impl Lie {
@@ -83,6 +88,11 @@ impl Lie {
     /// itself, so its own entities and commands no longer count in a run's figures.
     pub fn is_siege(self) -> bool {
         matches!(self, Self::Wedge | Self::Grind | Self::Hoard | Self::Bloat | Self::Frame)
+    }
+
+    /// Whether it takes a seat on the council to tell it.
+    pub fn is_of_council(self) -> bool {
+        matches!(self, Self::Dissemble | Self::Misdate | Self::Omit | Self::Abstain | Self::Usurp)
     }
 }
 
