@@ -10,7 +10,8 @@ A bug says what must catch it: ordinary tests, the simulator, or both.
     [[bug]]
     name = "one seat counts again if its seal differs"
     tests = ["baton-protocol: a_seat_counts_once"]  # A package, and a test function's name.
-    simulator = true                                # Some seed below 10,000 must fail.
+    simulator = true                                # One of 10,000 seeds must fail.
+    first_seed = 10_000_000_000                     # The first of those, if it is not 0.
     [[bug.edit]]                                    # As many as it takes.
     file = "crates/protocol/src/verifier.rs"
     old = "a.0 < b.0"                               # Must match exactly once, white space apart.
@@ -108,14 +109,14 @@ def failures(program, first, end, jobs):
     return {int(seed): why for seed, why in json.loads(run.stdout)["failed"].items()}
 
 
-def hunt(program, sound, jobs):
+def hunt(program, sound, start, jobs):
     """Whether the simulator catches the bug in this program, and how."""
-    for first in range(0, SEEDS_MAX, SEEDS_AT_ONCE):
+    for first in range(start, start + SEEDS_MAX, SEEDS_AT_ONCE):
         end = first + SEEDS_AT_ONCE
         failed = failures(program, first, end, jobs)
         for seed, why in sorted(failed.items()):
             if not failures(sound, seed, seed + 1, 1):
-                return True, f"{len(failed)} of the first {end} seeds fail; seed {seed}: {why}"
+                return True, f"{len(failed)} of {end - start} seeds fail; seed {seed}: {why}"
     return False, f"the first {SEEDS_MAX} seeds pass"
 
 
@@ -125,7 +126,7 @@ def attempts(bug, sound, jobs):
         caught = not passes(package, test)
         yield caught, f"{package}: {test} {'fails' if caught else 'still passes'}"
     if bug.get("simulator"):
-        yield hunt(build_simulator("planted"), sound, jobs)
+        yield hunt(build_simulator("planted"), sound, bug.get("first_seed", 0), jobs)
 
 
 def main():

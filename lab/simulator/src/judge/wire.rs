@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_drill::lies::Interpreter;
-use baton_group::Message;
+use baton_group::{CouncilMessage, Message};
 use baton_protocol::*;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -28,7 +28,8 @@ fn slot(signer: ServerId, vote: &Vote) -> Slot {
 }
 
 fn group_for<'a>(world: &'a World, vote: &Vote) -> &'a [ServerId] {
-    world.edition_named(vote.edition).expect("the judge knows every edition").group(vote.region)
+    let edition = world.edition_named(vote.edition).expect("the judge knows every edition");
+    if vote.region == COUNCIL { edition.council().servers() } else { edition.group(vote.region) }
 }
 
 pub struct Wire {
@@ -113,7 +114,9 @@ impl Wire {
         for envelope in frame.envelopes {
             tracing::trace!(?to, ?envelope);
             match &envelope.message {
-                Message::Vote(signed) => self.on_vote(from, signed, repute)?,
+                Message::Vote(signed) | Message::Council(CouncilMessage::Vote(signed, _)) => {
+                    self.on_vote(from, signed, repute)?
+                }
                 Message::StreamSlice(StreamSlice { commit, .. })
                 | Message::Offer(commit)
                 | Message::Head { commit: Some(commit), .. } => {
