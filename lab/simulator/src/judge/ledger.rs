@@ -63,9 +63,7 @@ impl Ledger {
         if let Some((_, (after, _))) = self.entries.range(height..).next() {
             self.check_step(entry, after)?;
         }
-        let has_leapt = before.schedule.number() == entry.schedule.number()
-            && before.schedule != entry.schedule;
-        self.tally.saw(Seen::ClockLevelled, has_leapt);
+        self.tally.saw(Seen::ClockLevelled, leaps(entry) > leaps(before));
         self.tally
             .saw(Seen::CouncilsChanged, before.council(&self.world) != entry.council(&self.world));
         self.entries.insert(height, (entry.clone(), now));
@@ -160,6 +158,12 @@ impl Ledger {
         Ok(())
     }
 
+    /// A leap would make due what a region has played too early, and so hide that.
+    pub fn check_never_leapt(&self) -> Result<(), Failure> {
+        require!(leaps(self.newest()) == 0, "the clock of a calm world has leapt");
+        Ok(())
+    }
+
     /// What clients were told of their motions must be what the log says in the end.
     pub fn check_told(&self) -> Result<(), Failure> {
         for (motion, as_carried) in &self.told {
@@ -169,6 +173,10 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+fn leaps(entry: &ClockEntry) -> usize {
+    entry.schedule.spans().iter().filter(|span| span.is_leap()).count()
 }
 
 #[cfg(test)]
