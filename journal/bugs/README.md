@@ -356,6 +356,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M145](M145-up-leaves-out-a-leaver.md): `baton up` did not start a leaver that still had its vote
 - [M146](M146-status-reads-the-wrong-roster.md): `baton status` read a group by a roster that did not sit yet
 - [M147](M147-no-resume-with-a-leaver.md): A resume was refused though a quorum of the sitting roster had stopped
+- [M220](M220-a-vote-taken-for-a-pause.md): A seat of the council took each of its own votes for a pause of its server
 
 ## Recovery
 
