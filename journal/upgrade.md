@@ -45,6 +45,7 @@ The store's own test does the same with power losses and torn writes.
 
 ## What stays
 
+- Format 8 kept no counter, so nothing shows that a disk is whole, and the upgrade does not vouch for it. A group of four with one server missing halts until its operators do.
 - One hostile agency can jam the founding, by showing different drafts to agencies that do not compare ids. The way out is a branch.
 - The founding's date is the word of whoever raised it last. Signers see it, and refuse one in the future. An early date would shift the times of the last ticks, by at most a lease.
 - A change of the clock that only late disks hold is undone, with a warning. At most f servers of each group can have it.

@@ -80,6 +80,8 @@ class StoredWorld:
         self.scratch.mkdir()
         self.env = {k: v for k, v in os.environ.items() if not k.startswith("BATON_")}
         self.env.update(BATON_WORLD=str(folder), BATON_TIMEOUT=str(PATIENCE_S))
+        # An earlier copy of this world may have left its counters in the machine's own folder.
+        self.env["BATON_RUN_FOLDER"] = str(self.scratch / "run")
         self.children = []
 
     def call(self, *args, under=()):

@@ -26,7 +26,8 @@ def test_a_stored_world_opens_whole_and_plays_on(case, tmp_path):
 def test_an_old_disk_is_refused_and_a_check_changes_nothing(tmp_path):
     with unpacked("format-8/never-started", tmp_path) as world:
         before = contents(world.folder)
-        refused = world.call("serve", "--key", world.folder / world.expected["disks"][0])
+        key = world.folder / world.expected["disks"][0]
+        refused = world.call("serve", "--key", key, "--counter", world.scratch)
         assert refused.returncode == 2
         assert "`baton upgrade`" in refused.stderr
         assert world.run("upgrade", world.folder, "--check").count("can be upgraded") == 4

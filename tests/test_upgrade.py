@@ -109,7 +109,8 @@ def test_agencies_upgrade_without_one_that_comes_late(tmp_path):
             assert founding_id(world.run("upgrade", folder, *file, "--sign")) == agreed
         assert contents(early[0] / "data") == untouched
         for folder in early:
-            assert "has been upgraded" in world.run("upgrade", folder, *file)
+            said = world.run("upgrade", folder, *file)
+            assert "has been upgraded" in said and "without the disks of servers 3." in said
 
         servers = [serve(world, folder) for folder in early]
         until(lambda: same("clock", world.expected["clock"], world.clock()))

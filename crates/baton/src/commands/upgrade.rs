@@ -211,6 +211,16 @@ impl Upgrade {
                 say(format!("{name} has been upgraded to format {FORMAT}"))?;
             }
         }
+        let late = Vec::from_iter(
+            world.edition().seated_servers().into_iter().filter(|it| !file.has_surveyed(*it)),
+        );
+        if !late.is_empty() {
+            say(format!(
+                "The founding was made without the disks of servers {}. If a group stays halted without \
+                 them, its other servers need `baton trust-disk --moved`: see docs/upgrading.md.",
+                listed(late)
+            ))?;
+        }
         if disks.is_empty() {
             say("No disk was found. Name one that is elsewhere with --server and --data.")?;
         }
