@@ -135,9 +135,9 @@ class Gateway(Process):
     def map_link(self) -> str:
         return f"{self.url}/#token={self.token('view')}"
 
-    def open(self, path: str, body: object = None) -> Any:
+    def open(self, path: str, body: object = None, role: str = "view") -> Any:
         data = None if body is None else json.dumps(body).encode()
-        token = self.token("view" if body is None else "command")
+        token = self.token(role if body is None else "command")
         headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
         request = urllib.request.Request(self.url + path, data, headers)
         direct = urllib.request.build_opener(
@@ -145,9 +145,9 @@ class Gateway(Process):
         )
         return direct.open(request, timeout=PATIENCE_S)
 
-    def json(self, path: str, body: object = None) -> Any:
+    def json(self, path: str, body: object = None, role: str = "view") -> Any:
         """A GET, or with a body a POST."""
-        with self.open(path, body) as response:
+        with self.open(path, body, role) as response:
             return json.load(response)
 
     def send(self, **order: object) -> int:

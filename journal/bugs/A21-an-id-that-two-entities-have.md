@@ -2,6 +2,8 @@
 
 **State:** fixed in part
 
+**Since format 9.** With [one copy outstanding](../one-copy.md), a client follows an entity that it has seen by certified releases, and asks its last region before any other. What is left is [a limit](../../docs/limits.md#what-more-than-f-colluders-can-do-to-their-neighbours): a bare id, a last region that is silent, and the live picture. The rest of this file is of format 8.
+
 **Found by.** Not recorded.
 
 **How it showed.** An agency that retired a forgery could take the real entity instead, in another region or just after it was restored. And an event list's player that was killed sent a retirement again, to another region, and retired both.

@@ -1,6 +1,8 @@
 # A67. A command that one of two entities with an id has rejected can still apply to the other
 
-**State:** fixed in part
+**State:** fixed
+
+**Since format 9.** A command has [one copy outstanding](../one-copy.md), so it reaches one entity, and its first final answer is true. The proof below was wrong: a region that the only entity has left has certified a release, which colluders next door cannot forge. The rest of this file is of format 8.
 
 **Found by.** Somebody who was attacking the fix of [A63](A63-a-halted-region-holds-up-a-recall.md).
 

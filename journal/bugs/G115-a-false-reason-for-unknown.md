@@ -1,6 +1,8 @@
 # G115. A gateway that was cut off said that the clock had been set back
 
-**State:** fixed in part
+**State:** fixed
+
+**Since format 9.** Promise 16 was mistaken, and has been reworded. It said: "A command ends as `unknown` only if its region has stalled, its entity was frozen for the whole timeout, or a pause overtook it." It now adds "or its gateway was cut off from the region", for the reason that is given below. A client no longer gives commands up when the clock goes back, and a caller can look up an unknown outcome later. The rest of this file is of format 8.
 
 **Found by.** The witness.
 

@@ -1,6 +1,8 @@
 # G121. After 64 runs of `baton send`, an entity took no new client's command for five minutes
 
-**State:** fixed in part
+**State:** fixed
+
+**Since format 9.** A command has [one copy outstanding](../one-copy.md), whose dedup counter lasts 200 ticks. A copy that is put off is followed by one with a later date, which no merged counter covers. Only 64 clients that have each sent more than one command within ten seconds make another wait, and for no longer than that. The rest of this file is of format 8.
 
 **Found by.** A tester of the core and a tester of the clients, on real processes.
 

@@ -1,6 +1,8 @@
 # G163. Under overload, a command can miss an entity that crosses again as soon as it arrives
 
-**State:** open
+**State:** fixed
+
+**Since format 9.** A command has [one copy outstanding](../one-copy.md), which after two missed crossings waits in the region for its entity. It is then applied at the entity's next arrival there, if that is within 70 ticks of its last crossing. Handoffs that take longer than that can still be missed. The rest of this file is of format 8.
 
 **Found by.** The witness, and then the outsider.
 

@@ -1,6 +1,8 @@
 # G188. A row for an entity whose retirement is forgotten is rejected only after ten minutes
 
-**State:** open
+**State:** fixed
+
+**Since format 9.** A command has [one copy outstanding](../one-copy.md), so it can be given up as soon as that has been turned away. The player now searches for the entity after a second, as `baton send` does. The rest of this file is of format 8.
 
 **Found by.** A tester of the promises, on real processes.
 

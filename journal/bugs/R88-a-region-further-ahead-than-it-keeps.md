@@ -1,6 +1,8 @@
 # R88. A region that is further ahead than it keeps blocks leaves a command's outcome unknown
 
-**State:** fixed in part
+**State:** fixed
+
+**Since format 9.** A command has [one copy outstanding](../one-copy.md), which is dated by a tick that its region has shown. So no gap can come before its first copy. The rest of this file is of format 8.
 
 **Found by.** The simulator.
 

@@ -113,7 +113,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A64](A64-a-liars-ticks-hide-the-real-entity.md): One liar's ticks made a retired forgery hide the real entity again
 - [A65](A65-a-stale-watch-loses-the-real-entity.md): A watch still lost the real entity if a region was stale when its forgery came
 - [A66](A66-a-rejected-retirement-applies.md): A `retire` row that was journalled as rejected could still apply
-- [A67](A67-a-rejected-command-reaches-the-other-entity.md): A command that one of two entities with an id has rejected can still apply to the other (**fixed in part**)
+- [A67](A67-a-rejected-command-reaches-the-other-entity.md): A command that one of two entities with an id has rejected can still apply to the other
 - [A68](A68-a-player-acts-on-an-unsynced-line.md): A restarted player sent a row on a line that had never been synced
 - [A69](A69-a-failed-sync-plays-a-row-twice.md): After a failed sync of the journal, one row was played twice and another lost
 - [A70](A70-records-refill-too-fast.md): A small `records_max` refilled many times as fast as it says
@@ -231,7 +231,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G104](G104-ditto-marks-in-other-columns.md): Two ditto marks still merged rows in most columns, and a sound note was refused
 - [G105](G105-a-misspelt-cue-column.md): Rows played by themselves if their cue column was misspelt
 - [G106](G106-missing-attributes-erased-them.md): A `set` with no attributes erased them, and a `Find` with no id gave entity 0
-- [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back (**fixed in part**)
+- [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back
 - [G116](G116-a-column-named-twice.md): The second of two columns of one name was passed over
 - [G140](G140-custody-of-a-frozen-copy.md): A custody named an owner for an entity that was gone before the recording began
 - [G141](G141-a-branch-and-a-row-under-way.md): A branch gave up the rows that were under way when the player stopped
@@ -248,7 +248,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G160](G160-density-without-those-crossing.md): The map's density left out every entity that was crossing
 - [G161](G161-a-slow-region-drags-a-watch.md): A slow region held back a watch of sound regions without bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**: the rest is known issue A21)
-- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives (**open**)
+- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives
 - [G164](G164-a-link-lost-under-the-camera.md): The map ignored a link that was opened while it wrote its camera
 - [G165](G165-gone-in-a-stale-region.md): A Python watch called living entities `gone` when it began again while their region was stale
 - [G166](G166-two-restarts-in-a-pause.md): A Python watch gave up at once at the second restart of its gateway in one pause
@@ -261,13 +261,17 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G185](G185-an-old-status.md): The gateway's status was a second older than promised while a server hung
 - [G186](G186-a-hash-sign-in-a-row.md): A `#` in a row's command silently dropped the rest of it
 - [G187](G187-running-though-paused.md): A paused world was said to be running when its planned resume was put off
-- [G188](G188-a-row-for-the-long-retired.md): A row for an entity whose retirement is forgotten is rejected only after ten minutes (**open**)
+- [G188](G188-a-row-for-the-long-retired.md): A row for an entity whose retirement is forgotten is rejected only after ten minutes
+- [G200](G200-an-old-closure.md): An old `close` undid a later, acknowledged opening
+- [G201](G201-a-halted-region-fills-a-gateway.md): Commands for a halted region filled a gateway
+- [G202](G202-postdated-by-another-region.md): A region that had run ahead postdated the commands for all others
+- [G203](G203-a-backlog-costs-every-tick.md): A backlog of commands cost work in every tick
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
 - [G128](G128-a-source-that-says-it-is-behind.md): A reader waited for a source that said it was far behind
 - [G120](G120-born-past-a-pause.md): An entity that was born past a pause was said never to have existed
-- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes (**fixed in part**)
+- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes
 - [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
 - [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
 - [G175](G175-a-find-waits-for-other-crossings.md): An entity could not be found while another was crossing to a dead region
@@ -398,7 +402,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R85](R85-a-pause-that-never-began.md): A command was refused for a pause that never began
 - [R86](R86-late-offers.md): A cancelled fetch's late answers gave the next an old checkpoint
 - [R87](R87-distant-readers-of-a-fast-world.md): A distant reader of a fast world lost its place, or never caught up
-- [R88](R88-a-region-further-ahead-than-it-keeps.md): A region that is further ahead than it keeps blocks leaves a command's outcome unknown (**fixed in part**)
+- [R88](R88-a-region-further-ahead-than-it-keeps.md): A region that is further ahead than it keeps blocks leaves a command's outcome unknown
 - [R89](R89-settled-before-delays-had-ended.md): The judge took the clock for settled while delayed frames were still on their way
 - [R90](R90-passed-between-two-refusals.md): Two replicas that refused passed a distant reader to and fro for good
 - [R91](R91-answers-in-step-with-the-repeats.md): A slow link whose answers kept step with the repeats was never known to be slow

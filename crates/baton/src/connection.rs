@@ -39,13 +39,6 @@ impl Connection {
         Ok(Client::connect(world, &key)?)
     }
 
-    /// A client that will go on sending commands. See [`Options::first_number`].
-    pub fn open_to_stay(&self) -> Result<Client> {
-        let (world, key) = self.credentials()?;
-        let options = Options { first_number: 2, ..Options::new(ClientId(rand::random())) };
-        Ok(Client::connect_with(world, &key, options)?)
-    }
-
     /// A client whose answers come with their whole blocks.
     pub fn open_for_proofs(&self) -> Result<Client> {
         let (world, key) = self.credentials()?;

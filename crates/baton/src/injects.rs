@@ -1,12 +1,12 @@
 //! Playing a Master Scenario Events List.
 //!
 //! Every member can read the world, so the list stays out of it. A row is sent as an ordinary
-//! command, once its time has come. The command is synced to a [`Journal`] first. After a crash the
-//! very same command is sent again, and the regions apply a command only once.
+//! command, once its time has come. Each copy of it is synced to a [`Journal`] before it leaves, and
+//! only one is outstanding. So after a crash the blocks of that copy's region say what came of the row.
 
-mod births;
 mod cues;
 mod earlier;
+mod ending;
 mod inheritance;
 mod inquiry;
 mod journal;

@@ -157,12 +157,6 @@ impl Clock {
         self.bounds.map_or(now, |bounds| bounds.hold(now))
     }
 
-    /// How slow a corrected reading may still be. A clock that is within the bounds is left alone,
-    /// though it may be wrong by the way to the servers.
-    pub fn doubt_us(&self, now: Now) -> i64 {
-        self.bounds.map_or(0, |bounds| bounds.lead_us(now))
-    }
-
     /// Whether servers have vouched for the time since the start, or since the last step.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed && self.agreement.is_known()

@@ -16,10 +16,12 @@ pub enum Error {
     Backlog,
     #[error("the command takes {bytes} bytes, which is more than can be sent")]
     TooLarge { bytes: usize },
-    #[error("only a command of this client that has been answered can be sent again")]
+    #[error(
+        "only a command of this client that has been answered, or is of an earlier session, can be sent again"
+    )]
     NotAnswered,
-    #[error("a command must have this client's id, and a higher number than the last")]
-    Misnumbered,
+    #[error("only the client itself sends that: give it an `Order::Entity`")]
+    NotAnOrder,
     #[error("region {region} keeps nothing from before tick {oldest}")]
     Trimmed { region: RegionId, oldest: Tick },
     /// Lists the regions whose ticks or checkpoints were still missing.
@@ -49,13 +51,8 @@ pub enum Error {
     /// The command was not sent. The regions that are listed may be running.
     #[error("the clock seems to stand still, but too few servers of {} confirm it", named(.0))]
     MayBeRunning(Vec<RegionId>),
-    /// A client that is cut off with a few servers cannot tell that from an outage of the whole world.
-    #[error(
-        "the servers within reach have stopped or set back the clock since the command was sent"
-    )]
-    ClockSetBack,
-    #[error("the retirement has been recalled, and never takes effect: issue a new one")]
-    Recalled,
+    #[error("region {0} stalled before it took the command, and a later one has gone ahead")]
+    Overtaken(RegionId),
     #[error("the clock is unchanged: {0}")]
     Schedule(ScheduleError),
     /// A signature cannot be taken back, so the council may yet carry the change.

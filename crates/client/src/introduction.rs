@@ -2,7 +2,7 @@
 //! holders could answer first. So what servers say is held back until every server that has been
 //! dialled has told of its edition, and any amendments have been fetched.
 //!
-//! A command may be sent meanwhile, but it is neither answered nor refused. So that a server which
+//! No command is sent or refused meanwhile. So that a server which
 //! hangs does not delay it much, a client with a command stops waiting for a greeting that is overdue.
 
 use std::{collections::BTreeMap, mem};

@@ -56,7 +56,7 @@ mod ticket;
 mod tuning;
 mod update;
 
-pub use client::{Blocks, Client, Found, Handoff, Patience, Reply};
+pub use client::{Blocks, Client, Fate, Found, Handoff, Patience, Reply};
 pub use clock::{ClockError, Time};
 pub use error::Error;
 pub use fetch::VerifiedCheckpoint;
@@ -68,4 +68,4 @@ pub use report::{Conviction, Report};
 pub use session::Session;
 pub use status::{Alarms, GroupReport, GroupStall, Progress};
 pub use ticket::Ticket;
-pub use update::{Answer, Issued, News, Receipt, Update, VerifiedBlock};
+pub use update::{Answer, Issued, News, Receipt, Unwritten, Update, VerifiedBlock};

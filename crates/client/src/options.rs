@@ -12,8 +12,7 @@ pub struct Options {
     /// Draw it at random, even to read: two sessions of one agency must never share one, and it
     /// also decides which replicas are asked first.
     pub client: ClientId,
-    /// The number of its first command. A crowded entity may put off a command numbered 1 until it
-    /// expires, and the client's later ones with it. So a client that stays should begin at 2.
+    /// The number of its first command. It is above 1 only if the id has been used before.
     pub first_number: u64,
     /// The most seconds of exercise time for which a command stays valid.
     pub validity_s: u32,
@@ -39,6 +38,12 @@ pub struct Options {
     /// Whether every answer comes with its whole block. Otherwise only summaries are read of a region
     /// that is not subscribed to, which takes about half the bytes.
     pub whole_receipts: bool,
+    // A caller that writes each copy down can learn every outcome after a crash, from one region's
+    // blocks. It is off because each list then waits for the caller's disk. Turn it on if commands
+    // must take effect exactly once across restarts, as an event list's do. See journal/one-copy.md.
+    /// Whether each copy of a command waits until the caller has
+    /// [written it down](crate::Session::unwritten).
+    pub writes_ahead: bool,
 }
 
 impl Options {
@@ -53,6 +58,7 @@ impl Options {
             places_max: DEFAULT_PLACES_MAX,
             prefer: Vec::new(),
             whole_receipts: false,
+            writes_ahead: false,
         }
     }
 

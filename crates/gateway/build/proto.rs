@@ -21,6 +21,7 @@ pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
         .message_attribute(".baton.v1.Plan", "#[serde(transparent)]")
         .message_attribute(".baton.v1.Place", "#[serde(remote = \"Self\")]")
         .field_attribute("Update.set_aside", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
+        .field_attribute("Answer.ticket", "#[serde(skip_serializing_if = \"Option::is_none\")]")
         .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]")
         .field_attribute("CHANGE_UNSPECIFIED", "#[serde(skip_deserializing)]");
     for message in descriptors.file.iter().flat_map(|file| &file.message_type) {

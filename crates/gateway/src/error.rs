@@ -8,8 +8,12 @@ use axum::{
 use baton_protocol::{Phase, Rejection};
 use serde_json::json;
 
+use crate::ticket::Ticket;
+
 /// Where a gRPC status has the gateway's own code.
 pub const CODE_HEADER: &str = "baton-code";
+
+const TICKET_HEADER: &str = "baton-ticket";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -18,6 +22,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     pub code: Code,
     pub message: String,
+    /// Of a command whose outcome is unknown, and can be looked up later.
+    pub ticket: Option<Ticket>,
 }
 
 /// `docs/gateway.md` says what each means.
@@ -72,7 +78,7 @@ impl Code {
     }
 
     pub fn because(self, message: impl ToString) -> Error {
-        Error { code: self, message: message.to_string() }
+        Error { code: self, message: message.to_string(), ticket: None }
     }
 }
 
@@ -97,7 +103,11 @@ impl Error {
     }
 
     pub fn json(&self) -> serde_json::Value {
-        json!({"error": {"code": self.code.word(), "message": self.message}})
+        let mut error = json!({"code": self.code.word(), "message": self.message});
+        if let Some(ticket) = self.ticket {
+            error["ticket"] = ticket.to_string().into();
+        }
+        json!({"error": error})
     }
 }
 
@@ -105,7 +115,7 @@ impl From<baton_client::Error> for Error {
     fn from(error: baton_client::Error) -> Self {
         use baton_client::Error::*;
         let code = match error {
-            NoSuchRegion(_) | NoSuchServer(_) | NotAnswered | Misnumbered | TooLarge { .. } => {
+            NoSuchRegion(_) | NoSuchServer(_) | NotAnswered | NotAnOrder | TooLarge { .. } => {
                 Code::Invalid
             }
             NotAnAgency | NoKey(_) => Code::Forbidden,
@@ -118,8 +128,8 @@ impl From<baton_client::Error> for Error {
             NotRunning(Phase::Interrupted) => Code::Interrupted,
             NotRunning(_) => Code::Paused,
             Schedule(_) => Code::Impossible,
-            Recalled => Code::Expired,
-            ScheduleUnconfirmed { .. } | ClockSetBack => Code::Unknown,
+            Overtaken(_) => Code::Expired,
+            ScheduleUnconfirmed { .. } => Code::Unknown,
             NoCouncil { .. } | PauseOverrun { .. } | MayBeRunning(_) => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,
         };
@@ -147,7 +157,11 @@ impl From<Rejection> for Error {
 impl From<Error> for tonic::Status {
     fn from(error: Error) -> Self {
         let code = tonic::metadata::MetadataValue::from_static(error.code.word());
+        let ticket = error.ticket.map(|it| it.to_string().parse().expect("a ticket is ASCII"));
         let mut status = error.in_mid_stream();
+        if let Some(ticket) = ticket {
+            status.metadata_mut().insert(TICKET_HEADER, ticket);
+        }
         status.metadata_mut().insert(CODE_HEADER, code);
         status
     }

@@ -1,5 +1,7 @@
 //! A region's whole state after one block. Genesis is the checkpoint at height 0.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
@@ -32,6 +34,38 @@ pub struct Checkpoint {
     pub live_since: Vec<Tick>,
     /// The live entities, in order of id.
     pub residents: Vec<Resident>,
+    pub waiting: WaitingCommands,
+}
+
+/// The [`Order::Awaiting`] commands that a region keeps, in order of agency, entity and id.
+///
+/// They end a checkpoint, and take no bytes if there are none. So the checkpoints of format 8, which
+/// had no such commands, keep their hashes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WaitingCommands(pub Vec<(CommandId, Command)>);
+
+impl WaitingCommands {
+    const MARK: u8 = 1;
+}
+
+impl BorshSerialize for WaitingCommands {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.0.is_empty() { Ok(()) } else { (Self::MARK, &self.0).serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for WaitingCommands {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut mark = [0];
+        if reader.read(&mut mark)? == 0 {
+            return Ok(Self::default());
+        }
+        let commands = Vec::deserialize_reader(reader)?;
+        if mark != [Self::MARK] || commands.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "bytes are left over"));
+        }
+        Ok(Self(commands))
+    }
 }
 
 impl Checkpoint {
@@ -56,6 +90,7 @@ impl Checkpoint {
             included: Vec::new(),
             live_since: Vec::new(),
             residents,
+            waiting: WaitingCommands::default(),
         }
     }
 }

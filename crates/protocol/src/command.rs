@@ -12,6 +12,9 @@ pub const COMMANDS_LIFETIME_TICKS: u32 = 100;
 /// The most that one [`Commands`] may take, encoded.
 pub const COMMANDS_BYTES_MAX: usize = 256 << 10;
 
+/// The most of one agency's commands that may wait in a region for their entities.
+pub const WAITING_COMMANDS_MAX: usize = 1_024;
+
 /// A command's identity. However often it is sent, it takes effect at most once.
 #[derive(
     Clone,
@@ -36,24 +39,12 @@ pub struct CommandId {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Command {
     pub number: u64,
-    /// The client's previous command for the same target, while it is still unanswered. This is
-    /// the only field that may differ when a command is sent again. See also [`Command::recall`].
+    /// The client's previous command for the same target, while it is still unanswered.
     pub after: Option<u64>,
     /// It may take effect from tick `valid_from` to tick `valid_until`, both included.
     pub valid_from: Tick,
     pub valid_until: Tick,
     pub order: Order,
-}
-
-impl Command {
-    /// The copy of a retirement that asks a region never to carry it out. It is to come after itself.
-    pub fn recall(self) -> Self {
-        Self { after: Some(self.number), ..self }
-    }
-
-    pub fn is_recall(&self) -> bool {
-        self.after == Some(self.number) && self.order.is_retirement()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,13 +55,33 @@ pub enum Order {
         region: RegionId,
         kinds: Kinds,
     },
+    /// What a caller orders. A client sends it as copies of the two kinds below, one at a time,
+    /// unless it is a `RetireSeen`. Blocks of format 8 hold it as it is.
     Entity(EntityId, Action),
+    /// A copy for one stay: that of the entity which has been live in the region without a break
+    /// since before `valid_from`. The region's release of that entity ends the copy too.
+    Pinned(EntityId, Action),
+    /// As `Pinned`, but if there is no such stay it waits in the region for the entity to come in
+    /// from this neighbour. It has no effect after tick `until`.
+    Awaiting {
+        id: EntityId,
+        from: RegionId,
+        until: Tick,
+        action: Action,
+    },
+    /// Ends the waits of its client's copies for this entity. It has no answer but theirs.
+    StopWaiting(EntityId),
 }
 
 impl Order {
-    /// Whether it retires whichever entity it finds with its id.
-    pub fn is_retirement(&self) -> bool {
-        matches!(self, Self::Entity(_, Action::Retire))
+    /// The entity that it is for, and what is to be done.
+    pub fn on_entity(&self) -> Option<(EntityId, &Action)> {
+        match self {
+            Self::Entity(id, action)
+            | Self::Pinned(id, action)
+            | Self::Awaiting { id, action, .. } => Some((*id, action)),
+            Self::Spawn(_) | Self::Close { .. } | Self::StopWaiting(_) => None,
+        }
     }
 }
 
@@ -173,17 +184,14 @@ pub enum Obstacle {
     /// `valid_from` is still to come.
     Early,
     /// Too many other clients have commanded the entity lately, or the agency's commands have
-    /// caused more events, dedup counters or tombstones than its quotas allow for now. Or this is a
-    /// copy of a retirement from before the entity came, or of one that has been recalled.
+    /// caused more events, dedup counters or tombstones than its quotas allow for now.
     Busy,
-    /// The answer to a [`Command::recall`]: it has not taken effect in this region, and never will.
+    /// Only the clients of format 8 got this, when they had taken back a retirement.
     Recalled,
-}
-
-impl Obstacle {
-    pub fn is_absence(self) -> bool {
-        matches!(self, Self::NotHere | Self::Crossing(_))
-    }
+    /// The entity's stay is another than the one that the copy was for, or the wait for it is over.
+    Missed,
+    /// The copy waits in the region for its entity, and will be answered again.
+    Awaited,
 }
 
 #[derive(

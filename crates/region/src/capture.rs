@@ -24,9 +24,10 @@ pub(crate) fn is_due(limits: &Limits, header: &Header) -> bool {
 pub struct Capture {
     height: Height,
     tick: Tick,
-    /// The residents are in `pages`.
+    /// The residents are in `pages`, and what follows them is in `waiting`.
     without_residents: Checkpoint,
     pages: Vec<CapturedPage>,
+    waiting: WaitingCommands,
     id: OnceLock<CheckpointId>,
 }
 
@@ -48,10 +49,12 @@ impl Capture {
             included: state.included.unexpired(tick).collect(),
             live_since: Vec::new(),
             residents: Vec::new(),
+            waiting: WaitingCommands::default(),
         };
         state.population.drop_expired_dedup_counters(tick);
         let pages = state.population.share();
-        Self { height: header.height, tick, without_residents, pages, id: OnceLock::new() }
+        let (height, waiting) = (header.height, state.registry.waiting.listed());
+        Self { height, tick, without_residents, pages, waiting, id: OnceLock::new() }
     }
 
     pub fn region(&self) -> RegionId {
@@ -96,6 +99,7 @@ impl Capture {
                 record.dedup_counters(self.tick).collect();
             encode_into(&(&record.entity, &dedup_counters[..]), &mut bytes);
         }
+        encode_into(&self.waiting, &mut bytes);
         bytes
     }
 }

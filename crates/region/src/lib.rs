@@ -25,6 +25,7 @@ mod set_aside;
 mod state;
 mod tick;
 mod tip;
+mod waiting;
 
 pub use capture::Capture;
 pub use inputs::InvalidBlock;

@@ -5,6 +5,7 @@
 
 pub mod ahead;
 pub mod clock;
+pub mod copies;
 pub mod council;
 pub mod handoff;
 pub mod old_disk;

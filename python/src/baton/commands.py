@@ -183,4 +183,6 @@ def decode_answer(answer: wire.Answer) -> Answer:
         return Receipt(answer.region, answer.tick, answer.id if answer.HasField("id") else None)
     if answer.outcome == wire.OUTCOME_REJECTED:
         return error_for(answer.code, answer.message)
-    return OutcomeUnknownError(answer.message)
+    unknown = OutcomeUnknownError(answer.message)
+    unknown.ticket = answer.ticket or None
+    return unknown

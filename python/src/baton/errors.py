@@ -40,6 +40,9 @@ class UnavailableError(BatonError, ConnectionError):
 class OutcomeUnknownError(BatonError):
     """A command or a change of the clock may have taken effect, or may yet: do not repeat it."""
 
+    ticket: str | None = None
+    """What `Gateway.look_up` takes, if the gateway may yet learn what became of the command."""
+
 
 _Status = grpc.StatusCode
 # The table of errors in docs/gateway.md.

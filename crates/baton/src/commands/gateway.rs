@@ -107,7 +107,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn run(self) -> Result<ExitCode> {
         baton_gateway::fit_address_space()?;
-        let client = self.connection.open_to_stay()?;
+        let client = self.connection.open()?;
         let agency = agency_name(client.world(), client.agency());
         let folder = self.tokens.unwrap_or(self.connection.folder()?.tokens_folder(&agency));
         let tokens = Tokens::load_or_create(&folder).context("the gateway's --tokens")?;

@@ -46,15 +46,14 @@ impl EarlierRows {
 
 fn commanded_by(order: &Order) -> Option<Subject> {
     match *order {
-        Order::Entity(id, _) => Some(Subject::Entity(id)),
         Order::Close { region, .. } => Some(Subject::Closure(region)),
-        Order::Spawn(_) => None,
+        _ => order.on_entity().map(|(id, _)| Subject::Entity(id)),
     }
 }
 
 fn boarded_by(order: &Order) -> Option<Subject> {
-    match *order {
-        Order::Entity(_, Action::Board { vehicle }) => Some(Subject::Entity(vehicle)),
+    match order.on_entity()? {
+        (_, Action::Board { vehicle }) => Some(Subject::Entity(*vehicle)),
         _ => None,
     }
 }

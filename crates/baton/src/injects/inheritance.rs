@@ -81,7 +81,7 @@ fn inherit_cues(
 /// Finds in the recording what had come, by tick `until`, of the rows whose answers the player did
 /// not see. A row that had no answer by then is left without a fate.
 fn settle(
-    History { sent, permits, fates, .. }: &mut History,
+    History { sent, sent_to, fates, .. }: &mut History,
     (agency, client): (AgencyId, ClientId),
     (world, recording): (&Arc<World>, Source),
     until: Tick,
@@ -90,9 +90,9 @@ fn settle(
     for (row, (_, command)) in &*sent {
         if matches!(fates.get(row), None | Some(Fate::Unknown { .. })) {
             let id = CommandId { agency, client, number: command.number };
-            let (issued, permits) =
-                (Issued { id, command: command.clone() }, permits.get(&id.number));
-            inquiries.push(Inquiry::new(world, &issued, permits.map(Vec::as_slice), until));
+            let (issued, sent_to) =
+                (Issued { id, command: command.clone() }, sent_to.get(&id.number));
+            inquiries.push(Inquiry::new(world, &issued, sent_to.map(Vec::as_slice), until));
             rows.push(row);
         }
     }

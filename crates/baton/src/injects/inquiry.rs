@@ -17,10 +17,16 @@ pub fn may_hide_success(rejection: Rejection) -> bool {
     matches!(rejection, Rejection::Replayed | Rejection::Retired | Rejection::Expired)
 }
 
+/// Whether the journal has the one copy that could take effect, with the last tick that could hold it.
+pub fn is_only_copy(command: &Command) -> bool {
+    matches!(command.order, Order::Pinned(..) | Order::Awaiting { .. })
+}
+
 /// A search for the answer that counts, if any copy of a command had one by some tick.
 pub struct Inquiry {
     id: CommandId,
     until: Tick,
+    is_only_copy: bool,
     /// By region, the first tick that is still to be read.
     unread: BTreeMap<RegionId, Tick>,
     found: Option<Finding>,
@@ -35,11 +41,11 @@ pub enum Showing {
 }
 
 impl Inquiry {
-    /// `permits` are the only regions that it may have gone to, if they are known.
+    /// `sent_to` are the only regions that it may have gone to, if they are known.
     pub fn new(
         world: &World,
         Issued { id, command }: &Issued,
-        permits: Option<&[RegionId]>,
+        sent_to: Option<&[RegionId]>,
         until: Tick,
     ) -> Self {
         let only = match &command.order {
@@ -47,12 +53,13 @@ impl Inquiry {
             Order::Close { region, .. } | Order::Entity(_, Action::RetireSeen { region, .. }) => {
                 Some(*region)
             }
-            Order::Entity(..) => None,
+            _ => None,
         };
         let regions = world.region_ids().filter(|region| only.is_none_or(|only| only == *region));
-        let regions = regions.filter(|region| permits.is_none_or(|all| all.contains(region)));
+        let regions = regions.filter(|region| sent_to.is_none_or(|all| all.contains(region)));
         let unread = BTreeMap::from_iter(regions.map(|region| (region, command.valid_from)));
-        Self { id: *id, until: until.min(command.valid_until), unread, found: None }
+        let (until, is_only_copy) = (until.min(command.valid_until), is_only_copy(command));
+        Self { id: *id, until, is_only_copy, unread, found: None }
     }
 
     pub fn showing(&self) -> Showing {
@@ -88,7 +95,7 @@ pub fn consult(world: &Arc<World>, recording: Source, inquiries: &mut [Inquiry])
         let ticks = verifier.block(block)?.ticks()?;
         for inquiry in wanting {
             inquiry.unread.insert(region, last_tick.next());
-            inquiry.found = answer_in(&ticks, inquiry.id);
+            inquiry.found = answer_in(&ticks, inquiry);
         }
     }
     Ok(())
@@ -117,7 +124,7 @@ pub fn find_answer(
     while !streams.is_empty() {
         for blocks in std::mem::take(&mut streams) {
             match blocks.next(GLANCE) {
-                Ok(block) => match answer_in(&block.ticks, inquiry.id) {
+                Ok(block) => match answer_in(&block.ticks, &inquiry) {
                     Some(found) => return Ok(Some(found)),
                     None if block.header().last_tick < inquiry.until => streams.push(blocks),
                     None => {}
@@ -130,11 +137,14 @@ pub fn find_answer(
     gap
 }
 
-fn answer_in(ticks: &[(Tick, Vec<Event>)], id: CommandId) -> Option<Finding> {
+fn answer_in(ticks: &[(Tick, Vec<Event>)], inquiry: &Inquiry) -> Option<Finding> {
     let mut events = ticks.iter().flat_map(|(tick, events)| events.iter().map(|it| (*tick, it)));
     events.find_map(|(tick, event)| match *event {
-        Event::Answered { command, outcome } if command == id => match outcome {
+        Event::Answered { command, outcome } if command == inquiry.id => match outcome {
             Outcome::Applied(entity) => Some((tick, Ok(entity))),
+            Outcome::Rejected(why @ Rejection::Retired) if inquiry.is_only_copy => {
+                Some((tick, Err(why)))
+            }
             Outcome::Rejected(why) if !may_hide_success(why) => Some((tick, Err(why))),
             _ => None,
         },

@@ -63,8 +63,8 @@ enum Line {
         #[serde(default = "Syntax::of_format_8")]
         syntax: Syntax,
     },
-    /// `signed` is the encoded [`Command`], in hex. If it may go only to some regions, the line has
-    /// them, and is written again for each new one.
+    /// `signed` is the encoded [`Command`], in hex. There is a line for each copy, with its region. In
+    /// journals of format 8 a line may have several regions, or none if the command could go to any.
     Sent {
         row: String,
         command: String,
@@ -96,7 +96,7 @@ pub struct History {
     /// By row: its command as written, and the last that was sent for it.
     pub sent: BTreeMap<String, (String, Command)>,
     /// By command number, the only regions that it may have gone to. Any other may have gone anywhere.
-    pub permits: BTreeMap<u64, Vec<RegionId>>,
+    pub sent_to: BTreeMap<u64, Vec<RegionId>>,
     pub fates: BTreeMap<String, Fate>,
     pub clock_ahead_us: i64,
 }
@@ -145,7 +145,7 @@ impl History {
             }
             Line::Sent { row, command: written, signed, regions } => {
                 let command: Command = decode(&hex::decode(signed)?)?;
-                self.permits.extend((!regions.is_empty()).then_some((command.number, regions)));
+                self.sent_to.extend((!regions.is_empty()).then_some((command.number, regions)));
                 // It may have been skipped before it was mended.
                 self.fates.remove(&row);
                 self.sent.insert(row, (written, command));
@@ -218,7 +218,7 @@ impl Journal {
 
     /// A branch's journal begins again, with its parent's syntax.
     pub fn begin(&mut self, client: ClientId, syntax: Syntax) -> Result<()> {
-        self.write(Line::Begun { world: self.world, client, syntax })
+        self.write([Line::Begun { world: self.world, client, syntax }])
     }
 
     pub fn history(&self) -> &History {
@@ -234,32 +234,32 @@ impl Journal {
         self.history.client.expect("an open journal has begun")
     }
 
-    /// The command may leave once this has returned.
+    /// Notes a command that a parent world had sent.
     pub fn send(&mut self, row: &str, written: &str, command: &Command) -> Result<()> {
-        self.write(Line::sent(row, written, command, Vec::new()))
+        self.write([Line::sent(row, written, command, Vec::new())])
     }
 
-    /// As [`Self::send`], but it may go only to this region and to those that were permitted before.
-    pub fn permit(
+    /// Notes copies, each of a row and for a region. They may leave once this has returned.
+    pub fn send_copies<'a>(
         &mut self,
-        row: &str,
-        written: &str,
-        command: &Command,
-        region: RegionId,
+        copies: impl Iterator<Item = (&'a Inject, Command, RegionId)>,
     ) -> Result<()> {
-        let before = self.history.permits.get(&command.number).into_iter().flatten().copied();
-        self.write(Line::sent(row, written, command, before.chain([region]).collect()))
+        self.write(
+            copies.map(|(row, copy, to)| Line::sent(&row.number, &row.command, &copy, vec![to])),
+        )
     }
 
     pub fn end(&mut self, row: &str, fate: Fate) -> Result<()> {
-        self.write(Line::Ended { row: row.into(), fate })
+        self.write([Line::Ended { row: row.into(), fate }])
     }
 
-    fn write(&mut self, line: Line) -> Result<()> {
-        let text = serde_json::to_string(&line)? + "\n";
+    fn write(&mut self, lines: impl IntoIterator<Item = Line>) -> Result<()> {
+        let lines = Vec::from_iter(lines);
+        let text = lines.iter().map(|line| serde_json::to_string(line).map(|it| it + "\n"));
+        let text: String = text.collect::<Result<_, _>>()?;
         let written = self.file.write_all(text.as_bytes()).and_then(|()| self.file.sync_data());
         written.with_context(|| self.folder.join(FILE).display().to_string())?;
-        self.history.take(self.world, line)
+        lines.into_iter().try_for_each(|line| self.history.take(self.world, line))
     }
 
     pub fn cue(folder: &Path, row: &str) -> Result<()> {
@@ -270,7 +270,7 @@ impl Journal {
     pub fn note_clock(&mut self, error: Option<ClockError>) -> Result<()> {
         let ahead_us = error.map_or(0, |error| error.ahead_us);
         let is_news = ahead_us.abs_diff(self.history.clock_ahead_us) > CLOCK_SLACK_US;
-        if is_news { self.write(Line::Clock { ahead_us }) } else { Ok(()) }
+        if is_news { self.write([Line::Clock { ahead_us }]) } else { Ok(()) }
     }
 
     /// A cue was for the command that could not be sent, and not for whatever is put in its place.

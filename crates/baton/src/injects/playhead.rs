@@ -1,6 +1,6 @@
 //! How far the list may be played.
 //!
-//! A row's date is final once it is in the journal. But ticks that are due are not always played at
+//! A row that has been handed to the client is never dated earlier. But ticks that are due are not always played at
 //! their times: the servers may be out, or the world paused without our knowing. A row that was dated
 //! by the clock then would apply that much too late. So the list keeps near a tick that has been played.
 

@@ -24,12 +24,12 @@ impl Client {
             matches!(self.search(*entity, &timeout.into()), Err(Error::NotFound(_)))
         };
         let Some(entity) = self.sought(id).filter(is_gone) else { return false };
-        self.request(|shared| shared.session.give_up_on(now(), entity));
+        self.request(|shared| shared.session.give_up_on(entity));
         true
     }
 
     /// As [`Reply::wait_for`], but it ends with [`Error::NotFound`] if the command's entity is gone.
-    /// The command then never takes effect. Making sure of that may take some seconds more.
+    /// The command then never takes effect. Making sure of that may take one more `timeout`.
     pub fn wait_for_answer(
         &self,
         id: CommandId,
@@ -43,10 +43,7 @@ impl Client {
                 ended => return ended,
             }
             if self.give_up_if_gone(id, deadline - now().steady) {
-                let speed = self.schedule().speed_at(self.time().tick).as_f64();
-                let ticks_per_s = speed * f64::from(self.world.tick_hz());
-                let life_s = f64::from(COMMANDS_LIFETIME_TICKS) / ticks_per_s;
-                return reply.wait_for(timeout + Duration::from_secs_f64(life_s));
+                return reply.wait_for(timeout);
             }
         }
     }

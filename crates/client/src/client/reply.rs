@@ -30,6 +30,12 @@ impl<T> Reply<T> {
         open(receive(news, timeout, &[])?, self.pick)
     }
 
+    /// Awaits the result. If that is cancelled the request goes on, so this can be tried again.
+    pub async fn recv(&self) -> Result<T, Error> {
+        let news = self.news.as_ref().map_err(Error::clone)?;
+        open(news.recv_async().await.map_err(|_| Error::Stopped)?, self.pick)
+    }
+
     /// Whether a wait would end at once.
     pub fn has_ended(&self) -> bool {
         !self.news.as_ref().is_ok_and(|news| news.is_empty() && !news.is_disconnected())
@@ -54,8 +60,7 @@ impl<T: 'static> IntoFuture for Reply<T> {
     type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Self { news, pick } = self;
-        Box::pin(async move { open(news?.recv_async().await.map_err(|_| Error::Stopped)?, pick) })
+        Box::pin(async move { self.recv().await })
     }
 }
 

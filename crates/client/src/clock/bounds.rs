@@ -34,11 +34,6 @@ impl Bounds {
         Duration::from_micros(self.latest.abs_diff(self.earliest))
     }
 
-    /// How far the servers' clocks may be ahead of this reading.
-    pub fn lead_us(self, now: Now) -> i64 {
-        self.at(now.steady).latest.saturating_sub(SLACK_US).saturating_sub(now.unix_us).max(0)
-    }
-
     /// The same bounds carried to another moment, and widened to allow for drift.
     pub fn at(self, moment: Moment) -> Self {
         let elapsed = moment.0.wrapping_sub(self.moment.0) as i64;

@@ -1,6 +1,6 @@
 //! Asking every group for what the commands' own groups do not say.
 //!
-//! No list is signed until some group has told the time, and how far the world has got. The groups
+//! No list is signed until some group has told the time. The groups
 //! that the commands are for are asked first. But an entity may have left those, and they may be down.
 
 use baton_protocol::*;

@@ -1,47 +1,89 @@
 //! Where entities were last known to be.
+//!
+//! An entity that has been seen is followed from region to region by their releases. So a second
+//! entity with its id, which colluders can make, is not taken for it.
 
-use baton_protocol::*;
+use baton_protocol::{EntityId, RegionId, Tick, World};
 use rustc_hash::FxHashMap;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Target {
-    Entity(EntityId),
-    /// The target of spawns and closures.
-    Region(RegionId),
-    /// The entity that has this id in this region, whatever has it elsewhere.
-    Seen(EntityId, RegionId),
-}
-
-/// Where to send an entity's commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Place {
+    /// Where the entity is, or is bound for.
     pub region: RegionId,
-    /// The tick at which the entity was known to be there.
+    /// The newest tick that this rests on.
     pub tick: Tick,
     pub basis: Basis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Basis {
-    /// Nothing is known but the region where the entity was born.
+    /// Nothing says that it is there.
     Guess,
     Live,
-    /// The entity was released by this region. Batches come before commands in a tick, so a command
-    /// that goes straight to the destination usually finds it there.
-    CrossingFrom(RegionId),
+    /// Blocks have shown its release by `source` at tick `released`, then its arrival, and no command
+    /// for it since. So it is no rider, and the region's blocks will show when it leaves.
+    Followed {
+        source: RegionId,
+        released: Tick,
+    },
+    /// A block of `source` has shown its release, at the place's tick.
+    Released {
+        source: RegionId,
+    },
+    /// An answer or a search has said that `source` has released it.
+    Crossing {
+        source: RegionId,
+    },
 }
 
 impl Place {
+    /// Its birth region. Any region will say that an id with none is unknown.
+    pub fn first_guess(id: EntityId, world: &World) -> Self {
+        let anywhere = RegionId((id.0 % world.regions().len() as u64) as u16);
+        let region = id.birth().filter(|birth| world.has_region(*birth)).unwrap_or(anywhere);
+        Self { region, tick: Tick(0), basis: Basis::Guess }
+    }
+
     pub fn live(region: RegionId, tick: Tick) -> Self {
         Self { region, tick, basis: Basis::Live }
     }
 
-    pub fn crossing(from: RegionId, to: RegionId, tick: Tick) -> Self {
-        Self { region: to, tick, basis: Basis::CrossingFrom(from) }
+    /// It keeps its tick, since the release may be much older than the word of it.
+    pub fn crossing(self, source: RegionId, to: RegionId) -> Self {
+        Self { region: to, basis: Basis::Crossing { source }, ..self }
     }
 
-    pub fn is_guess(&self) -> bool {
-        self.basis == Basis::Guess
+    pub fn is_live(self) -> bool {
+        matches!(self.basis, Basis::Live | Basis::Followed { .. })
+    }
+
+    /// The region that it is leaving, if it is frozen.
+    pub fn source(self) -> Option<RegionId> {
+        match self.basis {
+            Basis::Released { source } | Basis::Crossing { source } => Some(source),
+            Basis::Guess | Basis::Live | Basis::Followed { .. } => None,
+        }
+    }
+
+    fn may_be_in(self, region: RegionId) -> bool {
+        self.region == region || self.source() == Some(region)
+    }
+
+    /// The place after a block's notice of a release, unless that is old or of another entity.
+    pub fn after_release(self, source: RegionId, to: RegionId, tick: Tick) -> Option<Self> {
+        let next = Self { region: to, tick, basis: Basis::Released { source } };
+        (self.may_be_in(source) && tick >= self.tick && next != self).then_some(next)
+    }
+
+    /// The same for a notice that it has arrived, or is back after a refusal.
+    pub fn after_entry(self, region: RegionId, tick: Tick) -> Option<Self> {
+        let basis = match self.basis {
+            Basis::Released { source } if source != region => {
+                Basis::Followed { source, released: self.tick }
+            }
+            _ => Basis::Live,
+        };
+        (self.may_be_in(region) && tick > self.tick).then_some(Self { region, tick, basis })
     }
 }
 
@@ -70,18 +112,6 @@ impl Places {
 
     pub fn get_mut(&mut self, id: EntityId) -> Option<&mut Known> {
         self.known.get_mut(&id)
-    }
-
-    pub fn of(&self, target: Target, world: &World) -> Place {
-        match target {
-            Target::Region(region) | Target::Seen(_, region) => Place::live(region, Tick(0)),
-            Target::Entity(id) => self.get(id).unwrap_or_else(|| {
-                // Any region will say that an id with no birth region is unknown.
-                let anywhere = RegionId((id.0 % world.regions().len() as u64) as u16);
-                let region = id.birth().filter(|birth| world.has_region(*birth));
-                Place { region: region.unwrap_or(anywhere), tick: Tick(0), basis: Basis::Guess }
-            }),
-        }
     }
 
     /// Records a place. A full table is simply cleared of all but the entities that `is_needed`

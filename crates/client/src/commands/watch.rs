@@ -1,73 +1,144 @@
-//! Subscribing to each region for as long as a copy of a command could turn up in it.
+//! Reading each region for as long as commands are bound for it, and dating them by what it has
+//! certified. Nothing is signed for a region that has shown no block lately.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use baton_protocol::*;
+use baton_protocol::{
+    AgencyId, COMMANDS_LIFETIME_TICKS, Commands, Header, Moment, RegionId, Tick, World,
+};
 
-use super::window::Window;
+use super::{queue::Dates, window::Window};
 use crate::{
     feed::{Feeds, Owner},
-    tuning::{OUT_OF_SIGHT_TICKS, PROBE_TICKS, SIGN_OF_LIFE_TICKS},
+    tuning::{
+        LOOK_BACK_TICKS, POSTDATE_TICKS_LEAST, POSTDATE_TICKS_MAX, SIGN_OF_LIFE_TICKS, STALL,
+    },
 };
+
+/// The time, by the steady clock and by the schedule.
+#[derive(Clone, Copy)]
+pub(super) struct Present {
+    pub steady: Moment,
+    pub due: Tick,
+}
 
 #[derive(Default)]
 struct RegionWatch {
-    /// No answer at or before this tick is still to come.
-    seen: Tick,
-    /// The newest tick that the region is known to have played. `seen` may only go by the clock.
+    /// The notices of these ticks have all been taken in, through one feed or another.
+    since: Tick,
     played: Tick,
-    /// It was ahead of the clock and has not been read since, so nothing says how far it is by now.
-    /// It may as well have stalled, so its next block is awaited only until this tick is due.
-    out_of_sight_until: Option<Tick>,
+    /// The newest tick that more than f of its replicas have said that they have played.
+    vouched: Tick,
+    /// When `played` last rose, or the subscription began.
+    heard_at: Moment,
+    /// Whether it has shown a tick since the subscription began.
+    has_shown_life: bool,
+    /// No answer at or before this tick is still to come.
+    read: Tick,
     /// While the region is subscribed to, the tick at which to stop.
     until: Option<Tick>,
-    reminders: Vec<(Tick, CommandId)>,
+    /// What lists that expired have added to the ticks by which the next may be postdated.
+    leeway: u32,
     /// They end with the subscription, by when all their lists are answered or have expired.
     windows: BTreeMap<AgencyId, Window>,
 }
 
-#[derive(Default)]
-pub(super) struct RegionWatches(BTreeMap<RegionId, RegionWatch>);
+impl RegionWatch {
+    fn newest(&self) -> Tick {
+        self.played.max(self.vouched)
+    }
+
+    fn is_recent(&self, present: Present) -> bool {
+        self.played.plus(SIGN_OF_LIFE_TICKS) >= present.due
+    }
+
+    fn is_stalled(&self, present: Present) -> bool {
+        self.until.is_some() && !self.is_recent(present) && present.steady >= self.heard_at + STALL
+    }
+
+    fn is_current(&self, present: Present) -> bool {
+        self.is_recent(present)
+            || (self.until.is_some() && self.has_shown_life && !self.is_stalled(present))
+    }
+}
+
+pub(super) struct RegionWatches(Vec<RegionWatch>);
 
 impl RegionWatches {
-    pub fn seen(&self, region: RegionId) -> Tick {
-        self.0.get(&region).map_or(Tick(0), |watch| watch.seen)
+    pub fn new(world: &World) -> Self {
+        let at_genesis = |_| RegionWatch { played: world.first_tick(), ..RegionWatch::default() };
+        Self(world.region_ids().map(at_genesis).collect())
     }
 
+    pub fn read(&self, region: RegionId) -> Tick {
+        self.0[region.index()].read
+    }
+
+    /// The region's newest certified tick, as far as we know.
     pub fn played(&self, region: RegionId) -> Tick {
-        self.0.get(&region).map_or(Tick(0), |watch| watch.played)
+        self.0[region.index()].played
     }
 
-    /// Whether the region has been read about as far as this tick. If not, it may have halted.
-    pub fn keeps_up(&self, region: RegionId, present: Tick) -> bool {
-        self.seen(region).plus(PROBE_TICKS) >= present
+    pub fn is_stalled(&self, region: RegionId, present: Present) -> bool {
+        self.0[region.index()].is_stalled(present)
     }
 
-    pub fn is_out_of_sight(&self, region: RegionId) -> bool {
-        self.0.get(&region).is_some_and(|watch| watch.out_of_sight_until.is_some())
+    /// For how long a region that has stalled has shown no block.
+    pub fn stalled_for(&self, region: RegionId, present: Present) -> Option<Duration> {
+        self.is_stalled(region, present).then(|| present.steady - self.0[region.index()].heard_at)
     }
 
-    /// Notes if a region that is not subscribed to is ahead of the clock, by its own blocks or by the
-    /// tick at which an entity was `sighted` there.
-    pub fn note_lead(&mut self, region: RegionId, sighted: Tick, due: Tick) {
-        let watch = self.0.entry(region).or_default();
-        watch.out_of_sight_until.take_if(|until| *until < due);
-        if watch.until.is_none() && sighted.max(watch.played) > due.plus(SIGN_OF_LIFE_TICKS) {
-            watch.out_of_sight_until = Some(due.plus(OUT_OF_SIGHT_TICKS));
+    /// Whether every notice of the region after this tick has been taken in, as far as it has played.
+    pub fn has_followed(&self, region: RegionId, tick: Tick) -> bool {
+        self.0[region.index()].since <= tick.next()
+    }
+
+    pub fn is_current(&self, region: RegionId, present: Present) -> bool {
+        self.0[region.index()].is_current(present)
+    }
+
+    /// The dates of a list that is meant for tick `aim`, unless the region shows no sign of life.
+    pub fn dates(&self, region: RegionId, aim: Tick, present: Present) -> Option<Dates> {
+        let watch = &self.0[region.index()];
+        let (played, leeway) = (watch.newest(), watch.leeway);
+        let list = aim.clamp(played.next(), played.plus(POSTDATE_TICKS_LEAST + leeway));
+        // An answer before the first tick that is read would be missed.
+        (watch.is_current(present) && played >= watch.read).then_some(Dates { played, list })
+    }
+
+    /// Subscribes to the region for another list's life. If it is not being read, that starts after
+    /// tick `after`, if that is recent.
+    pub fn keep(&mut self, region: RegionId, after: Tick, present: Present, feeds: &mut Feeds) {
+        let watch = &mut self.0[region.index()];
+        // The clock has been set back since the subscription began, and no list has been sent.
+        if watch.read > watch.newest().max(present.due) && watch.until.take().is_some() {
+            feeds.remove(region, Owner::Commands);
         }
+        if watch.until.is_none() {
+            let lately = present.due.minus(SIGN_OF_LIFE_TICKS / 2);
+            let after =
+                Some(after).filter(|it| it.plus(LOOK_BACK_TICKS) >= lately).unwrap_or(lately);
+            let first = if watch.is_recent(present) { Tick(0) } else { after.min(lately) };
+            (watch.read, watch.heard_at) = (watch.played.max(first), present.steady);
+            watch.has_shown_life = false;
+            feeds.add(region, Owner::Commands, Some(watch.read.next()));
+        }
+        let newest = watch.read.max(watch.played);
+        watch.until = watch.until.max(Some(newest.plus(COMMANDS_LIFETIME_TICKS)));
     }
 
-    /// [`RegionWatches::seen`], if the region is subscribed to.
-    pub fn seen_if_watched(&self, region: RegionId) -> Option<Tick> {
-        self.0.get(&region).and_then(|watch| watch.until.and(Some(watch.seen)))
+    /// Keeps the subscription until no block can hold this list.
+    pub fn cover(&mut self, list: &Commands) {
+        let until = self.0[list.region.index()].until.as_mut().expect("its region is being read");
+        *until = list.last_tick().next().max(*until);
     }
 
     pub fn window(&self, region: RegionId, agency: AgencyId) -> Option<&Window> {
-        self.0.get(&region)?.windows.get(&agency)
+        self.0[region.index()].windows.get(&agency)
     }
 
     pub fn window_mut(&mut self, region: RegionId, agency: AgencyId) -> Option<&mut Window> {
-        self.0.get_mut(&region)?.windows.get_mut(&agency)
+        self.0[region.index()].windows.get_mut(&agency)
     }
 
     pub fn open_window(
@@ -76,43 +147,35 @@ impl RegionWatches {
         region: RegionId,
         agency: AgencyId,
     ) -> &mut Window {
-        let windows = &mut self.0.entry(region).or_default().windows;
+        let windows = &mut self.0[region.index()].windows;
         windows.entry(agency).or_insert_with(|| Window::new(world, agency))
     }
 
-    /// Every window, with the newest tick of its region.
+    /// Every window, with the tick to which its region has been read.
     pub fn windows(&mut self) -> impl Iterator<Item = (Tick, &mut Window)> {
-        self.0.values_mut().flat_map(|RegionWatch { seen, windows, .. }| {
-            windows.values_mut().map(|window| (*seen, window))
+        self.0.iter_mut().flat_map(|RegionWatch { read, windows, .. }| {
+            windows.values_mut().map(|window| (*read, window))
         })
     }
 
-    /// The tick to aim commands at: the clock's choice, or the region's next tick if that is later.
-    pub fn aim(&self, region: RegionId, by_clock: Tick) -> Tick {
-        by_clock.max(self.seen(region).next())
+    /// Notes the tick of a sighting, which saves a first command the wait for a block.
+    pub fn on_sighting(&mut self, region: RegionId, tick: Tick) {
+        let watch = &mut self.0[region.index()];
+        watch.vouched = watch.vouched.max(tick);
+        watch.has_shown_life |= tick >= watch.read;
     }
 
-    /// Subscribes to the region through the lifetime of commands that are aimed at `aim`.
-    pub fn cover(&mut self, region: RegionId, aim: Tick, feeds: &mut Feeds) {
-        let watch = self.0.entry(region).or_default();
-        if watch.until.is_none() {
-            watch.seen = watch.seen.max(aim.minus(1));
-            feeds.add(region, Owner::Commands, Some(watch.seen.next()));
+    pub fn on_block(&mut self, now: Moment, header: &Header, is_own: bool) {
+        let watch = &mut self.0[header.region.index()];
+        if header.first_tick > watch.played.next() {
+            watch.since = header.first_tick;
         }
-        watch.until = watch.until.max(Some(aim.plus(COMMANDS_LIFETIME_TICKS)));
-    }
-
-    /// Has [`RegionWatches::on_block`] name a command once the region has been read to `tick`.
-    pub fn remind(&mut self, region: RegionId, tick: Tick, id: CommandId) {
-        self.0.entry(region).or_default().reminders.push((tick, id));
-    }
-
-    pub fn on_block(&mut self, header: &Header) -> Vec<CommandId> {
-        let watch = self.0.entry(header.region).or_default();
-        (watch.seen, watch.played) = (header.last_tick, header.last_tick);
-        watch.out_of_sight_until = None;
-        let due = watch.reminders.extract_if(.., |(tick, _)| *tick <= header.last_tick);
-        due.map(|(_, id)| id).collect()
+        if header.last_tick > watch.played {
+            (watch.played, watch.heard_at) = (header.last_tick, now);
+        }
+        if is_own {
+            (watch.read, watch.has_shown_life) = (header.last_tick, true);
+        }
     }
 
     /// Call it once a block's answers have been taken. See [`Window::take_spent`].
@@ -122,34 +185,26 @@ impl RegionWatches {
         feeds: &mut Feeds,
         mut on_spent: impl FnMut(&Commands) -> usize,
     ) {
-        let RegionWatch { seen, until, windows, .. } = self.0.entry(region).or_default();
-        windows.values_mut().for_each(|window| window.take_spent(*seen, &mut on_spent));
-        if until.take_if(|until| until <= seen).is_some() {
-            feeds.remove(region, Owner::Commands);
-            windows.clear();
-        }
-    }
-
-    /// The last tick at which a list that has been sent could still be in a block.
-    pub fn last_tick(&self) -> Tick {
-        self.0.values().filter_map(|watch| watch.until).max().unwrap_or_default()
-    }
-
-    /// Forgets all that went by the clock. A region that has run ahead of the new one takes no list for
-    /// a tick that it has played, and may no longer have that tick's block to show so.
-    pub fn clear(&mut self, feeds: &mut Feeds) {
-        for (region, watch) in &mut self.0 {
-            if watch.until.is_some() {
-                feeds.remove(*region, Owner::Commands);
+        let RegionWatch { read, until, windows, leeway, .. } = &mut self.0[region.index()];
+        for window in windows.values_mut() {
+            // It may have been too old when it got there, as when a fast world is far away.
+            if window.take_spent(*read, &mut on_spent) {
+                *leeway = (*leeway + POSTDATE_TICKS_LEAST).min(POSTDATE_TICKS_MAX);
             }
-            *watch =
-                RegionWatch { seen: watch.played, played: watch.played, ..RegionWatch::default() };
+        }
+        if until.take_if(|until| until <= read).is_some() {
+            feeds.remove(region, Owner::Commands);
+            (*leeway, *windows) = Default::default();
         }
     }
 
-    pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick) {
-        let watch = self.0.entry(region).or_default();
-        let (seen, played) = (watch.seen.max(oldest.minus(1)), watch.played.max(oldest.minus(1)));
-        *watch = RegionWatch { seen, played, ..RegionWatch::default() };
+    /// Reads on from the oldest tick that the region's servers still have.
+    pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick, feeds: &mut Feeds) {
+        let watch = &mut self.0[region.index()];
+        watch.read = watch.read.max(oldest.minus(1));
+        if watch.read > watch.played {
+            (watch.since, watch.played) = (oldest, watch.read);
+        }
+        feeds.add(region, Owner::Commands, Some(watch.read.next()));
     }
 }

@@ -24,6 +24,8 @@ use crate::tuning::{
 /// One list that a block could still take.
 struct Flight {
     signed: SignedCommands,
+    /// The tick that it was meant for by the clock, until it is sent again.
+    aim: Option<Tick>,
     /// The tick in which it should reach the replicas. That is its aim, unless they are far away.
     expected: Tick,
     /// When it was last sent.
@@ -42,10 +44,6 @@ struct Flight {
 }
 
 impl Flight {
-    fn aim(&self) -> Tick {
-        self.signed.commands.tick
-    }
-
     /// The wait at which it leaves its window as it is, if that has shrunk to one part in `parts`.
     fn target_wait(&self, parts: usize) -> u32 {
         let parts = if self.was_throttled { 1 } else { parts as u32 };
@@ -91,13 +89,12 @@ impl Window {
         }
     }
 
-    /// The size at which a new list for tick `aim` is full, or 0 if none may be sent.
+    /// The size at which a new list is full, or 0 if none may be sent.
     ///
     /// A list may always take half the window, however little of it is free. Otherwise each short
     /// list would be followed by one as short, and a backlog would pay for a list per command.
-    pub fn list_bytes(&self, aim: Tick) -> usize {
-        // A list beyond `aim` was aimed by a clock that has since been set back.
-        let due = self.flights.iter().filter(|flight| flight.aim() <= aim).map(|it| &it.signed);
+    pub fn list_bytes(&self) -> usize {
+        let due = self.flights.iter().map(|flight| &flight.signed);
         let lists_max = if self.one_at_a_time > 0 { 1 } else { LISTS_IN_FLIGHT_MAX };
         let is_open = due.clone().count() < lists_max
             && due.clone().map(|signed| signed.commands.size()).sum::<usize>() < self.bytes
@@ -107,17 +104,18 @@ impl Window {
     }
 
     /// Whether it holds a full list. Then an answer that is late may have waited for room.
-    pub fn has_backlog(&self) -> bool {
+    fn has_backlog(&self) -> bool {
         let mut lists = self.flights.iter().map(|flight| &flight.signed.commands);
         lists.any(|it| it.list.len() >= self.commands_max || it.size() >= self.bytes / 2)
     }
 
     /// `distance` is how many whole ticks a frame takes to reach the servers.
-    pub fn on_sent(&mut self, now: Moment, distance: u32, signed: SignedCommands) {
+    pub fn on_sent(&mut self, now: Moment, aim: Tick, distance: u32, signed: SignedCommands) {
         let all = self.flights.iter().map(|flight| &flight.signed).chain([&signed]);
         let used: usize = all.map(|signed| signed.commands.size()).sum();
         self.flights.push(Flight {
-            expected: signed.commands.tick.plus(distance),
+            aim: Some(aim),
+            expected: aim.max(signed.commands.tick).plus(distance),
             sent_at: now,
             read_by: None,
             answered_at: None,
@@ -131,15 +129,19 @@ impl Window {
 
     /// Notes an answer to one of our commands. A block takes a list whole, and no two lists in the
     /// window share a command, so the answer to a list's first command stands for the list.
-    pub fn on_answer(&mut self, number: u64, tick: Tick) {
+    ///
+    /// Returns the list's aim, if the answer shows whether it left in time for that. Leaving earlier
+    /// would not help one that was lost or waited for room.
+    pub fn on_answer(&mut self, number: u64, tick: Tick) -> Option<Tick> {
         let begins = |flight: &Flight| {
-            flight.signed.commands.list[0].number == number && flight.aim() <= tick
+            flight.signed.commands.list[0].number == number && flight.signed.commands.tick <= tick
         };
-        let Some(index) = self.flights.iter().position(begins) else { return };
+        let index = self.flights.iter().position(begins)?;
         self.flights[index].answered_at.get_or_insert(tick);
         self.flights[..index].iter_mut().for_each(|earlier| earlier.is_overtaken = true);
         (self.silences, self.one_at_a_time) = (0, self.one_at_a_time.saturating_sub(1));
         self.on_busy(tick);
+        self.flights[index].aim.filter(|_| !self.has_backlog())
     }
 
     /// Notes that a command came out of order. If that is because a list was lost, the next may be
@@ -183,7 +185,7 @@ impl Window {
                 servers.world().edition().group(flight.signed.commands.region).to_vec();
             readers.retain(|server| servers.has_read(now, *server, flight.sent_at));
             if readers.len() > servers.world().f() && seen >= *flight.read_by.get_or_insert(aim) {
-                (flight.sent_at, flight.read_by) = (now.steady, None);
+                (flight.sent_at, flight.read_by, flight.aim) = (now.steady, None, None);
                 (flight.excused_to, flight.is_overtaken) = (aim.max(seen), false);
                 lost.push((flight.signed.clone(), readers));
             }
@@ -193,8 +195,10 @@ impl Window {
     }
 
     /// Removes the lists that no block after `seen` can take, and resizes the window by how they
-    /// fared. `on_spent` is told of each, and says how many of its commands still need an answer.
-    pub fn take_spent(&mut self, seen: Tick, mut on_spent: impl FnMut(&Commands) -> usize) {
+    /// fared. `on_spent` is told of each, and says how many of its commands must be sent again.
+    /// Returns whether a list has expired.
+    pub fn take_spent(&mut self, seen: Tick, mut on_spent: impl FnMut(&Commands) -> usize) -> bool {
+        let mut has_expired = false;
         let is_spent = |flight: &mut Flight| {
             flight.answered_at.is_some() || flight.signed.commands.last_tick() <= seen
         };
@@ -202,6 +206,7 @@ impl Window {
             let commands = &flight.signed.commands;
             let (size, count) = (commands.size(), commands.list.len());
             let useful = size * (count - on_spent(commands)) / count;
+            has_expired |= flight.answered_at.is_none();
             // A prompt list makes room for half as much again. If the window doubled, it would be
             // as large as the agency's savings when those ran out, and its lists would expire.
             let target = flight.target_wait(self.first_bytes.div_ceil(self.bytes));
@@ -215,6 +220,7 @@ impl Window {
             self.bytes =
                 (self.bytes + earned).saturating_sub(size).min(ceiling.max(self.bytes)).max(least);
         }
+        has_expired
     }
 }
 

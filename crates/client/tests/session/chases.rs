@@ -153,7 +153,6 @@ fn the_tries_in_a_fast_world_do_not_fall_in_step_with_the_crossings() {
 
 /// Handoffs take seconds, as under overload, and the entity leaves again two ticks after each arrival.
 #[test]
-#[should_panic(expected = "known issue G163")]
 fn an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_in_time() {
     const TIMEOUT_TICKS: u64 = 200;
     for start in 100..120 {
@@ -165,6 +164,6 @@ fn an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_i
         let id = bench.send(set(TRUCK)).id;
         bench.run_ticks(TIMEOUT_TICKS);
         let is_answered = bench.answers().any(|answer| answer.id == id);
-        assert!(is_answered, "known issue G163: every try has found it frozen or gone");
+        assert!(is_answered, "every try has found it frozen or gone");
     }
 }

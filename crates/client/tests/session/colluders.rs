@@ -28,7 +28,11 @@ pub fn forge_for(bench: &mut Bench, to: RegionId, agency: AgencyId) {
 
 /// The truck is in the west, and a forgery of it in the east.
 pub fn with_two_trucks() -> Bench {
-    let mut bench = Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+    two_trucks_with(|_| {})
+}
+
+pub fn two_trucks_with(adjust: impl FnOnce(&mut Options)) -> Bench {
+    let mut bench = Bench::with(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}), adjust);
     forge(&mut bench, EAST);
     bench.run_ticks(10);
     bench
@@ -71,7 +75,7 @@ fn a_retirement_of_the_forgery_leaves_the_real_entity_wherever_the_client_last_s
 
 /// How many entities a command retires that one session sends to the east, and a later one again.
 fn retirements_across_a_restart(order: Order) -> usize {
-    let mut bench = with_two_trucks();
+    let mut bench = two_trucks_with(|options| options.first_number = 2);
     let (tick, client) = (bench.tick().next(), ClientId(4));
     let command =
         Command { number: 1, after: None, valid_from: tick, valid_until: Tick(999), order };
@@ -83,11 +87,6 @@ fn retirements_across_a_restart(order: Order) -> usize {
     bench.ask(|session, now| session.send_again(now, issued)).unwrap();
     bench.finish();
     retirements(&bench)
-}
-
-#[test]
-fn a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity() {
-    assert_eq!(retirements_across_a_restart(RETIRE), 1, "the real one is retired too");
 }
 
 #[test]
@@ -104,173 +103,12 @@ fn a_search_does_not_pass_off_one_of_two_entities_as_the_only_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue A21")]
 fn a_command_that_goes_to_where_a_forgery_was_retired_still_reaches_the_real_entity() {
     let mut bench = with_two_trucks();
     let now = bench.tick();
     bench.ask(|session, _| session.hint(TRUCK, EAST, now)).unwrap();
     let [_, later] = [RETIRE_FORGERY, set(TRUCK)].map(|order| bench.send(order).id);
-    assert_eq!(bench.answer_to(later), Ok(Some(TRUCK)), "known issue A21");
-}
-
-/// A retirement that an earlier session had numbered at this tick.
-fn old_retirement(bench: &Bench) -> Issued {
-    let (valid_from, valid_until) = (bench.tick().next(), Tick(999));
-    let command = Command { number: 1, after: None, valid_from, valid_until, order: RETIRE };
-    Issued { id: CommandId { agency: US, client: ClientId(4), number: 1 }, command }
-}
-
-fn is_recalled(bench: &Bench) -> bool {
-    bench.updates.iter().any(|update| matches!(update.news, News::Unsent(_, Error::Recalled)))
-}
-
-/// The old copy is aimed far ahead, as it is once the clock has been set back.
-#[test]
-fn a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards() {
-    let mut bench = with_two_trucks();
-    let issued = old_retirement(&bench);
-    let list = vec![issued.command.clone()];
-    let old = Commands { region: EAST, agency: US, client: ClientId(4), tick: Tick(400), list };
-    bench.group(EAST).offer(Hashed::new(old), 0);
-    bench.ask(|session, now| session.send_again(now, issued)).unwrap();
-    assert!(bench.finish() < 5);
-    assert!(is_recalled(&bench));
-    let id = bench.send(RETIRE).id;
-    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
-    bench.run_ticks(500);
-    assert_eq!(retirements(&bench), 1);
-}
-
-#[test]
-fn a_recall_waits_for_every_region_and_asks_again_where_it_was_lost() {
-    let mut bench = with_two_trucks();
-    let issued = old_retirement(&bench);
-    bench.group(EAST).drops_commands = true;
-    bench.ask(|session, now| session.send_again(now, issued)).unwrap();
-    bench.run_ticks(250);
-    assert!(!is_recalled(&bench), "the east could still carry it out");
-    bench.group(EAST).drops_commands = false;
-    bench.finish();
-    assert!(is_recalled(&bench));
-}
-
-#[test]
-fn a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied() {
-    let mut bench = Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
-    bench.group(EAST).is_stalled = true;
-    bench.run_ticks(10);
-    let first = old_retirement(&bench);
-    let (id, command) = (CommandId { number: 2, ..first.id }, first.command.clone());
-    let second = Issued { id, command: Command { number: 2, ..command } };
-    bench.ask(|session, now| session.send_numbered(now, first.clone())).unwrap();
-    assert_eq!(bench.answer_to(first.id), Ok(Some(TRUCK)));
-    bench.ask(|session, now| session.send_again(now, second)).unwrap();
-    assert_eq!(bench.answer_to(id), Err(Rejection::Retired));
-}
-
-/// Permits whatever region the command asks for until it has ended, and gives those regions.
-fn permit_all(bench: &mut Bench, id: CommandId) -> Vec<RegionId> {
-    let (mut permits, start) = (Vec::new(), bench.tick());
-    while bench.ask(|session, _| session.unresolved()) > 0 {
-        assert!(bench.tick().since(start) < COMMANDS_LIFETIME_TICKS, "it is still unanswered");
-        let lists = bench.requests.iter().filter_map(|(_, request)| match request {
-            Request::Commands(lists) => Some(lists),
-            _ => None,
-        });
-        assert!(lists.flatten().all(|it| permits.contains(&it.commands.region)), "no permit");
-        let awaited = bench.ask(|session, _| session.awaited_permit(id));
-        bench.run_ms(70);
-        awaited.into_iter().for_each(|region| bench.ask(|session, _| session.permit(id, region)));
-        permits.extend(awaited);
-    }
-    permits
-}
-
-#[test]
-fn a_retirement_goes_only_where_it_is_permitted_and_still_catches_its_entity() {
-    for (leg_m, uplink_ms) in [1, 2, 3, 5].into_iter().flat_map(|m| [(m, 1), (m, 60), (m, 160)]) {
-        let patrol = Plan::Patrol(at(100 - leg_m), at(100 + leg_m));
-        let mut bench = Bench::new(row(3, vec![vehicle(99, 20, patrol)], |_| {}));
-        bench.uplink_ms = uplink_ms;
-        bench.run_ticks(30);
-        let issued = old_retirement(&bench);
-        bench.ask(|session, now| session.send_by_permit(now, issued.clone(), &[])).unwrap();
-        assert!(!permit_all(&mut bench, issued.id).contains(&EAST));
-        bench.assert_applied(&[issued.id]);
-    }
-}
-
-#[test]
-fn a_retirement_asks_for_no_permit_to_a_halted_region_that_its_entity_has_left() {
-    let mut bench = Bench::new(row(3, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {}));
-    bench.run_ticks(60);
-    bench.group(WEST).is_stalled = true;
-    bench.run_ticks(10);
-    let issued = old_retirement(&bench);
-    bench.ask(|session, now| session.send_by_permit(now, issued.clone(), &[])).unwrap();
-    assert_eq!(permit_all(&mut bench, issued.id), [MIDDLE]);
-    bench.assert_applied(&[issued.id]);
-}
-
-#[test]
-fn a_recall_waits_for_the_regions_that_were_permitted_and_for_no_other() {
-    let mut bench = with_two_trucks();
-    let issued = old_retirement(&bench);
-    (bench.group(MIDDLE).is_stalled, bench.group(EAST).is_stalled) = (true, true);
-    bench.ask(|session, now| session.send_by_permit(now, issued, &[WEST, EAST])).unwrap();
-    bench.run_ticks(50);
-    assert!(!is_recalled(&bench), "the east could still carry it out");
-    bench.group(EAST).is_stalled = false;
-    bench.finish();
-    assert!(is_recalled(&bench));
-}
-
-/// The west has an old copy for a later tick and loses the recall. Another client retires the forgery.
-fn recall_beside_an_old_copy(recall: fn(&mut Session, Now, Issued) -> Result<(), Error>) {
-    let mut bench = with_two_trucks();
-    let issued = old_retirement(&bench);
-    for (region, client, order, wait) in [(WEST, 4, RETIRE, 30), (EAST, 5, RETIRE_FORGERY, 2)] {
-        let (client, tick) = (ClientId(client), bench.tick().plus(wait));
-        let list = vec![Command { order, ..issued.command.clone() }];
-        let commands = Commands { region, agency: US, client, tick, list };
-        bench.group(region).offer(Hashed::new(commands), 0);
-    }
-    bench.group(WEST).drops_commands = true;
-    bench.run_until(|bench| retirements(bench) > 0);
-    bench.ask(|session, now| recall(session, now, issued.clone())).unwrap();
-    bench.run_ticks(40);
-    assert_eq!(retirements(&bench), 2);
-    assert_eq!(bench.answer_to(issued.id), Ok(Some(TRUCK)));
-}
-
-#[test]
-fn a_recall_does_not_end_as_retired_while_an_old_copy_may_still_apply() {
-    recall_beside_an_old_copy(|session, now, it| session.send_by_permit(now, it, &[WEST, EAST]));
-}
-
-#[test]
-fn a_recall_from_every_region_does_not_end_as_retired_while_a_running_one_has_yet_to_answer() {
-    recall_beside_an_old_copy(Session::send_again);
-}
-
-#[test]
-fn a_recall_ends_as_retired_once_its_other_regions_have_agreed() {
-    for late in [WEST, EAST] {
-        let mut bench = with_two_trucks();
-        let issued = old_retirement(&bench);
-        let (client, tick) = (ClientId(5), bench.tick().plus(2));
-        let list = vec![Command { order: RETIRE_FORGERY, ..issued.command.clone() }];
-        let commands = Commands { region: EAST, agency: US, client, tick, list };
-        bench.group(EAST).offer(Hashed::new(commands), 0);
-        bench.run_until(|bench| retirements(bench) > 0);
-        bench.group(late).is_stalled = true;
-        let id = issued.id;
-        bench.ask(|session, now| session.send_by_permit(now, issued, &[WEST, EAST])).unwrap();
-        bench.run_ticks(20);
-        assert_eq!(bench.ask(|session, _| session.progress(id)).is_some(), late == WEST);
-        bench.group(late).is_stalled = false;
-        assert_eq!(bench.answer_to(id), Err(Rejection::Retired));
-    }
+    assert_eq!(bench.answer_to(later), Ok(Some(TRUCK)));
 }
 
 #[test]
@@ -335,13 +173,18 @@ fn a_retirement_behind_other_commands_catches_a_fast_entity_in_its_turn() {
             });
             let ticks = bench.finish();
             println!("{speed} m/s from {west} m, uplink {uplink_ms} ms, gap {gap}: {ticks} ticks");
-            // How many tries it takes is luck, but none may wait for a copy to expire.
-            let events = bench.groups.iter().flat_map(Group::events);
-            let answers = events.filter(|(_, event)| matches!(event, Event::Answered { .. }));
-            let mut tries = Vec::from_iter(answers.map(|(tick, _)| tick));
-            tries.extend([start, bench.tick()]);
-            tries.sort();
-            assert!(tries.windows(2).all(|it| it[1].since(it[0]) < COMMANDS_LIFETIME_TICKS / 2));
+            // How many tries it takes is luck, but no copy may expire, or wait in vain.
+            let history = bench.history();
+            let mut tries =
+                Vec::from_iter(history.iter().map(|(tick, _, outcome)| (*tick, Some(*outcome))));
+            tries.insert(0, (start, None));
+            tries.push((bench.tick(), None));
+            let is_catch = |it: Option<Outcome>| matches!(it, Some(Outcome::Applied(_)));
+            let is_soon = |it: &[(Tick, _)]| it[1].0.since(it[0].0) < COMMANDS_LIFETIME_TICKS / 2;
+            let is_ambush = |it: &[(Tick, _)]| {
+                it[0].1 == Some(Outcome::TryAgain(Obstacle::Awaited)) && is_catch(it[1].1)
+            };
+            assert!(tries.windows(2).all(|it| is_soon(it) || is_ambush(it)), "{tries:?}");
             bench.assert_applied(&ids);
         }
     }

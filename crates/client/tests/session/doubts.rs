@@ -1,73 +1,75 @@
-//! A rejection that may be of a second copy is never passed on as the command's fate.
+//! The west answers a command unseen, and the entity drives on. No second copy may mislead the client.
 
-use baton_client::*;
+use baton_client::{Error, News, Update};
 use baton_protocol::*;
 
-use crate::fake::*;
+use crate::{
+    commands::{TRUCK, set},
+    fake::*,
+};
 
-const TRUCK: EntityId = EntityId(0);
+/// A second copy in the middle would be `Replayed`, `Expired` or `Retired`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Lure {
+    Replayed,
+    Expired,
+    Retired,
+}
 
-/// The west applies a command, and no server says so. The truck drives on, and the middle rejects a
-/// second copy for this reason.
-fn misled_by(misleading: Rejection) -> (Bench, CommandId) {
+const LURES: [Lure; 3] = [Lure::Replayed, Lure::Expired, Lure::Retired];
+
+fn answered_unseen(order: Order, lure: Lure) -> (Bench, CommandId) {
     let fixture = row(2, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {});
-    let validity_ticks = if misleading == Rejection::Expired { 10 } else { 1_000 };
+    let validity_ticks = if lure == Lure::Expired { 10 } else { 1_000 };
     let mut bench = Bench::with(fixture, |options| options.validity_ticks = validity_ticks);
     bench.group(WEST).is_hidden = true;
-    let order = Order::Entity(TRUCK, Action::Set(b"new"[..].into()));
-    let id = bench.ask(|session, now| session.send(now, US, order)).unwrap().id;
-    if misleading == Rejection::Retired {
-        bench.run_ticks(3);
-        // Just as the second copy sets out, so that the client cannot have heard of it.
-        bench.uplink_ms = 4 * TICK_MS;
-        let is_for_middle = |request: &Request| matches!(request, Request::Commands(all) if all.iter().any(|it| it.commands.region == MIDDLE));
-        bench.run_until(|bench| bench.count_requests(is_for_middle) > 0);
+    let id = bench.send(order).id;
+    bench.run_ticks(15);
+    if lure == Lure::Retired {
         retire_by_another_client(&mut bench);
     }
     bench.run_ticks(100);
-    let outcomes = |bench: &mut Bench, region| {
-        let events = bench.group(region).events();
-        Vec::from_iter(events.filter_map(|(_, event)| match event {
-            Event::Answered { command, outcome } if command == id => Some(outcome),
-            _ => None,
-        }))
-    };
-    assert!(outcomes(&mut bench, WEST).contains(&Outcome::Applied(Some(TRUCK))));
-    assert!(outcomes(&mut bench, MIDDLE).contains(&Outcome::Rejected(misleading)));
+    assert_eq!(bench.history().iter().filter(|it| it.1 == id).count(), 1, "{lure:?}");
+    assert_eq!(bench.answers().count(), 0, "{lure:?}");
     (bench, id)
 }
 
 fn retire_by_another_client(bench: &mut Bench) {
-    let (tick, order) = (bench.tick().next(), Order::Entity(TRUCK, Action::Retire));
+    let (tick, order) = (bench.tick().next(), Order::Pinned(TRUCK, Action::Retire));
     let (valid_from, valid_until) = (tick, tick.plus(50));
     let list = vec![Command { number: 1, after: None, valid_from, valid_until, order }];
     let commands = Commands { region: MIDDLE, agency: US, client: ClientId(9), tick, list };
     bench.group(MIDDLE).offer(Hashed::new(commands), 0);
+    bench.run_until(|bench| bench.groups[1].events().any(|(_, it)| it == Event::Retired(TRUCK)));
 }
 
-const MISLEADING: [Rejection; 3] = [Rejection::Replayed, Rejection::Retired, Rejection::Expired];
-
 #[test]
-fn each_rejection_that_may_hide_a_success_gives_way_to_it() {
-    for misleading in MISLEADING {
-        let (mut bench, id) = misled_by(misleading);
-        assert_eq!(bench.answers().count(), 0, "{misleading:?}");
-        bench.group(WEST).is_hidden = false;
-        bench.run_ticks(100);
-        let told = Vec::from_iter(bench.answers().map(|answer| (answer.id, answer.result)));
-        assert_eq!(told, [(id, Ok(Some(TRUCK)))], "{misleading:?}");
+fn the_answer_of_the_region_that_had_the_copy_is_told_however_late_it_comes() {
+    let alight = Order::Entity(TRUCK, Action::Alight);
+    for (order, result) in [(set(TRUCK), Ok(Some(TRUCK))), (alight, Err(Rejection::Impossible))] {
+        for lure in LURES {
+            let (mut bench, id) = answered_unseen(order.clone(), lure);
+            bench.group(WEST).is_hidden = false;
+            bench.run_ticks(100);
+            let told = bench.answers().map(|it| (it.id, it.result, it.block.region(), it.tick));
+            assert_eq!(
+                Vec::from_iter(told),
+                [(id, result, WEST, bench.history()[0].0)],
+                "{lure:?}"
+            );
+        }
     }
 }
 
 #[test]
 fn a_command_in_doubt_whose_history_is_trimmed_ends_as_unknown_and_not_as_rejected() {
-    for misleading in MISLEADING {
-        let (mut bench, id) = misled_by(misleading);
+    for lure in LURES {
+        let (mut bench, id) = answered_unseen(set(TRUCK), lure);
         let oldest = bench.tick().minus(5);
         bench.servers.iter_mut().for_each(|server| server.oldest = oldest);
         bench.run_ticks(200);
         let is_unknown = |update: &Update| matches!(update.news, News::Unknown(of, Error::Trimmed { region: WEST, .. }) if of == id);
-        assert!(matches!(&bench.updates[..], [only] if is_unknown(only)), "{misleading:?}");
+        assert!(matches!(&bench.updates[..], [only] if is_unknown(only)), "{lure:?}");
         assert_eq!(bench.ask(|session, _| session.unresolved()), 0);
     }
 }

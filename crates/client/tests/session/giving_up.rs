@@ -29,7 +29,7 @@ fn commands_for_an_entity_whose_retirement_is_forgotten_fail_once_they_are_given
     bench.run_ticks(20);
     assert_eq!(bench.ask(|session, _| session.sought(ids[1])), Some(TRUCK));
 
-    bench.ask(|session, now| session.give_up_on(now, TRUCK));
+    bench.ask(|session, _| session.give_up_on(TRUCK));
     bench.run_ticks(u64::from(COMMANDS_LIFETIME_TICKS) + 20);
     let mut failures = failures(&bench);
     failures.sort_by_key(|(id, _)| *id);
@@ -43,7 +43,7 @@ fn a_command_that_is_given_up_after_a_copy_was_applied_unseen_is_told_as_applied
     bench.group(WEST).is_hidden = true;
     let id = rename(&mut bench);
     bench.run_ticks(20);
-    bench.ask(|session, now| session.give_up_on(now, TRUCK));
+    bench.ask(|session, _| session.give_up_on(TRUCK));
     bench.run_ticks(2 * u64::from(COMMANDS_LIFETIME_TICKS));
     bench.group(WEST).is_hidden = false;
     bench.run_ticks(100);

@@ -12,7 +12,7 @@ use crate::{
 const PATIENCE_TICKS: u32 = 100;
 
 /// Four regions. Servers 0 to 3 run the first `old_regions`, and servers 4 to 7 run the rest.
-fn two_groups(old_regions: usize, entities: Vec<Entity>) -> Fixture {
+pub fn two_groups(old_regions: usize, entities: Vec<Entity>) -> Fixture {
     let keys = || (4..8).map(|seed| SecretKey::from_seed([seed; 32]));
     let mut fixture = row(4, entities, |charter| {
         for (key, n) in keys().zip(0..) {

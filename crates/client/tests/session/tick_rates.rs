@@ -31,7 +31,7 @@ fn a_command_that_is_cut_off_takes_effect_within_five_minutes_or_never() {
 #[test]
 fn no_list_outlives_the_five_minutes_after_the_tick_at_which_the_world_stands() {
     for tick_hz in [1, 5, 20] {
-        for (stall_s, may_sign) in [(90, true), (296, false)] {
+        for stall_s in [90, 296] {
             let mut bench = bench(tick_hz);
             bench.group(WEST).is_stalled = true;
             bench.run_ms(stall_s * 1_000);
@@ -39,7 +39,7 @@ fn no_list_outlives_the_five_minutes_after_the_tick_at_which_the_world_stands() 
             let id = close(&mut bench).unwrap().id;
             bench.run_ms(3_000);
             let lists = bench.count_requests(|it| matches!(it, Request::Commands(_)));
-            assert_eq!(lists > 0, may_sign, "{tick_hz} Hz, stalled for {stall_s} s");
+            assert_eq!(lists, 0, "{tick_hz} Hz, stalled for {stall_s} s");
 
             bench.group(WEST).is_stalled = false;
             assert_eq!(bench.answer_to(id), Ok(None));

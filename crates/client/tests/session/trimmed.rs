@@ -1,4 +1,4 @@
-//! A command whose answer may be in blocks that are gone is sent again, and the last word on it is true.
+//! The last word on a command is true, though its answer may be in blocks that are gone.
 
 use baton_client::*;
 use baton_protocol::*;
@@ -54,13 +54,20 @@ fn orders() -> [Order; 5] {
 }
 
 #[test]
-fn commands_that_no_deleted_block_took_get_their_true_answers_in_order() {
-    for ticks in [20, 200] {
-        let (mut bench, ids) = after_a_gap(parked(), &orders(), true, ticks);
-        bench.finish();
-        let (told, ok) = (Vec::from_iter(ids.iter().map(|id| bench.told_of(*id))), Some(Ok(())));
-        assert_eq!(told, [ok, ok, Some(Err(Rejection::Impossible)), ok, ok], "{ticks}");
-    }
+fn commands_whose_list_outlives_a_gap_get_their_true_answers_in_order() {
+    let (mut bench, ids) = after_a_gap(parked(), &orders(), true, 20);
+    bench.finish();
+    let (told, ok) = (Vec::from_iter(ids.iter().map(|id| bench.told_of(*id))), Some(Ok(())));
+    assert_eq!(told, [ok, ok, Some(Err(Rejection::Impossible)), ok, ok]);
+}
+
+#[test]
+fn commands_whose_list_has_ended_in_a_gap_are_not_sent_again_and_hold_up_no_other() {
+    let (mut bench, ids) = after_a_gap(parked(), &orders(), true, 200);
+    let later = bench.send(set(TRUCK)).id;
+    assert!(bench.finish() < 5);
+    assert!(ids.iter().all(|id| bench.told_of(*id).is_none()));
+    bench.assert_applied(&[later]);
 }
 
 #[test]
@@ -88,25 +95,28 @@ fn a_command_that_a_deleted_block_applied_is_neither_applied_again_nor_told_as_f
 #[test]
 fn a_command_that_is_given_up_after_a_gap_is_not_told_as_unsent() {
     let (mut bench, ids) = after_a_gap(parked(), &[set(TRUCK)], false, 200);
-    bench.group(WEST).drops_commands = true;
-    let before = bench.copies_sent();
-    bench.run_until(|bench| bench.copies_sent() > before);
-    bench.ask(|session, now| session.give_up_on(now, TRUCK));
+    bench.ask(|session, _| session.give_up_on(TRUCK));
     bench.finish();
     assert_eq!((bench.told_of(ids[0]), bench.times_applied(ids[0])), (None, 1));
 }
 
 #[test]
-fn a_command_outlasts_any_gaps_but_one_that_ends_after_it_has_expired() {
-    for (validity_ticks, told) in [(1_000, Some(Ok(()))), (300, None)] {
-        let bench = Bench::with(parked().fixture, |it| it.validity_ticks = validity_ticks);
-        let (mut bench, ids) = after_a_gap(bench, &[set(TRUCK)], true, 200);
-        (bench.group(WEST).is_hidden, bench.group(WEST).drops_commands) = (true, true);
+fn a_command_that_had_no_copy_outstanding_outlasts_any_gaps() {
+    for (validity_ticks, told) in [(1_000, Ok(())), (300, Err(Rejection::Expired))] {
+        let mut bench = Bench::with(parked().fixture, |it| it.validity_ticks = validity_ticks);
+        bench.group(WEST).is_hidden = true;
+        bench.run_ticks(10);
+        let id = bench.send(spawn(at(20), 0)).id;
+        bench.run_ticks(200);
+        bench.servers.iter_mut().for_each(|server| server.oldest = Tick(100));
+        bench.group(WEST).is_stalled = true;
         bench.run_ticks(200);
         assert!(bench.updates.is_empty());
+        bench.group(WEST).is_stalled = false;
+        bench.run_ticks(1);
         bench.trim_to(WEST, bench.tick().minus(5));
         bench.finish();
-        assert_eq!(bench.told_of(ids[0]), told);
+        assert_eq!(bench.told_of(id), Some(told));
     }
 }
 

@@ -69,7 +69,7 @@ fn commands_apply_once_and_in_order_up_to_the_first_retirement_that_does() {
                 result => {
                     assert_eq!(result, Ok(Some(TRUCK)), "{id:?}");
                     expected.push(id);
-                    is_retired = is_named || order.is_retirement();
+                    is_retired = is_named || order == Order::Entity(TRUCK, Action::Retire);
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! One region rejects a command while another has yet to answer its copy.
+//! A region has yet to answer its copy of a command, and a forgery elsewhere would give another answer.
 
 use baton_client::News;
 use baton_protocol::*;
@@ -18,7 +18,7 @@ fn with_their_forgery() -> Bench {
     bench
 }
 
-/// Sends a command to the west, and soon afterwards to the east.
+/// Sends a command to the west, and soon afterwards says that the truck is in the east.
 fn send_to_both(bench: &mut Bench) -> CommandId {
     let id = bench.send(set(TRUCK)).id;
     bench.run_ticks(5);
@@ -52,16 +52,13 @@ fn a_command_that_is_answered_retired_does_not_apply_to_the_other_entity_afterwa
     assert_eq!(answer.is_ok(), times_applied(&bench, id) > 0);
 }
 
-/// A gateway gives a command up as unknown if it makes no progress for a second.
 #[test]
-fn a_command_that_a_forgery_rejects_waits_for_the_real_entity_and_makes_progress_meanwhile() {
+fn a_command_that_a_forgery_would_reject_waits_for_the_real_entity() {
     let mut bench = with_their_forgery();
     bench.group(WEST).holds_lists_ms = 2_000;
     let id = send_to_both(&mut bench);
     bench.run_ticks(30);
-    assert_eq!(bench.history()[0].2, Outcome::Rejected(Rejection::WrongAgency));
-    let progress = bench.ask(|session, _| session.progress(id)).expect("it is unanswered");
-    assert!(bench.tick().since(progress) <= 1);
+    assert_eq!(bench.history(), []);
     assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
 }
 
@@ -70,6 +67,7 @@ fn a_rejection_waits_for_a_copy_that_is_always_lost_only_until_that_expires() {
     let mut bench = with_their_forgery();
     bench.group(WEST).drops_commands = true;
     let id = send_to_both(&mut bench);
+    // The copy for the east leaves only then, and takes a tick.
     assert!(bench.finish() <= COMMANDS_LIFETIME_TICKS);
     assert_eq!(bench.answer_to(id), Err(Rejection::WrongAgency));
 }
@@ -117,7 +115,11 @@ fn stand_still(bench: &mut Bench, state: ClockState) {
 #[test]
 fn a_rejection_that_is_held_back_gets_one_last_word_whatever_happens_meanwhile() {
     let mishaps: [fn(&mut Bench); 5] = [
-        |bench| stall_all(bench, true),
+        |bench| {
+            stall_all(bench, true);
+            bench.run_ms(10_000);
+            stall_all(bench, false);
+        },
         |bench| stand_still(bench, paused(bench, 0)),
         |bench| stand_still(bench, ClockState { certified: None, interrupted_at: Some(Tick(1)) }),
         |bench| {
@@ -132,7 +134,7 @@ fn a_rejection_that_is_held_back_gets_one_last_word_whatever_happens_meanwhile()
         bench.group(WEST).drops_commands = true;
         let id = send_to_both(&mut bench);
         bench.run_ticks(5);
-        assert_eq!((bench.history().len(), bench.answers().count()), (1, 0), "it is held back");
+        assert_eq!((bench.history().len(), bench.answers().count()), (0, 0), "it is held back");
         mishap(&mut bench);
         bench.finish();
         bench.run_ticks(100);
@@ -147,30 +149,30 @@ fn a_rejection_that_is_held_back_gets_one_last_word_whatever_happens_meanwhile()
 }
 
 #[test]
-#[should_panic(expected = "known issue A67")]
 fn a_command_that_a_forgery_has_rejected_does_not_apply_in_a_region_that_was_halted() {
     let mut bench = with_their_forgery();
     let id = send_to_both_in_a_halt(&mut bench);
     let answer = bench.answer_to(id);
     bench.run_ticks(100);
-    assert_eq!(answer.is_ok(), times_applied(&bench, id) > 0, "known issue A67");
+    assert_eq!(answer.is_ok(), times_applied(&bench, id) > 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue A67")]
 fn a_command_that_goes_to_two_entities_with_one_id_applies_to_one() {
     let mut bench = with_two_trucks();
     let id = send_to_both_in_a_halt(&mut bench);
     bench.run_ticks(100);
-    assert!(times_applied(&bench, id) <= 1, "known issue A67");
+    assert!(times_applied(&bench, id) <= 1);
 }
 
 /// The west applies it, but the client is not shown that.
 #[test]
-#[should_panic(expected = "known issue A67")]
 fn a_command_that_a_forgery_rejects_has_not_applied_in_a_region_that_the_client_cannot_read() {
     let mut bench = with_their_forgery();
     bench.group(WEST).is_hidden = true;
     let id = send_to_both(&mut bench);
-    assert_eq!(bench.answer_to(id).is_ok(), times_applied(&bench, id) > 0, "known issue A67");
+    bench.run_ticks(1_000);
+    assert_eq!((bench.updates.len(), times_applied(&bench, id)), (0, 1));
+    bench.group(WEST).is_hidden = false;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
 }

@@ -3,6 +3,7 @@ use std::time::Duration;
 use baton_client::Client;
 use baton_protocol::{Action, EntityId, Order, testing::Fixture};
 use futures_util::FutureExt;
+use tokio::time::timeout;
 
 use super::*;
 
@@ -29,6 +30,20 @@ async fn a_command_whose_answer_is_lost_is_unknown_and_not_rejected() {
     drop(stopping);
     let answer = told(gateway.await_answer(Ok((issued.id, reply)), Instant::now()).await);
     assert_eq!((answer.outcome(), &*answer.code), (api::Outcome::Unknown, Code::Unknown.word()));
+}
+
+#[tokio::test]
+async fn a_ticket_is_open_only_at_the_gateway_that_gave_it() {
+    let [ours, other] = [(); 2].map(|()| Gateway::new(client(), Duration::from_millis(100)));
+    let issued = ours.issue(Ok(Order::Entity(EntityId(0), Action::Retire)));
+    let ticket = told(ours.await_answer(issued, Instant::now()).await).ticket.unwrap();
+    for (gateway, kept) in [(&ours, Some(ticket.clone())), (&other, None)] {
+        let answer = gateway.look_up(&ticket).unwrap();
+        assert_eq!((answer.outcome(), answer.ticket), (api::Outcome::Unknown, kept));
+    }
+    for bad in ["", "7", "x-1", "1-", "1-2-3"] {
+        assert_eq!(ours.look_up(bad).unwrap_err().code, Code::Invalid, "{bad}");
+    }
 }
 
 #[tokio::test]

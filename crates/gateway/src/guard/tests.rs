@@ -19,7 +19,7 @@ use crate::{Gateway, Role::*, api, server::built_in_routes};
 
 /// Written out apart from the routers, so that a new route fails these tests until it is listed.
 const PUBLIC: [&str; 3] = ["/", "/{*file}", "/healthz"];
-const PROTECTED: [(&str, Role); 30] = [
+const PROTECTED: [(&str, Role); 32] = [
     ("/metrics", View),
     ("/v1/world", View),
     ("/v1/time", View),
@@ -36,6 +36,8 @@ const PROTECTED: [(&str, Role); 30] = [
     ("/v1/{*other}", View),
     ("/v1/command", Command),
     ("/v1/commands", Command),
+    ("/v1/commands/{ticket}", Command),
+    ("/baton.v1.Gateway/LookUp", Command),
     ("/v1/clock", Control),
     ("/baton.v1.Gateway/ChangeClock", Control),
     ("/baton.v1.Gateway/GetWorld", View),

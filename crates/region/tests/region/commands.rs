@@ -12,6 +12,11 @@ fn set(id: EntityId, byte: u8) -> Order {
     Order::Entity(id, Action::Set([byte][..].into()))
 }
 
+/// How a client of format 8 took back a retirement.
+fn recall(retirement: Command) -> Command {
+    Command { after: Some(retirement.number), ..retirement }
+}
+
 fn spawn(at: Point, plan: Plan) -> Order {
     let attributes = Attributes::default();
     Order::Spawn(Box::new(Spawn { kind: Person, at, speed: 20_000, plan, attributes }))
@@ -103,20 +108,20 @@ fn a_command_applies_once_across_a_border() {
 fn a_recalled_retirement_never_applies_in_that_region() {
     let mut land = Land::new(&[eastbound(Person, 3)]);
     let retirement = land.command(Order::Entity(FIRST, Action::Retire));
-    assert_eq!(land.send(B, &retirement.clone().recall()), TryAgain(Recalled));
+    assert_eq!(land.send(B, &recall(retirement.clone())), TryAgain(Recalled));
     assert_eq!(land.send(B, &retirement), TryAgain(NotHere));
     land.run(10);
     assert_eq!(land.send(B, &retirement), TryAgain(Busy));
 
     let other = land.command(Order::Entity(FIRST, Action::Retire));
     assert_eq!(land.send(B, &other), Applied(Some(FIRST)));
-    assert_eq!(land.send(B, &other.recall()), Rejected(Retired));
+    assert_eq!(land.send(B, &recall(other)), Rejected(Retired));
 }
 
 #[test]
 fn a_recall_pays_a_record_unless_its_note_lasts_as_long_already() {
     let mut land = standing();
-    let first = land.command(Order::Entity(FIRST, Action::Retire)).recall();
+    let first = recall(land.command(Order::Entity(FIRST, Action::Retire)));
     let longer = Command { valid_until: Tick(5_000), ..first.clone() };
     let paid = [&first, &first, &longer].map(|recall| {
         assert_eq!(land.send(A, recall), TryAgain(Recalled));
@@ -174,19 +179,6 @@ fn any_number_of_clients_with_one_command_each_are_obeyed_once_and_lock_nobody_o
             assert!(matches!(outcome, TryAgain(Busy) | Rejected(Replayed | Expired)), "{client}");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue G121")]
-fn a_clients_first_command_is_obeyed_however_many_others_have_overtaken_it() {
-    let mut land = standing();
-    let overtaken = only_command(&mut land);
-    for client in 100..170 {
-        let command = only_command(&mut land);
-        assert_eq!(land.send_as(A, 0, client, &command), Applied(Some(FIRST)), "{client}");
-    }
-    let outcome = land.send_as(A, 0, 7, &overtaken);
-    assert_eq!(outcome, Applied(Some(FIRST)), "known issue G121: it is put off until it expires");
 }
 
 #[test]

@@ -15,5 +15,6 @@ mod motion;
 mod properties;
 mod quotas;
 mod riders;
+mod stays;
 mod view;
 mod window;

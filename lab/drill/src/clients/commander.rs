@@ -76,7 +76,7 @@ struct Commander<'a> {
     station: Station,
     timed: Window,
     pending: FxHashMap<CommandId, Pending>,
-    replayable: VecDeque<Issued>,
+    replayable: VecDeque<(Issued, Answer)>,
     tally: Tally,
 }
 
@@ -163,7 +163,9 @@ impl Commander<'_> {
         let mut intent = offer.intent;
         let replayed = (intent == Intent::Bad(Flaw::Replay)).then(|| self.replayable.pop_front());
         let issued = match replayed {
-            Some(Some(issued)) => session.replay(now, issued.clone()).map(|()| issued)?,
+            Some(Some((issued, answer))) => {
+                session.replay(now, issued.clone(), &answer).map(|()| issued)?
+            }
             Some(None) => {
                 intent = Intent::Bad(Flaw::Malformed);
                 session.send(now, offer.agency, offer.order)?
@@ -192,7 +194,8 @@ impl Commander<'_> {
         }
     }
 
-    fn settle(&mut self, Answer { id, result, tick, block }: Answer, held_us: i64) {
+    fn settle(&mut self, answer: Answer, held_us: i64) {
+        let Answer { id, result, tick, ref block, .. } = answer;
         let fate =
             result.map_or_else(Fate::Rejected, |_| Fate::Applied { region: block.region(), tick });
         self.context.record(Entry::Told { id, fate });
@@ -207,7 +210,7 @@ impl Commander<'_> {
             Err(_) => self.tally.counts.rejected += 1,
         }
         if result.is_ok() {
-            self.replayable.push_front(issued);
+            self.replayable.push_front((issued, answer));
             self.replayable.truncate(REPLAYABLE_MAX);
         }
     }

@@ -39,7 +39,7 @@ pub struct Traffic {
     /// When each of the town's commands was sent, from the oldest that may be unanswered.
     town_sent: VecDeque<(Moment, CommandId)>,
     /// The last command that took effect, for a replay.
-    applied: Option<Issued>,
+    applied: Option<(Issued, Answer)>,
 }
 
 impl Traffic {
@@ -74,12 +74,14 @@ impl Traffic {
         session: &mut Session,
         auditor: &mut Auditor,
     ) -> Result<(), Error> {
-        if let Some(issued) = self.applied.take_if(|_| self.is_steady && self.dice.percent(5)) {
+        if let Some((issued, answer)) =
+            self.applied.take_if(|_| self.is_steady && self.dice.percent(5))
+        {
             let (id, command) = (issued.id, issued.command.clone());
             let intent = Intent::Bad(Flaw::Replay);
             auditor.feed(Entry::Offered { id, command, intent });
             self.unanswered.insert(id, (issued.clone(), intent));
-            return session.replay(now, issued);
+            return session.replay(now, issued, &answer);
         }
         let target = self.dice.roll(0..self.entities.len());
         for _ in 0..self.dice.among([1, 1, 1, 2, 4]) {
@@ -246,8 +248,8 @@ impl Traffic {
         self.unanswered.remove(&id);
     }
 
-    /// A copy of a command that was given up may come after a later one, and is then rejected.
-    pub fn on_given_up(&mut self, id: CommandId, auditor: &mut Auditor) {
+    /// A good command that may be rejected after all.
+    fn on_given_up(&mut self, id: CommandId, auditor: &mut Auditor) {
         if let Some((Issued { command, .. }, Intent::Good | Intent::MayNotFit)) =
             self.unanswered.remove(&id)
         {
@@ -272,6 +274,6 @@ impl Traffic {
         if let (Order::Spawn(spawn), Some(id)) = (&issued.command.order, entity) {
             self.entities.push(Known { id, agency: issued.id.agency, kind: spawn.kind });
         }
-        self.applied = Some(issued);
+        self.applied = Some((issued, answer.clone()));
     }
 }

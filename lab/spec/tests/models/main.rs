@@ -2,6 +2,7 @@
 
 mod ahead;
 mod clock;
+mod copies;
 mod council;
 mod handoff;
 mod old_disk;

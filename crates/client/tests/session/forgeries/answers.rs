@@ -11,7 +11,14 @@ fn commanded() -> (Bench, CommandId, CertifiedBlock) {
     let mut bench = puppets();
     let id = bench.ask(|session, now| session.send(now, US, set())).unwrap().id;
     bench.run_until(|bench| !bench.sources(WEST).is_empty());
-    let tick = bench.servers[0].subscriptions[&WEST];
+    let (tick, presence) = (Tick(100), Presence::Live { hops: 0 });
+    let found = vec![(TRUCK, Sighting { region: WEST, tick, presence })];
+    let located = Response::Located { query: 1, found, current: Vec::new() };
+    (0..2).for_each(|server| bench.say(server, &located));
+    for tick in 99..=tick.0 {
+        bench.say(0, &Response::Summary((&bench.block(WEST, tick as usize)).into()));
+    }
+    let tick = tick.next();
     bench.run_until(|bench| bench.groups[0].blocks.len() >= tick.0 as usize);
     let block = bench.block(WEST, tick.0 as usize);
     (bench, id, block)
@@ -24,10 +31,11 @@ fn after(event: impl FnOnce(CommandId) -> Event) -> Bench {
     bench
 }
 
-fn was_sent_to(bench: &Bench, region: RegionId) -> bool {
-    let goes_there = |it: &SignedCommands| it.commands.region == region;
-    bench.count_requests(|it| matches!(it, Request::Commands(all) if all.iter().any(goes_there)))
-        > 0
+/// Whether the client has begun to read the region, which comes before any copy for it.
+fn is_bound_for(bench: &Bench, region: RegionId) -> bool {
+    bench.count_requests(
+        |it| matches!(it, Request::SubscribeToSummaries { region: of, .. } if *of == region),
+    ) > 0
 }
 
 #[test]
@@ -110,7 +118,7 @@ fn commands_follow_an_entity_only_to_a_region_that_exists() {
         },
     ];
     for (event, to) in events.into_iter().flat_map(|event| [(event, MIDDLE), (event, EAST)]) {
-        assert_eq!(was_sent_to(&after(|id| event(id, to)), to), to == MIDDLE);
+        assert_eq!(is_bound_for(&after(|id| event(id, to)), to), to == MIDDLE);
     }
 }
 
@@ -121,24 +129,22 @@ fn a_search_redirects_commands_only_on_the_word_of_f_plus_one_and_to_a_region_th
         let mut bench = after(|command| Event::Answered { command, outcome });
         let presence = Presence::Released { hops: 0, to };
         let found = vec![(TRUCK, Sighting { region: WEST, tick: Tick(100), presence })];
-        let answer = Response::Located { query: 1, found, current: Vec::new() };
+        let answer = Response::Located { query: 2, found, current: Vec::new() };
         (0..servers).for_each(|server| bench.say(server, &answer));
         bench.run_ticks(2);
-        assert_eq!(was_sent_to(&bench, to), is_sent);
+        assert_eq!(is_bound_for(&bench, to), is_sent);
     }
 }
 
 #[test]
 fn a_certified_tick_far_ahead_of_the_time_does_not_postdate_commands() {
-    for (ahead, is_believed) in
-        [(COMMANDS_LIFETIME_TICKS, true), (COMMANDS_LIFETIME_TICKS + 1, false)]
-    {
+    for ahead in [COMMANDS_LIFETIME_TICKS, COMMANDS_LIFETIME_TICKS + 1] {
         let (mut bench, tick) = (puppets(), Tick(100 + ahead));
         bench.subscribe(MIDDLE, tick.0);
         let postdate = |it: &mut Header| (it.first_tick, it.last_tick) = (tick, tick);
         bench.say(1, &Response::Block(bench.recertified(&bench.block(MIDDLE, 100), postdate)));
         let issued = bench.ask(|session, now| session.send(now, US, set())).unwrap();
-        assert_eq!(issued.command.valid_from, if is_believed { tick.next() } else { Tick(101) });
+        assert_eq!(issued.command.valid_from, Tick(101));
     }
 }
 

@@ -70,8 +70,8 @@ pub struct Region {
     let_in: Vec<Queue>,
     /// Whose command was answered last in this tick.
     last_answered: Option<(AgencyId, ClientId)>,
-    /// When each retirement last failed to find its entity here, which voids its copies.
-    missed: BTreeMap<CommandId, Tick>,
+    /// When each entity last came in, or came back from a refusal.
+    entered: BTreeMap<EntityId, Tick>,
 }
 
 /// Refused entities wait in one queue for each border, agency and kind.

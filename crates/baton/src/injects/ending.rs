@@ -1,0 +1,98 @@
+//! Learning how a row's command has ended. Each of these blocks its thread.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use baton_client::{Answer, Client, Error, Issued, Reply};
+use baton_protocol::{Action, CommandId, Order, RegionId, Rejection, Tick};
+
+use super::inquiry::{Finding, Inquiry, find_answer, is_only_copy, may_hide_success};
+
+const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
+
+pub enum Ending {
+    Answered(Finding),
+    /// It never took effect and never can, so it is safe to send under a new number.
+    NoEffect,
+    /// Only the blocks that the journal names can say, and the servers no longer have them.
+    Unread,
+}
+
+#[derive(Clone)]
+pub struct Waiter {
+    pub client: Arc<Client>,
+    pub recording: Option<PathBuf>,
+}
+
+impl Waiter {
+    /// For a command that this run has sent.
+    pub fn await_answer(&self, id: CommandId, reply: &Reply<Answer>) -> Result<Ending> {
+        loop {
+            return Ok(match self.client.wait_for_answer(id, reply, SEARCH_PATIENCE) {
+                Err(Error::TimedOut(_)) => continue,
+                Ok(Answer { result: Err(Rejection::Expired), .. })
+                | Err(Error::NotRunning(_) | Error::MayBeRunning(_)) => Ending::NoEffect,
+                Ok(Answer { tick, result, .. }) => Ending::Answered((tick, result)),
+                // No region rejects a command for an entity whose retirement it has forgotten.
+                Err(Error::NotFound(_)) => {
+                    Ending::Answered((self.client.time().tick, Err(Rejection::Retired)))
+                }
+                Err(Error::Trimmed { .. }) => Ending::Unread,
+                Err(error) => return Err(error.into()),
+            });
+        }
+    }
+
+    /// For a command in the journal whose copies went to these regions, if they are known. It reads
+    /// until none of them can hold one.
+    pub fn look_up(&self, issued: &Issued, sent_to: Option<&[RegionId]>) -> Result<Ending> {
+        Ok(self.inquire(issued, sent_to, Tick::NEVER)?.map_or(Ending::NoEffect, Ending::Answered))
+    }
+
+    /// For a command that an earlier run had left without an answer. Where a region or an entity
+    /// remembers it for as long as it is valid, sending it again is quicker than to wait for that.
+    pub fn take_up(&self, issued: &Issued, sent_to: Option<&[RegionId]>) -> Result<Ending> {
+        if is_only_copy(&issued.command) {
+            return self.look_up(issued, sent_to);
+        }
+        // Nothing is left of a retired entity to keep a repeat from a second one with its id.
+        if let Order::Entity(_, Action::Retire) = issued.command.order
+            && let Ok(Some(found)) = self.inquire(issued, sent_to, self.present()?)
+        {
+            return Ok(Ending::Answered(found));
+        }
+        let ending = self.await_answer(issued.id, &self.client.send_again(issued.clone())?)?;
+        let until = match ending {
+            Ending::Answered((tick, Err(why))) if may_hide_success(why) => tick,
+            Ending::Answered(_) => return Ok(ending),
+            Ending::NoEffect | Ending::Unread => Tick::NEVER,
+        };
+        // The repeat may have gone to other regions.
+        let sent_to = sent_to.filter(|_| !matches!(ending, Ending::Unread));
+        Ok(match (self.inquire(issued, sent_to, until)?, ending) {
+            (Some(found), _) => Ending::Answered(found),
+            (None, Ending::Unread) => Ending::NoEffect,
+            (None, ending) => ending,
+        })
+    }
+
+    fn inquire(
+        &self,
+        issued: &Issued,
+        sent_to: Option<&[RegionId]>,
+        until: Tick,
+    ) -> Result<Option<Finding>> {
+        let inquiry = Inquiry::new(self.client.world(), issued, sent_to, until);
+        find_answer(&self.client, inquiry, self.recording.as_deref())
+    }
+
+    fn present(&self) -> Result<Tick> {
+        let regions = Vec::from_iter(self.client.world().region_ids());
+        loop {
+            match self.client.confirm_time(&regions, SEARCH_PATIENCE).wait() {
+                Err(Error::TimeUnknown(_)) => {}
+                time => return Ok(time?.tick),
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! One queue of commands, with all that decides where and when it goes next.
+
+use baton_protocol::{RegionId, Tick};
+
+use super::{
+    agenda,
+    outbox::Load,
+    places::Basis,
+    pursuit::Pursuit,
+    queue::{Dates, Queue, Route, Unread, named_region},
+    watch::{Present, RegionWatches},
+};
+use crate::{Error, tuning::OVERDUE_TICKS};
+
+pub(super) struct Errand {
+    pub queue: Queue,
+    pub pursuit: Pursuit,
+    pub entry: agenda::Entry,
+    /// Why its commands are to be sent no more. Each ends with this, unless its copy is answered.
+    pub given_up: Option<(u64, Error)>,
+}
+
+impl Errand {
+    pub fn new(queue: Queue, pursuit: Pursuit) -> Self {
+        Self { queue, pursuit, entry: agenda::Entry::default(), given_up: None }
+    }
+
+    /// The region that it waits for.
+    pub fn region(&self) -> RegionId {
+        let named = || self.queue.head().and_then(named_region);
+        self.queue.route().map(|it| it.region).or_else(named).unwrap_or(self.pursuit.place.region)
+    }
+
+    /// The regions that it must read.
+    pub fn regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+        let place = self.pursuit.place;
+        [self.region(), place.region].into_iter().chain(place.source())
+    }
+
+    /// Ends the copies that the blocks which have been read leave no way to take effect.
+    pub fn end_copies(&mut self, watches: &RegionWatches) -> Vec<Unread> {
+        let Some(Route { region, .. }) = self.queue.route() else { return Vec::new() };
+        let (mut unread, place) =
+            (self.queue.end_expired(watches.read(region)), self.pursuit.place);
+        if let Basis::Followed { source, released } = place.basis
+            && source == region
+            && watches.read(region) >= released
+            && watches.has_followed(place.region, place.tick)
+        {
+            unread.extend(self.queue.end_ambush(watches.played(place.region)));
+        }
+        unread
+    }
+
+    fn waits_in_vain(&self, watches: &RegionWatches) -> bool {
+        let (ambush, played) = (
+            self.queue.route().filter(|it| it.awaits.is_some()),
+            watches.played(self.pursuit.place.region),
+        );
+        ambush.is_some_and(|route| !self.pursuit.may_come_by(route, played))
+    }
+
+    /// The route by which a command may go now, and that command's number.
+    pub fn next(&self, send: u64, watches: &RegionWatches) -> Option<(Route, u64)> {
+        let (head, place) = (self.queue.head()?, self.pursuit.place);
+        let played = watches.played(place.region);
+        let route = match (self.queue.route(), named_region(head)) {
+            (Some(route), _) if self.waits_in_vain(watches) => {
+                return self.queue.first_waiting().map(|first| (route, first.number));
+            }
+            (Some(route @ Route { awaits: Some(_), .. }), _) => Some(route),
+            (Some(_), _) if self.pursuit.is_probing() => None,
+            (None, Some(region)) => (!self.pursuit.is_probing() || send >= self.pursuit.not_before)
+                .then_some(Route::to(region)),
+            // Any region will say that it has expired.
+            _ if head.valid_until <= played => Some(Route::to(place.region)),
+            _ => self.pursuit.route(send, played),
+        }?;
+        let number = self.queue.next(route, watches.read(route.region))?.number;
+        self.given_up.as_ref().is_none_or(|(last, _)| number > *last).then_some((route, number))
+    }
+
+    /// Puts as many commands in a list for this region as may go.
+    pub fn fill(
+        &mut self,
+        (region, dates): (RegionId, Dates),
+        load: &mut Load,
+        send: u64,
+        watches: &RegionWatches,
+    ) {
+        if self.waits_in_vain(watches) {
+            return self.queue.call_off(dates, |stop| load.offer(stop));
+        }
+        while let Some((route, number)) = self.next(send, watches) {
+            let may_go =
+                route.region == region && self.queue.command(number).valid_from <= dates.list;
+            if !may_go
+                || !self
+                    .queue
+                    .send_next(route, dates, self.pursuit.ambush_ends(), |copy| load.offer(copy))
+            {
+                return;
+            }
+        }
+    }
+
+    /// Whether the first commands must let the others pass, since they wait for a region where the
+    /// entity is not. An entity that takes a command elsewhere is another, or has left that region, so
+    /// the order holds.
+    pub fn must_give_way(&self, present: Present, watches: &RegionWatches) -> bool {
+        let is_overdue = |valid_from: Tick| valid_from.plus(OVERDUE_TICKS) <= present.due;
+        let is_in_the_way = match self.queue.head() {
+            Some(head) if named_region(head).is_some() => {
+                self.queue.len() > 1 && is_overdue(head.valid_from)
+            }
+            _ => watches.is_stalled(self.region(), present) && self.queue.is_held_up_by_abandoned(),
+        };
+        is_in_the_way && self.pursuit.holder().is_some_and(|holder| holder != self.region())
+    }
+}

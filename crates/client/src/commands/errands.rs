@@ -1,0 +1,413 @@
+//! All the unanswered commands, and what blocks, searches and time do to them.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use baton_protocol::{
+    AgencyId, ClientId, Command, CommandId, Commands, EntityId, Hashed, Now, Obstacle, Outcome,
+    RegionId, Rejection, Tick, World,
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Key, Target,
+    agenda::{Agenda, Turn},
+    errand::Errand,
+    outbox::Load,
+    places::{Basis, Place, Places},
+    pursuit::Pursuit,
+    queue::{Queue, Unread, named_region},
+    watch::{Present, RegionWatches},
+};
+use crate::{
+    Answer, Error, Issued, News, Receipt,
+    feed::Feeds,
+    locate::{Lead, Locator, Reach, Seeker},
+    servers::Servers,
+    tuning::REVIEW_SENDS,
+};
+
+pub(super) struct Errands {
+    client: ClientId,
+    errands: BTreeMap<Key, Errand>,
+    queued: FxHashMap<CommandId, Key>,
+    places: Places,
+    agenda: Agenda,
+    pub watches: RegionWatches,
+    /// What has become of commands, for the caller.
+    pub news: Vec<News>,
+}
+
+impl Errands {
+    pub fn new(world: &World, client: ClientId, places_max: usize) -> Self {
+        let (errands, queued, agenda, news) = Default::default();
+        let (places, watches) = (Places::new(places_max), RegionWatches::new(world));
+        Self { client, errands, queued, places, agenda, watches, news }
+    }
+
+    pub fn len(&self) -> usize {
+        self.queued.len()
+    }
+
+    pub fn of(&self, id: CommandId) -> Option<(Target, &Errand)> {
+        self.queued.get(&id).map(|key| (key.target, &self.errands[key]))
+    }
+
+    pub fn queue_of(&mut self, id: CommandId) -> Option<&mut Queue> {
+        Some(&mut self.stir(*self.queued.get(&id)?)?.queue)
+    }
+
+    /// The commands that are not valid before a later tick than this.
+    pub fn dated_after(&self, tick: Tick) -> Vec<CommandId> {
+        let all = self.errands.iter().flat_map(|(key, Errand { queue, .. })| {
+            let later = queue.numbers().filter(move |it| queue.command(*it).valid_from > tick);
+            later.map(|number| self.id_of(*key, number))
+        });
+        all.collect()
+    }
+
+    /// See [`Queue::redate`].
+    pub fn redate(&mut self, id: CommandId, first: Tick) {
+        let command = self.queue_of(id).and_then(|queue| queue.redate(id.number, first)).cloned();
+        self.news.extend(command.map(|command| News::Redated(Issued { id, command })));
+    }
+
+    pub fn place_of(&self, target: Target, world: &World) -> Place {
+        match target {
+            Target::Entity(id) => {
+                self.places.get(id).unwrap_or_else(|| Place::first_guess(id, world))
+            }
+            Target::Region(region) => Place::live(region, Tick(0)),
+        }
+    }
+
+    /// Queues a command. One whose key sets it apart is a repeat.
+    pub fn add(
+        &mut self,
+        key: Key,
+        (command, not_before): (Command, Tick),
+        place: Place,
+        present: Present,
+    ) {
+        let id = self.id_of(key, command.number);
+        assert!(self.queued.insert(id, key).is_none(), "a command would be answered twice");
+        let errand = self.errands.entry(key).or_insert_with(|| {
+            let is_fresh = place.is_live()
+                && self.watches.has_followed(place.region, place.tick)
+                && self.watches.is_current(place.region, present);
+            let pursuit = Pursuit::new(place, is_fresh || matches!(key.target, Target::Region(_)));
+            Errand::new(Queue::new(key.apart.is_some()), pursuit)
+        });
+        errand.queue.push(command, not_before);
+        self.agenda.stir(key, &mut errand.entry);
+        self.remember(key.target, place);
+    }
+
+    /// Ends a command with this last word, unless it has ended or has a copy outstanding.
+    pub fn withdraw(&mut self, id: CommandId, last_word: News) {
+        if let Some(queue) = self.queue_of(id).filter(|queue| !queue.has_copy(id.number)) {
+            queue.remove(id.number);
+            self.queued.remove(&id);
+            self.news.push(last_word);
+        }
+    }
+
+    /// Sends no more of the commands that the entity has now.
+    pub fn give_up_on(&mut self, entity: EntityId, why: &Error) {
+        for (key, errand) in self.errands.range_mut(keys_of(entity)) {
+            errand.given_up = errand.queue.numbers().last().map(|last| (last, why.clone()));
+            self.agenda.stir(*key, &mut errand.entry);
+        }
+    }
+
+    pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) {
+        // A hint does not override an event of the same tick, which may be a release.
+        let is_news = |known: Place| match known.basis {
+            Basis::Guess => true,
+            Basis::Followed { .. } => known.tick < tick && known.region != region,
+            _ => known.tick < tick,
+        };
+        if self.places.get(id).is_none_or(is_news) {
+            self.remember(Target::Entity(id), Place::live(region, tick));
+            self.track(id, |_| Some(Place::live(region, tick)));
+        }
+    }
+
+    /// Moves an entity as a block says, if it is one that we have had to do with.
+    pub fn track(&mut self, id: EntityId, change: impl FnOnce(Place) -> Option<Place>) {
+        let Some(known) = self.places.get_mut(id) else { return };
+        let Some(mut place) = change(known.place) else { return };
+        // Its arrival may have been read already, and then only a search will show it.
+        if let Basis::Released { source } = place.basis
+            && self.watches.played(place.region) > place.tick
+        {
+            place = place.crossing(source, place.region);
+        }
+        known.place = place;
+        if std::mem::take(&mut known.may_have_queues) {
+            for (key, errand) in self.errands.range_mut(keys_of(id)) {
+                errand.pursuit.on_news(place, self.agenda.send);
+                self.agenda.stir(*key, &mut errand.entry);
+                known.may_have_queues = true;
+            }
+        }
+    }
+
+    /// Takes a release from the blocks that are read for answers, so after all that came before it.
+    pub fn on_release(&mut self, id: EntityId, region: RegionId, tick: Tick) {
+        if self.places.get_mut(id).is_some_and(|known| known.may_have_queues) {
+            for key in Vec::from_iter(self.errands.range(keys_of(id)).map(|(key, _)| *key)) {
+                let unread = self.stir(key).expect("it was there").queue.end_stay(region, tick);
+                self.end_unread(key, region, unread);
+            }
+        }
+    }
+
+    pub fn on_lead(&mut self, id: EntityId, lead: Lead, locator: &mut Locator) {
+        if let Lead::Live(region, tick) = lead {
+            self.watches.on_sighting(region, tick);
+        }
+        let mut place = None;
+        for (key, errand) in self.errands.range_mut(keys_of(id)) {
+            let Place { region, tick, .. } = errand.pursuit.place;
+            let reach = errand.pursuit.on_lead(
+                lead,
+                self.agenda.send,
+                self.watches.has_followed(region, tick),
+            );
+            ask(locator, *key, reach);
+            self.agenda.stir(*key, &mut errand.entry);
+            place = Some(errand.pursuit.place);
+        }
+        place.into_iter().for_each(|place| self.remember(Target::Entity(id), place));
+    }
+
+    pub fn on_answer(&mut self, id: CommandId, outcome: Outcome, tick: Tick, block: &Receipt) {
+        let (region, send) = (block.region(), self.agenda.send);
+        let Some(&key) = self.queued.get(&id) else { return };
+        let Errand { queue, pursuit, .. } = self.stir(key).expect("a command has its queue");
+        let result = match outcome {
+            Outcome::TryAgain(Obstacle::Awaited) => {
+                queue.on_awaited(id.number).inspect(|pin| pursuit.on_awaited(*pin, tick));
+                return;
+            }
+            Outcome::TryAgain(why) => {
+                let is_named = queue.head().is_some_and(|it| named_region(it).is_some());
+                if let Some((copy, route, true)) = queue.on_answer(id.number, region, false) {
+                    let is_of_entity = matches!(key.target, Target::Entity(_)) && !is_named;
+                    let why = if is_of_entity { why } else { Obstacle::Busy };
+                    pursuit.on_obstacle(why, (route, copy.pin), tick, send);
+                    let place = pursuit.place;
+                    self.remember(key.target, place);
+                }
+                return;
+            }
+            Outcome::Applied(entity) => Ok(entity),
+            Outcome::Rejected(why) => Err(why),
+        };
+        let Some((copy, route, _)) = queue.on_answer(id.number, region, true) else { return };
+        let is_named = named_region(&queue.remove(id.number)).is_some();
+        let before = pursuit.place;
+        match result {
+            Ok(_) if is_named => pursuit.on_gone_from(region),
+            _ if is_named => {}
+            Err(Rejection::Expired | Rejection::Retired | Rejection::UnknownEntity) => {}
+            _ => pursuit.on_caught((route, copy.pin), tick),
+        }
+        pursuit.on_answer(tick);
+        match (key.target, pursuit.place, result) {
+            (Target::Region(_), _, Ok(Some(born))) => {
+                self.remember(Target::Entity(born), Place::live(region, tick));
+            }
+            (target, place, _) if place != before => self.remember(target, place),
+            _ => {}
+        }
+        self.queued.remove(&id);
+        let (remembered_until, block) = (copy.valid_until, block.clone());
+        self.news.push(News::Answer(Answer { id, result, tick, remembered_until, block }));
+    }
+
+    /// Call it once the answers of a block that was read for them have been taken.
+    pub fn after_block(&mut self, region: RegionId, feeds: &mut Feeds) {
+        let read = self.watches.read(region);
+        self.watches.after_block(region, feeds, |list| {
+            let mut wasted = 0;
+            for command in &list.list {
+                let Some(key) = self.queued.get(&list.id_of(command)) else { continue };
+                let errand = self.errands.get_mut(key).expect("a command has its queue");
+                wasted +=
+                    usize::from(list.last_tick() <= read || !errand.queue.has_copy(command.number));
+                self.agenda.stir(*key, &mut errand.entry);
+            }
+            wasted
+        });
+    }
+
+    pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick, feeds: &mut Feeds) {
+        for (key, errand) in &mut self.errands {
+            errand.queue.on_gap(region, self.watches.read(region), oldest);
+            self.agenda.stir(*key, &mut errand.entry);
+        }
+        self.watches.on_trimmed(region, oldest, feeds);
+    }
+
+    /// Looks at each queue that something has happened to, or whose time has come.
+    pub fn review(&mut self, present: Present, feeds: &mut Feeds, locator: &mut Locator) {
+        for key in self.agenda.take_due() {
+            self.settle(key, present);
+            let Some(errand) = self.errands.get_mut(&key) else { continue };
+            if errand.queue.len() == 0 {
+                self.agenda.file(key, &mut errand.entry, None);
+                self.errands.remove(&key);
+                continue;
+            }
+            for region in errand.regions() {
+                self.watches.keep(region, errand.pursuit.place.tick, present, feeds);
+            }
+            let (send, has_outstanding) = (self.agenda.send, errand.queue.route().is_some());
+            let next = errand.next(send, &self.watches);
+            let head_is_named = errand.queue.head().is_some_and(|it| named_region(it).is_some());
+            let is_ambush = errand.queue.route().is_some_and(|it| it.awaits.is_some());
+            let needs_entity =
+                if head_is_named { errand.queue.len() > 1 } else { !has_outstanding || is_ambush };
+            if needs_entity {
+                ask(locator, key, errand.pursuit.search(send));
+            }
+            if self.watches.is_stalled(errand.region(), present) {
+                self.agenda.stalls.add(key);
+            }
+            if next.is_none() || has_outstanding || head_is_named {
+                let soonest = Some(errand.pursuit.not_before).filter(|it| *it > send);
+                let latest = send + if is_ambush { 1 } else { REVIEW_SENDS };
+                self.agenda.remind(key, &mut errand.entry, soonest.unwrap_or(latest).min(latest));
+            }
+            let turn = next.map(|(route, number)| Turn {
+                line: (key.agency, route.region),
+                has_outstanding,
+                number,
+            });
+            self.agenda.file(key, &mut errand.entry, turn);
+        }
+    }
+
+    /// Ends the copies and the commands of a queue that have come to their end.
+    fn settle(&mut self, key: Key, present: Present) {
+        let Some(errand) = self.errands.get_mut(&key) else { return };
+        let (region, unread) = (errand.region(), errand.end_copies(&self.watches));
+        self.end_unread(key, region, unread);
+        let errand = self.errands.get_mut(&key).expect("it was there");
+        if let Some((last, why)) = errand.given_up.clone() {
+            for number in Vec::from_iter(errand.queue.numbers().take_while(|it| *it <= last)) {
+                let id = self.id_of(key, number);
+                self.withdraw(id, News::Unsent(id, why.clone()));
+            }
+        } else if errand.must_give_way(present, &self.watches) {
+            let mut front = Errand::new(
+                errand.queue.split_front(),
+                Pursuit::new(Place::live(region, Tick(0)), true),
+            );
+            let numbers = Vec::from_iter(front.queue.numbers());
+            // Sent again, they might now take effect after a later command.
+            if front.queue.head().is_some_and(|it| named_region(it).is_none()) {
+                front.given_up = Some((u64::MAX, Error::Overtaken(region)));
+            }
+            let apart = Key { apart: numbers.first().copied(), ..key };
+            for number in numbers {
+                self.queued.insert(self.id_of(key, number), apart);
+            }
+            self.errands.insert(apart, front);
+            self.stir(apart);
+        }
+    }
+
+    fn end_unread(&mut self, key: Key, region: RegionId, unread: Vec<Unread>) {
+        for (number, oldest) in unread {
+            let id = self.id_of(key, number);
+            self.withdraw(id, News::Unknown(id, Error::Trimmed { region, oldest }));
+        }
+    }
+
+    /// Makes this send's lists, as long as their windows allow.
+    pub fn load(
+        &mut self,
+        (now, present, aim): (Now, Present, Tick),
+        servers: &mut Servers,
+        feeds: &mut Feeds,
+        locator: &mut Locator,
+    ) -> Vec<Hashed<Commands>> {
+        let (world, mut lists, mut line) = (servers.world().clone(), Vec::new(), None);
+        while let Some(next @ (agency, region)) = self.agenda.line_after(line) {
+            line = Some(next);
+            servers.want_group(now, region);
+            self.watches.keep(region, Tick(0), present, feeds);
+            self.note_stall(next, self.watches.is_stalled(region, present));
+            let dates = self.watches.dates(region, aim, present);
+            let Some(dates) = dates.filter(|_| servers.reaches_group(now, region)) else {
+                continue;
+            };
+            let bytes_full = self.watches.open_window(&world, region, agency).list_bytes();
+            let (mut load, mut served) = (Load::new(&world, agency, bytes_full), Vec::new());
+            for key in self.agenda.in_line(next) {
+                let errand =
+                    self.errands.get_mut(&key).expect("a queue leaves its line when it ends");
+                // The commands behind one that is not valid yet are newer.
+                let is_early = errand.queue.head().is_some_and(|it| it.valid_from > dates.list);
+                if load.is_full() || (is_early && key.apart.is_none()) {
+                    break;
+                }
+                errand.fill((region, dates), &mut load, self.agenda.send, &self.watches);
+                served.push(key);
+            }
+            served.into_iter().for_each(|key| _ = self.stir(key));
+            if !load.list.is_empty() {
+                let (client, tick, list) = (self.client, dates.list, load.list);
+                let list = Commands { region, agency, client, tick, list };
+                self.watches.cover(&list);
+                lists.push(Hashed::new(list));
+            }
+        }
+        self.agenda.stalls.take_ration(self.agenda.send, |key| {
+            let errand = self.errands.get_mut(&key);
+            let stalled = errand.filter(|it| self.watches.is_stalled(it.region(), present));
+            stalled.map(|errand| ask(locator, key, errand.pursuit.search_past_stall())).is_some()
+        });
+        self.review(present, feeds, locator);
+        self.agenda.send += 1;
+        lists
+    }
+
+    fn note_stall(&mut self, line: (AgencyId, RegionId), is_stalled: bool) {
+        if !is_stalled {
+            self.agenda.stalls.lines.remove(&line);
+        } else if self.agenda.stalls.lines.insert(line) {
+            let keys = Vec::from_iter(self.agenda.in_line(line));
+            keys.into_iter().for_each(|key| self.agenda.stalls.add(key));
+        }
+    }
+
+    fn stir(&mut self, key: Key) -> Option<&mut Errand> {
+        let errand = self.errands.get_mut(&key)?;
+        self.agenda.stir(key, &mut errand.entry);
+        Some(errand)
+    }
+
+    fn remember(&mut self, target: Target, place: Place) {
+        if let (Target::Entity(id), errands) = (target, &self.errands) {
+            self.places.insert(id, place, |id| errands.range(keys_of(id)).next().is_some());
+        }
+    }
+
+    fn id_of(&self, key: Key, number: u64) -> CommandId {
+        CommandId { agency: key.agency, client: self.client, number }
+    }
+}
+
+fn ask(locator: &mut Locator, key: Key, reach: Option<Reach>) {
+    if let (Target::Entity(id), Some(reach)) = (key.target, reach) {
+        locator.ask(Seeker::Commands, id, reach);
+    }
+}
+
+fn keys_of(id: EntityId) -> RangeInclusive<Key> {
+    let key = |agency, apart| Key { target: Target::Entity(id), agency: AgencyId(agency), apart };
+    key(0, None)..=key(u16::MAX, Some(u64::MAX))
+}

@@ -1,0 +1,143 @@
+//! One tick's commands on the wire: one signature for each agency, one frame for each server.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use baton_protocol::{
+    AgencyId, CLIENT_FRAME_BYTES_MAX, COMMANDS_BYTES_MAX, Command, Commands, Hashed, Now, Request,
+    Seal, SecretKey, ServerId, SignedCommands, Tick, World, encoded_len,
+};
+
+use super::watch::RegionWatches;
+use crate::{servers::Servers, tuning::ENVELOPE_BYTES};
+
+/// A list that is being filled.
+pub(super) struct Load {
+    pub list: Vec<Command>,
+    bytes: usize,
+    /// How many commands it may hold.
+    room: usize,
+    /// It takes no more once it has this many bytes.
+    bytes_full: usize,
+}
+
+impl Load {
+    pub fn new(world: &World, agency: AgencyId, bytes_full: usize) -> Self {
+        let room = world.edition().agency(agency).quotas.commands_max as usize;
+        Self { list: Vec::new(), bytes: 0, room, bytes_full }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.list.len() >= self.room || self.bytes >= self.bytes_full
+    }
+
+    /// Takes the command if it fits, and says whether it did. If not, the list is full.
+    pub fn offer(&mut self, command: Command) -> bool {
+        let bytes = self.bytes + encoded_len(&command);
+        let fits = !self.is_full()
+            && (self.list.is_empty() || bytes + ENVELOPE_BYTES <= COMMANDS_BYTES_MAX);
+        if fits {
+            self.bytes = bytes;
+            self.list.push(command);
+        } else {
+            self.room = 0;
+        }
+        fits
+    }
+}
+
+pub(super) struct Outbox {
+    keys: BTreeMap<AgencyId, SecretKey>,
+    /// The lists that have yet to leave, and the tick that they were meant for.
+    lists: Vec<Hashed<Commands>>,
+    aim: Tick,
+    /// The caller has yet to write those lists down. See [`Options::writes_ahead`](crate::Options).
+    pub is_held: bool,
+    pub has_signed: bool,
+}
+
+impl Outbox {
+    pub fn new(keys: BTreeMap<AgencyId, SecretKey>) -> Self {
+        Self { keys, lists: Vec::new(), aim: Tick(0), is_held: false, has_signed: false }
+    }
+
+    pub fn lists(&self) -> &[Hashed<Commands>] {
+        &self.lists
+    }
+
+    pub fn put(&mut self, aim: Tick, lists: Vec<Hashed<Commands>>, must_hold: bool) {
+        assert!(self.lists.is_empty(), "a list would be lost");
+        (self.is_held, self.lists, self.aim) = (must_hold && !lists.is_empty(), lists, aim);
+    }
+
+    /// Sends the lists unless they are held, and with them any that seem lost in the send for `aim`.
+    pub fn flush(
+        &mut self,
+        (now, aim): (Now, Option<Tick>),
+        watches: &mut RegionWatches,
+        servers: &mut Servers,
+    ) {
+        let (world, mut frames) = (servers.world().clone(), Frames::default());
+        if let Some(aim) = aim {
+            for (read, window) in watches.windows() {
+                for (signed, to) in window.take_lost(now, (read, aim), servers) {
+                    frames.add(&signed, &to, servers);
+                }
+            }
+        }
+        for signed in if self.is_held { Vec::new() } else { self.seal(&world) } {
+            // Every replica gets each list, so that they can all see if the leader leaves it out.
+            let Commands { region, agency, .. } = *signed.commands;
+            frames.add(&signed, world.edition().group(region), servers);
+            if let Some(window) = watches.window_mut(region, agency) {
+                window.on_sent(now.steady, self.aim, servers.clock.distance_ticks(now), signed);
+            }
+        }
+        frames.send(servers);
+    }
+
+    fn seal(&mut self, world: &World) -> Vec<SignedCommands> {
+        // A server's lists are side by side in the tree, so that little else is needed to prove them.
+        let mut lists = mem::take(&mut self.lists);
+        lists.sort_by_cached_key(|it| {
+            (it.agency, BTreeSet::from_iter(world.edition().group(it.region)))
+        });
+        let mut sealed = Vec::new();
+        for all in lists.chunk_by(|a, b| a.agency == b.agency) {
+            let leaves = Vec::from_iter(all.iter().map(Hashed::hash));
+            let seals =
+                Seal::all(&self.keys[&all[0].agency], world.id(), self.aim.0.into(), &leaves);
+            self.has_signed = true;
+            let pairs = all.iter().cloned().zip(seals);
+            sealed.extend(pairs.map(|(commands, seal)| SignedCommands { commands, seal }));
+        }
+        sealed
+    }
+}
+
+/// The lists that each server is about to be sent, and their size.
+#[derive(Default)]
+struct Frames(BTreeMap<ServerId, (Vec<SignedCommands>, usize)>);
+
+impl Frames {
+    fn add(&mut self, signed: &SignedCommands, to: &[ServerId], servers: &mut Servers) {
+        let size = signed.commands.size() + encoded_len(&signed.seal);
+        for server in to {
+            let (list, bytes) = self.0.entry(*server).or_default();
+            if *bytes + size + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
+                servers.send(*server, &Request::Commands(mem::take(list)));
+                *bytes = 0;
+            }
+            list.push(signed.clone());
+            *bytes += size;
+        }
+    }
+
+    fn send(self, servers: &mut Servers) {
+        for (server, (list, _)) in self.0 {
+            servers.send(server, &Request::Commands(list));
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Deciding where one queue's commands go next: whether to search for their entity first, and
+//! whether to lie in wait for it.
+
+use baton_protocol::{Obstacle, RegionId, Tick};
+
+use super::{
+    places::{Basis, Place},
+    queue::Route,
+};
+use crate::{
+    locate::{Lead, Reach},
+    tuning::{
+        AMBUSH_TICKS, CHASE_MOVES, PROBE_SENDS, PROMPT_TRIES, RESTLESS_TICKS, ROUND_TRIPS_PER_STAY,
+        STAYS_PER_LAP,
+    },
+};
+
+pub(super) struct Pursuit {
+    pub place: Place,
+    /// Whether a copy may go to the place without a search.
+    is_located: bool,
+    /// The search that is under way.
+    search: Option<Search>,
+    /// The tries and searches in a row that have led nowhere.
+    misses: u32,
+    /// The number of the first send in which to try or search again.
+    pub not_before: u64,
+    /// The crossings since a pinned copy last caught the entity, and the tick of the latest.
+    moves: u32,
+    moved_at: Tick,
+    /// About the longest of its recent stays.
+    stay_ticks: u32,
+    /// How long the last copy that waits took to be played, from the newest tick that we had seen.
+    trip_ticks: Option<u32>,
+    /// The way by which it last came back from a refusal, unless it has crossed since.
+    refusal: Option<Route>,
+    /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
+    pub progress: Tick,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Search {
+    /// The place's own regions are asked first. Only they can tell the entity from another with its id.
+    Near {
+        is_rationed: bool,
+    },
+    Everywhere,
+}
+
+impl Pursuit {
+    pub fn new(place: Place, is_located: bool) -> Self {
+        let (search, misses, not_before, moves, moved_at, refusal, progress) = Default::default();
+        let (stay_ticks, trip_ticks) = (0, None);
+        Self {
+            place,
+            is_located,
+            search,
+            misses,
+            not_before,
+            moves,
+            moved_at,
+            stay_ticks,
+            trip_ticks,
+            refusal,
+            progress,
+        }
+    }
+
+    /// Whether only the first command should go, to see whether it gets through.
+    pub fn is_probing(&self) -> bool {
+        self.misses > 0
+    }
+
+    /// Whether the entity is not where it should be, and is not known to be crossing either.
+    pub fn is_astray(&self) -> bool {
+        self.misses > 0 && self.place.basis == Basis::Guess
+    }
+
+    /// Whether its commands would move if their region took any.
+    pub fn is_waiting_its_turn(&self) -> bool {
+        self.is_located && self.misses <= PROMPT_TRIES
+    }
+
+    /// The region where the entity is thought to be live.
+    pub fn holder(&self) -> Option<RegionId> {
+        (self.is_located && self.place.is_live()).then_some(self.place.region)
+    }
+
+    /// Whether the entity keeps crossing before a copy can reach it. `played` is a recent tick.
+    fn is_chasing(&self, played: Tick) -> bool {
+        let enough = |trip: u32| (trip + 1).saturating_mul(ROUND_TRIPS_PER_STAY);
+        let usual = self.trip_ticks.map_or(RESTLESS_TICKS, enough);
+        let patience = if self.place.is_live() { usual.min(RESTLESS_TICKS) } else { AMBUSH_TICKS };
+        self.moves >= CHASE_MOVES && played.since(self.moved_at) < patience
+    }
+
+    /// Whether copies that wait by this route still have a prospect.
+    pub fn may_come_by(&self, route: Route, played: Tick) -> bool {
+        self.is_chasing(played) && self.refusal.is_none_or(|way_back| way_back == route)
+    }
+
+    /// The last tick for which a copy should wait, unless the entity crosses again meanwhile.
+    pub fn ambush_ends(&self) -> Tick {
+        let lap = self.stay_ticks.min(RESTLESS_TICKS) * STAYS_PER_LAP;
+        self.moved_at.plus(lap.max(AMBUSH_TICKS))
+    }
+
+    /// Where a new run of copies may go in this send.
+    pub fn route(&self, send: u64, played: Tick) -> Option<Route> {
+        let Place { region, basis, .. } = self.place;
+        let way_in = match basis {
+            Basis::Followed { source, .. } => Some(source),
+            _ => self.place.source(),
+        };
+        let ambush = self.refusal.or(way_in.map(|_| Route { region, awaits: way_in }));
+        let pinned = (self.is_located && send >= self.not_before).then_some(Route::to(region));
+        ambush.filter(|_| self.is_chasing(played)).or(pinned)
+    }
+
+    /// Starts a search, if one is needed and its time has come.
+    pub fn search(&mut self, send: u64) -> Option<Reach> {
+        (!self.is_located && send >= self.not_before).then(|| self.search_near(false)).flatten()
+    }
+
+    /// Starts a search although the entity seems located, since a stalled region will never say that
+    /// it has left.
+    pub fn search_past_stall(&mut self) -> Option<Reach> {
+        self.search_near(true)
+    }
+
+    fn search_near(&mut self, is_rationed: bool) -> Option<Reach> {
+        let region = self.place.region;
+        let is_new = self.search.is_none();
+        self.search.get_or_insert(Search::Near { is_rationed });
+        is_new.then_some(Reach::Among([self.place.source().unwrap_or(region), region]))
+    }
+
+    fn search_everywhere(&mut self) -> Option<Reach> {
+        self.search = Some(Search::Everywhere);
+        Some(Reach::Everywhere)
+    }
+
+    /// Takes the result of a search, and says how to search on. `is_followed` says that the place's
+    /// region has been read ever since the place's tick.
+    pub fn on_lead(&mut self, lead: Lead, send: u64, is_followed: bool) -> Option<Reach> {
+        let search = self.search.take()?;
+        let is_near = search != Search::Everywhere;
+        match lead {
+            // The replicas that were asked have yet to play the release that we have read.
+            Lead::Live(region, tick)
+                if self.place.basis == (Basis::Released { source: region })
+                    && tick < self.place.tick
+                    && self.misses < PROMPT_TRIES =>
+            {
+                self.back_off(send);
+            }
+            Lead::Live(region, _) if self.holder() == Some(region) => {}
+            Lead::Live(region, tick) => {
+                self.is_located = true;
+                self.on_entry(Place::live(region, tick));
+            }
+            Lead::Released { source, to, tick } => {
+                self.is_located = false;
+                let is_frozen = is_followed && self.place.basis == Basis::Released { source };
+                if (self.place.source(), self.place.region) != (Some(source), to) {
+                    // The further steps of an old trail are no sign that the entity is restless now.
+                    let moves = if self.misses > 0 {
+                        self.moves.saturating_add(1)
+                    } else {
+                        self.moves.max(1)
+                    };
+                    self.on_move(self.place.crossing(source, to), tick);
+                    self.moves = moves;
+                } else if is_near && !is_frozen && self.misses % PROMPT_TRIES == 1 {
+                    // The destination may have passed it on, and forgotten that.
+                    return self.search_everywhere();
+                } else {
+                    self.back_off(send);
+                }
+            }
+            // The search for those that really are in a stalled region must wait for its ration.
+            Lead::Silence if search == (Search::Near { is_rationed: false }) => {
+                self.is_located = true;
+            }
+            Lead::Nothing | Lead::Silence | Lead::Rumour(_) | Lead::Retired(_) if is_near => {
+                return self.search_everywhere();
+            }
+            // Only a copy gets a certified answer, such as that the id was never issued.
+            Lead::Rumour(region) | Lead::Retired(region) => self.guess(region),
+            Lead::Nothing | Lead::Silence => self.guess(self.place.region),
+        }
+        None
+    }
+
+    /// Takes a place that a block has shown, or that the caller has hinted at.
+    pub fn on_news(&mut self, place: Place, send: u64) {
+        (self.is_located, self.search) = (place.is_live(), None);
+        if place.is_live() {
+            (self.misses, self.not_before, self.moved_at) = (0, 0, place.tick);
+            self.on_entry(place);
+        } else {
+            self.on_move(place, place.tick);
+            // A handoff takes a tick, and the blocks that are being read will show its end.
+            if let Basis::Released { .. } = place.basis {
+                self.not_before = send + u64::from(PROMPT_TRIES);
+            }
+        }
+    }
+
+    /// Notes a final answer that only the entity's owner can give.
+    pub fn on_caught(&mut self, (route, pin): (Route, Tick), tick: Tick) {
+        self.on_answer(tick);
+        // Each crossing wastes a round trip's copies, so a catch late in a short stay ends no chase.
+        let is_early = tick.since(pin).saturating_mul(ROUND_TRIPS_PER_STAY) <= self.stay_ticks;
+        if route.awaits.is_none() && is_early {
+            self.moves = 0;
+        }
+        if !self.place.is_live() && self.place.tick < tick {
+            (self.place, self.is_located) = (Place::live(route.region, tick), true);
+        }
+    }
+
+    pub fn on_awaited(&mut self, pin: Tick, tick: Tick) {
+        self.trip_ticks = Some(tick.since(pin).min(RESTLESS_TICKS));
+    }
+
+    pub fn on_answer(&mut self, tick: Tick) {
+        (self.misses, self.progress) = (0, self.progress.max(tick));
+    }
+
+    /// Notes that a run was turned away. Its first copy was for the stay that began before `pin`.
+    pub fn on_obstacle(
+        &mut self,
+        why: Obstacle,
+        (route, pin): (Route, Tick),
+        tick: Tick,
+        send: u64,
+    ) {
+        if self.misses <= PROMPT_TRIES || why == Obstacle::Busy {
+            self.progress = self.progress.max(tick);
+        }
+        let is_news = self.place.region == route.region
+            && (self.place.tick < pin || self.misses >= PROMPT_TRIES);
+        match why {
+            Obstacle::Missed if route.awaits.is_some() => {
+                self.moves = 0;
+                return;
+            }
+            Obstacle::Crossing(to) if is_news => {
+                self.is_located = false;
+                return self.on_move(self.place.crossing(route.region, to), tick);
+            }
+            Obstacle::NotHere if is_news => {
+                (self.place.basis, self.is_located) = (Basis::Guess, false);
+            }
+            _ => {}
+        }
+        self.back_off(send);
+    }
+
+    /// The entity that had this id in `region` has been retired, and may have been a forgery.
+    pub fn on_gone_from(&mut self, region: RegionId) {
+        if self.place.region == region {
+            (self.place.basis, self.is_located) = (Basis::Guess, false);
+        }
+    }
+
+    fn on_move(&mut self, place: Place, tick: Tick) {
+        if self.moved_at > Tick(0) {
+            self.stay_ticks = tick.since(self.moved_at).max(self.stay_ticks - self.stay_ticks / 8);
+        }
+        (self.moves, self.moved_at) = (self.moves.saturating_add(1), tick);
+        (self.misses, self.not_before) = (0, 0);
+        self.move_to(place);
+    }
+
+    fn on_entry(&mut self, place: Place) {
+        if self.place.source() == Some(place.region) {
+            self.refusal = Some(Route { region: place.region, awaits: Some(self.place.region) });
+        } else if self.place.region != place.region || self.place.source().is_some() {
+            self.refusal = None;
+        }
+        self.move_to(place);
+    }
+
+    fn move_to(&mut self, place: Place) {
+        (self.place, self.progress) = (place, self.progress.max(place.tick));
+    }
+
+    fn guess(&mut self, region: RegionId) {
+        if self.holder() != Some(region) {
+            self.place = Place { region, basis: Basis::Guess, ..self.place };
+        }
+        self.is_located = true;
+    }
+
+    fn back_off(&mut self, send: u64) {
+        self.misses = self.misses.saturating_add(1);
+        let pause = match self.misses.checked_sub(PROMPT_TRIES) {
+            None => u64::from(!self.is_located),
+            Some(late) => 2_u64.saturating_pow(late).min(PROBE_SENDS),
+        };
+        self.not_before = send + pause;
+    }
+}
