@@ -15,6 +15,7 @@ mod player;
 mod playhead;
 mod syntax;
 mod turn;
+mod waiting;
 
 pub use inheritance::inherit;
 pub use journal::{Fate, History, Journal};

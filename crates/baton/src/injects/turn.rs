@@ -16,6 +16,11 @@ pub struct Turn {
 }
 
 impl Turn {
+    /// That of a row with no cue.
+    pub fn at(due: Option<Tick>) -> Self {
+        Self { tick: due, cued_at: None }
+    }
+
     pub fn new(
         due: Option<Tick>,
         cued_at: Option<SystemTime>,
@@ -27,7 +32,7 @@ impl Turn {
             let unix_us = at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
             schedule.tick_at(unix_us.saturating_sub(ahead_us))
         };
-        Self { tick: due, cued_at: None }.max(Self { tick: cued_at.map(tick_at), cued_at })
+        Self::at(due).max(Self { tick: cued_at.map(tick_at), cued_at })
     }
 }
 
