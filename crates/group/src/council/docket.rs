@@ -93,8 +93,13 @@ impl Docket {
         round: Round,
     ) -> Option<ClockEntry> {
         let tolerance = TIME_TOLERANCE * round.next().0.min(TIME_TOLERANCE_ROUNDS);
+        // By a time that is a few seconds early, every region is ahead of the clock.
+        let is_ahead = |unix_us| {
+            agenda.frontier.as_ref().is_some_and(|it| chamber.entry.is_behind(it.tick(), unix_us))
+        };
         let is_sound = u128::from(agenda.time_us.abs_diff(chamber.unix_us))
             <= tolerance.as_micros()
+            && (is_ahead(chamber.unix_us) || !is_ahead(agenda.time_us))
             && agenda.rejoins.len() <= 2 * COUNCIL_SEATS_MAX
             && (agenda.next_edition == chamber.entry.next_edition
                 || self.may_hand_over(chamber, agenda.next_edition))

@@ -122,6 +122,14 @@ impl Councillor {
         if all.remove(&me) { all } else { BTreeSet::new() }
     }
 
+    /// The seats from which a server hears of the clock, and the servers that hear of it from a seat.
+    pub fn correspondents(world: &World, entry: &ClockEntry, me: ServerId) -> BTreeSet<ServerId> {
+        let councils = [entry.council(world), world.edition().council()];
+        let links = councils.into_iter().flat_map(|council| council.links(world.edition()));
+        let other_end = |(a, b)| [(a, b), (b, a)].into_iter().find(|(end, _)| *end == me);
+        links.filter_map(other_end).map(|(_, other)| other).collect()
+    }
+
     /// `None` unless the server has a seat, or is about to. All are catching up while seats change hands.
     pub fn standing(&self, world: &World, entry: &ClockEntry) -> Option<Standing> {
         let standing = match self.fence {

@@ -110,6 +110,7 @@ impl Sitting {
         let is_in_order = match vote.kind {
             VoteKind::Proposal { polka } => {
                 signed.seat == poll.proposer(vote.round)
+                    && vote.value.is_some()
                     && polka.map_or(agenda.is_some(), |polka| polka < vote.round)
             }
             kind => matches!(kind, VoteKind::Prevote | VoteKind::Precommit),

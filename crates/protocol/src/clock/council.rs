@@ -3,7 +3,10 @@
 //! The council must bear f faults in each of those groups, so that it asks for no more trust than the
 //! groups do. A few agencies are left out where that takes it: five have a council of four, on one group.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use crate::{AgencyId, Edition, F_MAX, Quorum, RegionId, Seat, ServerId};
 
@@ -52,6 +55,18 @@ impl Council {
 
     pub fn seat_of(&self, server: ServerId) -> Option<Seat> {
         self.0.iter().position(|it| *it == server).map(|seat| Seat(seat as u8))
+    }
+
+    /// The seats that the edition's servers have links to, as pairs of a server and a seat. Each group
+    /// shares the seats out among its servers, so that a quorum of it hears most of the council even when
+    /// all its neighbours are down.
+    pub fn links(&self, edition: &Edition) -> BTreeSet<(ServerId, ServerId)> {
+        let groups = edition.groups().map(|group| BTreeSet::from_iter(group.iter().copied()));
+        let mut links = BTreeSet::new();
+        for group in BTreeSet::from_iter(groups) {
+            links.extend(group.iter().copied().cycle().zip(self.0.iter().copied()));
+        }
+        links
     }
 
     /// How many seats may lie.

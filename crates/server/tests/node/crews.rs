@@ -48,6 +48,18 @@ impl Crews {
         Self::start(fixture, 2 * size)
     }
 
+    /// The region between the council's group and `ABROAD` has servers of its own, which are never on.
+    pub fn with_a_dead_group_between() -> Self {
+        Self::with(|charter| {
+            for n in 0..4 {
+                let key = SecretKey::from_seed([50 + n; 32]).public();
+                let address = format!("127.0.0.2:{n}");
+                charter.servers.push(Server { agency: AgencyId(n.into()), key, address });
+            }
+            charter.regions[BORDERING.index()].servers = (9..13).map(ServerId).collect();
+        })
+    }
+
     /// Twelve agencies, and a row of five regions. Servers 4r to 4r+3 host region r, and server n is
     /// agency n mod 12's. The council is on regions 0, 2 and 4.
     pub fn of_twelve(adjust: impl FnOnce(&mut Charter)) -> Self {

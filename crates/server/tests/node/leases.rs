@@ -198,3 +198,17 @@ fn the_clock_does_not_leap_to_a_group_whose_clocks_are_fast() {
     crews.run_ms(12_000);
     assert_eq!(*crews.node(0).schedule(), before);
 }
+
+/// One server is down in each of the two groups that are left.
+#[test]
+fn a_dead_group_keeps_neither_the_lease_nor_a_pause_from_the_group_beyond_it() {
+    for (seat, abroad) in [(1, 5), (1, 6), (3, 4)] {
+        let mut crews = Crews::with_a_dead_group_between();
+        [seat, abroad].into_iter().for_each(|server| crews.switch_off(server));
+        crews.run_ms(700_000);
+        crews.assert_level();
+        crews.change(Pause);
+        crews.run_ms(1_000);
+        assert_eq!(crews.last_ticks(), [Some(crews.ticks()[0])]);
+    }
+}

@@ -84,6 +84,17 @@ fn a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_worl
     crews.assert_level();
 }
 
+/// Neither group is the other's neighbour, and one of them is the whole council.
+#[test]
+fn a_group_that_returns_beyond_a_dead_one_catches_up_with_a_world_that_runs() {
+    for off in [0..4, 4..8] {
+        let mut crews = Crews::with_a_dead_group_between();
+        crews.switch_off_for(70_000, off);
+        crews.run_ms(20_000);
+        crews.assert_level();
+    }
+}
+
 /// The council is off too, and so is the first to hear nothing. But the east has played on.
 #[test]
 fn an_outage_of_the_councils_own_group_is_caught_up_unasked() {
