@@ -122,6 +122,21 @@ fn a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_paus
     crews.assert_level();
 }
 
+/// It is not restarted, so it has seen its neighbour's newest tick before.
+#[test]
+fn a_group_that_was_cut_off_catches_up_beside_one_that_has_run_far_past_a_pause() {
+    let mut crews = Crews::new();
+    crews.change(Pause);
+    crews.run_split(200_000, 4..8);
+    crews.run_screening(1_000, |_, _, message| !matches!(message, Message::Council(_)));
+    crews.change(Resume(None));
+    crews.run_ms(1_000);
+    crews.run_linking(70_000, |_, to| to >= 4);
+    crews.run_ms(10_000);
+    crews.assert_level();
+    assert_eq!(crews.last_ticks(), [None]);
+}
+
 /// The council has given up an outage's time, and the east had gone further than it knew.
 #[test]
 fn a_resume_without_a_group_gives_up_none_of_its_ticks() {

@@ -152,6 +152,12 @@ fn a_pause_that_is_committed_long_after_its_time_gives_up_no_tick_and_leaves_the
     crews.assert_level();
     let last = crews.last_ticks()[0].expect("it is paused");
     assert!((played..played + 20).contains(&last), "paused at {last}, having played {played}");
+    for (change, number) in [(Resume(None), 2), (Pause, 3)] {
+        crews.change(change);
+        crews.run_ms(1_000);
+        crews.assert_level();
+        assert_eq!(crews.node(0).schedule().number(), number);
+    }
 }
 
 /// The power fails as soon as any one server could tell a client, and that server never returns.

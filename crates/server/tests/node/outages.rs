@@ -127,18 +127,22 @@ fn an_outage_of_everything_is_played_only_if_it_is_shorter_than_outage_s() {
     }
 }
 
-/// The power returns for a few blocks, and each outage lasts for three quarters of `outage_s`.
+/// The power returns for one block, and each outage lasts for three quarters of `outage_s`.
 #[test]
 fn two_short_outages_with_a_moment_between_them_do_not_interrupt_the_world() {
-    let mut crews = Crews::new();
-    crews.switch_off_for(45_000, 0..8);
-    let before = crews.replica(0, HOME).tick;
-    while crews.replica(0, HOME).tick <= before.next() {
-        crews.run_ms(1);
+    for one_way_ms in [1, 2, 10, 40] {
+        let mut crews = Crews::new();
+        crews.testnet.one_way = Duration::from_millis(one_way_ms);
+        crews.switch_off_for(45_000, 0..8);
+        let before = crews.replica(0, HOME).tick;
+        while crews.replica(0, HOME).tick <= before.next() {
+            crews.run_ms(1);
+        }
+        crews.switch_off_for(45_000, 0..8);
+        crews.run_ms(15_000);
+        assert_eq!(interrupted(&crews), 0, "{one_way_ms} ms apart");
+        crews.assert_level();
     }
-    crews.switch_off_for(45_000, 0..8);
-    crews.run_ms(10_000);
-    crews.assert_level();
 }
 
 /// The east misses the evening's pause while it is off, and is switched on first in the morning.
