@@ -36,6 +36,7 @@ That closed M60, M94, M22, M136, M137 and C41.
 | | was | what was added | why |
 | --- | --- | --- | --- |
 | 29 | A group that has 2f+1 sound and connected servers goes on committing, and so do its neighbours. | for at least `lease_s` after they last heard from the council | A group that plays without end cannot be paused. |
-| 30 | When servers and links come back, every region commits again and catches up within seconds, with no operator. | unless no region has committed for `outage_s` | That exception was already promise 45. A lease that has run out is a new way into it. |
+| 30 | When servers and links come back, every region commits again and catches up within seconds, with no operator; a 30% split heals so. | unless no region has committed for `outage_s`; a split is one of up to `lease_s` | That exception was already promise 45. A lease that has run out is a new way into it. A group that has stopped at its lease has more to catch up than seconds allow. |
 | 40 | Nothing commits before the start or in a pause, and no tick is committed before it is due. | A group that has missed a change goes by the schedule that it has, as far as its lease, and the clock is then levelled with it. | The first half was already so, with no bound. Levelling makes the other regions play ticks in a pause. |
+| 43 | The clock changes only with the signatures of f+1 agencies, and never changes the past; a change that is refused changes nothing. | but for levelling | Nobody signs a leap. It goes no further than a lease that was given before a signed change. |
 | 45 | A shorter or partial outage is caught up unasked. | unless it takes the council for longer than `lease_s` and `outage_s` together | Every region has then stood still for `outage_s`. |

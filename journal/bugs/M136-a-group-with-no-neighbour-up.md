@@ -16,4 +16,4 @@ Either changes the protocol, and it was found too late for that. Nothing is lost
 
 **Tests.** Expected to fail: `a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs`.
 
-**Closed** by [the council](../council.md), which replaced the design that is described above. Tests: `a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs`.
+**Closed** by [the council](../council.md), which replaced the design that is described above, and by the links of [M240](M240-a-dead-group-cut-off-the-lease.md). Tests: `a_group_that_returns_beyond_a_dead_one_catches_up_with_a_world_that_runs`, `a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs`.

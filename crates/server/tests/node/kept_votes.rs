@@ -100,7 +100,7 @@ fn a_planned_pause_whose_polka_was_kept_cannot_undo_a_later_change() {
 }
 
 /// Gives this seat of the council's group to another server of its agency.
-fn reseat_at_home(crews: &mut Crews, seat: u8, server: u16) {
+fn submit_reseat(crews: &mut Crews, seat: u8, server: u16) {
     let (seat, server) = (Seat(seat), ServerId(server));
     let clauses = [HOME, BORDERING].map(|region| Clause::Reseat { region, seat, server });
     let edition = crews.fixture.world.edition();
@@ -110,6 +110,10 @@ fn reseat_at_home(crews: &mut Crews, seat: u8, server: u16) {
         *closing = crews.fixture.certify(header).into();
     }
     crews.submit(&Request::Bill(Arc::new(bill)));
+}
+
+fn reseat_at_home(crews: &mut Crews, seat: u8, server: u16) {
+    submit_reseat(crews, seat, server);
     crews.run_ms(15_000);
 }
 
@@ -148,6 +152,21 @@ fn a_pause_that_only_a_liar_has_seen_carried_outlasts_a_power_cut_and_a_rival() 
         assert_eq!(decisions, [seen.decision; 3], "after {renewals} renewals");
         crews.assert_level();
     }
+}
+
+/// The bill is enacted before the two seats that precommitted can reach the third.
+#[test]
+fn a_pause_that_only_a_liar_has_seen_carried_outlasts_an_amendment_that_replaces_the_liar() {
+    let mut crews = Crews::new();
+    let pause = crews.agreed(Pause, 60_000_000);
+    let (_, seen) = keep_back(&mut crews, &pause, &[VoteKind::Precommit]);
+    submit_reseat(&mut crews, 1, 5);
+    crews.run_screening(15_000, |_, _, message| !matches!(message, Message::Council(_)));
+    assert_eq!((crews.replica(0, HOME).edition, crews.entry(0).motions), (EditionId(1), 0));
+    crews.run_ms(40_000);
+    assert_eq!((crews.entry(5).edition, crews.entry(5).decision), (EditionId(1), seen.decision));
+    assert_eq!(crews.last_ticks(), [seen.schedule.last_tick().map(|it| it.0)]);
+    crews.assert_level();
 }
 
 /// Its disk is slow, and it loses power just as its vote leaves.

@@ -328,6 +328,18 @@ fn only_a_long_power_cut_interrupts_a_world_that_is_behind() {
 }
 
 #[test]
+#[should_panic(expected = "known issue M242")]
+fn a_world_that_is_far_behind_plays_on_under_its_lease() {
+    let mut crews = far_behind();
+    let mut tick_after = |ms| {
+        crews.run_screening(ms, |_, _, message| !matches!(message, Message::Council(_)));
+        crews.replica(4, ABROAD).tick
+    };
+    let (before, after) = (tick_after(580_000), tick_after(10_000));
+    assert!(after > before, "known issue M242: it has stopped at tick {after}");
+}
+
+#[test]
 fn slowing_down_a_world_that_is_behind_does_not_interrupt_it() {
     let mut crews = far_behind();
     crews.submit(&Request::Motion(crews.agreed(Speed(baton_protocol::Speed::REAL), 2_000_000)));
