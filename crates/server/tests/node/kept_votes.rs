@@ -33,7 +33,7 @@ fn keep_back(
         if is_kept && !kept.contains(message) {
             kept.push(message.clone());
         }
-        !is_kept && !(is_of_clock && to == 0)
+        !(is_kept || (is_of_clock && to == 0))
     });
     let last = crews.entry(LIAR).clone();
     crews.switch_off(LIAR);
