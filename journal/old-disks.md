@@ -67,4 +67,4 @@ So the default costs nothing that shows, and a second store halves the top speed
 | the other tests of `rollbacks.rs`, and all that use `testing::start` | no counter | a counter that is rolled back with the disk, so the mates must still expose it |
 | waits and counts of `voting` in `downloads.rs`, `history.rs` and `recovery.rs`, the simulator's judge, and two lines of the witness | `voting` | `voting` or `restoring`, which is what `voting` meant. M117's own test still waits for `voting` |
 | the simulator | no counter | a second store. Where a disk is rolled back or loses its tail, the counter is kept, lost or rolled back too |
-| the drills, the outsider and the witness | no counter | the default, with the same limits. Their faults leave the machine's memory alone, so it serves as a second store. `old_disks.rs` covers its loss |
+| the drills, the outsider and the witness | no counter | the default, with the same limits. Their faults leave the machine's memory alone, so it serves as a second store. It now exposes their old disks before a mate does. `old_disks.rs` covers its loss |

@@ -22,7 +22,7 @@ def _write_back(copy, data):
 
 
 def old_disk_in_place(stage, rng):
-    """Only its mates can show that it is old. They may restart first, and so may it, offline."""
+    """It does not look copied. Its mates may restart first, and so may it, offline."""
     await_health(stage)
     server = rng.choice(stage.world.servers)
     copy, party, noticed = server.home / "snapshot", server.party, operations.times_noticed(server)
