@@ -20,8 +20,10 @@ That closed M60, M94, M22, M136, M137 and C41.
 | Part consensus from the region, behind build, execute and commit. | Only the driver is shared (`agreement/driver.rs`). | The council has no ticks, inputs, leader to judge or chain. The rest of the parting is left for crews, which need it. |
 | The council orders amendments too. | The clerk still does. | Not done. So M148 is open, and no seat of a region changes hands in a pause. |
 
-[Modelling the rules](clock-model.md) found four holes before they landed. The tests found two more:
+[Modelling the rules](clock-model.md) found four holes before they landed. The tests found three more:
 
+- A councillor's alarm of "at once" was moment zero, and the server took the time since then for a hold-up of its own. So after each of the council's votes, leaders were judged too mildly.
+  Three tests of slow leaders failed first. A wrong guess put that down to the phase of their queues, and reworded them. Ten more failed, and all pass unchanged with the cause removed.
 - A seat that started on an old disk voted before a colleague could show it its own later stamp. It now hears a quorum's heartbeats first, as a replica does.
 - A disk can rejoin its regions a moment before the council. Replacing the next one then halted the council alone, and `trust-disk` had no word for that. `baton status` and `/healthz` wait for both, and `--council` is the word.
 

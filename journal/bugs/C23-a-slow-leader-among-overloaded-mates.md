@@ -22,6 +22,3 @@ It is not known whether the liar in that record would now be replaced.
 
 **Attacked.** 513 runs of 30 s in simulated time, at f = 1, each with this rule and C21's and without them: servers that stall at random for 20 to 400 ms on average, steadily or in spells, unequal distances, outages, speed 10, and a liar that withholds its votes.
 The number of leader changes differed in two, where an honest leader that stalled 3.4 and 3.8 times as long as its mates was replaced once. In 300 ordinary seeds the lead changed 7,368 times, and 7,361 before these rules; the 40 that allow no honest leader to fall passed.
-
-**The figures depend on the phase.** The tests above begin at tick 100. From ticks 101 to 200 the leader that is 120 ms late lasts 9 to 15 s, not always under 10, and any traffic shifts it.
-The council's first renewal showed that. So those tests keep the council quiet, and `a_late_leader_among_overloaded_mates_is_replaced_within_16_s_whenever_it_begins` tries seven phases with it.

@@ -1,7 +1,7 @@
 //! The figures that `docs/limits.md` quotes for what an agency can do to commands and to leaders.
 //! Time is made up, so they are the same on every machine. `--nocapture` shows them.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use baton_group::{Message, Path};
 use baton_protocol::{testing::Fixture, *};
@@ -85,22 +85,15 @@ fn a_leader_can_hold_each_command_back_for_a_few_ticks() {
 }
 
 /// Whether a leader lasts 10 s while it proposes this late, among mates whose queues are this long.
-/// No entry of the clock's council falls in that time, since any traffic moves the queues' phase.
 fn stays(queue_ms: u64, late_ms: u64) -> bool {
-    let quiet = |charter: &mut Charter| charter.limits.outage_s = 600;
-    lasts(Fixture::with(1, 1, 1, |_, _| Vec::new(), quiet), 100..300, queue_ms, late_ms)
-}
-
-/// Whether it lasts while it is so late for these ticks.
-fn lasts(fixture: Fixture, ticks: Range<u32>, queue_ms: u64, late_ms: u64) -> bool {
-    let mut group = Group::new(fixture);
+    let mut group = Group::new(Fixture::grid(1, 1, 1));
     // Every server reads its sockets only this often, as if its steps took that long.
     let queued = move |now: Moment| {
         let step = 1_000 * queue_ms.max(1);
         Duration::from_micros(step - now.0 % step)
     };
     group.delay(move |now, _, _| queued(now));
-    group.run(ticks.start);
+    group.run(100);
     let ReplicaStatus { leader, leader_changes, .. } = group.status(1);
     group.delay(move |now, from, frame| {
         let envelopes = decode::<PeerFrame>(frame).unwrap().envelopes;
@@ -108,17 +101,8 @@ fn lasts(fixture: Fixture, ticks: Range<u32>, queue_ms: u64, late_ms: u64) -> bo
         let late = ms(if proposes && from.index() == leader.index() { late_ms } else { 0 });
         late + queued(now + late)
     });
-    group.run(ticks.end - ticks.start);
+    group.run(200);
     group.status(1).leader_changes == leader_changes
-}
-
-#[test]
-fn a_late_leader_among_overloaded_mates_is_replaced_within_16_s_whenever_it_begins() {
-    for (from, (queue_ms, late_ms)) in (100..107).flat_map(|it| [(it, (70, 120)), (it, (150, 200))])
-    {
-        let stays = lasts(Fixture::grid(1, 1, 1), from..from + 320, queue_ms, late_ms);
-        assert!(!stays, "it still leads, from tick {from} on and with queues of {queue_ms} ms");
-    }
 }
 
 #[test]
