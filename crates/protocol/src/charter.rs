@@ -99,7 +99,7 @@ pub struct Limits {
     /// the clock, and wait for the agencies to resume or to catch up.
     pub outage_s: u32,
     /// For how long regions play on without hearing from the council. Format 8 had no such setting, so
-    /// the world's id covers it [apart](Charter::id).
+    /// the world's id covers it apart.
     #[borsh(skip)]
     pub lease_s: u32,
 }
