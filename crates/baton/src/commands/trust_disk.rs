@@ -33,7 +33,7 @@ pub struct TrustDisk {
     /// The halted regions in which this server is to be trusted
     #[arg(required_unless_present_any = ["moved", "council"], value_name = "REGION")]
     regions: Vec<RegionId>,
-    /// Trust it in the clock's council, when that alone has lost too many disks. A region includes this
+    /// Trust it in the clock's council, when that alone has lost too many disks
     #[arg(long, conflicts_with_all = ["regions", "moved"])]
     council: bool,
     #[command(flatten)]

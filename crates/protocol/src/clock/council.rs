@@ -15,9 +15,13 @@ pub const COUNCIL: RegionId = RegionId(u16::MAX);
 /// As many as the largest group has. Further agencies have no seat.
 pub const COUNCIL_SEATS_MAX: usize = 3 * F_MAX as usize + 1;
 
-/// The council of one edition, by seat.
+/// The council of one edition.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Council(Vec<ServerId>);
+pub struct Council {
+    /// By seat.
+    servers: Vec<ServerId>,
+    regions: Vec<RegionId>,
+}
 
 impl Council {
     pub(crate) fn of(edition: &Edition, f: usize) -> Self {
@@ -36,7 +40,8 @@ impl Council {
                 seats.entry(edition.agency_of(*server)).or_insert(*server);
             }
             chosen.push(region);
-            let larger = Self(seats.values().copied().collect());
+            let regions = chosen.iter().map(|region| RegionId(*region as u16)).collect();
+            let larger = Self { servers: seats.values().copied().collect(), regions };
             let bears_them = larger.faults() >= f * chosen.len();
             if seats.len() == before || seats.len() > COUNCIL_SEATS_MAX || !bears_them {
                 return council;
@@ -46,15 +51,20 @@ impl Council {
     }
 
     pub fn servers(&self) -> &[ServerId] {
-        &self.0
+        &self.servers
+    }
+
+    /// The regions whose groups its seats are taken from. It bears f faults in each.
+    pub fn regions(&self) -> &[RegionId] {
+        &self.regions
     }
 
     pub fn server_at(&self, seat: Seat) -> Option<ServerId> {
-        self.0.get(seat.index()).copied()
+        self.servers.get(seat.index()).copied()
     }
 
     pub fn seat_of(&self, server: ServerId) -> Option<Seat> {
-        self.0.iter().position(|it| *it == server).map(|seat| Seat(seat as u8))
+        self.servers.iter().position(|it| *it == server).map(|seat| Seat(seat as u8))
     }
 
     /// The seats that the edition's servers have links to, as pairs of a server and a seat. Each group
@@ -64,19 +74,19 @@ impl Council {
         let groups = edition.groups().map(|group| BTreeSet::from_iter(group.iter().copied()));
         let mut links = BTreeSet::new();
         for group in BTreeSet::from_iter(groups) {
-            links.extend(group.iter().copied().cycle().zip(self.0.iter().copied()));
+            links.extend(group.iter().copied().cycle().zip(self.servers.iter().copied()));
         }
         links
     }
 
     /// How many seats may lie.
     pub fn faults(&self) -> usize {
-        (self.0.len() - 1) / 3
+        (self.servers.len() - 1) / 3
     }
 
     /// Any two sets of so many seats share an honest one.
     pub fn quorum(&self) -> usize {
-        (self.0.len() + self.faults()) / 2 + 1
+        (self.servers.len() + self.faults()) / 2 + 1
     }
 
     /// Counts seats. Each item says whether its seat is doubtful.

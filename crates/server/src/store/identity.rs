@@ -97,7 +97,7 @@ pub fn init(
 
 /// Lets a stopped server vote again in groups that lost more than f disks, and so can never commit
 /// its nonce. It may contradict a vote that it has forgotten: `docs/operating.md` says when that
-/// is safe. It is trusted in the council too, or with no region there alone. Returns, for each region,
+/// is safe. With no region, it is trusted in the council alone. Returns, for each region,
 /// the height above which it will vote.
 pub fn trust_disk(
     world: &Arc<World>,
@@ -124,8 +124,12 @@ pub fn trust_disk(
     for (region, height) in regions.iter().zip(&heights) {
         store.append(*region, &LogRecord::Fence(Fence::Above(*height)));
     }
-    // A council that sits on these groups has lost the same disks.
-    if store.fence(COUNCIL) == Fence::Forgotten {
+    // The council has lost the disks of the groups that it sits on. Going by those regions alone trusts
+    // no more seats than it bears, whichever servers the other regions choose.
+    let seats_council = |region| world.edition().council().regions().contains(region);
+    if store.fence(COUNCIL) == Fence::Forgotten
+        && (regions.is_empty() || regions.iter().any(seats_council))
+    {
         store.trust_council();
     } else if regions.is_empty() {
         return Err(ServerError::NotForgottenInCouncil);

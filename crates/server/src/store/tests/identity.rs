@@ -58,6 +58,20 @@ fn a_disk_is_initialised_once_and_only_with_the_worlds_genesis() {
     assert_eq!(rig.on(blank).store.fence(WEST), Fence::Forgotten);
 }
 
+/// Two regions of the same servers may each trust another, and the council bears only one.
+#[test]
+fn a_disk_is_trusted_in_the_council_only_with_a_region_whose_group_sits_on_it() {
+    for (region, fence) in [(WEST, Fence::Above(Height(0))), (EAST, Fence::Forgotten)] {
+        let mut rig = Rig::new().on(Arc::default());
+        rig.run(3, &[region]);
+        let Fixture { world, server_keys, .. } = &*rig.fixture;
+        assert_eq!(world.edition().council().regions(), [WEST]);
+        trust_disk(world, &server_keys[0], rig.disk.clone(), &[region], at(world, Moment(0)))
+            .unwrap();
+        assert_eq!(rig.after_power_loss().store.fence(COUNCIL), fence);
+    }
+}
+
 #[test]
 fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
     let mut rig = Rig::new().on(Arc::default());
