@@ -266,6 +266,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G201](G201-a-halted-region-fills-a-gateway.md): Commands for a halted region filled a gateway
 - [G202](G202-postdated-by-another-region.md): A region that had run ahead postdated the commands for all others
 - [G203](G203-a-backlog-costs-every-tick.md): A backlog of commands cost work in every tick
+- [G204](G204-two-packing-tags.md): Two tags of packed commands changed their meaning, and logs of format 8 did not replay
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
