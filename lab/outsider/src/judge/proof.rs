@@ -38,7 +38,7 @@ impl<'a> Proofs<'a> {
     pub fn new(world: &'a World) -> Self {
         Self {
             world,
-            world_id: hash(Domain::World, &world.to_charter()),
+            world_id: hash(Domain::World, &(world.to_charter(), world.limits().lease_s)),
             good: FxHashSet::default(),
         }
     }
