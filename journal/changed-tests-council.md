@@ -33,7 +33,7 @@ No new test had such a liar: the nearest one only replayed honest votes. `server
 | M136 | `a_group_that_returns_while_all_its_neighbours_are_down_catches_up_with_a_world_that_runs` | The test of that name had moved to a world with seats on both sides of the dead group. **Added** `a_group_that_returns_beyond_a_dead_one_catches_up_with_a_world_that_runs` | was weaker, and hid M240; passes |
 | M137 | `two_short_outages_with_one_block_between_them_do_not_interrupt_the_world` | `two_short_outages_with_a_moment_between_them_do_not_interrupt_the_world`, on whole servers; **added** three more distances | passes. If the council has no quorum in the gap, the regions must catch up in it. |
 | C41 | `a_block_that_was_prevoted_by_fast_clocks_waits_for_its_ticks_once_they_are_right` | the same name | The old test was wrong: its precommit left before the clocks were set right, so it failed with the 1.1 s limit gone too. It now asserts that the precommit is held first, and passes. The reader made this change, so it lacks a second reading. |
-| R88 | `a_command_that_had_expired_in_a_region_far_ahead_when_it_was_signed_is_told_so` | It is still expected to fail. Levelling ends the state that it stages, but only once the council hears that region. | not closed by the council |
+| R88 | `a_command_that_had_expired_in_a_region_far_ahead_when_it_was_signed_is_told_so` | the same name | It is no longer expected to fail, since a command has [one copy outstanding](one-copy.md). The council alone did not close it. |
 
 ## `pledges.rs`
 
@@ -109,6 +109,11 @@ No new test had such a liar: the nearest one only replayed honest votes. `server
 | `a_leaver_that_still_votes_completes_the_quorum_that_proves_an_outage`, `a_leavers_key_proves_no_outage_once_its_roster_is_over` | the same of a standstill | The second has lost its case in which the leaver was heard before. A standstill now only refuses commands, and gives up no tick. |
 | the audit's three, the countersigner's two, `a_signer_is_shown_all_that_a_schedule_does` | the same, with entries and motions | as strict. A motion cannot hold two changes. |
 | the witness's `pause_and_step` | It waits for a level world, and lets a pause move up. | Sound. A move in a round that keeps every quorum is still a breach of 41. In other rounds a region could be ahead without bound; now all must be level, within a lease. |
+
+## Planted bugs
+
+All the clock's planted bugs whose rules still exist were carried over, and `lab/planted/council.toml` has 19 new ones. Those of pledges, receipts, ranks, sightings and the client's proof of an outage went with their rules.
+Each of the 56 that were rewritten or added was run. Two had been given the wrong test. One showed that the restated late pauses no longer need a proposer to be timed, so `a_silent_leader_does_not_hold_up_the_last_tick_before_a_pause` was added.
 
 ## The promises
 
