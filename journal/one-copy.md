@@ -46,6 +46,22 @@ Naming the neighbour is what lets such a copy end when its region halts: the nei
 | ending a chase after twice the last stay | with a short and a long stay in turn, every wait was called off just before its entity came. By the longest recent stay, a near client waited a whole lap in a slow world. It now ends when a stay has lasted three round trips |
 | asking only the two regions of a crossing | a destination that had restarted had forgotten the entity, and the search never went further |
 
+## A backlog (G203)
+
+One region held 507,850 entities. One agency offered 40,000 steers a second, with a quota of about 30,000. Old and new code ran in turns.
+These are the answers a second, in two windows of five seconds:
+
+| turn | before | after |
+| --- | --- | --- |
+| 1 | 1,200 and 190 | 27,300 and 30,400 |
+| 2 | 630 and 250 | 29,600 and 29,000 |
+| 3 | 6,400 and 390 | void: the servers stayed at tick 0 |
+
+The figures are rough. The machine's load average was 88 to 174, and the old code was a release build while the new was a development build.
+Three more runs had the new code alone. Two gave 33,000 and 34,600, and 30,800 and 23,400.
+The third, at a load of 150, answered nothing for 15 s and then drained at 16,000 to 32,000 a second. Its cause was not found.
+So the aim, 90% of the quota, was met in three runs of five. It needs measuring again on a quiet machine.
+
 ## What was not done
 
 - **One record on each entity, in place of its counters.** The old rules must stay for old blocks, and a single record would turn two clients' streams into `OutOfOrder` answers.
