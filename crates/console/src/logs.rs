@@ -5,6 +5,10 @@ use std::io::{self, Write};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
+/// All that it logs is that a seat has equivocated, and it says that of every honest seat that is
+/// doubtful. A group finds and proves true equivocation by itself.
+const VOTE_KEEPER: &str = "arc_malachitebft_core_votekeeper";
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logs")]
 pub struct Logs {
@@ -19,6 +23,7 @@ pub struct Logs {
 impl Logs {
     pub(crate) fn start(&self, default: LevelFilter) {
         let filter = self.log.clone().unwrap_or_else(|| Targets::new().with_default(default));
+        let filter = filter.with_target(VOTE_KEEPER, LevelFilter::OFF);
         // Ignore failures to write the log. It may be on the very disk that is full, and reporting
         // that would panic.
         let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);

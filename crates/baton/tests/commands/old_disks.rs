@@ -138,3 +138,18 @@ fn a_snapshot_is_found_out_with_no_mate_to_tell() {
     (1..4).for_each(|server| servers.serve(server));
     assert_eq!(all_voting(&shell)["evidence"], json!([]));
 }
+
+#[test]
+fn after_a_power_cut_no_log_accuses_an_honest_server() {
+    let shell = world();
+    let mut servers = Servers::start(&shell, 4);
+    drop([0, 1, 2, 3].map(|server| servers.process(server)));
+    reboot(&shell, &mut servers);
+    servers.serve(3);
+    servers.await_all_healthy();
+    await_progress(&shell);
+    for server in 0..4 {
+        let log = fs::read_to_string(shell.path(&format!("server-{server}.log"))).unwrap();
+        assert!(log.contains("doubtful") && !log.contains("equivocat"), "{log}");
+    }
+}
