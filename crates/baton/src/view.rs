@@ -2,6 +2,7 @@
 
 mod certificate;
 mod clock;
+mod council;
 mod entity;
 mod event;
 mod world;
@@ -11,6 +12,7 @@ use std::fmt;
 use baton_protocol::{AgencyId, FullLink, ServerId, World};
 pub use certificate::CertificateView;
 pub use clock::{ClockView, utc};
+pub use council::CouncilRow;
 pub use entity::EntityView;
 pub use event::EventView;
 use serde::Serialize;

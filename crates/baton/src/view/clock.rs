@@ -9,7 +9,7 @@ use baton_client::{Client, Time};
 use baton_protocol::*;
 use serde::Serialize;
 
-use super::agency_name;
+use super::{CouncilRow, agency_name};
 
 #[derive(Serialize)]
 pub struct ClockView {
@@ -30,6 +30,9 @@ pub struct ClockView {
     /// The schedule's number. Number 0 is the world file's own, and has no signers.
     schedule: u64,
     pub signers: Vec<String>,
+    /// No command can change the clock, so none is advised.
+    #[serde(skip)]
+    lacks_council: bool,
 }
 
 impl ClockView {
@@ -56,7 +59,12 @@ impl ClockView {
             stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),
             schedule: schedule.number(),
             signers: signers.map(|agency| agency_name(world, agency)).collect(),
+            lacks_council: false,
         }
+    }
+
+    pub fn with_council(self, council: &CouncilRow) -> Self {
+        Self { lacks_council: !council.quorum, ..self }
     }
 }
 
@@ -85,6 +93,11 @@ impl fmt::Display for ClockView {
             }
         }
         match (phase, last_tick.zip(stops_at.as_ref())) {
+            (Phase::NotStarted { starts_us: None } | Phase::Interrupted, _)
+                if self.lacks_council =>
+            {
+                write!(f, "\nit stands still at least until the council is back")
+            }
             (_, Some((last, at))) if last > *tick => {
                 write!(f, "\nit pauses at tick {last}, at {at}")
             }

@@ -6,8 +6,10 @@ use baton_client::GroupReport;
 use baton_protocol::World;
 use serde::Serialize;
 
-use super::council::CouncilRow;
-use crate::{output::listed, view::ServerView};
+use crate::{
+    output::listed,
+    view::{CouncilRow, ServerView},
+};
 
 #[derive(Serialize)]
 pub struct Doubts(BTreeSet<ServerView>);

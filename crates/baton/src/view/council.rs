@@ -1,17 +1,17 @@
-//! The council's part of `baton status`.
+//! How the council's seats stand, and whether they make a quorum.
 
 use std::fmt;
 
 use baton_client::Report;
-use baton_protocol::{ServerId, Standing, World};
+use baton_protocol::{Council, ServerId, Standing, World};
 use serde::Serialize;
 
-use crate::view::ServerView;
+use super::ServerView;
 
 #[derive(Serialize)]
 pub struct CouncilRow {
     /// Without one the clock cannot be changed, and the regions stop when their lease ends.
-    quorum: bool,
+    pub quorum: bool,
     seats: Vec<CouncilSeat>,
 }
 
@@ -24,8 +24,7 @@ struct CouncilSeat {
 }
 
 impl CouncilRow {
-    pub fn new(world: &World, reports: &[(ServerId, Option<Report>)]) -> Self {
-        let council = world.edition().council();
+    pub fn new(world: &World, council: &Council, reports: &[(ServerId, Option<Report>)]) -> Self {
         let seat = |server: &ServerId| {
             let report = reports.iter().find(|(id, _)| id == server).and_then(|it| it.1.as_ref());
             let standing = report.and_then(|report| report.council);
