@@ -2,7 +2,7 @@
 
 The old clock bred 80 bugs, most of them in rare orders of events. So the rules that replace it were
 attacked on paper, and then searched at small size, while they were being built.
-The two models take 8 s in all (46 s of CPU, on a busy machine).
+The two models took 8 s in all (46 s of CPU, on a busy machine). [M261](bugs/M261-a-council-that-sat-through-an-outage.md) tripled the first, to about 30 s.
 
 ## Four holes in the first rules
 
@@ -25,16 +25,16 @@ All seven invariants hold in each search, but the one about outages is not check
 
 | search | steps | lease | motions | states |
 | --- | --- | --- | --- | --- |
-| outages and splits | 6 | 3 | 2 | 1,397,842 |
-| the same | 4 | 2 | 3 | 1,080,078 |
-| changes planned up to two steps ahead | 4 | 2 | 2 | 759,903 |
-| entries that come late | 4 | 2 | 2 | 441,192 |
-| colluders | 3 | 2 | 2 | 792,703 |
-| the same | 7 | 2 | 1 | 1,508,681 |
-| a crew's clock a step fast, or slow | 4 | 2 | 2 | 142,204 and 113,968 |
-| the council's clock a step slow, or fast, for any entry | 3 | 2 | 2 | 827,340 and 1,253,856 |
+| outages and splits | 6 | 3 | 2 | 4,181,303 |
+| the same | 4 | 2 | 3 | 3,553,363 |
+| changes planned up to two steps ahead | 4 | 2 | 2 | 2,209,125 |
+| entries that come late | 4 | 2 | 2 | 1,553,651 |
+| colluders | 3 | 2 | 2 | 2,424,677 |
+| the same | 7 | 2 | 1 | 7,081,662 |
+| a crew's clock a step fast, or slow | 4 | 2 | 2 | 427,919 and 226,597 |
+| the council's clock a step slow, or fast, for any entry | 3 | 2 | 2 | 1,498,045 and 2,143,675 |
 
-Each of 20 flaws breaks an invariant, in at most ten steps.
+Each of 21 flaws breaks an invariant.
 
 The first invariants were too strong in three ways. Each was a counter-example, and is a limit of the design:
 
@@ -42,7 +42,7 @@ The first invariants were too strong in three ways. Each was a counter-example, 
 - A crew that has not heard that a catch-up was called off plays it, as far as its lease.
 - A change that is carried while the council wrongly takes the world for interrupted gives no new lease until the next entry. At a higher speed the old one ends sooner.
 
-Two more limits follow from the rules. Colluders can have an outage played that is as long as a lease and `outage_s` together.
+Two more limits follow from the rules. Colluders can have an outage played that is as long as a lease and two `outage_s` together.
 And a crew that is over `outage_s` behind when the council falls silent stops, whatever its lease.
 
 **Left out:** the faults are searched one kind at a time. There are no steps of a paused world, no two seconds of tolerance, no refusal for lateness and no founding.

@@ -21,7 +21,7 @@ use self::{
 
 pub const KEPT: &str = "a confirmed change is never lost or undone";
 pub const REFUSED: &str = "a refused change never takes effect";
-pub const NEAR: &str = "no crew gets over a lease ahead";
+pub const NEAR: &str = "no crew gets over a lease and `outage_s` ahead";
 pub const LEVEL: &str = "a crew that is ahead can always be levelled";
 pub const OUTAGE: &str = "a total outage is not played unasked, or by colluders over a lease of it";
 pub const RACE: &str =
@@ -62,6 +62,8 @@ pub enum Flaw {
     /// A catch-up that is planned for later counts already.
     CatchUpExcusesEarly,
     NoLease,
+    /// Each renewal counts the tick that is due as reached, though no crew has moved.
+    RenewalsCountAsMovement,
     /// An entry with an earlier time takes back part of a lease.
     LeaseMayFall,
     ServersIgnoreLapse,
@@ -142,7 +144,9 @@ impl Clock {
         let last =
             if self.colluders { due.max(entry.mark) + self.lease_ticks() + 1 } else { crew.tick };
         let anyone_asks = self.colluders || self.has(Flaw::AnyoneAsksForLeap);
-        (entry.reached + 1..=last).filter(move |it| *it <= due.max(crew.asked) || anyone_asks)
+        // Those that are reached already show only that the crew has moved, so the best stands for all.
+        let first = (entry.furthest + 1).max(last.min(entry.reached)).min(due + 1);
+        (first..=last).filter(move |it| *it <= due.max(crew.asked) || anyone_asks)
     }
 
     /// The stop that signers see, who ask the servers and so know how far the crew has got.
@@ -192,7 +196,7 @@ impl Clock {
     fn hear(&self, state: &mut State, entry: Entry) {
         let time = self.crew_time(state);
         let crew = &mut state.crew;
-        crew.entry = entry;
+        crew.entry = entry.as_held();
         if crew.tick > entry.schedule.tick_at(time) {
             crew.asked = crew.tick;
         }
@@ -271,7 +275,7 @@ impl Model for Clock {
                 self.hear(&mut state, newest);
                 state.on_its_way.take_if(|_| !self.has(Flaw::ServersTakeOlderEntries));
             }
-            Step::Delay => state.on_its_way = Some(newest),
+            Step::Delay => state.on_its_way = Some(newest.as_held()),
             Step::HearDelayed => {
                 let entry = state.on_its_way.take()?;
                 self.hear(&mut state, entry);
@@ -290,13 +294,14 @@ impl Model for Clock {
             Property::always(KEPT, Self::is_kept),
             Property::<Self>::always(REFUSED, |_, state| !state.history.has_carried_refused),
             Property::<Self>::always(NEAR, |model, state| {
-                state.crew.tick <= state.newest.reached + model.lease_ticks()
+                // A lease is renewed until the world is interrupted, which takes `outage_s`.
+                state.crew.tick <= state.newest.reached + FASTEST + model.lease_ticks()
             }),
             Property::always(LEVEL, Self::can_level),
             Property::<Self>::always(OUTAGE, |model, state| {
-                // A lease ends, and only then does `outage_s` begin to count.
+                // A lease is renewed for `outage_s`, and only at its end does that begin to count again.
                 let with_colluders =
-                    if model.colluders { model.lease_ticks() + FASTEST } else { 0 };
+                    if model.colluders { model.lease_ticks() + 2 * FASTEST } else { 0 };
                 state.history.unasked <= with_colluders || model.skew() > 0
             }),
             Property::<Self>::always(RACE, |model, state| {

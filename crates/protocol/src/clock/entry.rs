@@ -3,7 +3,8 @@
 //! - **K1, level.** The clock leaps to a region that has run ahead of it, as far as a lease allowed.
 //! - **K2, order.** One motion of each number is carried or refused, for good.
 //! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
-//! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`.
+//! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`, and one that
+//!   shows a region to have moved counts the tick that is due as reached.
 
 use std::{sync::Arc, time::Duration};
 
@@ -36,6 +37,8 @@ pub struct ClockEntry {
     pub signers: Vec<AgencyId>,
     /// When the ticks that an outage has missed are to be played, or 0.
     pub catch_up_us: i64,
+    /// The furthest frontier that the council has counted.
+    pub furthest: Tick,
     /// The ticks up to this one may be played however late.
     pub reached: Tick,
     /// No tick after this one may be played.
@@ -87,6 +90,7 @@ impl ClockEntry {
             schedule,
             signers: Vec::new(),
             catch_up_us: 0,
+            furthest: tick,
             reached: tick,
             leased,
             level_max: tick,
@@ -127,7 +131,11 @@ impl ClockEntry {
             if self.is_behind(tick, time_us) {
                 next.schedule = self.schedule.levelled(tick, time_us);
             }
-            next.reached = self.reached.max(tick);
+            (next.furthest, next.reached) = (self.furthest.max(tick), self.reached.max(tick));
+        }
+        // Before the motion, which would otherwise call off a catch-up that has begun.
+        if next.lapse(world, next.reached, time_us).is_none() {
+            next.count_as_reached(next.furthest > self.furthest);
         }
         if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
             next.decide(world, signed);
@@ -216,10 +224,19 @@ impl ClockEntry {
         }
     }
 
+    /// K4. A world that moves has had no outage, however far behind it is. That the council sits shows
+    /// nothing, since a seat can rejoin it in a pause, and not its regions.
+    fn count_as_reached(&mut self, has_moved: bool) {
+        if has_moved {
+            self.reached = self.schedule.tick_at(self.time_us);
+        } else if self.catch_up_us <= self.time_us {
+            self.reached = self.reached.max(self.schedule.tick_at(self.catch_up_us));
+        }
+    }
+
     /// K4. A split may begin just before a renewal, so the lease is longer by that, with time to spare.
     fn renew(&mut self, world: &World) {
         let spare_us = 2 * self.renewal_period(world).as_micros() as i64;
-        self.reached = self.schedule.tick_at(self.time_us);
         let leased = self.schedule.tick_at(self.time_us + micros(self.lease_s) + spare_us);
         // A region may hold an earlier entry that has a later time.
         self.leased = self.leased.max(leased);

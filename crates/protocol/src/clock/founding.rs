@@ -50,6 +50,7 @@ impl Founding {
             schedule: schedule.levelled(self.reached, self.founded_us),
             signers: held.iter().flat_map(|it| it.signatures.signers()).collect(),
             catch_up_us: held.map_or(0, |it| it.catch_up_us),
+            furthest: self.reached,
             reached: self.reached,
             leased,
             level_max: leased,

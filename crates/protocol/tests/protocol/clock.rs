@@ -129,7 +129,7 @@ fn plans_cannot_fill_the_schedule() {
 #[test]
 fn a_lease_is_renewed_unless_the_world_has_been_out_and_is_never_taken_back() {
     let mut log = Log::running();
-    log.renew(60, None);
+    log.renew(60, Some(1));
     assert_eq!((log.entry.reached, log.entry.leased), (Tick(1_200), Tick(20 * 680)));
     log.renew(59, None);
     assert_eq!(log.entry.leased, Tick(20 * 680));
@@ -138,6 +138,19 @@ fn a_lease_is_renewed_unless_the_world_has_been_out_and_is_never_taken_back() {
     // A region has played on under its lease.
     log.renew(201, Some(4_000));
     assert_eq!((log.stop(), log.entry.leased), (None, Tick(20 * 821)));
+}
+
+#[test]
+fn only_a_new_frontier_counts_the_tick_that_is_due_as_reached() {
+    let mut log = Log::running();
+    log.renew(10, Some(5));
+    log.renew(20, Some(6));
+    for (s, frontier) in [(30, None), (40, Some(5)), (50, Some(6)), (80, Some(6))] {
+        log.renew(s, frontier);
+        assert_eq!((log.entry.reached, log.entry.leased.0), (Tick(400), 20 * (620 + s as u32)));
+    }
+    log.renew(81, Some(6));
+    assert_eq!(log.stop(), Some(400));
 }
 
 #[test]
@@ -160,6 +173,15 @@ fn a_catch_up_ends_an_interruption_at_its_time() {
     assert_eq!(log.stop(), Some(0));
     log.renew(200, None);
     assert_eq!((log.stop(), log.entry.reached), (None, Tick(4_000)));
+}
+
+#[test]
+fn a_change_in_the_first_entry_after_a_catch_up_does_not_call_it_off() {
+    let mut log = Log::running();
+    log.renew(100, None);
+    log.decide(101, CatchUp, 200);
+    assert_eq!(log.decide(201, Pause, 300), None);
+    assert_eq!((log.stop(), log.entry.reached, log.tick_at(400)), (None, Tick(4_000), 6_000));
 }
 
 #[test]

@@ -361,3 +361,45 @@ fn hearing_of_an_old_commit_during_an_outage_is_no_sign_that_the_world_moves() {
     let stops = [0, 3].map(|server| crews.node(server).clock().interrupted_at);
     assert!(stops[0].is_some() && stops[0] == stops[1], "{stops:?}");
 }
+
+/// A new disk rejoins the council in a pause, but not its regions. So with one more server down the
+/// council has a quorum, and no region has.
+#[test]
+fn an_outage_of_every_region_is_not_played_though_the_council_has_sat_through_it() {
+    let mut crews = Crews::new();
+    crews.change(Pause);
+    crews.run_ms(1_000);
+    let paused = crews.ticks();
+    crews.switch_off(3);
+    crews.disk(3).files().clear();
+    crews.switch_on(3);
+    crews.run_ms(5_000);
+    [2, 4, 5].into_iter().for_each(|server| crews.switch_off(server));
+    crews.change(Resume(None));
+    crews.run_ms(100_000);
+    assert_eq!((crews.entry(0).schedule.number(), crews.ticks()), (2, paused.clone()));
+
+    [2, 4, 5].into_iter().for_each(|server| crews.switch_on(server));
+    crews.run_ms(10_000);
+    assert_eq!(interrupted(&crews), 8, "it has played on to {:?}", crews.ticks());
+    assert_eq!(crews.ticks(), paused);
+    crews.change(Resume(None));
+    crews.run_ms(3_000);
+    crews.assert_level();
+}
+
+/// The council's own regions are halted, so only the east can show it that the world moves.
+#[test]
+fn a_region_that_is_far_behind_and_commits_alone_keeps_the_world_from_being_interrupted() {
+    let mut crews = far_behind();
+    let before = [crews.replica(0, HOME).tick, crews.replica(4, ABROAD).tick];
+    for _ in 0..15 {
+        crews.run_screening(10_000, |from, _, message| {
+            from >= 4 || matches!(message, Message::Council(_) | Message::Clock(_))
+        });
+        assert_eq!(interrupted(&crews), 0);
+    }
+    let east = crews.replica(4, ABROAD).tick;
+    assert!(crews.replica(0, HOME).tick.since(before[0]) < 200 && east.since(before[1]) > 2_000);
+    assert!(crews.entry(0).reached.since(east) > 60 * 200, "it is not far behind");
+}

@@ -47,6 +47,7 @@ pub struct Agenda {
 pub(super) struct Entry {
     pub schedule: Schedule,
     pub catch_up: Time,
+    pub furthest: Tick,
     pub reached: Tick,
     pub leased: Tick,
     pub mark: Tick,
@@ -58,19 +59,41 @@ pub(super) struct Entry {
 /// The next entry, and what was done to make it.
 pub(super) struct Outcome {
     pub entry: Entry,
+    /// How far the clock has leapt, and to which frontier.
     pub leap: u8,
+    pub frontier: Tick,
     pub is_carried: bool,
+    pub has_moved: bool,
 }
 
 impl Entry {
     pub fn first(model: &Clock) -> Self {
         let (schedule, leased) = (Schedule::running(), model.lease);
-        Self { schedule, catch_up: 0, reached: 0, leased, mark: 0, motions: 0, renewed: Some(0) }
+        Self {
+            schedule,
+            catch_up: 0,
+            furthest: 0,
+            reached: 0,
+            leased,
+            mark: 0,
+            motions: 0,
+            renewed: Some(0),
+        }
+    }
+
+    /// Without what only the council reads, so that the search has fewer states.
+    pub fn as_held(self) -> Self {
+        Self { furthest: self.reached, ..self }
     }
 
     pub fn next(mut self, model: &Clock, agenda: Agenda) -> Outcome {
         let Agenda { time, frontier, motion } = agenda;
+        let before = self.furthest;
         let leap = frontier.map_or(0, |tick| self.level(model, tick, time));
+        let has_moved = self.furthest > before;
+        if self.lapse(model, self.reached, time).is_none() || model.has(Flaw::NoLapse) {
+            self.count_as_reached(model, time, has_moved);
+        }
         let is_carried = motion.is_some_and(|motion| self.decide(model, motion, time));
         match self.lapse(model, self.reached, time).filter(|_| !model.has(Flaw::NoLapse)) {
             None => self.renew(model, time, is_carried),
@@ -79,7 +102,7 @@ impl Entry {
             }
             Some(_) => {}
         }
-        Outcome { entry: self, leap, is_carried }
+        Outcome { entry: self, leap, frontier: frontier.unwrap_or(0), is_carried, has_moved }
     }
 
     /// Whether an honest crew could have reached this tick by now.
@@ -98,7 +121,7 @@ impl Entry {
         if leap > 0 {
             self.schedule = self.schedule.levelled(tick, time);
         }
-        self.reached = self.reached.max(tick);
+        (self.furthest, self.reached) = (self.furthest.max(tick), self.reached.max(tick));
         leap
     }
 
@@ -149,13 +172,23 @@ impl Entry {
         (is_overdue && !is_excused).then_some(reached)
     }
 
+    /// K4. Only a crew that has moved shows that there was no outage.
+    fn count_as_reached(&mut self, model: &Clock, time: Time, has_moved: bool) {
+        if has_moved || model.has(Flaw::RenewalsCountAsMovement) {
+            self.reached = self.schedule.tick_at(time);
+        } else if self.catch_up <= time {
+            self.reached = self.reached.max(self.schedule.tick_at(self.catch_up));
+        }
+    }
+
     /// K4. Only a motion may shorten a lease, since only a motion puts the old one under the mark.
     fn renew(&mut self, model: &Clock, time: Time, is_changed: bool) {
         if model.has(Flaw::RenewalsRaiseMark) {
             self.mark = self.mark.max(self.leased);
         }
         let least = if is_changed || model.has(Flaw::LeaseMayFall) { 0 } else { self.leased };
-        self.reached = self.schedule.tick_at(time);
+        // A step is long, so here a catch-up can begin in the entry that carries it.
+        self.count_as_reached(model, time, false);
         self.leased = self.schedule.tick_at(time + model.lease).max(least);
         self.renewed = Some(time);
     }

@@ -28,7 +28,7 @@ pub(super) struct History {
     pub has_stayed_interrupted: bool,
     /// The most motions of any entry that the crew has held.
     pub motions_heard: u8,
-    /// The last time at which the council or the crew did anything.
+    /// The last time at which the crew played, or the council learned that one had.
     pub last_alive: Time,
     /// The tick at which a total outage began, until the world goes on.
     pub outage: Option<Tick>,
@@ -68,7 +68,7 @@ impl History {
         let began = newest.schedule.tick_at(self.last_alive).max(crew_tick);
         let is_long = [newest, held].iter().all(|it| it.schedule.tick_at(now - 1) > began);
         if self.verdicts.iter().any(|it| it.is_catch_up() && it.motion.at == now) {
-            self.outage = None;
+            (self.outage, self.last_alive) = (None, now);
         } else if is_long && held.motions == newest.motions {
             self.outage.get_or_insert(began);
         }
@@ -84,16 +84,18 @@ impl History {
 
     /// `is_asked` says whether the agencies have just had a new motion carried.
     pub fn on_entry(&mut self, now: Time, outcome: &Outcome, crew_tick: Tick, is_asked: bool) {
-        let Outcome { entry, leap, .. } = outcome;
-        self.last_alive = now;
+        let Outcome { entry, leap, frontier, has_moved, .. } = outcome;
+        if *has_moved {
+            self.last_alive = now;
+        }
         if is_asked && self.catch_up() == Some(now) {
-            self.outage = None;
+            (self.outage, self.last_alive) = (None, now);
         }
         self.note_played(entry.reached);
-        if entry.renewed == Some(now) {
+        if entry.renewed == Some(now) && (*has_moved || is_asked) {
             self.outage = None;
         }
-        self.raced += entry.reached.saturating_sub(self.unaware).min(*leap);
+        self.raced += frontier.saturating_sub(self.unaware).min(*leap);
         if is_asked {
             self.unaware = crew_tick;
         }

@@ -78,7 +78,7 @@ fn each_rule_of_levelling_is_needed() {
     assert_breaks(Flaw::NoMark, COLLUDERS, RACE);
     assert_breaks(Flaw::RenewalsRaiseMark, COLLUDERS, RACE);
     assert_breaks(Flaw::AnyoneAsksForLeap, FAST_CREW, RACE);
-    assert_breaks(Flaw::FrontierPastLease, Clock { steps: 7, motions: 0, ..COLLUDERS }, OUTAGE);
+    assert_breaks(Flaw::FrontierPastLease, Clock { steps: 9, motions: 0, ..COLLUDERS }, OUTAGE);
 }
 
 #[test]
@@ -103,5 +103,6 @@ fn each_rule_of_a_lapse_is_needed() {
 #[test]
 fn each_rule_of_a_lease_is_needed() {
     assert_breaks(Flaw::NoLease, LONG, NEAR);
+    assert_breaks(Flaw::RenewalsCountAsMovement, PLAIN, OUTAGE);
     assert_breaks(Flaw::LeaseMayFall, UNSTEADY_COUNCIL, LEVEL);
 }
