@@ -27,6 +27,25 @@ That closed M60, M94, M22, M136, M137 and C41.
 - A seat that started on an old disk voted before a colleague could show it its own later stamp. It now hears a quorum's heartbeats first, as a replica does.
 - A disk can rejoin its regions a moment before the council. Replacing the next one then halted the council alone, and `trust-disk` had no word for that. `baton status` and `/healthz` wait for both, and `--council` is the word.
 
+## Attacked
+
+A tester who wrote none of it made 49 runs on real processes, with links cut by nftables. Most had commands under way throughout, and ended with a count of the entities and an audit.
+
+| tried | runs | found |
+| --- | --- | --- |
+| 70 s of random changes, splits, kills, SIGSTOP, lost disks and power cuts, with 4, 5, 7 and 12 agencies, f = 1 and 2, and speeds 0.1 and 10 | 10 | nothing |
+| The council's only group down for longer than the lease | 2 | [M260](bugs/M260-advice-that-needs-the-council.md) |
+| A disk replaced in a pause, and one more server down | 2 | [M261](bugs/M261-a-council-that-sat-through-an-outage.md) |
+| Power cuts, and worlds upgraded from format 8: with plans, amended, or with a group past a pause | 5 | [M262](bugs/M262-honest-servers-logged-as-liars.md) |
+| Levelling to a lock one tick beyond the commit, 12 times; a leap of 12,000 ticks, level within 2 s; plans across splits; 40 rows of an event list across a leap | 4 | nothing |
+| 19 seats of the council replaced, also in pauses, splits and restarts of all | 6 | nothing |
+| 19 single steps, 0 to 2 s apart; 1,118 changes of speed; countersigning at f = 2; `trust-disk --council` | 4 | nothing |
+| Five kinds of lying seat, through two pauses and two speeds | 5 | nothing |
+| Whole groups with clocks 3 or 30 s wrong | 7 | If the council's only group is 30 s fast, every change is refused as late until its clocks are right. |
+| One to four of the council's four disks rolled back behind a pause | 4 | With all four, and their counters lost too, the pause was lost, though another group held it. |
+
+The last two findings take more than f faults in a group, and were left. Only nine of the runs were made after M261's fix.
+
 ## The price
 
 - A region that hears nothing of the council stops after `lease_s`. Before, it played for ever, through any pause.
