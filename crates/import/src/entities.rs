@@ -44,7 +44,7 @@ const LAYOUT: Layout = Layout {
         Column::new("to_y_m"),
         Column::new("kind"),
         Column::new("agency"),
-        Column::new("name"),
+        Column::new("name").text(),
         Column::new("attributes"),
         Column::new("plan"),
         Column::new("speed_mps").or(&["speed_m_s"]),

@@ -8,4 +8,4 @@ mod table;
 
 pub use entities::Importer;
 pub use population::read_population;
-pub use table::{Cell, Column, ColumnsRead, Layout, Lookalike, Row, read_table};
+pub use table::{Cell, Column, ColumnsRead, Layout, Lookalike, Row, check_crs, read_table};

@@ -28,6 +28,7 @@ const LAYOUT: Layout = Layout {
         Column::new("y_m"),
         Column::new("people")
             .or(&["population", "pop", "persons", "residents", "inhabitants"])
+            .total()
             .beware_of(ANY_NUMBER),
     ],
     needs: &[&["lon", "lat"], &["x_m", "y_m"], &["geometry"]],

@@ -9,6 +9,7 @@ mod geometry;
 mod header;
 mod layout;
 mod notation;
+mod open_document;
 mod parquet_file;
 mod row;
 mod workbook;
@@ -18,6 +19,7 @@ use std::path::Path;
 use baton_setup::FileError;
 pub use cell::Cell;
 pub use columns_read::ColumnsRead;
+pub use crs::check as check_crs;
 pub use layout::{Column, Layout, Lookalike};
 pub use row::Row;
 

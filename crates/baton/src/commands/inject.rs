@@ -97,7 +97,7 @@ impl Inject {
         let agency = agency_with(&world, &key)?;
         let folder = self.identity.world()?.1.injects_folder(&agency_name(&world, agency));
         let mut history = History::read(&world, &folder)?;
-        let list = read_list(&self.list, &world, agency, history.syntax)?;
+        let list = read_list(&self.list, &world, agency, &history)?;
         history.reopen_mended(&world, &list.rows);
         self.check_unchanged(&list, &history)?;
         if self.cue.is_none() {

@@ -8,7 +8,7 @@ use baton_protocol::{AgencyId, EntityId, Order, Tick, World};
 use baton_setup::FileError;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use super::Syntax;
+use super::{History, Syntax};
 use crate::order::Verb;
 
 const NUMBER_BYTES_MAX: usize = 32;
@@ -81,10 +81,10 @@ pub fn read_list(
     path: &Path,
     world: &World,
     agency: AgencyId,
-    syntax: Syntax,
+    history: &History,
 ) -> Result<EventList, FileError> {
     let (rows, notes, places) = Default::default();
-    let mut list = List { world, agency, syntax, parser: Typed::command(), rows, notes, places };
+    let mut list = List { world, agency, history, parser: Typed::command(), rows, notes, places };
     let columns = read_table(path, &LAYOUT, |row| list.add(row).map_err(|it| format!("{it:#}")))?;
     Ok(EventList { rows: list.rows, notes: list.notes, columns })
 }
@@ -123,7 +123,7 @@ fn is_number(text: &str) -> bool {
 struct List<'a> {
     world: &'a World,
     agency: AgencyId,
-    syntax: Syntax,
+    history: &'a History,
     parser: clap::Command,
     rows: Vec<Inject>,
     notes: Vec<Note>,
@@ -134,10 +134,17 @@ struct List<'a> {
 impl List<'_> {
     fn add(&mut self, row: &Row) -> Result<()> {
         let cell = |column| row.text(column).map(String::from).map_err(|it| anyhow!(it));
-        let tick = |text: &str| self.syntax.when(text)?.tick_in(self.world);
+        let (syntax, world) = (self.history.syntax, self.world);
+        let tick = |text: &str| syntax.when(text)?.tick_in(world);
         let (line, number, command) = (row.line(), cell("number")?, cell("command")?);
         let description = cell("description")?;
         if command.is_empty() {
+            for column in ["description", "cue", "time"] {
+                ensure!(
+                    !cell(column).is_ok_and(|text| self.read_command(&text).is_ok()),
+                    "{column}: this is a command, and the row has none. Move it, or reword the note"
+                );
+            }
             let (place, due) = (self.rows.len(), cell("time").and_then(|it| tick(&it)).ok());
             self.notes.push(Note { line, place, number, due, description });
             return Ok(());
@@ -150,7 +157,11 @@ impl List<'_> {
         let on_cue = yes_or_no(&cell("cue")?).context("cue: must be yes, no or empty")?;
         let time = Some(cell("time")?).filter(|time| !(on_cue && time.is_empty()));
         let due = time.as_deref().map(tick).transpose().context("time")?;
-        let verb = self.read_command(&command).context("command")?;
+        let (verb, order) = self.read_command(&command).context("command")?;
+        // What has been sent stands, though a region may have had another steward since.
+        if !self.history.sent.contains_key(&number) {
+            self.check(&order).context("command")?;
+        }
         self.places.insert(number.clone(), self.rows.len());
         self.rows.push(Inject { line, number, due, on_cue, description, command, verb });
         Ok(())
@@ -160,8 +171,8 @@ impl List<'_> {
         self.places.get(number).map(|place| &self.rows[*place])
     }
 
-    fn read_command(&mut self, text: &str) -> Result<Verb> {
-        let matches = self.parser.try_get_matches_from_mut(self.syntax.words(text)?);
+    fn read_command(&mut self, text: &str) -> Result<(Verb, Order)> {
+        let matches = self.parser.try_get_matches_from_mut(self.history.syntax.words(text)?);
         let Typed { verb } =
             matches.and_then(|it| Typed::from_arg_matches(&it)).map_err(|error| {
                 // The rest of the message is about the command line.
@@ -173,8 +184,7 @@ impl List<'_> {
             Some(Inject { verb: Verb::Spawn { .. }, .. }) => Ok(EntityId::default()),
             _ => bail!("@{number} must name a row above that spawns"),
         };
-        self.check(&verb.clone().into_order(self.world, any_id)?)?;
-        Ok(verb)
+        Ok((verb.clone(), verb.into_order(self.world, any_id)?))
     }
 
     /// Finds what a region would reject whatever its state.

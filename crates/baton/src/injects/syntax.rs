@@ -64,17 +64,31 @@ impl Syntax {
 }
 
 /// Undoes what a spreadsheet makes of quotation marks, spaces and two hyphens, and protects the marks
-/// that are inside a word, as in `O'Hill's` and `north\gate`.
+/// that are inside a word, as in `O'Hill's` and `north\gate`, or that quote within a quotation.
 fn for_a_shell(typed: &str) -> String {
     let (mut shell, mut chars) = (String::new(), typed.chars().peekable());
     // The marks that would close the open quotation, with the straight one first.
     let (mut closers, mut before) = (&[][..], ' ');
+    // Where the text of that quotation begins in `shell`, and how many are open within it.
+    let (mut opened_at, mut nested) = (0, 0);
     while let Some(c) = chars.next() {
         let after = chars.peek().copied().unwrap_or(' ');
         let is_in_word = after.is_alphanumeric() && (before.is_alphanumeric() || c == '\\');
         let begins_word = before.is_whitespace() || before == '=';
+        let is_first = before.is_whitespace() || before == '(' || shell.len() == opened_at;
+        let is_mark = closers.contains(&c) && !is_in_word;
+        let opens_inner = is_mark && !"’”".contains(c) && is_first && after.is_alphanumeric();
+        let is_inner = opens_inner || is_mark && nested > 0;
+        if is_inner {
+            nested += if opens_inner { 1 } else { -1 };
+        }
+        if closers.is_empty() {
+            opened_at = shell.len() + 1;
+        }
         match (closers.first(), c) {
-            (Some('\''), '\'') if is_in_word => shell += r"'\''",
+            (Some('\''), '\'') if is_in_word || is_inner => shell += r"'\''",
+            (_, '"') if is_inner => shell += "\\\"",
+            _ if is_inner => shell.push(c),
             (Some('\''), '\\' | '"') | (Some('"'), '\'') => shell.push(c),
             (_, '\'' | '"' | '\\') if is_in_word => shell.extend(['\\', c]),
             (_, '\\') => shell.extend([c].into_iter().chain(chars.next())),
@@ -112,6 +126,12 @@ mod tests {
             ("“O'Hill's ute”", "O'Hill's ute"),
             ("„Haus am See“", "Haus am See"),
             ("'He said “go” – now'", "He said “go” – now"),
+            (r#""The "Ridge" fire""#, r#"The "Ridge" fire"#),
+            (r#"""Ridge" fire""#, r#""Ridge" fire"#),
+            ("'Unit ('Ridge') two'", "Unit ('Ridge') two"),
+            ("“The “Ridge” fire”", "The “Ridge” fire"),
+            ("‘Call ‘O’Hill’’", "Call ‘O’Hill’"),
+            ("‘Class of ’99’", "Class of ’99"),
             ("boys’", "boys’"),
             (r"north\gate", r"north\gate"),
             ("#7", "#7"),

@@ -81,3 +81,24 @@ fn nobody_signs_away_a_stewards_last_seat_alone_and_a_branch_mends_a_world_where
     let seated = list(&branch["agencies"]).iter().map(|it| it["seats"] == 1);
     assert_eq!(stewards.zip(seated).filter(|both| *both == (true, true)).count(), 1);
 }
+
+#[test]
+fn a_list_that_has_closed_a_region_goes_on_when_that_has_another_steward() {
+    let shell = with_world("--grid 1x1");
+    let _up = shell.up(".");
+    let write = |more: &str| {
+        let list = format!("number,time,command\n1,0,close 0 vehicle\n{more}");
+        std::fs::write(shell.path("e.csv"), list).unwrap();
+    };
+    write("");
+    shell.ok("inject e.csv --agency agency-0");
+    shell.ok(&format!("amend submit {}", signed(&shell, "steward agency-3 0", &[1, 2, 3])));
+
+    write("2,0,open 0");
+    shell.fails("inject e.csv --agency agency-0", "e.csv:3: command: only its steward, agency-3");
+    write("2,0,\"spawn fire --at 5,5\"");
+    shell.ok("inject e.csv --agency agency-0");
+    let report = shell.json("inject e.csv --agency agency-0 --report");
+    let states = Vec::from_iter(list(&report["rows"]).iter().map(|row| &row["state"]));
+    assert_eq!(states, ["applied", "applied"]);
+}

@@ -75,6 +75,11 @@ fn a_time_that_could_mean_something_else_is_refused_with_advice() {
     }
     copy_sample(&shell, "events-date.xlsx");
     shell.fails("inject events-date.xlsx --report", "xlsx:3: time: must be text, and is a date");
+    for name in ["time-am-pm.xlsx", "time-am-pm.xls", "time-am-pm.ods", "time-no-seconds.xlsx"] {
+        copy_sample(&shell, name);
+        let cause = ":2: time: must be text, and is a time that may be one of day";
+        shell.fails(&format!("inject {name} --report"), cause);
+    }
     write_list(&shell, &format!("1,Tick 930,,,{SPAWN}"));
     assert_eq!(report(&shell, "e.csv"), json!([["1", "00:00:46.500", "waiting"]]));
 }
@@ -110,6 +115,33 @@ fn names_keep_their_apostrophes_and_a_row_with_no_command_is_a_note() {
     // It has a journal, and that is no reason to guess.
     write_list(&shell, &format!("5,0930,,,{SPAWN}"));
     shell.fails("inject e.csv --report", "0930 has no unit");
+}
+
+#[test]
+fn a_cue_that_is_merged_over_two_rows_of_an_open_document_holds_both() {
+    let shell = with_world("");
+    copy_sample(&shell, "merged.ods");
+    let rows = json!([
+        ["1", "00:05:00.000", "awaits_cue"],
+        ["2", "00:05:00.000", "awaits_cue"],
+        ["3", "00:06:00.000", "waiting"]
+    ]);
+    assert_eq!(report(&shell, "merged.ods"), rows);
+}
+
+#[test]
+fn a_row_is_not_left_out_because_it_or_its_command_is_in_the_wrong_place() {
+    let shell = with_world("");
+    write_list(&shell, &format!("1,0:00:05,,{SPAWN},"));
+    shell.fails("inject e.csv --report", "e.csv:2: description: this is a command");
+    write_list(&shell, "1,0:00:05,,Open the shelter,");
+    assert_eq!(report(&shell, "e.csv"), json!([["1", "00:00:05.000", "note"]]));
+
+    let under = |line| fs::write(shell.path("e.csv"), format!("{line}\n{HEADER}\n2,0,,,open 0"));
+    under("1,0:00:05,,,open 0").unwrap();
+    shell.fails("inject e.csv --report", "e.csv:1: this row is above the columns' names");
+    under("Start,09:00:00,,,").unwrap();
+    assert_eq!(report(&shell, "e.csv"), json!([["2", "00:00:00.000", "waiting"]]));
 }
 
 #[test]

@@ -44,14 +44,17 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
         Header::new(layout, names.cells.iter().map(|it| it.trim().into()).collect(), None)
     });
     let mut header = header.map_err(|problem| error_at(path, names.line, problem))?;
+    for record in csv.records().take_while(|record| record.line < names.line) {
+        let checked = header.check_above(|place| record.cell(place));
+        checked.map_err(|problem| error_at(path, record.line, problem))?;
+    }
     let rows = || csv.records().filter(|record| record.line > names.line);
     let notation = Notation::of_all(rows().flat_map(|record| csv.notations(&record, &header)));
+    let narrowest = rows().map(|record| record.cells.len()).min().unwrap_or_default();
     for record in rows() {
-        let cell = |place| {
-            Cell::from_text(&without_late_quotes(record.cells.get(place).unwrap_or_default()))
-        };
+        let cell = |place| record.cell(place);
         let given = csv
-            .check(&record, &header, layout)
+            .check(&record, (&header, narrowest), layout)
             .and_then(|()| header.give((Some(record.line), Some(notation)), cell, take));
         given.map_err(|problem| error_at(path, record.line, problem))?;
     }
@@ -80,18 +83,25 @@ impl<'a> Csv<'a> {
     }
 
     fn notations(self, record: &Record, header: &Header) -> Vec<Notation> {
-        let cells = header.known().filter_map(|place| record.cells.get(place));
+        let cells = header.numeric().filter_map(|place| record.cells.get(place));
         let shown = cells.map(|cell| Notation::shown_by(cell.trim(), self.separator == b','));
         shown.filter(|it| *it != Notation::Unknown).collect()
     }
 
     /// Refuses a record whose cells may not be the ones that were meant.
-    fn check(self, record: &Record, header: &Header, layout: &Layout) -> Result<(), String> {
+    fn check(
+        self,
+        record: &Record,
+        (header, narrowest): (&Header, usize),
+        layout: &Layout,
+    ) -> Result<(), String> {
         record.check_quotes()?;
         // Empty cells after the last named column say nothing, and some writers leave them out.
+        // A writer that adds some does so in every row. In one row, a separator has shifted its cells.
         let (cells, columns) = (&record.cells, header.names.len());
         let named = header.names.iter().rposition(|name| !name.is_empty()).map_or(0, |it| it + 1);
-        if cells.len() < named || cells.iter().skip(columns).any(|it| !it.trim().is_empty()) {
+        let overflows = cells.iter().skip(columns).any(|it| !it.trim().is_empty());
+        if overflows || !(named..=columns.max(narrowest)).contains(&cells.len()) {
             return Err(format!(
                 "CSV error: the row has {} cells, and not {columns}. A cell with {:?} in it needs \
                  quotation marks round it",
@@ -125,6 +135,10 @@ impl<'a> Csv<'a> {
 }
 
 impl Record<'_> {
+    fn cell(&self, place: usize) -> Cell {
+        Cell::from_text(&without_late_quotes(self.cells.get(place).unwrap_or_default()))
+    }
+
     /// The reader lets an open quotation mark run on over the rows below, to the next mark or the end.
     fn check_quotes(&self) -> Result<(), String> {
         let is_open = |cell: &str| cell.contains(BREAKS) && !is_quoted(cell, self.written);

@@ -26,8 +26,11 @@ impl<'a> Header<'a> {
     ) -> Result<Self, String> {
         let mut fits = vec![Vec::<(Fit, usize)>::new(); layout.columns.len()];
         let mut strangers = Vec::new();
+        let declared = geometry.map(|_| "geometry");
+        let all = names.iter().map(String::as_str).chain(declared);
+        let least = if layout.is_header_by(Fit::Alias, all) { Fit::Alias } else { Fit::Guess };
         for (place, name) in names.iter().enumerate() {
-            match layout.column_named(name) {
+            match layout.column_named(name).filter(|(_, fit)| *fit >= least) {
                 _ if Some(place) == geometry => {}
                 Some((index, fit)) => fits[index].push((fit, place)),
                 None => strangers.push((place, name.to_snake_case())),
@@ -61,6 +64,12 @@ impl<'a> Header<'a> {
         self.places.iter().flatten().copied()
     }
 
+    /// The places of the columns whose cells show how the file writes numbers.
+    pub fn numeric(&self) -> impl Iterator<Item = usize> {
+        let columns = self.layout.columns.iter().zip(&self.places);
+        columns.filter(|(column, _)| !column.is_text).filter_map(|(_, place)| *place)
+    }
+
     /// The places of the columns that are only looked at.
     pub fn lookalikes(&self) -> impl Iterator<Item = usize> {
         self.lookalikes.iter().map(|(place, _)| *place)
@@ -70,6 +79,16 @@ impl<'a> Header<'a> {
     pub fn row(&self, cell: impl Fn(usize) -> Cell) -> Row<'a> {
         let cells = self.places.iter().map(|place| place.map(&cell));
         Row::new(self.layout, cells.collect())
+    }
+
+    /// Refuses a line above the header that is a whole row, as sorting a sheet with its header leaves.
+    pub fn check_above(&self, cell: impl Fn(usize) -> Cell) -> Result<(), String> {
+        let row = self.row(cell);
+        let is_whole = self.layout.needs.iter().any(|set| set.iter().all(|it| row.has(it)));
+        if is_whole && (self.layout.is_row)(&row) {
+            return Err("this row is above the columns' names: move those to the top".into());
+        }
+        Ok(())
     }
 
     /// Gives one row to its reader, unless it repeats the header, as files that were joined do.

@@ -15,7 +15,10 @@ pub struct Layout {
 pub struct Column {
     pub(super) name: &'static str,
     aliases: &'static [&'static str],
+    guess: Option<&'static str>,
     pub(super) lookalike: Option<Lookalike>,
+    pub(super) is_total: bool,
+    pub(super) is_text: bool,
     pub(super) may_repeat: bool,
 }
 
@@ -32,6 +35,7 @@ pub struct Lookalike {
 /// How well a name fits a column. Of two names, the better fit is read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fit {
+    Guess,
     Alias,
     /// Such as `To Lon` or `toLon`.
     Respelt,
@@ -41,12 +45,35 @@ pub(super) enum Fit {
 
 impl Column {
     pub const fn new(name: &'static str) -> Self {
-        Self { name, aliases: &[], lookalike: None, may_repeat: false }
+        Self {
+            name,
+            aliases: &[],
+            guess: None,
+            lookalike: None,
+            is_total: false,
+            is_text: false,
+            may_repeat: false,
+        }
     }
 
     /// Other names, in snake case, that can mean nothing else.
     pub const fn or(self, aliases: &'static [&'static str]) -> Self {
         Self { aliases, ..self }
+    }
+
+    /// A name that can mean other things too. It counts only in a file that has no header without it.
+    pub const fn or_else(self, guess: &'static str) -> Self {
+        Self { guess: Some(guess), ..self }
+    }
+
+    /// For a count, which would be multiplied if a merged cell gave it to each of its rows.
+    pub const fn total(self) -> Self {
+        Self { is_total: true, ..self }
+    }
+
+    /// For text that may look like a number, as the call sign `7.1` does, and shows no decimal mark.
+    pub const fn text(self) -> Self {
+        Self { is_text: true, ..self }
     }
 
     pub const fn beware_of(self, lookalike: Lookalike) -> Self {
@@ -64,6 +91,7 @@ impl Column {
             .then_some(Fit::Exact)
             .or_else(|| is(&self.name).then_some(Fit::Respelt))
             .or_else(|| self.aliases.iter().any(is).then_some(Fit::Alias))
+            .or_else(|| self.guess.iter().any(is).then_some(Fit::Guess))
     }
 }
 
@@ -81,7 +109,16 @@ impl Layout {
     }
 
     pub(super) fn is_header<'a>(&self, names: impl Iterator<Item = &'a str>) -> bool {
-        let named = names.filter_map(|name| self.column_named(name));
+        self.is_header_by(Fit::Guess, names)
+    }
+
+    /// Whether the names that fit at least so well make a header.
+    pub(super) fn is_header_by<'a>(
+        &self,
+        least: Fit,
+        names: impl Iterator<Item = &'a str>,
+    ) -> bool {
+        let named = names.filter_map(|name| self.column_named(name)).filter(|it| it.1 >= least);
         let named = Vec::from_iter(named.map(|(index, _)| self.columns[index].name));
         self.needs.iter().any(|set| set.iter().all(|name| named.contains(name)))
     }

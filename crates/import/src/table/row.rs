@@ -99,13 +99,17 @@ impl<'a> Row<'a> {
                 "{column}: {text} could be {one} or {other}. Write it with no mark for thousands, \
                  and not with three decimals"
             )),
+            (None, _) if Notation::Unknown.readings(&text).any(&fits) => Err(format!(
+                "{column}: {text} has another decimal mark than the other numbers. Use one \
+                 throughout, and no mark for thousands"
+            )),
             (None, _) => Err(wrong(&format!("{text:.60}"))),
         }
     }
 
     fn own_notation(&self) -> Notation {
-        Notation::of_all(self.cells.iter().flatten().map(|cell| match cell {
-            Cell::Text(text) => Notation::shown_by(text, false),
+        Notation::of_all(self.layout.columns.iter().zip(&self.cells).map(|it| match it {
+            (column, Some(Cell::Text(text))) if !column.is_text => Notation::shown_by(text, false),
             _ => Notation::Unknown,
         }))
     }

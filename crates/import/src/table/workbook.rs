@@ -10,10 +10,14 @@ use calamine::{
 use super::{
     Cell, ColumnsRead, Layout, Take, error_at,
     header::{Header, ROWS_ABOVE_MAX},
+    open_document::{self, Looks},
 };
 
 const DAY_S: f64 = 86_400.0;
 const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
+const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For a time since the \
+                          start, format the cells as [h]:mm:ss";
+const SHARED: &str = "merged with the row above: give each row its share";
 const UNSAVED: &str = "a formula whose result was not saved";
 
 type Workbook<'a> = Sheets<Cursor<&'a [u8]>>;
@@ -25,7 +29,7 @@ struct Sheet {
     header: u32,
     /// By column.
     names: BTreeMap<u32, String>,
-    /// Those below the header.
+    /// Those above the header and below it.
     cells: Cells,
 }
 
@@ -35,14 +39,18 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(&bytes[..]))
         .map_err(|_| wrong("is not a workbook, or has a password".into()))?;
     let mut sheet = find_sheet(&mut workbook, layout).map_err(wrong)?;
-    sheet.fill_merged(&mut workbook).map_err(|error| wrong(error.to_string()))?;
+    let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
+    sheet.doubt_times(&looks.times);
+    sheet.fill_merged(&looks.merged, layout);
     let (columns, names): (Vec<_>, _) = sheet.names.into_iter().unzip();
     let header = Header::new(layout, names, None);
     let mut header = header.map_err(|it| error_at(path, sheet.header as usize + 1, it))?;
     for (row, cells) in sheet.cells {
         let cell = |place: usize| cells.get(&columns[place]).cloned().unwrap_or(Cell::Empty);
-        if cells.values().any(|cell| *cell != Cell::Empty) {
-            let line = row as usize + 1;
+        let line = row as usize + 1;
+        if row < sheet.header {
+            header.check_above(cell).map_err(|it| error_at(path, line, it))?;
+        } else if cells.values().any(|cell| *cell != Cell::Empty) {
             header.give((Some(line), None), cell, take).map_err(|it| error_at(path, line, it))?;
         }
     }
@@ -58,13 +66,14 @@ fn find_sheet(workbook: &mut Workbook, layout: &Layout) -> Result<Sheet, String>
             continue;
         }
         let mut cells = cells_of(workbook, &name).map_err(|error| error.to_string())?;
-        let as_header = |(row, cells): (u32, BTreeMap<u32, Cell>)| {
-            let name = |cell: Cell| cell.text().unwrap_or_default().into_owned();
-            let names = BTreeMap::from_iter(cells.into_iter().map(|(at, cell)| (at, name(cell))));
-            layout.is_header(names.values().map(String::as_str)).then_some((row, names))
+        let as_header = |(row, cells): (&u32, &BTreeMap<u32, Cell>)| {
+            let name = |cell: &Cell| cell.text().unwrap_or_default().into_owned();
+            let names = BTreeMap::from_iter(cells.iter().map(|(at, cell)| (*at, name(cell))));
+            layout.is_header(names.values().map(String::as_str)).then_some((*row, names))
         };
-        let top = (0..=ROWS_ABOVE_MAX).map_while(|_| cells.pop_first()).find_map(as_header);
+        let top = cells.iter().take(1 + ROWS_ABOVE_MAX).find_map(as_header);
         let Some((header, names)) = top else { continue };
+        cells.remove(&header);
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
@@ -79,9 +88,11 @@ fn cells_of(workbook: &mut Workbook, sheet: &str) -> Result<Cells, calamine::Err
         |(row, column), cell| _ = cells.entry(row).or_default().entry(column).or_insert(cell);
     if let Sheets::Xlsx(workbook) = workbook {
         let mut values = workbook.worksheet_cells_reader(sheet)?;
-        while let Some(cell) = values.next_cell()? {
+        while let Some((cell, style)) = values.next_cell_with_style_id()? {
             if *cell.get_value() != DataRef::Empty {
-                put(cell.get_position(), cell_of(&cell.get_value().clone().into()));
+                let format = values.styles().get(style).and_then(|it| it.number_format.as_ref());
+                let format = format.map_or("", |it| &it.format_code);
+                put(cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
             }
         }
         drop(values);
@@ -96,31 +107,61 @@ fn cells_of(workbook: &mut Workbook, sheet: &str) -> Result<Cells, calamine::Err
         let grid = workbook.worksheet_range(sheet)?;
         let (top, left) = grid.start().unwrap_or_default();
         for (row, column, data) in grid.used_cells() {
-            put((top + row as u32, left + column as u32), cell_of(data));
+            put((top + row as u32, left + column as u32), cell_of(data, ""));
         }
     }
     Ok(cells)
 }
 
+fn looks_of(workbook: &mut Workbook, bytes: &[u8], sheet: &str) -> Result<Looks, String> {
+    let merged = match workbook {
+        Sheets::Xlsx(it) => it.merge_cells_by_sheet_name(sheet).map_err(|it| it.to_string())?,
+        Sheets::Xls(it) => it.merge_cells_by_sheet_name(sheet).map_err(|it| it.to_string())?,
+        Sheets::Xlsb(_) => return Err("is a binary workbook: save it as .xlsx".into()),
+        Sheets::Ods(_) => {
+            return open_document::looks_of(bytes, sheet).map_err(|it| it.to_string());
+        }
+    };
+    Ok(Looks { merged, times: Vec::new() })
+}
+
 impl Sheet {
-    /// Gives a merged cell's value to each of its rows.
-    fn fill_merged(&mut self, workbook: &mut Workbook) -> Result<(), calamine::Error> {
-        let merged = match workbook {
-            Sheets::Xlsx(it) => it.merge_cells_by_sheet_name(&self.name)?,
-            Sheets::Xls(it) => it.merge_cells_by_sheet_name(&self.name)?,
-            _ => Vec::new(),
-        };
-        for Dimensions { start: (top, column), end: (bottom, _) } in merged {
-            if let Some(value) = self.cells.get(&top).and_then(|row| row.get(&column)).cloned() {
-                let rows = self.cells.range_mut(top..=bottom.max(top));
-                rows.for_each(|(_, row)| _ = row.insert(column, value.clone()));
+    /// A time counts only if it shows as it must be written in CSV. A program may store none to show.
+    fn doubt_times(&mut self, times: &[(Dimensions, String)]) {
+        for (Dimensions { start: (top, left), end: (bottom, right) }, shown) in times {
+            let is_plain = shown.matches(':').count() == 2 && !shown.contains(char::is_alphabetic);
+            if !is_plain && !shown.trim().is_empty() {
+                let rows = self.cells.range_mut(top..=bottom);
+                let cells = rows.flat_map(|(_, row)| row.range_mut(left..=right));
+                cells.for_each(|(_, cell)| *cell = Cell::Other(CLOCK_TIME));
             }
         }
-        Ok(())
+    }
+
+    /// Gives a merged cell's value to each of its rows, unless it is a total of them.
+    fn fill_merged(&mut self, merged: &[Dimensions], layout: &Layout) {
+        for &Dimensions { start: (top, column), end: (bottom, _) } in merged {
+            let Some(value) = self.cells.get(&top).and_then(|row| row.get(&column)) else {
+                continue;
+            };
+            let named = self.names.get(&column).and_then(|name| layout.column_named(name));
+            let is_total = named.is_some_and(|(index, _)| layout.columns[index].is_total);
+            let value = if is_total { Cell::Other(SHARED) } else { value.clone() };
+            let below = self.cells.range_mut(top..=bottom.max(top)).skip(1);
+            below.for_each(|(_, row)| _ = row.insert(column, value.clone()));
+        }
     }
 }
 
-fn cell_of(data: &Data) -> Cell {
+/// Whether one of Excel's formats for a time has seconds, and neither `AM/PM` nor `A/P`. Of `9:30`
+/// nobody can tell whether its writer meant hours, minutes or the morning.
+fn is_plain_time(format: &str) -> bool {
+    let format = format.to_ascii_lowercase();
+    format.contains(":s") && !format.contains("/p")
+}
+
+/// `format` is the cell's in Excel, or empty if the library does not tell it.
+fn cell_of(data: &Data, format: &str) -> Cell {
     match data {
         Data::Empty => Cell::Empty,
         Data::String(text) => Cell::from_text(text),
@@ -128,7 +169,11 @@ fn cell_of(data: &Data) -> Cell {
         Data::Float(number) => Cell::from_number(*number),
         // Excel counts in days. It shows a time of day without them, so those must be none.
         Data::DateTime(time) if time.is_duration() || time.as_f64() < 1.0 => {
-            Cell::from_seconds(time.as_f64() * DAY_S)
+            if time.is_duration() || is_plain_time(format) {
+                Cell::from_seconds(time.as_f64() * DAY_S)
+            } else {
+                Cell::Other(CLOCK_TIME)
+            }
         }
         // OpenDocument has such as `PT26H30M00S`.
         Data::DurationIso(time) => {

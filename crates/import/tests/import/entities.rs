@@ -99,6 +99,7 @@ fn csv_is_read_however_it_was_saved() {
     for text in [
         BUSES.into(),
         BUSES.replace(',', "\t"),
+        format!("Vehicle\n{}", BUSES.replace(",lon,lat", ",X,Y")),
         BUSES.replace(',', ", ").replace("Bus 1", "\"Bus 1\""),
         format!("sep=;\n{}", BUSES.replace(',', ";").replace('.', ",").replace("1200", "1.200")),
         format!("\u{feff}Our fleet,,\r\n\r\n{}", BUSES.replace('\n', ",,\r\n")),
@@ -124,6 +125,7 @@ fn a_row_that_could_mean_two_things_is_refused() {
         (BUSES.replace("depart_s", "Departs"), ":2: Departs: if this says when it leaves"),
         (BUSES.replace("to_lon", "Name"), ":1: two columns are named name (name, Name)"),
         ("kind;x_m;y_m\nfire;1.200;5".into(), "x_m: 1.200 could be 1.2 or 1200"),
+        ("kind;name;x_m;y_m\nfire;7.1;1.200;5".into(), "x_m: 1.200 could be 1.2 or 1200"),
         (format!("kind,wkt,to_x_m,to_y_m\nfire,{line},5,5"), "and its goal is another"),
         ("kind,wkt\nfire,\"MULTIPOINT (150.1 -33.5, 150.11 -33.5)\"".into(), "has 2 parts"),
         (format!("kind,wkt\nfire,{deep}"), "must be a point or a line"),

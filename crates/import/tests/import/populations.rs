@@ -4,7 +4,7 @@ use baton_import::read_population;
 use baton_protocol::Point;
 use baton_setup::{FileError, Projection, Settlement};
 
-use crate::{ORIGIN, assert_says, saved};
+use crate::{ORIGIN, assert_says, sample, saved};
 
 const TOWNS: &str = "place,lon,lat,people
 North Ridge,150.105,-33.495,1200
@@ -40,6 +40,8 @@ fn everyone_is_counted_however_the_file_was_saved() {
     for text in [
         TOWNS.replace("people", "population"),
         TOWNS.replace("lon,lat", "Lon,Lat"),
+        TOWNS.replace("lon,lat", "X,Y"),
+        TOWNS.replace('\n', ",\n").replacen(",\n", "\n", 1),
         TOWNS.replace("00\n", "00.0\n"),
         TOWNS.replace("1200", "\"1,200\"").replace("15400", "15 400"),
         TOWNS.replace(',', ";").replace('.', ",").replace("15400", "15.400"),
@@ -62,4 +64,29 @@ fn a_count_that_is_in_doubt_is_not_taken_for_one_person() {
     let features = r#"{"features": [{"properties": {"x_m": 1, "y_m": 1, "people": 9}},
         {"properties": {"x_m": 2, "y_m": 2}}]}"#;
     assert_says(read_as("p.geojson", features).unwrap_err(), ":2: people: must be a whole number");
+}
+
+#[test]
+fn x_and_y_are_degrees_unless_other_columns_give_the_place() {
+    let hut = Settlement { at: Point { x: 1_000, y: 2_000 }, people: 9 };
+    assert_eq!(read("X,Y,x_m,y_m,people\n231000,6290000,1,2,9").unwrap(), [hut]);
+    let projected = read("X,Y,people\n231000,6290000,9").unwrap_err();
+    assert_says(projected, "is 231000. Places are degrees on WGS 84, or x_m and y_m");
+}
+
+#[test]
+fn nobody_is_lost_or_doubled_by_how_a_sheet_was_edited() {
+    for (text, cause) in [
+        ("1,1,1200\nx_m,y_m,people\n2,2,35", "p.csv:1: this row is above the columns' names"),
+        ("x_m,y_m,people,note\n1,1,35,\n2,2,1,200,", "p.csv:3: CSV error: the row has 5 cells"),
+        ("x_m;y_m;people\n1.5;1;1.200", "people: 1.200 has another decimal mark"),
+    ] {
+        assert_says(read(text).unwrap_err(), cause);
+    }
+    for (name, cause) in [
+        ("sorted-people.xlsx", ":1: this row is above the columns' names"),
+        ("merged-people.xlsx", ":3: people: must be a whole number, and is merged with the row"),
+    ] {
+        assert_says(read_population(&sample(name), &Projection::new(ORIGIN)).unwrap_err(), cause);
+    }
 }

@@ -1,0 +1,87 @@
+//! How an OpenDocument sheet shows its cells. The library that reads their values does not tell.
+
+use std::{
+    error::Error,
+    io::{self, Cursor},
+};
+
+use calamine::Dimensions;
+use quick_xml::{
+    Reader, XmlVersion,
+    events::{BytesStart, Event},
+};
+use zip::ZipArchive;
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+#[derive(Default)]
+pub struct Looks {
+    pub merged: Vec<Dimensions>,
+    /// Each run of equal cells that hold a time, and the text that they show.
+    pub times: Vec<(Dimensions, String)>,
+}
+
+pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
+    let mut archive = ZipArchive::new(Cursor::new(workbook))?;
+    let xml = io::read_to_string(archive.by_name("content.xml")?)?;
+    let mut reader = Reader::from_str(&xml);
+    reader.config_mut().expand_empty_elements = true;
+    let mut looks = Looks::default();
+    // The present element stands for `rows` equal rows.
+    let (mut row, mut rows, mut column) = (0_u32, 0, 0_u32);
+    loop {
+        let tag = match reader.read_event()? {
+            Event::Start(tag) => tag,
+            Event::Eof => return Ok(looks),
+            _ => continue,
+        };
+        match tag.name().as_ref() {
+            "table:table" if attribute(&tag, "table:name")?.as_deref() != Some(sheet) => {
+                reader.read_to_end(tag.name())?;
+            }
+            "table:table-row" => {
+                (row, column) = (row.saturating_add(rows), 0);
+                rows = count(&tag, "table:number-rows-repeated")?;
+            }
+            "table:table-cell" | "table:covered-table-cell" => {
+                let columns = count(&tag, "table:number-columns-repeated")?;
+                let area = |rows: u32| Dimensions {
+                    start: (row, column),
+                    end: (row.saturating_add(rows - 1), column.saturating_add(columns - 1)),
+                };
+                let spanned = count(&tag, "table:number-rows-spanned")?;
+                looks.merged.extend((spanned > 1).then(|| area(spanned)));
+                let shown = shown_text(&mut reader)?;
+                if attribute(&tag, "office:time-value")?.is_some() {
+                    looks.times.push((area(rows.max(1)), shown));
+                }
+                column = column.saturating_add(columns);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Reads to the end of a cell. A comment on it is no part of what it shows.
+fn shown_text(reader: &mut Reader<&[u8]>) -> Result<String> {
+    let (mut shown, mut depth) = (String::new(), 1);
+    while depth > 0 {
+        match reader.read_event()? {
+            Event::Start(tag) if tag.name().as_ref().starts_with("text:") => depth += 1,
+            Event::Start(tag) => _ = reader.read_to_end(tag.name())?,
+            Event::Text(text) => shown += &text,
+            Event::End(_) | Event::Eof => depth -= 1,
+            _ => {}
+        }
+    }
+    Ok(shown)
+}
+
+fn attribute(tag: &BytesStart, name: &str) -> Result<Option<String>> {
+    let Some(attribute) = tag.try_get_attribute(name)? else { return Ok(None) };
+    Ok(Some(attribute.normalized_value(XmlVersion::Implicit1_0)?.into()))
+}
+
+fn count(tag: &BytesStart, name: &str) -> Result<u32> {
+    Ok(attribute(tag, name)?.map_or(Ok(1), |text| text.parse())?.max(1))
+}
