@@ -5,8 +5,8 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
-use baton_audit::Source;
+use anyhow::{Context, Result, ensure};
+use baton_audit::{ENTRIES_FILE, Source};
 use baton_protocol::{AgencyId, Party, World};
 use baton_setup::WorldFolder;
 
@@ -60,6 +60,10 @@ impl RecordingPath {
             true => open_world(&self.folder)?,
             false => open_world(&self.world).context(advice)?,
         };
+        let is_inside = self.world == Path::new(".")
+            && self.folder.join(ENTRIES_FILE).exists()
+            && self.folder.canonicalize().ok() == self.world.canonicalize().ok();
+        ensure!(self.its_own_world || !is_inside, "this folder is the recording: {advice}");
         let mut ours = home.own_agencies(&world);
         ours.retain(|agency| home.read_key(&world, Party::Agency(*agency)).is_ok());
         Ok(OpenRecording { world, home, dir: &self.folder, ours })

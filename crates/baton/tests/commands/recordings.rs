@@ -162,6 +162,9 @@ fn a_recording_is_read_against_the_readers_own_world_and_the_audit_says_what_it_
     let lines = ["audit kept", "custody 0 kept", "export kept a.parquet", "branch kept again"];
     fs::remove_file(shell.path("world.toml")).unwrap();
     lines.iter().for_each(|line| shell.fails(line, "or give --its-own-world"));
+    let inside = shell.command("audit .").current_dir(shell.path("kept")).output().unwrap();
+    assert!(String::from_utf8(inside.stderr).unwrap().contains("this folder is the recording"));
+    assert_eq!(inside.status.code(), Some(2));
     shell.ok("init ours --grid 1x1 --population 10");
     shell.variables.push(("BATON_WORLD", "ours".into()));
     lines.iter().for_each(|line| shell.fails(line, "recorded in another world"));

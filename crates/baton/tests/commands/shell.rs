@@ -54,7 +54,7 @@ impl Shell {
         fs::write(self.path(name), text.replacen(from, to, 1)).unwrap();
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         self.command_under(&[], line)
     }
 
