@@ -132,6 +132,24 @@ def test_with_f_of_two_it_takes_two_gateways_that_countersign(make_world):
     assert director.clock.pause().phase == "paused"
 
 
+@pytest.mark.parametrize("f", [1, 2])
+def test_a_gateway_with_every_key_changes_the_clock_though_f_servers_are_down(make_world, f):
+    world = make_world("-f", f, "--grid", "1x1")
+    director = baton.connect(world.gateway(agency=None).address, role="control")
+    assert director.clock.set_speed(2).speed == 2
+    for server in range(1, 1 + f):
+        world.servers[server].kill()
+    assert director.clock.pause().phase == "paused"
+
+
+def test_a_change_that_nobody_countersigns_names_a_dead_server_as_a_cause(make_world):
+    world = make_world("--grid", "1x1")
+    _, director = directed(world)
+    world.servers[1].kill()
+    with pytest.raises(baton.OutcomeUnknownError, match="a server of its own that is up"):
+        director.clock.pause()
+
+
 def test_a_gateway_goes_on_countersigning_when_its_server_is_replaced(make_world):
     world = make_world("--grid", "1x1")
     _, director = directed(world)

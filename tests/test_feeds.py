@@ -8,9 +8,14 @@ import subprocess
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPResponse
 from pathlib import Path
 from urllib.error import HTTPError
 from xml.etree import ElementTree
+
+import baton
+import grpc
+from baton import Metres
 
 from conftest import BATON, PATIENCE_S, eventually, free_ports, need
 from test_gis import events
@@ -29,6 +34,12 @@ http {{
       proxy_ssl_name localhost;
       proxy_ssl_trusted_certificate {gateway.certificate};
     }}
+  }}
+  server {{
+    listen 127.0.0.1:{grpc_port} ssl http2;
+    ssl_certificate {gateway.certificate};
+    ssl_certificate_key {gateway.tokens}/tls.key;
+    location / {{ grpc_pass grpcs://{gateway.address}; }}
   }}
 }}
 """
@@ -60,6 +71,26 @@ def test_a_feed_that_is_cut_short_keeps_the_few_and_says_so(make_world):
             assert ElementTree.parse(document).getroot().get("left_out") == left_out
 
 
+def test_a_feed_says_that_it_is_cut_short_though_all_are_of_one_class(make_world):
+    gateway = make_world().gateway("--cot", "127.0.0.1:0", "--cot-no-auth")
+    spawn_many(gateway, "vehicle", "car", 2500)
+    spawn_many(gateway, "vehicle", "engine", 50)
+    with socket.create_connection(gateway.cot, PATIENCE_S) as tak:
+        shown = Counter(it.detail.contact.callsign for it in events(tak.recv, 2001))
+    assert (shown["car"] + shown["engine"], shown["ONLY 2000 OF 2550 SHOWN"]) == (2000, 1)
+    with gateway.open("/v1/cot") as document:
+        assert ElementTree.parse(document).getroot().get("left_out") == "550"
+
+
+def test_a_sample_keeps_named_engines_among_their_own_agencys_nameless_cars(make_world):
+    gateway = make_world().gateway()
+    spawn_many(gateway, "vehicle", "", 2500)
+    spawn_many(gateway, "vehicle", "engine", 50)
+    with gateway.open("/v1/cot?limit=200") as document:
+        contacts = ElementTree.parse(document).findall("event/detail/contact")
+    assert (len(contacts), sum(it.get("callsign") == "engine" for it in contacts)) == (200, 50)
+
+
 def test_a_quiet_feed_answers_a_ping(world):
     gateway = world.gateway("--cot", "127.0.0.1:0", "--cot-no-auth", "--cot-filter", "kind=fire")
     with socket.create_connection(gateway.cot, PATIENCE_S) as tak:
@@ -85,23 +116,47 @@ def test_a_name_is_the_same_in_tak_in_geojson_and_when_it_is_found(gateway):
     assert {it.get("callsign") for it in contacts} == set(names.values())
 
 
-def test_streams_pass_through_nginx_at_once_and_beat_in_a_pause(make_world, tmp_path, request):
-    world, port = make_world(waits=True), free_ports()
-    gateway = world.gateway()
-    (tmp_path / "nginx.conf").write_text(NGINX.format(port=port, gateway=gateway))
+def behind_nginx(gateway, tmp_path, request):
+    """The proxy's ports for HTTP and for gRPC."""
+    port = free_ports()
+    settings = NGINX.format(port=port, grpc_port=port + 1, gateway=gateway)
+    (tmp_path / "nginx.conf").write_text(settings)
     nginx = subprocess.Popen([need("nginx"), "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"])
     request.addfinalizer(nginx.kill)
 
     def listens():
         with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
+            return probe.connect_ex(("127.0.0.1", port + 1)) == 0
+
+    eventually(listens, "nginx")
+    return port, port + 1
+
+
+def test_python_commands_through_nginx(gateway, tmp_path, request, monkeypatch):
+    """A ping would make nginx send what it is holding back, so there are none."""
+    _, port = behind_nginx(gateway, tmp_path, request)
+    channel, no_pings = grpc.secure_channel, [("grpc.http2.bdp_probe", 0)]
+    monkeypatch.setattr(grpc, "secure_channel", lambda to, trust, *_: channel(to, trust, no_pings))
+    token, trusted = gateway.token("command"), gateway.certificate
+    # The connection is closed first, which ends a call that is stuck.
+    with (
+        ThreadPoolExecutor(1) as pool,
+        baton.connect(f"127.0.0.1:{port}", token=token, ca_file=trusted) as ours,
+    ):
+        person = pool.submit(ours.spawn, "person", Metres(5, 5)).result(PATIENCE_S / 2)
+        assert ours.find(person).kind == "person"
+
+
+def test_streams_pass_through_nginx_at_once_and_beat_in_a_pause(make_world, tmp_path, request):
+    world = make_world(waits=True)
+    gateway = world.gateway()
+    port, _ = behind_nginx(gateway, tmp_path, request)
 
     def through(path):
         bearer = {"Authorization": f"Bearer {gateway.token('view')}"}
         asked = urllib.request.Request(f"http://127.0.0.1:{port}{path}", headers=bearer)
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(asked, timeout=50)
 
-    eventually(listens, "nginx")
     with through("/v1/watch") as watch, through("/v1/cot?follow=true") as feed:
         assert json.loads(watch.readline())["reset"]
         while (first := watch.read(1)) == b"{":
@@ -142,14 +197,18 @@ def test_a_gateway_that_cannot_start_a_thread_refuses_and_recovers(world, monkey
         assert json.loads(watch.readline())["reset"]
 
 
+def gateway_within(kib, world, monkeypatch, tmp_path):
+    limited = tmp_path / "limited"
+    limited.write_text(f'#!/bin/sh\nulimit -c 0; ulimit -v {kib}; exec "{BATON}" "$@"\n')
+    limited.chmod(0o700)
+    monkeypatch.setattr("conftest.BATON", limited)
+    return world.gateway()
+
+
 def test_under_a_limit_on_address_space_watches_that_do_not_fit_are_refused(
     world, monkeypatch, tmp_path
 ):
-    limited = tmp_path / "limited"
-    limited.write_text(f'#!/bin/sh\nulimit -c 0; ulimit -v 2000000; exec "{BATON}" "$@"\n')
-    limited.chmod(0o700)
-    monkeypatch.setattr("conftest.BATON", limited)
-    gateway = world.gateway()
+    gateway = gateway_within(2_000_000, world, monkeypatch, tmp_path)
 
     def watch(_=None):
         try:
@@ -164,3 +223,24 @@ def test_under_a_limit_on_address_space_watches_that_do_not_fit_are_refused(
         each.close()
     with eventually(watch, "room for another watch") as another:
         assert json.loads(another.readline())["reset"]
+
+
+def test_watches_that_begin_at_once_are_not_let_in_on_memory_that_others_will_need(
+    make_world, monkeypatch, tmp_path
+):
+    world = make_world("--population", 60_000, "--grid", "1x1", waits=True)
+    gateway = gateway_within(800_000, world, monkeypatch, tmp_path)
+    bearer = f"Authorization: Bearer {gateway.token('view')}"
+    lines = [gateway.connect() for _ in range(100)]
+    for line in lines:
+        line.sendall(f"GET /v1/watch?kind=fire HTTP/1.1\r\nHost: x\r\n{bearer}\r\n\r\n".encode())
+    answers = [HTTPResponse(line) for line in lines]
+    for answer in answers:
+        answer.begin()
+        said = map(json.loads, answer)
+        if answer.status == 200:
+            assert any(not update["stale"] for update in said)
+        else:
+            assert next(said)["error"]["code"] == "exhausted"
+    assert {answer.status for answer in answers} == {200, 429}
+    assert gateway.json("/v1/world")

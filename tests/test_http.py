@@ -328,3 +328,15 @@ def test_a_backdrop_may_begin_with_a_byte_order_mark(world, tmp_path):
     (tmp_path / "roads.geojson").write_text(json.dumps(backdrop), encoding="utf-8-sig")
     gateway = world.gateway("--backdrop", tmp_path / "roads.geojson")
     assert gateway.json("/v1/backdrop.geojson") == backdrop
+
+
+def test_a_backdrop_in_another_coordinate_system_is_refused(world, tmp_path):
+    crs = {"crs": {"type": "name", "properties": {"name": "urn:ogc:def:crs:EPSG::4202"}}}
+    point, file = {"type": "Point", "coordinates": [150.1, -33.5]}, tmp_path / "roads.geojson"
+    for backdrop in [
+        {"features": [{"geometry": point}], **crs},
+        {"features": [{"geometry": point | crs}]},
+    ]:
+        file.write_text(json.dumps(backdrop))
+        with pytest.raises(AssertionError, match="roads.geojson: its coordinate system is .*4202"):
+            world.gateway("--backdrop", file)

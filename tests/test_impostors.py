@@ -80,13 +80,14 @@ def test_python_tells_an_impostor_nothing_and_believes_none(world, listen, impos
     first = world.gateway(*listen)
     given = {"token": first.token("command"), "ca_file": first.certificate} if is_given else {}
     with baton.connect(first.address, **given) as ours:
-        watch = ours.watch(patience_s=0)
-        next(watch)
+        watch, patient = ours.watch(patience_s=0), ours.watch(patience_s=2)
+        next(watch), next(patient)
         first.child.send_signal(how)
         first.child.wait(PATIENCE_S)
         with impostor(first) as callers:
             for call in [
                 lambda: list(watch),
+                lambda: list(patient),
                 lambda: ours.spawn("fire", Metres(5, 5)),
                 ours.tick_due,
                 lambda: ours.find(7),
@@ -215,6 +216,16 @@ def test_the_printed_link_opens_the_map_and_is_worthless_to_a_later_impostor(wor
     first.kill()
     expect(page.locator(".notice")).to_contain_text("This link ends when its gateway stops")
     assert_worthless(stolen_from(link, page), world.gateway(*listen))
+
+
+def test_the_printed_links_port_is_picked_anew_at_each_start(world, listen):
+    """Else an impostor could keep a browser's connection to it, or leave a worker there."""
+    ports = set()
+    for _ in range(3):
+        gateway = world.gateway(*listen)
+        ports.add(urlsplit(gateway.printed_links["view"]).port)
+        gateway.kill()
+    assert len(ports) > 1
 
 
 def test_without_tls_the_map_neither_asks_for_a_token_nor_opens_with_one(world, listen, page):

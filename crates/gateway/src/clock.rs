@@ -67,7 +67,10 @@ impl Gateway {
                 why: Some(ScheduleError::Unsigned { .. }),
             } => {
                 let ours = &self.world().edition().agency(self.client.agency()).name;
-                let advice = format!("the others' gateways need --countersign {ours}");
+                let advice = format!(
+                    "too few agencies have countersigned. Each needs a gateway that runs with \
+                     --countersign {ours}, and a server of its own that is up: see `baton status`"
+                );
                 Code::Unknown.because(format!("{error}: {advice}"))
             }
             error => error.into(),

@@ -18,10 +18,14 @@ const SPARE_BYTES: u64 = 256 << 20;
 pub fn start<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<JoinHandle<T>> {
-    if unused_address_space().is_some_and(|bytes| bytes < SPARE_BYTES) {
+    if !has_room_for(0) {
         return Err(io::Error::other("its limit on address space is near"));
     }
     thread::Builder::new().spawn(work)
+}
+
+pub fn has_room_for(bytes: u64) -> bool {
+    unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + bytes)
 }
 
 /// Under a limit on address space, starts this program anew with one arena for glibc's allocator.

@@ -45,20 +45,19 @@ class Line:
         decided, is_heard = threading.Event(), False
 
         def held_back() -> Iterator[Commands]:
+            # An answer shows that the gateway hears us. A header would not do: nginx holds it back.
+            yield Commands()
             decided.wait()
             yield from batches if is_heard else ()
 
         call = self.stub.SendMany(held_back(), metadata=self.metadata)
         try:
-            is_heard = is_taken_up(call)
+            is_heard = next(call, None) is not None
         except BaseException:
             call.cancel()
             raise
         finally:
             decided.set()
-        if not is_heard:
-            # Reading a call that has failed raises its error.
-            next(call, None)
         return call
 
 

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use baton_client::Client;
 use baton_gateway::{Cot, CotClients, MapLinks, Role, Server, Settings, Tls, TokenLink, Tokens};
 
@@ -184,7 +184,7 @@ impl Gateway {
 }
 
 /// Where one user holds the keys of f+1 agencies, as after `baton init`, `baton clock` signs with them
-/// all. So do we: f others countersign, each by a gateway that serves nobody, and signs nothing else.
+/// all. So do we: the others countersign, each by a gateway that serves nobody, and signs nothing else.
 fn cosigners(
     connection: &Connection,
     ours: &Client,
@@ -200,13 +200,19 @@ fn cosigners(
         cosigner.countersign(ours.agency())?;
         Ok((agency_name(world, *agency), cosigner))
     };
-    others.get(..world.f()).unwrap_or_default().iter().map(start).collect()
+    // Each looks only in its own agency's servers, and those of f agencies may be down.
+    let count = if others.len() < world.f() { 0 } else { 2 * world.f() };
+    others.iter().take(count).map(start).collect()
 }
 
 fn read_backdrop(path: &Path) -> Result<serde_json::Value> {
     let name = || path.display().to_string();
     let json: serde_json::Value =
         serde_json::from_str(&baton_setup::read_text(path)?).with_context(name)?;
-    ensure!(json["features"].is_array(), "{}: expected a GeoJSON FeatureCollection", name());
+    let features = json["features"].as_array();
+    let features = features.context("expected a GeoJSON FeatureCollection").with_context(name)?;
+    for object in features.iter().flat_map(|it| [it, &it["geometry"]]).chain([&json]) {
+        baton_import::check_crs(&object["crs"]).map_err(anyhow::Error::msg).with_context(name)?;
+    }
     Ok(json)
 }

@@ -96,6 +96,11 @@ impl Pump {
         self.feeds.remove(&region);
     }
 
+    /// How many regions have loaded.
+    pub fn live(&self) -> usize {
+        self.feeds.len()
+    }
+
     pub fn is_loading(&self) -> bool {
         self.loading.values().any(|load| !load.is_finished())
     }

@@ -1,9 +1,10 @@
 //! A sample of up to a given number of entities, which keeps little more than that in memory.
 //!
-//! A *class* is one agency's entities of one kind. The classes take turns at the first places, so that
-//! a few engines are never crowded out by many cars. Any places that are left go to fire and aircraft,
-//! and then evenly to the rest. Those whose ids hash lowest always come first, so an entity stays in
-//! the sample from one request to the next, and two copies of one entity sort side by side.
+//! A *class* is one agency's entities of one kind. Those of them with attributes, such as a name, are also one.
+//! The classes take turns at the first places, so that a few engines are not crowded out by many cars.
+//! Any places that are left go to fire and aircraft, and then evenly to the rest. Those whose ids hash
+//! lowest always come first, so an entity stays in the sample from one request to the next, and two
+//! copies of one entity sort side by side.
 
 use baton_protocol::{AgencyId, Kind};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,7 +18,7 @@ type Rank = (bool, u64);
 
 pub struct Sample<'a> {
     all: Lowest<'a>,
-    classes: FxHashMap<(AgencyId, u8), Lowest<'a>>,
+    classes: FxHashMap<(AgencyId, u8, bool), Lowest<'a>>,
     offered: usize,
 }
 
@@ -44,8 +45,15 @@ impl<'a> Sample<'a> {
     pub fn offer(&mut self, seen: Seen<'a>) {
         self.offered += 1;
         let (rank, turns) = (rank(&seen), self.all.limit.min(TURNS));
-        let class = self.classes.entry((seen.entity.agency, seen.entity.kind as u8));
-        class.or_insert_with(|| Lowest::new(turns)).offer(rank, seen);
+        let entity = seen.entity;
+        let mut offer_among = |named: bool| {
+            let class = self.classes.entry((entity.agency, entity.kind as u8, named));
+            class.or_insert_with(|| Lowest::new(turns)).offer(rank, seen);
+        };
+        offer_among(false);
+        if !entity.attributes.is_empty() {
+            offer_among(true);
+        }
         self.all.offer(rank, seen);
     }
 
@@ -56,9 +64,14 @@ impl<'a> Sample<'a> {
         let classes = self.classes.into_values().map(|class| class.finish().0);
         let mut turns = Vec::from_iter(classes.flat_map(|class| class.into_iter().enumerate()));
         turns.sort_unstable_by_key(|(turn, (rank, seen))| (*turn, *rank, seen.entity.agency));
-        // Colluders can give one id to two classes.
         let mut taken = FxHashSet::default();
         turns.retain(|(_, (rank, _))| taken.insert(*rank));
+        // The class of the named lacks a newer copy that has lost its name.
+        for (_, (rank, seen)) in &mut turns {
+            if let Ok(place) = all.binary_search_by_key(rank, |(rank, _)| *rank) {
+                *seen = all[place].1;
+            }
+        }
         let rest = all.into_iter().filter(|(rank, _)| !taken.contains(rank));
         let chosen = turns.into_iter().map(|(_, ranked)| ranked).chain(rest);
         (chosen.take(limit).map(|(_, seen)| seen).collect(), self.offered - copies)

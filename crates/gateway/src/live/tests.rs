@@ -11,7 +11,7 @@ use baton_region::{Region, Rules, StandardRules};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng as Dice;
 
-use super::{Picture, picture::Delivery, sheet::Sheet, table::Table};
+use super::{Picture, picture::Delivery, sample::Sample, sheet::Sheet, table::Table};
 use crate::{api, filter::Filter, seen::Seen};
 
 mod densities;
@@ -392,4 +392,22 @@ fn a_watcher_keeps_the_real_entity_though_a_region_was_stale_when_its_forgery_ca
             assert_eq!(shown, expected, "at tick {tick}, with {late} stale until {until}");
         }
     }
+}
+
+#[test]
+fn a_sample_shows_the_newest_copy_of_an_entity_that_has_lost_its_name() {
+    let nameless =
+        Entity { hops: 1, ..Entity::still(Kind::Vehicle, AgencyId(0), Point::default()) };
+    let named = Entity { hops: 0, attributes: b"Engine"[..].into(), ..nameless.clone() };
+    let others = Vec::from_iter((1..9).map(|n| Entity { id: EntityId(n), ..nameless.clone() }));
+    // Its id is one that does not come first among the others.
+    let [nameless, named] = [nameless, named].map(|it| Entity { id: EntityId(9), ..it });
+    let mut sample = Sample::new(100);
+    for entity in others.iter().chain([&named, &nameless]) {
+        let (region, tick, position, velocity) = Default::default();
+        let (crossing_to, is_set_aside) = (None, false);
+        sample.offer(Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside });
+    }
+    let (shown, passed) = sample.finish();
+    assert_eq!((Vec::from_iter(shown.iter().map(|it| it.entity.hops)), passed), (vec![1; 9], 9));
 }

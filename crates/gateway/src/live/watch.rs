@@ -22,6 +22,7 @@ use super::{
 use crate::{
     api::{self, outgoing},
     filter::Filter,
+    headroom::Reservation,
     seen::Seen,
 };
 
@@ -89,8 +90,8 @@ impl Vigil {
 
 impl WatchStream {
     /// Blocks until the reader has gone.
-    pub fn run(&self, mut resume: Option<Tick>, mut present: Present) {
-        while self.follow(resume.take(), present).is_ok() {
+    pub fn run(&self, mut resume: Option<Tick>, mut present: Present, mut room: Reservation) {
+        while self.follow(resume.take(), present, &mut room).is_ok() {
             let regions = &self.filter.regions;
             present =
                 (self.client.confirm_present(regions, self.timeout).wait()).unwrap_or_else(|_| {
@@ -100,7 +101,12 @@ impl WatchStream {
     }
 
     /// Returns when it cannot go on without a new snapshot.
-    fn follow(&self, resume: Option<Tick>, present: Present) -> Result<(), ReaderLeft> {
+    fn follow(
+        &self,
+        resume: Option<Tick>,
+        present: Present,
+        room: &mut Reservation,
+    ) -> Result<(), ReaderLeft> {
         let world = self.client.world();
         let mut tick = resume.unwrap_or(present.tick);
         let mut run = Run {
@@ -116,6 +122,8 @@ impl WatchStream {
             !run.pump.is_loading() || began.elapsed() > self.timeout
         })?;
         run.advance(tick);
+        let mut give_back = |pump: &Pump| room.shrink_to(self.filter.regions.len() - pump.live());
+        give_back(&run.pump);
         match resume {
             None => self.tell(&mut run, true)?,
             // The reader already has the table as of that tick, so fill our copy and send nothing.
@@ -131,6 +139,7 @@ impl WatchStream {
             if run.pump.has_run_ahead() || !run.advance(tick) {
                 return Ok(());
             }
+            give_back(&run.pump);
             if tick > last || run.stale(&self.filter) != was_stale {
                 self.tell(&mut run, false)?;
             }
