@@ -37,12 +37,12 @@ of Cargo's profiles 450 MB, and 20 s or more. So only a release build runs it, a
 
 The new ones are in `tests/test_impostors.py`. Each impostor is tried without TLS, and with another gateway's certificate.
 
-| old | new |
-| --- | --- |
-| `test_whoever_takes_a_dead_gateways_port_gets_no_token_that_works`, `test_a_running_watch_gives_an_impostor_nothing_that_works`, `test_python_makes_no_pass_through_another_users_port`, `test_python_believes_no_answer_of_an_impostor` | `test_python_tells_an_impostor_nothing_and_believes_none`: the impostor must be called, and must hear no byte beyond the handshake |
-| `test_an_impostor_that_keeps_a_connection_gets_no_pass_for_the_next_run`, `test_a_gateway_does_not_start_while_another_user_keeps_a_connection_to_its_port`, `only_a_connection_that_a_stranger_has_accepted_and_kept_is_found` | `test_an_impostor_that_keeps_a_connection_and_relays_it_to_the_next_run_reads_nothing`. The printed link's port is never the last run's |
-| `test_a_bookmark_with_a_token_is_worthless_to_an_impostor`, which was expected to fail | `test_a_bookmark_outlasts_a_restart_and_is_worthless_to_an_impostor`, `test_curl_and_gdal_tell_an_impostor_nothing` |
-| `test_an_open_map_gives_an_impostor_nothing_and_outlasts_a_restart` | `test_an_open_map_gives_an_impostor_nothing` on the printed link. The bookmark's test has the restart |
-| `test_a_map_that_began_with_a_pass_makes_none_for_another_gateway`, and the case with a token of `test_what_a_map_sends_an_impostor_does_not_help_it_to_be_believed` | `test_without_tls_the_map_neither_asks_for_a_token_nor_opens_with_one` |
+| old | new | a second reader's verdict |
+| --- | --- | --- |
+| `test_whoever_takes_a_dead_gateways_port_gets_no_token_that_works`, `test_a_running_watch_gives_an_impostor_nothing_that_works`, `test_python_makes_no_pass_through_another_users_port`, `test_python_believes_no_answer_of_an_impostor` | `test_python_tells_an_impostor_nothing_and_believes_none`: the impostor must be called, and must hear no byte beyond the handshake | The second was weaker, since the new watch never called again. Mended: one that does is now among the calls. The other three are as strict, since no byte is less than any pass or answer |
+| `test_an_impostor_that_keeps_a_connection_gets_no_pass_for_the_next_run`, `test_a_gateway_does_not_start_while_another_user_keeps_a_connection_to_its_port`, `only_a_connection_that_a_stranger_has_accepted_and_kept_is_found` | `test_an_impostor_that_keeps_a_connection_and_relays_it_to_the_next_run_reads_nothing`. The printed link's port is picked anew | The first is as strict. The other two were weaker: the printed link still has passes, and nothing tested that its port changes. Mended by `test_the_printed_links_port_is_picked_anew_at_each_start`. The system picks it, so it can repeat by chance, but an impostor cannot choose it |
+| `test_a_bookmark_with_a_token_is_worthless_to_an_impostor`, which was expected to fail | `test_a_bookmark_outlasts_a_restart_and_is_worthless_to_an_impostor`, `test_curl_and_gdal_tell_an_impostor_nothing` | Stricter: it passes, and the tools must work before and after |
+| `test_an_open_map_gives_an_impostor_nothing_and_outlasts_a_restart` | `test_an_open_map_gives_an_impostor_nothing` on the printed link. The bookmark's test has the restart | As strict: the impostor and its demands are the same |
+| `test_a_map_that_began_with_a_pass_makes_none_for_another_gateway`, and the case with a token of `test_what_a_map_sends_an_impostor_does_not_help_it_to_be_believed` | `test_without_tls_the_map_neither_asks_for_a_token_nor_opens_with_one` | Both as strict: they needed a token in a page without TLS, which the new test forbids on both ports |
 
 The two tests of a flood of strangers, the outsider, the fuzzer and the command line's tests keep their plain sockets, with `--allow-plain-tokens`. The witness and all else in `tests` use TLS.

@@ -8,3 +8,5 @@ The demo did the same with the folder that it was started in.
 **Fix.** The map is [built into the program](../gateway-tls.md). Other files are served only if `--web` names them.
 
 **Test.** `test_the_map_is_built_in_and_no_folder_near_the_program_is_served`.
+
+**Attacked.** A folder that anyone could write, two levels above the program, was not served.

@@ -6,8 +6,10 @@
 
 **Cause.** gRPC gives the same status whether a connection was refused or broke later.
 
-**Fix.** The gateway answers the head of a `SendMany` call at once, and Python holds its commands back until then. A call that fails sooner has sent none, and is tried again for two seconds.
+**Fix.** Python begins a call of `SendMany` with an empty batch, and holds its commands back until that is answered. A call that fails sooner has sent none, and is tried again for two seconds.
 
 **Cost.** One round trip to the gateway for each call.
 
 **Test.** `test_a_command_that_reached_no_gateway_is_not_unknown_and_the_next_gateway_is_found`.
+
+**Attacked.** Behind nginx's `grpc_pass` the first fix made each call wait ten seconds: [G260](G260-commands-behind-nginx.md).

@@ -14,4 +14,6 @@
 | An encrypted key or an old certificate was refused in a library's words | The message names the cause | `test_a_key_or_a_certificate_that_cannot_be_used_is_refused_with_the_cause` |
 | A backdrop with a byte order mark was refused | It is read | `test_a_backdrop_may_begin_with_a_byte_order_mark` |
 
-**What is left.** Under a limit of 4 GB, 100 watches of regions of 10,000 entities are now all served. 500 that begin at once are all let in, and their mirrors then use up the memory, which ends the gateway.
+**What is left.** Under a limit of 4 GB, 100 watches of regions of 10,000 entities are now all served. 500 that began at once still ended the gateway, which is [G262](G262-watches-that-begin-at-once.md).
+
+**Attacked.** The trials of nginx, a quiet feed, 100 watches, names, `opex`, gRPC's health check, the key and the backdrop all gave the right result on real processes.

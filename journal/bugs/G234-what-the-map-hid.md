@@ -16,3 +16,5 @@
 [the limits of countersigning](../countersigning.md), and never a command. `--agency` or `--key` keeps a gateway to one key, so a service is not affected.
 
 **Tests.** `tests/test_map_truths.py`, `one_liar_can_neither_show_a_closure_nor_hide_one`, `a_survey_in_which_the_gateway_was_frozen_is_made_again`.
+
+**Attacked.** With f = 1 and 2, f dead servers stopped the buttons: [G261](G261-one-dead-server-and-the-buttons.md).

@@ -28,3 +28,6 @@ Expected to fail: `test_a_bookmark_with_a_token_is_worthless_to_an_impostor`.
 
 **Attacked.** The argument holds for a browser: even a service worker is replaced by whatever the port serves. For curl and QGIS it holds only while they send a bearer token.
 A Unix socket or Digest authentication would protect those who changed to it, and none of those who did not.
+
+**Attacked again.** Four gateways that started at once on one new folder shared one certificate. A lost key, an empty certificate and a key that others can read were each refused by name. The map's port refused a lasting token,
+and its link worked on no other gateway. Left: the certificate names only the first start's address, so after a move to `127.0.0.2` curl refuses it until it is deleted.

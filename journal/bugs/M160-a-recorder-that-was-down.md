@@ -11,3 +11,5 @@
 **Fix.** See [the history budget](../history-budget.md).
 
 **Tests.** `store/tests/budget.rs` and `commands/late_recorders.rs`.
+
+**Attacked.** With a budget of 0, a stopped recorder made `status` exit with 3 for its own agency and 0 for another, also beside a recorder that kept up, and after every server had restarted. With the default, one that was down for 150 s at ten times real time went on. Its test fails on the release.

@@ -16,3 +16,5 @@ unnoticed outage would put that cue after later ones.
 
 **Tests.** `commands/cues.rs`, and one in `injects/cues.rs`. `a_row_stays_on_its_machine_until_its_time_and_its_cue_and_a_branch_plays_it_again` branched one tick before the cued row applied, and demanded that the cue
 was lost. It now branches before the cue was given, and also demands that an earlier cue is kept.
+
+**Attacked.** Both orders of two cues survived `cp -r`, and a branch kept a cue from before the start. The copy's test fails on the release for this fault. The changed test is as strict: it still demands that a later cue is not passed on.

@@ -16,3 +16,6 @@ would for a hash of the bytes. It costs 32 bytes a second for each region, and o
 
 **Tests.** `a_recording_is_read_against_the_readers_own_world_and_the_audit_says_what_it_checked`, `an_outlived_roster_is_believed_as_far_as_the_readers_own_recorder_has_signed`.
 `replacing_every_server_in_turn_whether_it_is_dead_or_alive` demanded that an old recording is refused to the agency that made it. It now demands that of another agency.
+
+**Attacked.** `audit`, `export`, `branch` and `record` refused a recording of another world, of a branch's parent and of a parent's branch, also with its world file swapped. But `baton audit .` inside a recording still took that
+recording's world, since the default is the present folder. That is now refused, and the first test has it. The changed test of old recordings is as strict: it makes the same two demands of another agency, and two more.

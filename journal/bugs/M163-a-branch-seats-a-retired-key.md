@@ -12,3 +12,5 @@
 Refusing was the other choice, but a world that was killed in the middle of a replacement could then not be branched without a new card.
 
 **Tests.** `replacing_every_server_in_turn_whether_it_is_dead_or_alive`, which used to demand the retired servers. It still demands one id from a folder with the amendments and from one without.
+
+**Attacked.** A branch from before a replacement had only the newcomer. The changed test is stricter: it demanded the fault, and now demands the right servers of two branches.

@@ -11,3 +11,5 @@
 **Fix.** The folders that `record`, `branch`, `inject`, `init` and `enrol` make have mode 700. Recordings, exports and cues have mode 600 from their first byte. What is there already keeps its mode, since it may be shared on purpose.
 
 **Tests.** `commands/privacy.rs`.
+
+**Attacked.** With a umask of 022, a world's folder, its disks and a recording were closed to others. The test fails on the release for this fault.

@@ -15,3 +15,5 @@ answered it otherwise. That shows that nothing was found lost. It does not show 
 **Fix.** They are counted as `unchecked`, and still fail the run.
 
 **Tests.** `crates/audit/tests/audit/doctored_commands.rs` demanded `lost == 1` of such a command. It now demands `lost == 0` and `unchecked == 1`.
+
+**Attacked.** The changed test is as strict: the audit must still fail, and both counts are exact.

@@ -13,3 +13,5 @@ A rule that stewardship lapses by itself was not taken: it would change the outc
 and an honest signer is what stops it, as in [M95](M95-a-retired-server-is-seated-again.md). The audit now judges a closure by its own block's edition.
 
 **Tests.** `commands/stewards.rs`.
+
+**Attacked.** The old steward was refused, also from a folder without the amendment, and its heir opened the region, in a branch too. Two of four signatures were too few. A list that had closed the region stopped: [T62](T62-a-list-after-a-change-of-steward.md).

@@ -13,3 +13,5 @@
 **Cost.** Where a firewall drops IPv6 silently, a new client waits 1.25 s before it tries IPv4.
 
 **Tests.** `commands/addresses.rs`, and one each in `transport/src/dial.rs` and `listener.rs`.
+
+**Attacked.** With both families on every name, on one name, and with IPv6 alone, `send`, `status` and `amend status` worked. Both tests of the command line fail on the release.

@@ -13,3 +13,5 @@
 any later failure is then unknown, until some amendment has that number.
 
 **Tests.** `commands/leavers.rs` and `commands/whereabouts.rs`.
+
+**Attacked.** `up`, `amend show` and `where` said what was so in the first trials' scripts. Their tests fail on the release.

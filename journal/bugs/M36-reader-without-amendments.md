@@ -35,3 +35,5 @@ and is deleted: it demanded what the proof above rules out.
 **Attacked.** The wait did not cover the time ([R41](R41-retired-keys-tell-the-time.md)), and held answers without limit ([R42](R42-held-answers-fill-memory.md)).
 The proof stands for a reader that hears no honest server: keys that evolve, leases and longer waits all fail on world A. A command used to end the wait, though an honest server was 80 ms away.
 In a world older than five minutes a first command is sent only after the wait. Beside a dead server it is answered within 270 ms if that one hangs, and 650 ms if its machine is off: `a_new_client_of_an_old_world_waits_only_briefly_for_a_server_that_is_dead`.
+
+**Attacked again.** A folder with no amendments audited and branched a recording that had one, with the same steward. A recording that ended before two replacements passed for the agency that had signed it.

@@ -206,6 +206,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G232](G232-a-feed-cut-short.md): TAK was cut short in silence, and lost the few among the many
 - [G233](G233-streams-and-standards.md): The gateway's streams stalled, and it strayed from other people's standards
 - [G234](G234-what-the-map-hid.md): The map hid things, or said what was no longer so
+- [G260](G260-commands-behind-nginx.md): Behind nginx, each of Python's commands took ten seconds
+- [G261](G261-one-dead-server-and-the-buttons.md): One dead server stopped the map's clock buttons, and the advice was wrong
+- [G262](G262-watches-that-begin-at-once.md): Hundreds of watches that began at once ended a gateway under `ulimit -v`
 - [G68](G68-old-gateway-takes-the-link.md): A gateway that was stopping removed the next one's link to its tokens
 - [G69](G69-cot-without-a-region.md): `/v1/cot` left out a region that it could not reach, and did not say so
 - [G70](G70-impostor-on-the-other-loopback.md): Another user could answer for `localhost` while the gateway ran
@@ -481,6 +484,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T42](T42-bare-numbers-and-apostrophes.md): An event at 0930 played after 46 seconds
 - [T43](T43-long-event-lists.md): A long event list took quadratic time
 - [T44](T44-files-for-other-tools.md): Other tools misread what Baton wrote
+- [T60](T60-what-a-workbook-shows.md): A workbook's time of day, and its merged cells, were misread
+- [T61](T61-what-leniency-let-in.md): The lenient reader of tables dropped rows and shifted cells
+- [T62](T62-a-list-after-a-change-of-steward.md): A change of steward stopped the old steward's whole event list
 - [T30](T30-unknown-though-nothing-was-sent.md): `baton send` called the outcome unknown though it had sent nothing
 
 ## Found by the outside checkers, or in them

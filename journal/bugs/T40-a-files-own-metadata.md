@@ -13,3 +13,5 @@
 **Cost.** A foreign system must be converted first.
 
 **Tests.** `a_layer_is_read_as_it_was_meant_whichever_tool_wrote_it`, `a_layer_that_would_be_misread_is_refused_with_the_cause`, `a_system_is_taken_only_if_it_agrees_with_wgs_84_wherever_it_is_declared`.
+
+**Attacked.** Each file of the first trials gave the right result on real processes. The backdrop still ignored its system: [T61](T61-what-leniency-let-in.md).

@@ -13,3 +13,5 @@
 **Cost.** A [larger export](../tables.md#what-it-costs).
 
 **Tests.** `test_an_export_is_geoparquet_with_a_point_for_each_row`, `a_name_is_no_formula_in_the_list_of_ids`.
+
+**Attacked.** `=1+1` came out as `'=1+1`. `007` is left as it is, so a spreadsheet shows 7.
