@@ -80,6 +80,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [drill](drill.md): a scenario's clients keep small records, and its figures are worked out afterwards.
 - [imitated-links](imitated-links.md): links of finite size carry real packets between network namespaces, and time themselves.
 - [simulator](simulator.md): the real servers and clients run on one thread, and one seed decides everything else.
+- [simulator-council](simulator-council.md): the judge rebuilds the clock's log, seats of the council lie, and splits outlast the lease.
 - [liars](liars.md): a liar is the real server inside a wrapper that rewrites its frames.
 - [planning-liars](planning-liars.md): liars set up a state in order to exploit it, and each forgery is wrong in one way only.
 - [scripted-tests](scripted-tests.md): short scripts guard against regressions, because seeds drift when formats change.
