@@ -9,8 +9,11 @@ The old judge could demand little of the clock, since rival schedules might righ
 - **Levelling.** The director used to hurry the clock to a region that was ahead. It now waits until none is, as a clock that runs would hide a council that never levels.
 - **The council's votes** are watched on the wire like the regions'.
 
-Five lies take a seat on the council. They begin in two of five storms and calms with a clock, on as many seats as the groups bear. The simulator needed no new limit on faults.
+Five lies take a seat on the council. They begin in two of five storms and calms with a clock, on as many seats as the groups bear.
 Their dice, and those of the lease, are set aside, so that a seed keeps its other faults.
+
+The simulator needed one new limit on faults. A server that has left a group counts as one of its f until the council has changed hands too, as `baton amend status` says.
+Without that, seed 3000502037008 halted for good: power cuts kept the council from making an entry while a region changed a seat, and its seven old seats then had three faults.
 
 ## Tests that were changed
 
@@ -47,4 +50,14 @@ All eight were built into one program behind a switch, and each was run by itsel
 
 ## Sweeps
 
-SWEEPS
+The aim was 20,000 new seeds with a clock, and 7,283 ran, on a machine that was busy. Most ran before M220 was fixed, and all before [one copy at a time](one-copy.md) and the links to the council.
+
+| kind | ran | failed |
+| --- | --- | --- |
+| 10^10 | 5,843 | 10502007085 and 10501002685 (M220); 10502000012 and 10502002028 (the judge, on servers with no seat) |
+| 3×10^12 | 792 | 3000501000241 (the judge, on an entry that a liar showed first); 3000502037008 (the operators, above) |
+| those two, plus 10^13 | 648 | none |
+| without a clock | 750 | none |
+
+Seed 10501002685 was not traced. It fails just before M220's fix, and passes after it.
+The standard seeds then found [M221](bugs/M221-a-wait-called-off-for-ever.md).

@@ -96,8 +96,11 @@ impl Operators {
         judge: &mut Judge,
     ) -> Option<Arc<Bill>> {
         let world = self.stage.world.clone();
+        // As in `baton amend status`, no change is over while the council still needs those who have left.
+        let council = judge.ledger.as_ref().map(|it| it.newest().council(&world));
+        let has_moved = council == Some(world.edition().council());
         self.changing.retain(|region, since| {
-            let is_whole = is_whole(world.edition(), *region, servers, judge);
+            let is_whole = has_moved && is_whole(world.edition(), *region, servers, judge);
             *since = if is_whole { now.min(*since) } else { Moment::NEVER };
             now - *since < WHOLE_FOR
         });
