@@ -371,6 +371,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M146](M146-status-reads-the-wrong-roster.md): `baton status` read a group by a roster that did not sit yet
 - [M147](M147-no-resume-with-a-leaver.md): A resume was refused though a quorum of the sitting roster had stopped
 - [M220](M220-a-vote-taken-for-a-pause.md): A seat of the council took each of its own votes for a pause of its server
+- [M221](M221-a-wait-called-off-for-ever.md): A command never caught an entity that patrolled over a border
 
 ## Recovery
 

@@ -89,6 +89,7 @@ impl Errand {
         watches: &RegionWatches,
     ) {
         if self.waits_in_vain(watches) {
+            self.pursuit.has_given_up = true;
             return self.queue.call_off(dates, |stop| load.offer(stop));
         }
         while let Some((route, number)) = self.next(send, watches) {

@@ -32,6 +32,11 @@ pub(super) struct Pursuit {
     stay_ticks: u32,
     /// How long the last copy that waits took to be played, from the newest tick that we had seen.
     trip_ticks: Option<u32>,
+    /// Whether a wait has been called off since the last crossing or catch.
+    pub has_given_up: bool,
+    /// How often it has crossed after that, since it was last caught. Each time doubles our patience, or
+    /// every wait might come just after the entity, and be called off just before it leaves.
+    escapes: u32,
     /// The way by which it last came back from a refusal, unless it has crossed since.
     refusal: Option<Route>,
     /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
@@ -61,6 +66,8 @@ impl Pursuit {
             moved_at,
             stay_ticks,
             trip_ticks,
+            has_given_up: false,
+            escapes: 0,
             refusal,
             progress,
         }
@@ -90,7 +97,8 @@ impl Pursuit {
     fn is_chasing(&self, played: Tick) -> bool {
         let enough = |trip: u32| (trip + 1).saturating_mul(ROUND_TRIPS_PER_STAY);
         let usual = self.trip_ticks.map_or(RESTLESS_TICKS, enough);
-        let patience = if self.place.is_live() { usual.min(RESTLESS_TICKS) } else { AMBUSH_TICKS };
+        let grown = usual.min(RESTLESS_TICKS).saturating_mul(2_u32.saturating_pow(self.escapes));
+        let patience = if self.place.is_live() { grown.min(AMBUSH_TICKS) } else { AMBUSH_TICKS };
         self.moves >= CHASE_MOVES && played.since(self.moved_at) < patience
     }
 
@@ -210,6 +218,7 @@ impl Pursuit {
     /// Notes a final answer that only the entity's owner can give.
     pub fn on_caught(&mut self, (route, pin): (Route, Tick), tick: Tick) {
         self.on_answer(tick);
+        (self.has_given_up, self.escapes) = (false, 0);
         // Each crossing wastes a round trip's copies, so a catch late in a short stay ends no chase.
         let is_early = tick.since(pin).saturating_mul(ROUND_TRIPS_PER_STAY) <= self.stay_ticks;
         if route.awaits.is_none() && is_early {
@@ -266,6 +275,7 @@ impl Pursuit {
     }
 
     fn on_move(&mut self, place: Place, tick: Tick) {
+        self.escapes = self.escapes.saturating_add(std::mem::take(&mut self.has_given_up).into());
         if self.moved_at > Tick(0) {
             self.stay_ticks = tick.since(self.moved_at).max(self.stay_ticks - self.stay_ticks / 8);
         }
