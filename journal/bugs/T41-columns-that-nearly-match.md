@@ -15,4 +15,3 @@
 **Tests.** `csv_is_read_however_it_was_saved`, `a_row_that_could_mean_two_things_is_refused`, `a_count_that_is_in_doubt_is_not_taken_for_one_person`, `it_says_which_columns_it_used_and_which_it_did_not`. Two older cases that demanded a refusal now demand the right value: a speed of `"9"`, and a column `cue?`.
 
 **Attacked.** See [T60](T60-what-a-workbook-shows.md) and [T61](T61-what-leniency-let-in.md). The two changed cases are as strict: `fast` is still refused, and `Cue?` must be read as the cue. The test of populations moved with every case.
-Left: in a file whose other numbers have decimal points, `1.000` people are one person.

@@ -67,6 +67,12 @@ impl<'a> Row<'a> {
     pub fn count(&self, column: &str) -> Result<Option<u32>, String> {
         let is_whole = |number: f64| f64::from(number as u32) == number;
         let count = self.number_that(column, is_whole, || "a whole number".into())?;
+        // Places are often pasted in with decimal points, among counts whose points mark thousands.
+        if let (Some(count), Cell::Text(text)) = (count, self.cell(column))
+            && let Some(larger) = Notation::Unknown.readings(text).find(|other| *other > count)
+        {
+            return Err(ambiguous(column, text, count, larger));
+        }
         Ok(count.map(|count| count as u32))
     }
 
@@ -95,10 +101,7 @@ impl<'a> Row<'a> {
         let mut readings = notation.readings(&text).filter(|number| fits(*number));
         match (readings.next(), readings.next()) {
             (Some(number), None) => Ok(Some(number)),
-            (Some(one), Some(other)) => Err(format!(
-                "{column}: {text} could be {one} or {other}. Write it with no mark for thousands, \
-                 and not with three decimals"
-            )),
+            (Some(one), Some(other)) => Err(ambiguous(column, &text, one, other)),
             (None, _) if Notation::Unknown.readings(&text).any(&fits) => Err(format!(
                 "{column}: {text} has another decimal mark than the other numbers. Use one \
                  throughout, and no mark for thousands"
@@ -133,4 +136,11 @@ impl<'a> Row<'a> {
     pub fn geometry(&self) -> Result<Vec<[f64; 2]>, String> {
         geometry::lon_lats(self.cell("geometry")).map_err(|problem| format!("geometry: {problem}"))
     }
+}
+
+fn ambiguous(column: &str, text: &str, one: f64, other: f64) -> String {
+    format!(
+        "{column}: {text} could be {one} or {other}. Write it with no mark for thousands, and not \
+         with three decimals"
+    )
 }

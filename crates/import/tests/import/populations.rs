@@ -57,6 +57,7 @@ fn a_count_that_is_in_doubt_is_not_taken_for_one_person() {
         (TOWNS.replace(",35", ","), "p.csv:3: people: must be a whole number in every row"),
         (TOWNS.replace(",35", ",3.5"), "p.csv:3: people: must be a whole number, and is 3.5"),
         ("x_m;y_m;people\n1;2;1.000".into(), "1.000 could be 1 or 1000"),
+        ("x_m;y_m;people\n1.5;2.5;15.000".into(), "15.000 could be 15 or 15000"),
         ("x_m,y_m,people\n".into(), "it has no rows"),
     ] {
         assert_says(read(&text).unwrap_err(), cause);
