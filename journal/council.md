@@ -44,7 +44,7 @@ A tester who wrote none of it made 49 runs on real processes, with links cut by 
 | Whole groups with clocks 3 or 30 s wrong | 7 | If the council's only group is 30 s fast, every change is refused as late until its clocks are right. |
 | One to four of the council's four disks rolled back behind a pause | 4 | With all four, and their counters lost too, the pause was lost, though another group held it. |
 
-The last two findings take more than f faults in a group, and were left. Only nine of the runs were made after M261's fix.
+The last two findings take more than f faults in a group, and were left. Nine of the runs were made after M261's fix. Eight others were repeated after it, and held.
 
 ## The price
 
