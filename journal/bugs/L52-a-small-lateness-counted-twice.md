@@ -25,4 +25,5 @@ Either gives a lying leader more time too, so it must be measured against [the b
 **Cost.** A needless change of leader, where a second server lies or is down. By reading, one honest mate's refusal deposes nobody otherwise.
 
 **Tests.** `no_honest_leader_is_deposed_for_being_a_little_late_with_every_block` is expected to fail. It ran the seed until the council steered that elsewhere, and is now a script:
-blocks that come 16 to 22 ms late must cost the lead neither with rare checkpoints, which holds, nor with one in each block.
+blocks that come 10 to 15 ms late must cost the lead neither with rare checkpoints, which holds, nor with one in each block.
+It fails only at 15 ms, and from 16 ms a leader is replaced either way. So the script shows a smaller gap than the seed did.

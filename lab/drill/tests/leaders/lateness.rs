@@ -32,7 +32,7 @@ fn is_deposed(checkpoint_ticks: u32, late_ms: u64) -> bool {
 #[test]
 #[should_panic(expected = "known issue L52")]
 fn no_honest_leader_is_deposed_for_being_a_little_late_with_every_block() {
-    for late_ms in [16, 18, 20, 22] {
+    for late_ms in 10..=15 {
         assert!(!is_deposed(1_200, late_ms), "{late_ms} ms is more than the allowance");
         assert!(!is_deposed(2, late_ms), "known issue L52: it is deposed for {late_ms} ms");
     }

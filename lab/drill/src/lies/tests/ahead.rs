@@ -33,8 +33,13 @@ fn every_lie_acts_and_convicts_nobody_else() {
         let mut town = Town::far_apart();
         let liar = if how == Lie::Mislead { 3 } else { 1 };
         town.order(&[liar], Some(how));
-        town.run(40);
-        assert!(town.acts(liar.into()) > 0, "{how:?} did nothing");
+        // The council makes an entry only every 200 ticks, and its four seats propose in turn.
+        let spells = if how.is_of_council() { 21 } else { 1 };
+        let has_acted = (0..spells).any(|_| {
+            town.run(40);
+            town.acts(liar.into()) > 0
+        });
+        assert!(has_acted, "{how:?} did nothing");
         assert!(town.convictions().iter().all(|(_, named)| *named == [ServerId(liar)]), "{how:?}");
     }
 }
