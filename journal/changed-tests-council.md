@@ -126,4 +126,5 @@ Each of the 56 that were rewritten or added was run. Two had been given the wron
 | 43 | It was unchanged, but nobody signs a leap. The reader added that. |
 | 45 | As far as needed. With four agencies, "takes the council" means just two servers of the first region's group. |
 
-The reader's own changes to 30 and 43 lack a second reading.
+The council's author, who made none of them, has read the reader's own changes. Those to 30 and 43 go no further than the lease needs. C41's test now holds the precommit first, and so can fail.
+The late pauses are stricter: nothing past the pause is committed before the leap, and every replica has the block after it.

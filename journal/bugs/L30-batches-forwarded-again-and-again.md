@@ -15,6 +15,8 @@ Batches that one slice cannot hold used to count as forwarded though they were n
 
 **Cost.** None. A leader that lacks a batch is still sent one copy by each mate, which is part of [R30](R30-links-below-the-least.md).
 
-**Tests.** `each_batch_is_passed_on_once_however_many_pile_up_behind_it`. Both seeds are in `seeds_that_once_failed_pass`.
+**Tests.** `each_batch_is_passed_on_once_however_many_pile_up_behind_it`. The first seed is in `seeds_that_once_failed_pass`.
+The second had passed there by luck. Its server 5 has 19 Mbit/s where 100 are demanded, so it is also a case of [R30](R30-links-below-the-least.md). It began to fail when commands were rewritten.
+Of 76 takes of the network's luck, 54 passed just before that change and 46 after, and that server received 4% more, of which its clients sent 0.03%. It must now pass on the demanded links, with R30's other seeds.
 
 **Attacked.** A second reader lost the copies of a stream's last batch, which then stayed out ([L36](L36-a-last-batch-forwarded-in-vain.md)). A leader that lacks a batch is blamed no sooner than before, since the second copy used to leave only with the refusal.

@@ -175,7 +175,6 @@ const ONCE_FAILED: &[u64] = &[
     1_000_000_031_835,
     1_000_000_032_879,
     1_000_075_000_045,
-    1_000_076_008_038,
     1_000_077_010_030,
     2_000_000_000_040,
     2_000_076_000_160,
@@ -331,13 +330,14 @@ fn seeds_that_once_failed_pass() {
 }
 
 /// In each, an attack fills a link that is about half as large as its world needs, or less.
-const ON_SMALL_LINKS: [u64; 6] = [
+const ON_SMALL_LINKS: [u64; 7] = [
     1_000_000_007_338,
     40_021_530,
     1_000_000_032_701,
     1_000_080_015_037,
     1_000_081_017_018,
     1_000_408_439_071,
+    1_000_076_008_038,
 ];
 
 #[test]
