@@ -314,6 +314,34 @@ fn only_the_copy_that_was_written_last_takes_effect() {
     }
 }
 
+/// The truck zigzags along the border, and parks. A list that only calls a wait off has nothing to write.
+#[test]
+fn a_wait_that_is_called_off_does_not_stop_a_client_that_writes_ahead() {
+    let mut calls = 0;
+    for crossings in 9..20 {
+        let beside_border = |n: usize| Point { x: 100_000 + [1_000, -1_000][n % 2], ..at(0) };
+        let zigzag = Plan::Route(Vec::from_iter((0..crossings).map(beside_border)).into());
+        let mut bench =
+            Bench::with(row(2, vec![vehicle(99, 10, zigzag)], |_| {}), |it| it.writes_ahead = true);
+        bench.uplink_ms = 160;
+        let mut ids = Vec::new();
+        for _ in 0..400 {
+            if ids.len() < 20 && bench.ask(|session, _| session.unresolved()) == 0 {
+                ids.push(bench.send(set(TRUCK)).id);
+            }
+            if !bench.ask(|session, _| session.unwritten()).is_empty() {
+                bench.ask(|session, _| session.confirm_written());
+            }
+            bench.run_ticks(1);
+        }
+        assert_eq!(bench.answers().count(), 20, "{crossings} crossings");
+        bench.assert_applied(&ids);
+        let sent = lists(&bench).into_iter().flat_map(|it| &it.list);
+        calls += sent.filter(|it| matches!(it.order, Order::StopWaiting(_))).count();
+    }
+    assert!(calls > 0, "no wait was called off");
+}
+
 #[test]
 fn no_copy_is_written_down_for_a_halted_region_that_its_entity_has_left() {
     let truck = vec![vehicle(90, 50, Plan::Goto(at(150)))];
