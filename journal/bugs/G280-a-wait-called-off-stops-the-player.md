@@ -4,7 +4,7 @@
 
 **Found by.** Reading [the rules for copies](../one-copy.md), before they were released.
 
-**How it showed.** A row's entity crossed a border to and fro, and then settled. The player sent nothing more, for any row, until it was restarted.
+**How it showed.** In a scripted test. An entity crossed a border to and fro, and then settled. The client sent nothing more, so a player would have stopped for every row.
 
 **Cause.** A client that writes ahead held every list until its caller had confirmed the copies in it. A list with only a `StopWaiting` has no copy, so nothing was confirmed.
 
