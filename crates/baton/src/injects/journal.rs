@@ -239,14 +239,10 @@ impl Journal {
         self.write([Line::sent(row, written, command, Vec::new())])
     }
 
-    /// Notes copies, each of a row and for a region. They may leave once this has returned.
-    pub fn send_copies<'a>(
-        &mut self,
-        copies: impl Iterator<Item = (&'a Inject, Command, RegionId)>,
-    ) -> Result<()> {
-        self.write(
-            copies.map(|(row, copy, to)| Line::sent(&row.number, &row.command, &copy, vec![to])),
-        )
+    /// Notes copies, each with its row and its regions. They may leave once this has returned.
+    pub fn send_copies(&mut self, copies: Vec<(&Inject, Command, Vec<RegionId>)>) -> Result<()> {
+        let copies = copies.into_iter();
+        self.write(copies.map(|(row, copy, to)| Line::sent(&row.number, &row.command, &copy, to)))
     }
 
     pub fn end(&mut self, row: &str, fate: Fate) -> Result<()> {
