@@ -58,7 +58,27 @@ So the default costs nothing that shows, and a second store halves the top speed
   L52's seed passed, and seed 3000077015006 failed as in [R70](bugs/R70-seeds-that-still-fail.md), with no disk in doubt. That gap in the simulator is still there.
 - A counter may be one flush behind a whole log, if the server died between the two. Two such deaths in a row would make it two, so a start brings the counter level.
 
+## Attacked
+
+Somebody who did not write it tried to fork four real servers. One was put back with its whole counter, as the liar. A second had been down since the snapshot, a third was away,
+and the fourth's files were written back in place. A command and a change of the clock were then offered.
+
+| the fourth server's counter | it says | fork of a region or the council |
+| --- | --- | --- |
+| kept | `rejoining` | none |
+| lost in a power cut, with its lasting file kept, put back or deleted; and after one more clean stop and reboot | `doubtful` | none in 4 |
+| three ways after a snapshot of the stopped server, whose files' births exposed it too | `rejoining` | none in 3 |
+| put back with the machine's memory, which is [the limit](../docs/limits.md) | `voting` | both |
+
+A power cut found a mate dead 11 times: under load, in a pause, after an outage, with one server cut or all, with an empty disk in the mate's place, and with two dead of seven.
+Each time `baton status` named the right servers, and its command ended the halt. Power cuts and old disks were also among [the faults of the commands' runs](one-copy.md#attacked).
+
+Reading found two more ways to the limit, which now names them. And by default the lasting counter is beside the key, often on the data's own volume.
+So a snapshot of a *stopped* machine brings it back too. Distrusting it there would make every clean reboot as costly as a power cut. No real volume was rolled back.
+
 ## Tests that changed
+
+[A second reader](changed-tests-copies.md) has checked these.
 
 | test | before | now |
 | --- | --- | --- |

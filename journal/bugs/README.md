@@ -270,6 +270,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G202](G202-postdated-by-another-region.md): A region that had run ahead postdated the commands for all others
 - [G203](G203-a-backlog-costs-every-tick.md): A backlog of commands cost work in every tick
 - [G204](G204-two-packing-tags.md): Two tags of packed commands changed their meaning, and logs of format 8 did not replay
+- [G280](G280-a-wait-called-off-stops-the-player.md): Calling off a wait stopped an event list's player
+- [G281](G281-a-batch-behind-a-halted-region.md): A batch for a sound region waited behind those for a halted one
+- [G282](G282-a-repeat-that-the-journal-lacked.md): A retirement from format 8 applied, and was reported as rejected
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
