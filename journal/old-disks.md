@@ -70,7 +70,7 @@ and the fourth's files were written back in place. A command and a change of the
 | three ways after a snapshot of the stopped server, whose files' births exposed it too | `rejoining` | none in 3 |
 | put back with the machine's memory, which is [the limit](../docs/limits.md) | `voting` | both |
 
-A power cut found a mate dead 11 times: under load, in a pause, after an outage, with one server cut or all, with an empty disk in the mate's place, and with two dead of seven.
+A power cut found a mate dead 13 times: under load, in a pause, after an outage, with one server cut or all, with an empty disk in the mate's place, and with two dead of seven.
 Each time `baton status` named the right servers, and its command ended the halt. Power cuts and old disks were also among [the faults of the commands' runs](one-copy.md#attacked).
 
 Reading found two more ways to the limit, which now names them. And by default the lasting counter is beside the key, often on the data's own volume.

@@ -73,13 +73,13 @@ So the aim, 90% of the quota, was met in three runs of five. It needs measuring 
 
 ## Attacked
 
-Somebody who did not write it ran it on real processes, with a development build and 4 or 8 servers. A gateway, `baton send` and an event list commanded vehicles and riders that kept crossing a border, and closed and opened it.
+Somebody who did not write it ran it on real processes, with a development build and 4 to 12 servers. A gateway, `baton send` and an event list commanded vehicles and riders that kept crossing a border, and closed and opened it.
 Every answer, and every ticket's later outcome, was then compared with the certified blocks.
 
 | tried | result |
 | --- | --- |
-| 7 runs with 47 faults: halted and frozen groups, cut links, outages, power cuts, old disks, pauses, 7 missed pauses, changes of speed and 6 replaced servers | 33,878 commands applied. None applied twice, out of order or after a reported failure, and none was lost. All 376 tickets got their true outcome |
-| 109 kills of the player in those runs | each of 1,064 rows applied once, at the tick in the report |
+| 9 runs with 71 faults: halted and frozen groups, cut links, outages, power cuts, old disks, pauses, 7 missed pauses, changes of speed and 11 replaced servers | 50,417 commands applied. None applied twice, out of order or after a reported failure, and none was lost. All 379 tickets got their true outcome |
+| 147 kills of the player in those runs | each of 1,440 rows applied once, at the tick in the report |
 | 12 worlds of format 8, killed with rows under way and upgraded. The new player was killed 6 to 12 times in each | each row applied once. Two were reported as rejected: [G282](bugs/G282-a-repeat-that-the-journal-lacked.md). The 8 runs after the fix were right |
 | the scripts that found G200 and G201 | no fault |
 | batches for a sound region, beside twelve callers that flood a halted one | [G281](bugs/G281-a-batch-behind-a-halted-region.md) |
