@@ -270,6 +270,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G202](G202-postdated-by-another-region.md): A region that had run ahead postdated the commands for all others
 - [G203](G203-a-backlog-costs-every-tick.md): A backlog of commands cost work in every tick
 - [G204](G204-two-packing-tags.md): Two tags of packed commands changed their meaning, and logs of format 8 did not replay
+- [G205](G205-a-wait-for-another-agencys-entity.md): A command for another agency's restless entity was never answered
 - [G280](G280-a-wait-called-off-stops-the-player.md): Calling off a wait stopped an event list's player
 - [G281](G281-a-batch-behind-a-halted-region.md): A batch for a sound region waited behind those for a halted one
 - [G282](G282-a-repeat-that-the-journal-lacked.md): A retirement from format 8 applied, and was reported as rejected

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, ops::RangeInclusive, sync::Arc};
 
 use baton_protocol::{
-    AgencyId, ClientId, Command, CommandId, Edition, Entity, EntityId, Order, RegionId, Tick,
+    AgencyId, ClientId, Command, CommandId, Edition, EntityId, Order, RegionId, Tick,
     WAITING_COMMANDS_MAX, WaitingCommands,
 };
 
@@ -75,20 +75,20 @@ impl Waiting {
         is_taken
     }
 
-    /// Notes that an entity has arrived from this neighbour, or is back from its refusal.
-    pub fn on_entry(&mut self, entity: &Entity, neighbour: RegionId) {
-        let (agency, keys) = (entity.agency, keys_of(entity.id));
-        let commands = self.by_agency.get_mut(&agency);
-        let Some(commands) = commands.filter(|it| it.range(keys.clone()).next().is_some()) else {
-            return;
-        };
-        let due = Arc::make_mut(commands).extract_if(
-            keys,
-            |_, command| matches!(command.order, Order::Awaiting { from, .. } if from == neighbour),
-        );
-        self.due.extend(
-            due.map(|((_, client, number), it)| (CommandId { agency, client, number }, it)),
-        );
+    /// Notes that an entity has arrived from this neighbour, or is back from its refusal. Other agencies'
+    /// commands fall due too, or they would never learn that it is not theirs.
+    pub fn on_entry(&mut self, entity: EntityId, neighbour: RegionId) {
+        let awaits_it =
+            |it: &Command| matches!(it.order, Order::Awaiting { from, .. } if from == neighbour);
+        for (&agency, commands) in &mut self.by_agency {
+            if commands.range(keys_of(entity)).next().is_some() {
+                let due =
+                    Arc::make_mut(commands).extract_if(keys_of(entity), |_, it| awaits_it(it));
+                self.due.extend(
+                    due.map(|((_, client, number), it)| (CommandId { agency, client, number }, it)),
+                );
+            }
+        }
     }
 
     /// Each client's commands for an entity are in order of number.

@@ -71,8 +71,18 @@ fn waiting_copies_apply_in_order_in_the_tick_in_which_their_entity_comes_in() {
 }
 
 #[test]
-fn a_copy_waits_only_for_the_neighbour_and_the_agency_that_it_names_and_only_until_its_tick() {
-    for (from, agency, ticks) in [(D, 0, 20), (A, 1, 20), (A, 0, 9)] {
+fn a_copy_that_waits_for_another_agencys_entity_is_rejected_when_that_comes_in() {
+    let mut land = Land::new(&[eastbound(Vehicle, 10)]);
+    let copy = awaiting(&mut land, A, 20, set(1));
+    assert_eq!(land.send_as(B, 1, 1, &copy), TryAgain(Awaited));
+    land.run(30);
+    assert_eq!(answers(&land, B)[1..], [(10, (1, Rejected(WrongAgency)))]);
+    assert!(land.entity(FIRST).attributes.is_empty());
+}
+
+#[test]
+fn a_copy_waits_only_for_the_neighbour_that_it_names_and_only_until_its_tick() {
+    for (from, agency, ticks) in [(D, 0, 20), (D, 1, 20), (A, 0, 9)] {
         let mut land = Land::new(&[eastbound(Vehicle, 10)]);
         let copy = awaiting(&mut land, from, ticks, set(1));
         land.send_as(B, agency, 1, &copy);
