@@ -17,3 +17,5 @@ Two limits are left, neither tested. While the council sits and every region is 
 
 **Tests.** `an_outage_of_every_region_is_not_played_though_the_council_has_sat_through_it`, `a_region_that_is_far_behind_and_commits_alone_keeps_the_world_from_being_interrupted`, `only_a_new_frontier_counts_the_tick_that_is_due_as_reached`, `a_change_in_the_first_entry_after_a_catch_up_does_not_call_it_off`, and the model's flaw `RenewalsCountAsMovement`.
 In `a_lease_is_renewed_unless_the_world_has_been_out_and_is_never_taken_back`, the first renewal now has a frontier.
+
+**Attacked.** The council's author read the change. The two wider bounds follow from a lease that is renewed until the lapse, and they bear only on colluders and on a crew that is ahead. The bound for an outage without colluders is still nothing.
