@@ -30,6 +30,9 @@ The reader wrote none of these changes, and compared each with `89dbdb8d`. No te
 | the outsider's judge | As strict. `Busy` lost an excuse, and the two new obstacles have as narrow a one as blocks allow. |
 | `commands_for_a_halted_region_leave_room_…`, which is new | It tries only the client's room. The gateway's own could still be filled: [G281](bugs/G281-a-batch-behind-a-halted-region.md), with a test. |
 
+The 27 bugs of `lab/planted/copies.toml` that name a test were planted, and each was caught. The one that needs the simulator was not run.
+One also named `a_retirement_that_names_its_entity_waits_for_earlier_commands_to_it`, which passes with the bug, so that name is gone. By reading, the region keeps that order itself, with `OutOfOrder`.
+
 ## [Old disks](old-disks.md)
 
 | test | verdict |
