@@ -19,4 +19,4 @@ A trailing stream still stays on its own replica, so that region's blocks come t
 
 **Attacked.** A second reader looked, by reading only, for two readers that take the turn from each other so often that neither advances, and found none. A turn begins behind the head and the new rule ends it only beyond where the head then was,
 so it brings over 16 ticks however long the round trip is. The rule does not fire while a pause keeps the head still, and a reader with a far backlog still gets its 256 blocks.
-The wait that is left is counted in ticks, so it is longer on a slow clock: 8 s at 20 ticks a second and a tenth of real time.
+The wait that was left was counted in ticks, so it was longer on a slow clock, until [G300](G300-a-turn-that-ran-away.md).

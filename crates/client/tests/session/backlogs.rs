@@ -1,5 +1,7 @@
 //! Readers of old blocks get them, and hold up nobody who wants new ones (P4, P7).
 
+use std::time::Duration;
+
 use baton_client::*;
 use baton_protocol::{testing::Fixture, *};
 
@@ -372,4 +374,23 @@ fn a_snapshot_does_not_wait_for_a_stream_that_trails_another() {
     bench.run_ticks(20);
     let (newest, _) = bench.blocks(trailing).last().unwrap();
     assert!(bench.tick().since(newest.header().last_tick) <= 2, "the stream was left behind");
+}
+
+#[test]
+fn a_stream_that_trails_another_holds_up_a_snapshot_no_longer_where_ticks_are_long() {
+    let mut bench = Bench::new(row(1, Vec::new(), |charter| charter.tick_hz = 4));
+    bench.subscribe(WEST, 1);
+    bench.run_ms(27_500);
+    let near = bench.sources(WEST);
+    for server in bench.servers.iter_mut().filter(|server| !near.contains(&server.id)) {
+        server.conduct = Conduct::Slow(270);
+    }
+    bench.subscribe(WEST, 105);
+    bench.run_ms(500);
+    assert_eq!(bench.sources(WEST).len(), 2, "the streams have merged");
+
+    let timeout = Duration::from_secs(2);
+    let ticket = bench.ask(|session, now| session.snapshot(now, &[WEST], None, timeout)).unwrap();
+    let news = bench.wait_for(ticket);
+    assert!(matches!(news, News::Snapshot(..)), "{news:?}");
 }
