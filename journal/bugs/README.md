@@ -274,6 +274,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G280](G280-a-wait-called-off-stops-the-player.md): Calling off a wait stopped an event list's player
 - [G281](G281-a-batch-behind-a-halted-region.md): A batch for a sound region waited behind those for a halted one
 - [G282](G282-a-repeat-that-the-journal-lacked.md): A retirement from format 8 applied, and was reported as rejected
+- [G300](G300-a-turn-that-ran-away.md): A snapshot waited for a trailing stream, in a world that sped up or had long ticks
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
@@ -376,6 +377,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M147](M147-no-resume-with-a-leaver.md): A resume was refused though a quorum of the sitting roster had stopped
 - [M220](M220-a-vote-taken-for-a-pause.md): A seat of the council took each of its own votes for a pause of its server
 - [M221](M221-a-wait-called-off-for-ever.md): A command never caught an entity that patrolled over a border
+- [M280](M280-a-director-that-raced-itself.md): The simulator's director sent a rival to its own motion
 
 ## Recovery
 

@@ -190,7 +190,10 @@ impl Director {
         }
         let (schedule, phase) = (clock.in_force(&world), clock.phase_at(&world, unix_us(now)));
         let awaits_catch_up = unix_us(now - NOTICE) < clock.entry(&world).catch_up_us;
-        if !ends_at_speed(&schedule, Speed::REAL) && now >= self.next && !awaits_catch_up {
+        // A lying proposer can delay a motion beyond its notice. A second would be its rival, and
+        // after a calm no motion may be refused.
+        let is_due = now >= self.next && (self.plot.is_stormy() || !client.awaits_decision());
+        if !ends_at_speed(&schedule, Speed::REAL) && is_due && !awaits_catch_up {
             self.tally.saw(Seen::Interruptions, phase == Phase::Interrupted);
             let at_us = unix_us(now + NOTICE);
             let catches_up = phase == Phase::Interrupted && self.dice.percent(50);
