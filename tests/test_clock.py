@@ -140,6 +140,9 @@ def test_a_gateway_with_every_key_changes_the_clock_though_f_servers_are_down(ma
     for server in range(1, 1 + f):
         world.servers[server].kill()
     assert director.clock.pause().phase == "paused"
+    assert json.loads(world.run("clock", "--json"))["signers"] == [
+        f"agency-{it}" for it in range(1 + f)
+    ]
 
 
 def test_a_change_that_nobody_countersigns_names_a_dead_server_as_a_cause(make_world):

@@ -10,7 +10,7 @@
 | An entity had no card while the region that it had left was down. Old handoffs vanished | The entity and its handoffs are asked for apart, and the card says why any are missing |
 | A clock's error hid a planned pause. Buttons upset a plan, or resumed at 5×, with no warning | The error ends with the next change. A button asks first, and names its speed |
 | A backdrop's road of another class was not drawn, and a camera outside the world showed nothing | It is a road, and the camera goes to the world |
-| Start failed in a world of `baton init` | The gateway countersigns with the keys that `baton clock` would use |
+| Start failed in a world of `baton init` | The gateway signs with the keys that `baton clock` would use |
 
 **Those keys.** The control token of such a gateway now directs the clock alone, as whoever can read that folder always could. The keys sign only within
 [the limits of countersigning](../countersigning.md), and never a command. `--agency` or `--key` keeps a gateway to one key, so a service is not affected.

@@ -8,8 +8,8 @@
 
 **Cause.** The gateway countersigned with exactly f other keys, and a countersigner looks only in its own agency's servers.
 
-**Fix.** It uses up to 2f. The advice names both causes: no countersigning gateway, and that agency's server being down.
+**Fix.** It signs with those keys itself. A first fix ran 2f countersigners, which raced, so the signers that `/v1/time` gave changed from run to run. The advice names both causes: no countersigning gateway, and that agency's server being down.
 
-**Cost.** f more clients in such a gateway.
+**Cost.** None.
 
 **Tests.** `test_a_gateway_with_every_key_changes_the_clock_though_f_servers_are_down`, for f of 1 and 2, and `test_a_change_that_nobody_countersigns_names_a_dead_server_as_a_cause`.

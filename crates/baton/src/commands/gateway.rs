@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use baton_client::Client;
 use baton_gateway::{Cot, CotClients, MapLinks, Role, Server, Settings, Tls, TokenLink, Tokens};
+use baton_protocol::SecretKey;
 
 use crate::{
     connection::{Connection, agency_with},
@@ -132,10 +133,9 @@ impl Gateway {
             let director = director.filter(|director| *director != client.agency());
             director.with_context(|| format!("--countersign: {name} is not another agency"))
         });
-        let cosigners = cosigners(&self.connection, &client)?;
-        let lenders = listed(cosigners.iter().map(|(name, _)| name));
-        let is_lent = !cosigners.is_empty();
+        let (lenders, keys) = cosigners(&self.connection, &client);
         let gateway = baton_gateway::Gateway::new(client, self.connection.timeout);
+        gateway.cosign_with(keys);
         if let Some(director) = director {
             gateway.countersign(director?).context("--countersign")?;
         }
@@ -152,7 +152,6 @@ impl Gateway {
             // The links go while the port is ours. Any later, they may be the next gateway's.
             drop(links_to_drop.upgrade().and_then(|links| links.lock().ok()?.take()));
             gateway.stop();
-            cosigners.iter().for_each(|(_, cosigner)| cosigner.stop());
         };
         if self.until_end_of_input {
             stop::on_end_of_input(stop.clone())?;
@@ -167,9 +166,10 @@ impl Gateway {
         if let Some(certificate) = tls.self_signed_certificate() {
             say(format!("tools must trust {}", certificate.display()))?;
         }
-        if is_lent {
+        if !lenders.is_empty() {
+            let lenders = listed(lenders);
             say(format!(
-                "its changes of the clock are also signed by {lenders}, unless --agency is given"
+                "its changes of the clock may also be signed by {lenders}, unless --agency is given"
             ))?;
         }
         if lacks_map {
@@ -184,25 +184,15 @@ impl Gateway {
 }
 
 /// Where one user holds the keys of f+1 agencies, as after `baton init`, `baton clock` signs with them
-/// all. So do we: the others countersign, each by a gateway that serves nobody, and signs nothing else.
-fn cosigners(
-    connection: &Connection,
-    ours: &Client,
-) -> Result<Vec<(String, Arc<baton_gateway::Gateway>)>> {
+/// all. So do we. These are the others, with their agencies' names.
+fn cosigners(connection: &Connection, ours: &Client) -> (Vec<String>, Vec<SecretKey>) {
     let (world, seated) = (ours.world(), ours.world().edition().seated_agencies());
     // Another agency's key that we may not read is not ours to use.
     let keys = connection.identity.agency_keys().unwrap_or_default();
-    let held = keys.iter().filter_map(|key| Some((agency_with(world, key).ok()?, key)));
+    let held = keys.into_iter().filter_map(|key| Some((agency_with(world, &key).ok()?, key)));
     let others = Vec::from_iter(held.filter(|(it, _)| *it != ours.agency() && seated.contains(it)));
-    let start = |(agency, key): &(_, &_)| {
-        let client = Client::connect(connection.identity.world()?.0, key)?;
-        let cosigner = baton_gateway::Gateway::new(client, connection.timeout);
-        cosigner.countersign(ours.agency())?;
-        Ok((agency_name(world, *agency), cosigner))
-    };
-    // Each looks only in its own agency's servers, and those of f agencies may be down.
-    let count = if others.len() < world.f() { 0 } else { 2 * world.f() };
-    others.iter().take(count).map(start).collect()
+    let count = if others.len() < world.f() { 0 } else { others.len() };
+    others.into_iter().take(count).map(|(agency, key)| (agency_name(world, agency), key)).unzip()
 }
 
 fn read_backdrop(path: &Path) -> Result<serde_json::Value> {
