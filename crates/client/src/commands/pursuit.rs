@@ -204,8 +204,8 @@ impl Pursuit {
     pub fn on_news(&mut self, place: Place, send: u64) {
         (self.is_located, self.search) = (place.is_live(), None);
         if place.is_live() {
-            (self.misses, self.not_before, self.moved_at) = (0, 0, place.tick);
             self.on_entry(place);
+            (self.misses, self.not_before, self.moved_at) = (0, 0, place.tick);
         } else {
             self.on_move(place, place.tick);
             // A handoff takes a tick, and the blocks that are being read will show its end.
@@ -285,7 +285,8 @@ impl Pursuit {
     }
 
     fn on_entry(&mut self, place: Place) {
-        if self.place.source() == Some(place.region) {
+        // A search can outrun the blocks, which then show the stay that the release has ended.
+        if self.place.source() == Some(place.region) && place.tick > self.moved_at {
             self.refusal = Some(Route { region: place.region, awaits: Some(self.place.region) });
         } else if self.place.region != place.region || self.place.source().is_some() {
             self.refusal = None;
@@ -311,5 +312,47 @@ impl Pursuit {
             Some(late) => 2_u64.saturating_pow(late).min(PROBE_SENDS),
         };
         self.not_before = send + pause;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: RegionId = RegionId(0);
+    const B: RegionId = RegionId(1);
+    const C: RegionId = RegionId(2);
+    const FROM_A: Route = Route { region: B, awaits: Some(A) };
+    const BACK_FROM_C: Route = Route { region: B, awaits: Some(C) };
+
+    /// A block has shown the release from A to B at tick 10. At tick 20, B says that it has sent it on to C.
+    fn ahead_of_the_blocks() -> Pursuit {
+        let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), true);
+        pursuit.on_news(pursuit.place.after_release(A, B, Tick(10)).unwrap(), 0);
+        assert!(pursuit.search(10).is_some());
+        pursuit.on_lead(Lead::Released { source: B, to: C, tick: Tick(20) }, 10, true);
+        pursuit
+    }
+
+    fn enters_b(pursuit: &mut Pursuit, tick: u32) {
+        pursuit.on_news(pursuit.place.after_entry(B, Tick(tick)).unwrap(), 11);
+    }
+
+    #[test]
+    fn an_arrival_that_is_read_after_the_word_of_its_release_is_no_refusal() {
+        let mut pursuit = ahead_of_the_blocks();
+        enters_b(&mut pursuit, 16);
+        pursuit.on_news(pursuit.place.after_release(B, C, Tick(19)).unwrap(), 11);
+        assert!(pursuit.may_come_by(FROM_A, Tick(20)));
+        assert_eq!(pursuit.route(12, Tick(20)), Some(Route { region: C, awaits: Some(B) }));
+    }
+
+    #[test]
+    fn an_entry_after_the_word_of_its_release_is_a_refusal() {
+        let mut pursuit = ahead_of_the_blocks();
+        enters_b(&mut pursuit, 21);
+        pursuit.on_news(pursuit.place.after_release(B, C, Tick(22)).unwrap(), 11);
+        assert!(!pursuit.may_come_by(FROM_A, Tick(22)));
+        assert_eq!(pursuit.route(12, Tick(22)), Some(BACK_FROM_C));
     }
 }
