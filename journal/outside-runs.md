@@ -3,7 +3,10 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 6 runs on `89dbdb8d`: 4 of the witness and 2 of the outsider, on six cores of their own. All held, through 345 faults and 49,908 acknowledged commands in the witness's runs.
+The first check of format 9 began on `7379319d`, on six cores that other work sometimes shared. Four of its seven runs failed, all by commands that were held up: [three](#the-stopped-player-of-seeds-72001-81000-and-81003) by G280, and [one](#the-siege-of-seed-18101) by O21 and G205.
+None showed lost data or a wrong answer. The table has the runs after those fixes.
+
+The check of the release had 6 runs on `89dbdb8d`: 4 of the witness and 2 of the outsider, on six cores of their own. All held, through 345 faults and 49,908 acknowledged commands in the witness's runs.
 
 The one before had 29 runs on `9da38e9`: 20 of the witness, 4 of the witness of `b7cb232` and 5 of the outsider. The machine had up to five times as much work as cores.
 26 held, and [three](#the-missing-disks-of-seeds-66009-to-66011) broke off with no verdict, all by one error of the witness.
@@ -430,10 +433,36 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 89dbdb8d | witness | 71004 | `--seconds 180` | held, 13 rounds |
 | 89dbdb8d | outsider | 17101 | `--duration 180` | held |
 | 89dbdb8d | outsider | 17102 | `--duration 180` | held |
+| 7379319d | witness | 72000 | `--seconds 180` | held, 10 rounds |
+| 7379319d | witness | 72001 | `--seconds 180` | **broke 53** ([G280](#the-stopped-player-of-seeds-72001-81000-and-81003)), 9 rounds |
+| 7379319d | witness | 81000 | `--seconds 180`, with `--only` for the three rounds of `splits.py` | **broke 53** (G280), 3 rounds |
+| 7379319d | outsider | 18101 | `--duration 60` | **broke L3** (O21, G205), and **reported H5 broken**: [the siege](#the-siege-of-seed-18101) |
+| 7379319d | witness | 81003 | `--seconds 180`, with `--only` for the three rounds of `splits.py` | **broke 53** (G280), 5 rounds |
+| 7379319d | witness | 72002 | `--seconds 180` | held, 8 rounds |
+| 7379319d | witness | 72003 | `--seconds 180` | held, 9 rounds |
+| 252dacd9 | witness | 72002 | `--seconds 180` | held, 8 rounds |
+| 252dacd9 | witness | 72001 | `--seconds 180`, now that G280 is fixed | held, 8 rounds |
+| 252dacd9 | witness | 81000 | as above, now that G280 is fixed | held, 3 rounds |
+| 252dacd9 | witness | 72003 | `--seconds 180` | held, 10 rounds |
+| 252dacd9 | outsider | 18103 | `--duration 60` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
 With the recall that replaced that wait, the same run holds every promise.
+
+## The stopped player of seeds 72001, 81000 and 81003
+
+After a halt, a `set` row stayed `sent`, and no later row was played. In each run that row's last line in the player's journal is a copy that waits for its entity.
+That fits [G280](bugs/G280-a-wait-called-off-stops-the-player.md), which a reader had found and was fixing meanwhile: calling off such a wait stopped the player. The cause is inferred from that, and from the runs after its fix.
+
+## The siege of seed 18101
+
+**L3.** 51 commands were not answered while the lies lasted. 50 were one client's, for one vehicle: [O21](bugs/O21-an-arrival-taken-for-a-refusal.md). The other was for another agency's restless entity: [G205](bugs/G205-a-wait-for-another-agencys-entity.md).
+
+**H5.** Region 1 had stood for 12 s, and was catching up in blocks of 40 ticks. At tick 1327 it answered `Missed` to a command for an entity that had been there since before tick 1081. The next copy had its true answer 0.4 s later.
+By [the region's rules](../docs/region.md#3-commands) that can only have been a waiting copy whose `until` had passed, which is answered so. A client can make one: it ends a wait 70 ticks after the last word of a crossing, and dates a list up to 20 ticks ahead.
+The outsider is not shown copies, and allows `Missed` only of an entity that is absent or new. So this is inferred. Neither side was changed, and the report can come again.
+It would end if a client sent no wait that ends before its list's date. The judge should not be loosened for it.
 
 ## The first runs of the long splits
 

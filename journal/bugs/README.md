@@ -457,6 +457,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [O15](O15-outage-between-inspections.md): The simulator's judge took a true interruption for a false one
 - [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting
 - [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
+- [O21](O21-an-arrival-taken-for-a-refusal.md): A client took a late notice of an arrival for a refusal, and waited for the wrong neighbour
 
 ## Setting up, overload and the map
 
