@@ -39,6 +39,8 @@ pub(super) struct Pursuit {
     escapes: u32,
     /// The way by which it last came back from a refusal, unless it has crossed since.
     refusal: Option<Route>,
+    /// Whether a block has shown its last release, so that we know when that was.
+    is_release_dated: bool,
     /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
     pub progress: Tick,
 }
@@ -69,6 +71,7 @@ impl Pursuit {
             has_given_up: false,
             escapes: 0,
             refusal,
+            is_release_dated: false,
             progress,
         }
     }
@@ -208,6 +211,7 @@ impl Pursuit {
             (self.misses, self.not_before, self.moved_at) = (0, 0, place.tick);
         } else {
             self.on_move(place, place.tick);
+            self.is_release_dated = true;
             // A handoff takes a tick, and the blocks that are being read will show its end.
             if let Basis::Released { .. } = place.basis {
                 self.not_before = send + u64::from(PROMPT_TRIES);
@@ -280,13 +284,14 @@ impl Pursuit {
             self.stay_ticks = tick.since(self.moved_at).max(self.stay_ticks - self.stay_ticks / 8);
         }
         (self.moves, self.moved_at) = (self.moves.saturating_add(1), tick);
-        (self.misses, self.not_before) = (0, 0);
+        (self.misses, self.not_before, self.is_release_dated) = (0, 0, false);
         self.move_to(place);
     }
 
     fn on_entry(&mut self, place: Place) {
-        // A search can outrun the blocks, which then show the stay that the release has ended.
-        if self.place.source() == Some(place.region) && place.tick > self.moved_at {
+        // The mere word of a release may be of the last lap, or have outrun the notice of this arrival.
+        let is_after_release = self.is_release_dated && place.tick > self.moved_at;
+        if self.place.source() == Some(place.region) && is_after_release {
             self.refusal = Some(Route { region: place.region, awaits: Some(self.place.region) });
         } else if self.place.region != place.region || self.place.source().is_some() {
             self.refusal = None;
@@ -334,24 +339,28 @@ mod tests {
         pursuit
     }
 
-    fn enters_b(pursuit: &mut Pursuit, tick: u32) {
-        pursuit.on_news(pursuit.place.after_entry(B, Tick(tick)).unwrap(), 11);
+    fn stays_in_b(pursuit: &mut Pursuit, entered: u32, released: u32) {
+        pursuit.on_news(pursuit.place.after_entry(B, Tick(entered)).unwrap(), 11);
+        pursuit.on_news(pursuit.place.after_release(B, C, Tick(released)).unwrap(), 11);
+    }
+
+    /// B had released it already, or else remembered that from the last lap.
+    #[test]
+    fn an_arrival_that_is_read_after_the_word_of_a_release_is_no_refusal() {
+        for entered in [16, 21] {
+            let (mut pursuit, released) = (ahead_of_the_blocks(), entered + 3);
+            stays_in_b(&mut pursuit, entered, released);
+            assert!(pursuit.may_come_by(FROM_A, Tick(released)));
+            let onwards = Route { region: C, awaits: Some(B) };
+            assert_eq!(pursuit.route(12, Tick(released)), Some(onwards));
+        }
     }
 
     #[test]
-    fn an_arrival_that_is_read_after_the_word_of_its_release_is_no_refusal() {
+    fn an_entry_after_the_block_of_its_release_is_a_refusal() {
         let mut pursuit = ahead_of_the_blocks();
-        enters_b(&mut pursuit, 16);
-        pursuit.on_news(pursuit.place.after_release(B, C, Tick(19)).unwrap(), 11);
-        assert!(pursuit.may_come_by(FROM_A, Tick(20)));
-        assert_eq!(pursuit.route(12, Tick(20)), Some(Route { region: C, awaits: Some(B) }));
-    }
-
-    #[test]
-    fn an_entry_after_the_word_of_its_release_is_a_refusal() {
-        let mut pursuit = ahead_of_the_blocks();
-        enters_b(&mut pursuit, 21);
-        pursuit.on_news(pursuit.place.after_release(B, C, Tick(22)).unwrap(), 11);
+        stays_in_b(&mut pursuit, 16, 19);
+        stays_in_b(&mut pursuit, 21, 22);
         assert!(!pursuit.may_come_by(FROM_A, Tick(22)));
         assert_eq!(pursuit.route(12, Tick(22)), Some(BACK_FROM_C));
     }
