@@ -445,6 +445,8 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 252dacd9 | witness | 81000 | as above, now that G280 is fixed | held, 3 rounds |
 | 252dacd9 | witness | 72003 | `--seconds 180` | held, 10 rounds |
 | 252dacd9 | outsider | 18103 | `--duration 60` | held |
+| 252dacd9 | witness | 72004 | `--seconds 180` | held, 9 rounds |
+| a00c9e6c, with the first half of the fix of O21 | outsider | 18101 | `--duration 60` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
