@@ -13,3 +13,5 @@ The second draft had the first one's number. The first was carried, so the answe
 The judge is unchanged: in a calm any refusal fails the run, and so does a decision that takes over 2 s.
 
 **Tests.** The seed is among those that once failed. Its council still makes that entry at the same time.
+
+**Attacked.** A second reader found the director as strict: it still drafts rivals in every storm, and a refusal after a calm still fails the seed.

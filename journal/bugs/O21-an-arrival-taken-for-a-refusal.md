@@ -17,3 +17,16 @@ So it waited for the way back, from a neighbour that never sent it. The record d
 **Cost.** None.
 
 **Tests.** `an_arrival_that_is_read_after_the_word_of_a_release_is_no_refusal`, beside one for a true refusal.
+
+**The rest of it.** A lap through regions that the client has not read yet also looks like a refusal, and no notice tells the two apart. A wait that was made on that guess was never called off, and new commands kept it going.
+Now any other crossing disproves the guess, and ends its wait. 400 random chases round a corner, whose regions were late and heard late, gave these ticks for the slowest command of each:
+
+| | median | 90th percentile | worst |
+| --- | --- | --- | --- |
+| at first | 58 | 162 | 298 |
+| with the first fix above, which compared ticks | 46 | 125 | 329 |
+| with all of it | 43 | 75 | 129 |
+
+`a_lap_that_was_taken_for_a_refusal_holds_no_command_up_for_long` plays ten of the worst. In `only_the_copy_that_was_written_last_takes_effect`, a list that only calls a wait off now needs no writing, and every copy of a list does, where it was the first.
+
+A wait also lasts at least a long block beyond its list's date. One that had ended sooner was answered `Missed` beside its entity, which the outsider reported once. That cause is inferred, and has no test of its own.

@@ -37,8 +37,11 @@ pub(super) struct Pursuit {
     /// How often it has crossed after that, since it was last caught. Each time doubles our patience, or
     /// every wait might come just after the entity, and be called off just before it leaves.
     escapes: u32,
-    /// The way by which it last came back from a refusal, unless it has crossed since.
+    /// The way by which it last came back from a refusal, unless it has crossed since. That is a guess:
+    /// a lap through regions that we have not read looks the same.
     refusal: Option<Route>,
+    /// The last such guess that has proved wrong, unless the entity has come that way since.
+    disproved: Option<Route>,
     /// Whether a block has shown its last release, so that we know when that was.
     is_release_dated: bool,
     /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
@@ -71,6 +74,7 @@ impl Pursuit {
             has_given_up: false,
             escapes: 0,
             refusal,
+            disproved: None,
             is_release_dated: false,
             progress,
         }
@@ -107,7 +111,9 @@ impl Pursuit {
 
     /// Whether copies that wait by this route still have a prospect.
     pub fn may_come_by(&self, route: Route, played: Tick) -> bool {
-        self.is_chasing(played) && self.refusal.is_none_or(|way_back| way_back == route)
+        let is_its_way =
+            self.refusal.map_or(self.disproved != Some(route), |way_back| way_back == route);
+        self.is_chasing(played) && is_its_way
     }
 
     /// The last tick for which a copy should wait, unless the entity crosses again meanwhile.
@@ -279,12 +285,21 @@ impl Pursuit {
     }
 
     fn on_move(&mut self, place: Place, tick: Tick) {
-        self.escapes = self.escapes.saturating_add(std::mem::take(&mut self.has_given_up).into());
+        if std::mem::take(&mut self.has_given_up) {
+            // It may never come that way again, so a pinned copy is tried before the next wait.
+            (self.escapes, self.moves) = (self.escapes.saturating_add(1), 0);
+        }
         if self.moved_at > Tick(0) {
             self.stay_ticks = tick.since(self.moved_at).max(self.stay_ticks - self.stay_ticks / 8);
         }
         (self.moves, self.moved_at) = (self.moves.saturating_add(1), tick);
         (self.misses, self.not_before, self.is_release_dated) = (0, 0, false);
+        let way_in = Route { region: place.region, awaits: place.source() };
+        let way_back = place.source().map(|region| Route { region, awaits: Some(place.region) });
+        if self.refusal != way_back {
+            self.forget_refusal();
+        }
+        self.disproved.take_if(|route| *route == way_in);
         self.move_to(place);
     }
 
@@ -294,9 +309,13 @@ impl Pursuit {
         if self.place.source() == Some(place.region) && is_after_release {
             self.refusal = Some(Route { region: place.region, awaits: Some(self.place.region) });
         } else if self.place.region != place.region || self.place.source().is_some() {
-            self.refusal = None;
+            self.forget_refusal();
         }
         self.move_to(place);
+    }
+
+    fn forget_refusal(&mut self) {
+        self.disproved = self.refusal.take().or(self.disproved);
     }
 
     fn move_to(&mut self, place: Place) {
@@ -329,6 +348,21 @@ mod tests {
     const C: RegionId = RegionId(2);
     const FROM_A: Route = Route { region: B, awaits: Some(A) };
     const BACK_FROM_C: Route = Route { region: B, awaits: Some(C) };
+
+    #[test]
+    fn an_entity_that_escapes_a_wait_is_sent_a_pinned_copy_before_it_is_awaited_again() {
+        let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), true);
+        let cross = |pursuit: &mut Pursuit, from, to, tick| {
+            pursuit.on_news(pursuit.place.after_release(from, to, Tick(tick)).unwrap(), 0);
+            pursuit.on_news(pursuit.place.after_entry(to, Tick(tick + 1)).unwrap(), 0);
+            pursuit.route(0, Tick(tick + 1))
+        };
+        cross(&mut pursuit, A, C, 10);
+        assert_eq!(cross(&mut pursuit, C, B, 20), Some(BACK_FROM_C));
+        pursuit.has_given_up = true;
+        assert_eq!(cross(&mut pursuit, B, A, 30), Some(Route::to(A)));
+        assert_eq!(cross(&mut pursuit, A, B, 32), Some(FROM_A));
+    }
 
     /// A block has shown the release from A to B at tick 10. At tick 20, B says that it has sent it on to C.
     fn ahead_of_the_blocks() -> Pursuit {

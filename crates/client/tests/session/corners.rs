@@ -1,5 +1,7 @@
 //! A chase round a corner where four regions meet, while they halt and fall silent at random.
 
+use std::collections::VecDeque;
+
 use baton_protocol::{testing::Fixture, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -50,5 +52,52 @@ fn commands_apply_once_and_in_order_round_a_corner_whose_regions_halt() {
         }
         bench.finish();
         bench.assert_applied(&ids);
+    }
+}
+
+/// Every region keeps ticking, but each is late now and then, or is heard late. Returns the most ticks that
+/// any command took.
+fn longest_chase(seed: u64) -> u32 {
+    let dice = &mut StdRng::seed_from_u64(seed);
+    let near = |offset| Point { x: 100_000 + offset, y: 100_000 + offset };
+    let plans =
+        [Plan::Orbit { centre: near(0), radius: 6_000 }, Plan::Patrol(near(-8_000), near(8_000))];
+    let truck = vehicle(0, dice.random_range(30..90), plans[dice.random_range(0..2)].clone());
+    let truck = Entity { motion: Motion { from: near(-4_000), ..truck.motion }, ..truck };
+    let populate = |region, _| Vec::from_iter((region == WEST).then(|| truck.clone()));
+    let mut bench = Bench::new(Fixture::with(2, 2, 1, populate, |_| {}));
+    bench.uplink_ms = [1, 60, 150, 400][dice.random_range(0..4)];
+    bench.servers.iter_mut().for_each(|server| server.distance_ms = dice.random_range(0..150));
+    let (lapses_in, commanded_in) = (dice.random_range(3..30), dice.random_range(1..40));
+    let (mut open, mut longest) = (VecDeque::new(), 0);
+    for _ in 0..900 {
+        for group in &mut bench.groups {
+            for is_late in [&mut group.is_stalled, &mut group.is_hidden] {
+                *is_late = dice.random_ratio(
+                    if *is_late { 3 } else { 1 },
+                    if *is_late { 4 } else { lapses_in },
+                );
+            }
+        }
+        if dice.random_ratio(1, commanded_in) {
+            open.push_back((bench.send(set(TRUCK)).id, bench.tick()));
+        }
+        bench.run_ticks(1);
+        while open
+            .pop_front_if(|(id, _)| bench.ask(|session, _| session.progress(*id)).is_none())
+            .is_some()
+        {}
+        longest = longest.max(open.front().map_or(0, |(_, sent)| bench.tick().since(*sent)));
+    }
+    longest
+}
+
+/// To a client that reads the regions late, a lap looks like a refusal. In these seeds its copies then waited
+/// for the wrong neighbour, for over 200 ticks.
+#[test]
+fn a_lap_that_was_taken_for_a_refusal_holds_no_command_up_for_long() {
+    for seed in [8, 24, 33, 40, 56, 85, 109, 113, 130, 329] {
+        let ticks = longest_chase(seed);
+        assert!(ticks < 150, "seed {seed}: a command took {ticks} ticks");
     }
 }

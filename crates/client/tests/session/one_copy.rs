@@ -282,8 +282,11 @@ fn write_ahead(bench: &mut Bench) -> Vec<Unwritten> {
         assert!(bench.tick().since(start) < COMMANDS_LIFETIME_TICKS, "it is still unanswered");
         let unwritten = bench.ask(|session, _| session.unwritten());
         bench.run_ms(70);
+        // Calling a wait off is no copy, and cannot take effect.
         let is_written = |list: &&Commands| {
-            written.iter().any(|it| (it.region, &it.copy) == (list.region, &list.list[0]))
+            let mut copies =
+                list.list.iter().filter(|it| !matches!(it.order, Order::StopWaiting(_)));
+            copies.all(|copy| written.iter().any(|it| (it.region, &it.copy) == (list.region, copy)))
         };
         assert!(lists(bench).iter().all(is_written), "a copy has left unwritten");
         if !unwritten.is_empty() {
