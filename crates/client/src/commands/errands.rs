@@ -204,7 +204,14 @@ impl Errands {
             Outcome::Applied(entity) => Ok(entity),
             Outcome::Rejected(why) => Err(why),
         };
-        let Some((copy, route, _)) = queue.on_answer(id.number, region, true) else { return };
+        let Some((copy, route, _)) = queue.on_answer(id.number, region, true) else {
+            let last = queue.command(id.number).valid_until;
+            if result == Err(Rejection::Expired) && last < tick {
+                let (remembered_until, block) = (last, block.clone());
+                self.end_expired(key, Answer { id, result, tick, remembered_until, block });
+            }
+            return;
+        };
         let is_named = named_region(&queue.remove(id.number)).is_some();
         let before = pursuit.place;
         match result {
@@ -224,6 +231,19 @@ impl Errands {
         self.queued.remove(&id);
         let (remembered_until, block) = (copy.valid_until, block.clone());
         self.news.push(News::Answer(Answer { id, result, tick, remembered_until, block }));
+    }
+
+    /// Tells an ended copy's answer that its command has expired, unless a later copy could still take
+    /// effect. If the entity keeps crossing, every copy ends before it is answered.
+    fn end_expired(&mut self, key: Key, answer: Answer) {
+        let errand = self.errands.get_mut(&key).expect("a command has its queue");
+        let (region, header) = (errand.region(), &answer.block.commit().header);
+        // This block counts as read already, but more of its answers may be to come.
+        let is_in_hand = region == header.region;
+        let read = if is_in_hand { header.first_tick.minus(1) } else { self.watches.read(region) };
+        let unread = errand.queue.end_invalid(read);
+        self.end_unread(key, region, unread);
+        self.withdraw(answer.id, News::Answer(answer));
     }
 
     /// Call it once the answers of a block that was read for them have been taken.

@@ -46,6 +46,27 @@ fn a_chase_does_not_wait_for_a_halted_region_that_its_entity_has_left() {
     }
 }
 
+/// Each copy's stay ends before its answer can come.
+#[test]
+fn a_command_that_expires_while_its_entity_keeps_crossing_is_told_so_and_holds_up_no_other() {
+    for (reach_mm, uplink_ms) in [(500, 110), (500, 300), (1_000, 300), (1_000, 600), (2_000, 600)]
+    {
+        let plan = Plan::Patrol(beside_border(-reach_mm), beside_border(reach_mm));
+        let world = row(2, vec![vehicle(99, 10, plan)], |_| {});
+        let mut bench = Bench::with(world, |options| options.validity_ticks = 200);
+        bench.uplink_ms = uplink_ms;
+        bench.groups.iter_mut().for_each(|group| group.drops_commands = true);
+        let expired = bench.send(set(TRUCK)).id;
+        bench.run_ticks(220);
+        bench.groups.iter_mut().for_each(|group| group.drops_commands = false);
+        let later = bench.send(set(TRUCK)).id;
+        bench.run_ticks(200);
+        let answers = Vec::from_iter(bench.answers().map(|it| (it.id, it.result)));
+        let expected = [(expired, Err(Rejection::Expired)), (later, Ok(Some(TRUCK)))];
+        assert_eq!(answers, expected, "{reach_mm} mm, {uplink_ms} ms");
+    }
+}
+
 /// It could go nowhere else until that region was back.
 #[test]
 fn a_chase_sends_no_retirement_to_a_region_that_has_long_been_halted() {
