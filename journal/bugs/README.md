@@ -277,6 +277,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G300](G300-a-turn-that-ran-away.md): A snapshot waited for a trailing stream, in a world that sped up or had long ticks
 - [G301](G301-awaited-where-it-never-returns.md): A wanderer was awaited where it never came again
 - [G302](G302-an-expiry-that-was-never-told.md): A command that had expired was never answered while its entity kept crossing
+- [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly (**open**)
+- [G304](G304-a-wait-restarted-by-another-region.md): A change of the clock restarts the wait for a lying leader in a region that it does not retime (**open**)
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings

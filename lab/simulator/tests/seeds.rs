@@ -372,6 +372,22 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
     pass_on(AsDemanded, ON_SMALL_LINKS);
 }
 
+#[test]
+#[should_panic(expected = "known issue G303")]
+fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
+    for seed in [3_000_503_100_461, 3_000_503_100_317] {
+        let why = simulate(seed, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
+        assert!(!why.contains("unanswered"), "known issue G303: in seed {seed}, {why}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue G304")]
+fn a_resume_gives_no_more_time_to_a_lying_leader_whose_tick_was_due_before() {
+    let why = simulate(10_503_112_908, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
+    assert!(!why.contains("timed out waiting for region 0"), "known issue G304: {why}");
+}
+
 /// An entity lives in a forked region and next door, where a command applies that the first rejects.
 #[test]
 fn a_command_that_only_a_forked_region_rejected_is_not_taken_for_lost() {

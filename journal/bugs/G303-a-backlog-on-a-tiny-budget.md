@@ -1,0 +1,15 @@
+# G303. On a tiny budget, a backlog for entities that keep crossing drains too slowly
+
+**State:** open
+
+**Found by.** A sweep of the simulator.
+
+**How it showed.** Seeds 3000503100317 and 3000503100461, after storms of over a minute. Some dozens of one agency's commands were still open 219 s and 84 s after the healing.
+The judge allows 15 s, and twice the time that the agency's budget needs for its backlog in full lists. Answers came steadily to the end, and none was wrong.
+
+**Cause.** Traced only in part. Three or four commands were answered every 10 to 15 ticks, which suits the simulator's least budget: 1,500 bytes a second, where the default is 192 KiB.
+Lists so short pay for their overhead often. And a copy that waits for budget misses its entity's stay, and is paid for again: in the first seed 214 of 998 copies were turned away.
+
+**Fix.** None has been tried.
+
+**Tests.** `a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs` is expected to fail.
