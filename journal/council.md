@@ -51,6 +51,9 @@ The last two findings take more than f faults in a group, and were left. Nine of
 - A region that hears nothing of the council stops after `lease_s`. Before, it played for ever, through any pause.
 - With four agencies the council is one group. While that group is down, the clock cannot be changed.
 - Each server passes each entry to each contact: about 1 KB every ten seconds.
+- The code did not shrink. The clock's files in `protocol`, `group`, `server` and `client` had 2,584 lines without their tests, and have 3,266.
+  Of those, about 160 read format 8 and found the council, and 897 are the council's seat. Half of that counts votes and runs rounds a second time, since a region's `VoteSet` and `Voter` know of blocks and ticks.
+  Parting those from the region would let it go.
 
 ## The promises that were reworded
 
