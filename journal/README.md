@@ -109,7 +109,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 ## Measurements
 
 - [baseline](baseline.md): d4a333e, and for the work on links 6e62f66, are the commits that later figures are compared with.
-- [cost-of-the-fixes](cost-of-the-fixes.md): three scenarios before and after the fixes of a hundred bugs.
+- [cost-of-the-fixes](cost-of-the-fixes.md): scenarios before and after the fixes of a hundred bugs, and those of format 9.
 - [earlier-figures](earlier-figures.md): all that was measured before links had a size, the whole exercise included.
 - [cores](cores.md): where the servers' CPU goes, and which savings were kept.
 - [quick-loop](quick-loop.md): the tests run side by side, and fat link-time optimisation is only for packages.

@@ -2,6 +2,7 @@
 
 Each [bug's file](bugs/README.md) says what its fix costs in availability, formats and round trips. This entry measures them together, against `b7cb232`.
 **In all they cost up to an eighth more CPU and a tenth more memory, and handoffs are about as fast.**
+The later fixes of [format 9](#format-9) are measured at the end, against the release.
 
 ## All of them
 
@@ -91,3 +92,98 @@ The audit held in all, and nothing was lost, unanswered or open. Six missed boun
 An earlier try of `wan` and `split`, while the machine had five times as much work as cores, got under 3 cores of the 8 that `wan` needs. The audit held then too, but more than half of the commands were unanswered at the end.
 
 The figures in [`performance.md`](../docs/performance.md) are from before the fixes, and were not measured again.
+
+## Format 9
+
+This compares the release, `89dbdb8d`, with the code that has [the council](council.md), [one copy of a command](one-copy.md) and the disks' counter.
+**The two `field` scenarios probably take a tenth more CPU and 2% more memory. No run of the new code left anything lost, unanswered or open.**
+
+Both commits were built with thin link-time optimisation and 16 code units, `baton` and `baton-lab` apart. They ran on a 32-core AMD EPYC virtual machine with nothing else on it.
+Its host was often busy, which shows as time that the machine's CPUs waited for it. Times are in milliseconds.
+
+### Four scenarios, before and after
+
+`89dbdb8d` and `0759d2bd` each ran three times, in turn. `field` was cut to 25 s, and `two-days` and `blackout` ran side by side. These are medians, with the range in brackets.
+
+| | cores | memory, MB | network, MB/s | disk, MB/s | leader changes |
+| --- | --- | --- | --- | --- | --- |
+| `field`, before | 8.8 (8.6 to 10.5) | 2,443 (2,439 to 2,493) | 35 (35 to 38) | 30 (30 to 32) | 28 (10 to 82) |
+| after | 9.6 (8.9 to 10.0) | 2,490 (2,475 to 2,499) | 36 (35 to 36) | 30 | 24 (11 to 56) |
+| `field-stampede`, before | 9.3 (9.0 to 11.2) | 3,459 (3,449 to 3,565) | 45 (45 to 48) | 44 (44 to 47) | 33 (33 to 105) |
+| after | 10.5 (9.8 to 10.8) | 3,531 (3,505 to 3,533) | 46 (46 to 48) | 45 (44 to 45) | 51 (42 to 77) |
+| `two-days`, before | 1.53 (1.40 to 1.65) | 458 (455 to 459) | 4.4 | 10.6 (10.2 to 11.0) | 6 |
+| after | 1.46 (1.40 to 1.52) | 462 (457 to 464) | 4.4 (4.3 to 4.4) | 10.9 (10.8 to 10.9) | 10 (6 to 12) |
+| `blackout`, before | 1.43 (1.35 to 1.49) | 459 (456 to 466) | 4.1 | 10.6 (10.6 to 10.7) | 40 (35 to 40) |
+| after | 1.38 (1.33 to 1.44) | 464 (461 to 468) | 4.1 (4.1 to 4.2) | 10.5 (10.5 to 10.6) | 40 (35 to 40) |
+
+| | p99 handoff | p99 transfer | median command | p99 command |
+| --- | --- | --- | --- | --- |
+| `field`, before | 259 (177 to 412) | 309 (227 to 462) | 151 (150 to 168) | 287 (243 to 493) |
+| after | 215 (114 to 448) | 265 (164 to 498) | 157 (148 to 159) | 265 (202 to 400) |
+| `field-stampede`, before | 354 (325 to 10,319) | 404 (375 to 10,319) | 145 (145 to 192) | 191 (189 to 988) |
+| after | 374 (363 to 921) | 424 (413 to 921) | 152 (144 to 165) | 267 (230 to 544) |
+| `two-days`, before | 1,060 (1,059 to 1,060) | 1,102 (1,102 to 1,103) | 51 (50 to 53) | 610 (608 to 659) |
+| after | 1,057 (1,056 to 1,102) | 1,104 (1,102 to 1,105) | 46 (45 to 46) | 508 (494 to 527) |
+| `blackout`, before | 4,370 (4,306 to 4,611) | 4,420 (4,356 to 4,661) | 47 (47 to 49) | 4,363 (4,264 to 4,482) |
+| after | 4,356 (4,325 to 4,442) | 4,406 (4,375 to 4,492) | 47 (47 to 48) | 4,290 (4,218 to 4,326) |
+
+All 24 runs exited with 0. Only in `two-days` is a median worse than the release's whole range: its leader changes, and by under 1% its memory and transfer. Its commands got a tenth faster.
+
+But the release's range is wide because of its first round, in which the CPUs waited 240 s for the host. They waited 18 and 20 s in its other two, and 55, 36 and 32 s in the new code's.
+Against those two quieter rounds, every new run of `field` and `field-stampede` took more CPU, and every new run of `field-stampede` had more leader changes and a slower p99 command and handoff.
+Three runs cannot say how much of that is the host. The imitated links ran over 2 ms late in 8 of the 12 runs that had them, so distrust those latencies.
+
+### An agency over its quota
+
+One region held 507,850 entities on four servers. One agency offered 40,000 steers a second, for 3 s of warm-up and 15 s more. Its quota pays for about 30,000.
+`89dbdb8d` and `61c9f007` ran in turn. These are the answers a second in three successive windows of 5 s, from the run's progress lines.
+
+| turn | before | after | slowest command, before and after |
+| --- | --- | --- | --- |
+| 1 | 34,000, 30,700, 30,500 | 35,300, 32,900, 32,500 | 5,371, 4,006 |
+| 2 | 32,600, 30,200, 18,400 | 33,200, 33,800, 34,600 | 19,494, 3,666 |
+| 3, on a busy host | 24,400, 3,300, 1,300 | 34,800, 32,400, 33,500 | 54,780, 4,119 |
+
+So the new code answered at least its quota in every window. The release fell to 5,700 a second in its second turn's drain, and its third ended with 475,328 commands unanswered.
+
+### The other scenarios
+
+Each ran once, at full length, at `61c9f007`. **All 18 exited with 0, with nothing lost, unanswered or open.** The bounds are those of `scenarios/`.
+Side by side ran `siege`, `backlog` and `two-days`; and `field-siege`, `blackout`, and `small` followed by `shelter`.
+
+| on a quiet host | p99 handoff | p99 transfer | p99 command | bounds missed |
+| --- | --- | --- | --- | --- |
+| `backlog` | 29,583 | 29,633 | 30,413 | none of 6 |
+| `two-days` | 1,059 | 1,104 | 522 | none of 11 |
+| `wan` | 76 | 126 | 133 | none of 10 |
+| `stampede` | 117 | 167 | 81 | none of 23 |
+| `split` | 19,401 | 19,451 | 19,820 | none of 9 |
+| `evacuation` | 9 | 59 | 78 | 2 of 16: 7.4 cores against 4, and 2,736 MB against 2,500 |
+| `siege` | 19 | 69 | 75 | 2 of 25: a stall of 862 under `hoard` against 400, and 0.51 cores under `grind` against 0.5 |
+
+The release did not run these here, so it is not known whether those misses are new. The stall was not traced.
+At `4e4a958`, `evacuation` took as many cores, but only 2.3 to 2.4 GB.
+
+For the rest the host was very busy: the CPUs waited 5,363 s during the first seven, and 1,609 s during the last four. They show that the world stays right when it is short of CPU, and say little of its speed.
+
+| on a busy host | p99 handoff | p99 transfer | p99 command | links ran late by | bounds missed |
+| --- | --- | --- | --- | --- | --- |
+| `small` | 468 | 518 | 363 | | 1 of 6 |
+| `blackout` | 5,027 | 5,077 | 5,083 | | 1 of 13 |
+| `shelter` | 298 | 348 | 285 | | 2 of 7 |
+| `field-siege` | 462 | 512 | 387 | 15 | 4 of 14 |
+| `rogue-agency` | 703 | 753 | 852 | | 7 of 32 |
+| `field-rogue` | 2,285 | 2,327 | 2,109 | 33 | 23 of 37 |
+| `brownout` | 12,659 | 12,707 | 21,491 | 34 | 4 of 9 |
+| `field` | 1,093 | 1,143 | 1,047 | 16 | 7 of 14 |
+| `overrun` | 43,999 | 43,999 | 855 | 8 | 4 of 8 |
+| `field` at a round trip of 70, seed 31 | 296 | 346 | 321 | 1 | |
+| `field` at f = 2 on 42 servers, seed 32 | 653 | 703 | 609 | 1 | |
+
+The last also ran once on the release, with links 39 ms late. Its p99 handoff was 3,953 and its transfer 3,965, which allows no comparison.
+
+### Not measured
+
+- Each change by itself, and any commit after `61c9f007`. `field-stampede` ran only at `0759d2bd`.
+- `cinderline`, `cinderline-field`, `evacuation-x4`, `outage` and `demo`.
+- A second store's extra sync, and a power cut without one. A drill's power cut keeps the counter, so `blackout` shows neither.

@@ -60,7 +60,7 @@ These are the answers a second, in two windows of five seconds:
 The figures are rough. The machine's load average was 88 to 174, and the old code was a release build while the new was a development build.
 Three more runs had the new code alone. Two gave 33,000 and 34,600, and 30,800 and 23,400.
 The third, at a load of 150, answered nothing for 15 s and then drained at 16,000 to 32,000 a second. Its cause was not found.
-So the aim, 90% of the quota, was met in three runs of five. It needs measuring again on a quiet machine.
+So the aim, 90% of the quota, was met in three runs of five. On a machine of its own it was met in [three runs of three](cost-of-the-fixes.md#an-agency-over-its-quota).
 
 ## What was not done
 
