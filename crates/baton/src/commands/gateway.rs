@@ -169,7 +169,7 @@ impl Gateway {
         if !lenders.is_empty() {
             let lenders = listed(lenders);
             say(format!(
-                "its changes of the clock may also be signed by {lenders}, unless --agency is given"
+                "its changes of the clock are also signed by {lenders} as needed, unless --agency is given"
             ))?;
         }
         if lacks_map {
