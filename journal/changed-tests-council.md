@@ -103,7 +103,7 @@ No new test had such a liar: the nearest one only replayed honest votes. `server
 | `no_number_of_changes_uses_the_clock_up`, `any_run_of_changes_keeps_the_past_and_maps_ticks_both_ways` | the same | as strict: they compare the ticks' times themselves |
 | `a_precommit_can_be_held_from_the_earliest_prevote_until_its_tick_is_due` | C41's test, `the_most_distant_group_commits_no_tick_early_after_a_resume` | The limit is gone. |
 | the eight late pauses of `group/tests/scripts/pauses.rs`: a block that a pause overtakes is committed, so a read of "now" ends (46) | The same faults. The script then levels the clock by the council's own rule, and asserts that nothing was committed before. | Restated by the reader, so they lack a second reading. Until the council answers, such a read now waits. |
-| `a_pause_is_believed_of_two_agencies_and_then_refuses_commands`, `a_pause_with_one_signature_is_believed_of_nobody` | `a_pause_is_believed_of_any_server_that_proves_it_and_then_refuses_commands`, `a_pause_that_is_one_seal_short_is_believed_of_nobody` | as strict |
+| `a_pause_is_believed_of_two_agencies_and_then_refuses_commands`, `a_pause_with_one_signature_is_believed_of_nobody` | `a_pause_is_believed_of_any_server_that_proves_it_and_refuses_commands_once_a_quorum_holds_it`, `a_pause_that_is_one_seal_short_is_believed_of_nobody` | as strict |
 | `one_server_can_neither_refuse_a_schedule_nor_confirm_it`, `a_change_that_has_lost_on_one_side_of_a_split_is_not_said_to_have_failed`, `a_schedule_that_may_yet_get_its_receipts_is_not_said_to_have_failed`, `a_change_that_may_have_been_in_force_unheard_is_not_said_to_have_failed` | `a_change_is_said_to_have_failed_only_if_the_council_has_decided_against_it`, and the last | as strict: a server can no longer refuse anything |
 | `a_newcomer_a_liar_and_a_laggard_cannot_have_acknowledged_writes_given_up` | `a_resume_without_a_group_gives_up_none_of_its_ticks` | as strict: the client no longer chooses the tick, and a wrong one is levelled |
 | `a_leaver_that_still_votes_completes_the_quorum_that_proves_an_outage`, `a_leavers_key_proves_no_outage_once_its_roster_is_over` | the same of a standstill | The second has lost its case in which the leaver was heard before. A standstill now only refuses commands, and gives up no tick. |

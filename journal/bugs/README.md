@@ -383,6 +383,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M221](M221-a-wait-called-off-for-ever.md): A command never caught an entity that patrolled over a border
 - [M280](M280-a-director-that-raced-itself.md): The simulator's director sent a rival to its own motion
 - [M281](M281-an-excuse-from-servers-with-no-seat.md): Servers with no seat switched off one of the simulator's checks
+- [M282](M282-paused-before-the-regions-had-heard.md): A client said `paused` before any honest server had heard of the pause
 
 ## Recovery
 

@@ -2,7 +2,7 @@
 //!
 //! Servers that are cut off may miss a resume, or take the split for an outage, and slow clocks put a
 //! start in the future. So we take it from a quorum of every group, each server by its own clock.
-//! No group can commit while a quorum of it stands, unless it has yet to hear of the pause.
+//! No group can commit while a quorum of it stands.
 
 use baton_protocol::*;
 
