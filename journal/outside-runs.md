@@ -3,6 +3,9 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
+The latest check had 8 runs on `aeda9600`: 6 of the witness and 2 of the outsider, up to four at once on six cores. All held, through 280 faults and 35,498 acknowledged commands in the witness's runs.
+Of their splits, 1 outlasted the lease. No run of the outsider had f = 2.
+
 The first check of format 9 began on `7379319d`, on six cores that other work sometimes shared. Four of its seven runs failed, all by commands that were held up: [three](#the-stopped-player-of-seeds-72001-81000-and-81003) by G280, and [one](#the-siege-of-seed-18101) by O21 and G205.
 None showed lost data or a wrong answer. The table has the runs after those fixes.
 
@@ -447,6 +450,19 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 252dacd9 | outsider | 18103 | `--duration 60` | held |
 | 252dacd9 | witness | 72004 | `--seconds 180` | held, 9 rounds |
 | a00c9e6c, with the first half of the fix of O21 | outsider | 18101 | `--duration 60` | held |
+| a00c9e6c, with both halves of that fix | outsider | 18104 | `--duration 60` | held |
+| a00c9e6c, with both halves of that fix | witness | 81001 | `--seconds 180`, with `--only` for the three rounds of `splits.py` | held, 4 rounds. Its long splits took 15, 55, 55 s |
+| a00c9e6c, with both halves of that fix | witness | 81003 | `--seconds 150`, with `--only` for the three rounds of `splits.py` | held, 5 rounds. Its long splits took 15, 15, 15, 35 s |
+| a00c9e6c, with both halves of that fix | witness | 81004 | `--seconds 150`, with `--only` for the three rounds of `splits.py` | held, 3 rounds. Its long splits took 35, 55 s |
+| a00c9e6c, with both halves of that fix | witness | 81002 | `--seconds 150`, with `--only` for the three rounds of `splits.py` | held, 4 rounds. Its long splits took 15, 15, 55, 55 s |
+| aeda9600 | outsider | 18202 | `--duration 60` | held |
+| aeda9600 | witness | 73001 | `--seconds 180` | held, 9 rounds |
+| aeda9600 | witness | 82003 | `--seconds 150`, with `--only` for the three rounds of `splits.py` | held, 3 rounds. Its long splits took 35, 55 s |
+| aeda9600 | witness | 73000 | `--seconds 180` | held, 9 rounds |
+| aeda9600 | witness | 82001 | `--seconds 150`, with `--only` for the three rounds of `splits.py` | held, 3 rounds. Its long splits took 35, 35, 15 s |
+| aeda9600 | witness | 73002 | `--seconds 180` | held, 9 rounds |
+| aeda9600 | outsider | 18203 | `--duration 60` | held |
+| aeda9600 | witness | 73003 | `--seconds 180` | held, 9 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -463,8 +479,8 @@ That fits [G280](bugs/G280-a-wait-called-off-stops-the-player.md), which a reade
 
 **H5.** Region 1 had stood for 12 s, and was catching up in blocks of 40 ticks. At tick 1327 it answered `Missed` to a command for an entity that had been there since before tick 1081. The next copy had its true answer 0.4 s later.
 By [the region's rules](../docs/region.md#3-commands) that can only have been a waiting copy whose `until` had passed, which is answered so. A client can make one: it ends a wait 70 ticks after the last word of a crossing, and dates a list up to 20 ticks ahead.
-The outsider is not shown copies, and allows `Missed` only of an entity that is absent or new. So this is inferred. Neither side was changed, and the report can come again.
-It would end if a client sent no wait that ends before its list's date. The judge should not be loosened for it.
+The outsider is not shown copies, and allows `Missed` only of an entity that is absent or new. So this is inferred.
+Since `aeda9600` a client's wait lasts a long block beyond its list's date. The judge was not changed.
 
 ## The first runs of the long splits
 
@@ -611,5 +627,6 @@ The kernel's log shows that, and the clients of another world logged a step of 2
 - **Only by hand, above:** 50's limits on seats, 64's quota of entities, 67's other world, a real full disk, Parquet, and a branch that runs for more than 3 s.
 - **In part:** 6 (no invalid entity in a batch), 11 (only the drill's imitation of a power cut), 17 (runs are shorter than five minutes), 44 (no agency attacks the clock),
   51 (one retired key, and not a roster's worth), 56 (no forged recording), 61 (no stampede) and 63 (that a group goes on, and not the shares).
+- **A disk in doubt:** the witness kills processes, which leaves no doubt, so it never plays the quorum of 2f+2 after a power cut.
 - **Bugs whose kind of fault neither checker plays:** colluders and ids that two entities have, small or full links, an impostor on a gateway's port, failing syncs,
   schedules that a liar keeps back, changes of the clock that are planned with `--at`, and a dishonest clerk at the making of a world.
