@@ -89,11 +89,11 @@ An earlier sweep, on 1e5f786f, was stopped before it gave its count. It had got 
 | 10503115766 | one command was left after 35 s of steady answers | looks like G303. It passes since G302's fix, probably by luck |
 | 10503112908 | a lying leader was awaited twice | [G304](bugs/G304-a-wait-restarted-by-another-region.md), **open** |
 | 10503119507 | an honest leader was deposed in a siege | R30, **open**: it passes with `--demanded-links` |
-| 10503116601 | a client was told that a running world is paused | M282, **open**, with no test |
-| 10503120789 | an honest leader was deposed in a calm | G305, **open**, with no test |
+| 10503116601 | a client was told that a running world is paused | [M282](bugs/M282-paused-before-the-regions-had-heard.md), fixed after these sweeps |
+| 10503120789 | an honest leader was deposed in a calm | [G305](bugs/G305-a-leader-deposed-at-a-pause.md), **open** |
 
 **M282.** A pause was certified at 1.58 s, but only a liar held the certificate, and showed it to a client. Power cuts then kept it from every honest server, and the regions played on.
-The refusal at 4.79 s was true of the log, and false of the regions. The judge excuses that for 3 s after the entry was shown. Whether the judge or the client should change is not settled.
+The refusal at 4.79 s was true of the log, and false of the regions. The judge excuses that for 3 s after the entry was shown. The client was changed, and not the judge.
 
 **G305.** A calm with one forger. A pause at tick 56 came into force at 6.32 s. Some 90 ms later all four servers of region 2 gave up on height 56, though each had the block, and the leader lost its seat.
 The guess is that its block, built just before, reached past the pause. It was not traced. It is not R30, and it fails on a00c9e6c too.

@@ -279,6 +279,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G302](G302-an-expiry-that-was-never-told.md): A command that had expired was never answered while its entity kept crossing
 - [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly (**open**)
 - [G304](G304-a-wait-restarted-by-another-region.md): A change of the clock restarts the wait for a lying leader in a region that it does not retime (**open**)
+- [G305](G305-a-leader-deposed-at-a-pause.md): An honest leader was deposed at a pause (**open**)
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings

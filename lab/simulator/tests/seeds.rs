@@ -383,6 +383,13 @@ fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
 }
 
 #[test]
+#[should_panic(expected = "known issue G305")]
+fn a_pause_costs_no_honest_leader_its_lead() {
+    let why = simulate(10_503_120_789, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
+    assert!(!why.contains("was deposed"), "known issue G305: {why}");
+}
+
+#[test]
 #[should_panic(expected = "known issue G304")]
 fn a_resume_gives_no_more_time_to_a_lying_leader_whose_tick_was_due_before() {
     let why = simulate(10_503_112_908, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
