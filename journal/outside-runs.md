@@ -3,7 +3,9 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 12 runs on `aeda9600`: 10 of the witness and 2 of the outsider, up to four at once on six cores. All held, through 384 faults and 59,125 acknowledged commands in the witness's runs.
+The latest check had 8 runs on `47069f53`: 6 of the witness and 2 of the outsider. All held, through 209 faults and 41,494 acknowledged commands in the witness's runs.
+
+The one just before had 12 runs on `aeda9600`: 10 of the witness and 2 of the outsider, up to four at once on six cores. All held, through 384 faults and 59,125 acknowledged commands in the witness's runs.
 Of their splits, 3 outlasted the lease. No run of the outsider had f = 2.
 
 The first check of format 9 began on `7379319d`, on six cores that other work sometimes shared. Four of its seven runs failed, all by commands that were held up: [three](#the-stopped-player-of-seeds-72001-81000-and-81003) by G280, and [one](#the-siege-of-seed-18101) by O21 and G205.
@@ -467,6 +469,14 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | aeda9600 | witness | 82006 | `--seconds 180` | held, 7 rounds |
 | aeda9600 | witness | 73004 | `--seconds 180` | held, 8 rounds |
 | aeda9600 | witness | 82002 | `--seconds 150`, with `--only` for the three rounds of `splits.py` | held, 3 rounds. Its long splits took 55, 15, 35 s |
+| 47069f53 | outsider | 18301 | `--duration 60` | held |
+| 47069f53 | witness | 74003 | `--seconds 160` | held, 9 rounds |
+| 47069f53 | witness | 83001 | `--seconds 130`, with `--only` for the three rounds of `splits.py` | held, 3 rounds. Its long split took 55 s |
+| 47069f53 | witness | 74000 | `--seconds 160` | held, 6 rounds |
+| 47069f53 | witness | 74004 | `--seconds 160` | held, 10 rounds |
+| 47069f53 | witness | 83003 | `--seconds 130`, with `--only` for the three rounds of `splits.py` | held, 3 rounds. Its long splits took 35, 15, 55 s |
+| 47069f53 | witness | 74002 | `--seconds 150` | held, 6 rounds |
+| 47069f53 | outsider | 18302 | `--duration 60` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
