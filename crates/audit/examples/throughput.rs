@@ -56,7 +56,7 @@ fn steer(id: RegionId, region: &Region, tick: Tick) -> Commands {
 fn certify(fixture: &Fixture, patch: &[(Staged, Commands)]) -> Vec<CertifiedBlock> {
     let unsigned = |(staged, _): &(Staged, _)| Commit {
         header: staged.header.clone(),
-        certificate: Certificate { round: Round(0), seals: Vec::new() },
+        certificate: Certificate::new(Round(0), Vec::new()),
     };
     let mut commits: Vec<_> = patch.iter().map(unsigned).collect();
     let leaves: Vec<_> = commits.iter().map(|commit| commit.vote().hash()).collect();

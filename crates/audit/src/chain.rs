@@ -35,7 +35,7 @@ impl Link {
 
     /// The commit must have been verified.
     fn signed(commit: &Commit) -> Self {
-        let Certificate { round, seals } = &commit.certificate;
+        let Certificate { round, seals, .. } = &commit.certificate;
         let signers = seals.iter().fold(0, |bits, (seat, _)| bits | 1 << seat.0);
         Self { round: *round, signers, ..Self::unsigned(&commit.header) }
     }

@@ -43,6 +43,8 @@ pub enum Clause {
         region: RegionId,
         agency: AgencyId,
     },
+    /// The regions of each patch share a chain from now on. Only a world from format 8 needs it.
+    Crews,
 }
 
 /// What agencies sign.

@@ -1,5 +1,7 @@
 //! What replicas sign, and the quorums made of it.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
@@ -60,10 +62,75 @@ pub struct SignedVote {
 }
 
 /// The seals of distinct seats, in rising order, on one vote of one round.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
     pub round: Round,
     pub seals: Vec<(Seat, Seal)>,
+    /// How the vote covers the header that goes with this, if that region shares its chain.
+    pub crew: Option<CrewPath>,
+}
+
+/// The way from one region's header to the vote of its crew, which is for the root of a
+/// [`MerkleTree`] over the next header of each [sibling](Edition::siblings).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CrewPath {
+    pub anchor: RegionId,
+    /// That of the anchor's header.
+    pub height: Height,
+    pub path: Vec<Hash>,
+}
+
+impl CrewPath {
+    pub const NODES_MAX: usize = SIBLINGS_MAX.next_power_of_two().ilog2() as usize;
+}
+
+impl Certificate {
+    /// Stands in the place of the round, ahead of a crew's path. No group gets to such a round, so
+    /// the certificate of a region that has a chain of its own has the bytes that it had in format 8.
+    const CREW_MARK: Round = Round(u32::MAX);
+
+    /// One whose seals are on the very vote that goes with it.
+    pub fn new(round: Round, seals: Vec<(Seat, Seal)>) -> Self {
+        Self { round, seals, crew: None }
+    }
+
+    /// What each seal signs, if it is a certificate of this header.
+    pub fn vote(&self, header: &Hashed<Header>, kind: VoteKind) -> Vote {
+        let own = header.vote(self.round, kind);
+        self.crew.as_ref().map_or(own, |CrewPath { anchor, height, path }| {
+            let value = Some(merkle::root_above(header.hash(), path));
+            Vote { region: *anchor, height: *height, value, ..own }
+        })
+    }
+
+    /// The region and the height that its vote bears, which take no hashing to find.
+    pub fn place(&self, header: &Header) -> (RegionId, Height) {
+        self.crew.as_ref().map_or((header.region, header.height), |it| (it.anchor, it.height))
+    }
+}
+
+impl BorshSerialize for Certificate {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.crew.is_some() || self.round == Self::CREW_MARK {
+            (Self::CREW_MARK, &self.crew).serialize(writer)?;
+        }
+        (self.round, &self.seals).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Certificate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let round = Round::deserialize_reader(reader)?;
+        if round != Self::CREW_MARK {
+            return Ok(Self::new(round, Vec::deserialize_reader(reader)?));
+        }
+        let (crew, round, seals) = <(Option<CrewPath>, _, _)>::deserialize_reader(reader)?;
+        let is_sound = match &crew {
+            Some(crew) => crew.path.len() <= CrewPath::NODES_MAX,
+            None => round == Self::CREW_MARK,
+        };
+        is_sound.then_some(Self { round, seals, crew }).ok_or(io::ErrorKind::InvalidData.into())
+    }
 }
 
 /// A header with a [`Quorum`] of precommits. It is the certificate of every release, verdict and answer in
@@ -86,7 +153,7 @@ impl Commit {
 
     /// What each seal of the certificate signs.
     pub fn vote(&self) -> Vote {
-        self.header.vote(self.certificate.round, VoteKind::Precommit)
+        self.certificate.vote(&self.header, VoteKind::Precommit)
     }
 }
 

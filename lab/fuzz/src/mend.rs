@@ -111,7 +111,7 @@ impl Keys {
                 edition,
                 height,
                 value,
-                certificate: Certificate { round, seals },
+                certificate: Certificate { round, seals, .. },
             } => {
                 let (height, round, value) = (*height, *round, Some(*value));
                 self.seals(

@@ -58,7 +58,7 @@ fn checked(entry: &ClockEntry) -> Option<ClockState> {
 
 fn frontier_at(tick: Tick) -> Frontier {
     let header = Header { last_tick: tick, ..Fixture::header(EditionId::FIRST, RegionId(0), 1) };
-    Frontier::Locked(Hashed::new(header), Certificate { round: Round(0), seals: Vec::new() })
+    Frontier::Locked(Hashed::new(header), Certificate::new(Round(0), Vec::new()))
 }
 
 fn check_schedule(schedule: &Schedule, tick: Tick, at_us: i64) {

@@ -127,7 +127,12 @@ fn bytes_of(queue: &VecDeque<Waiting>) -> usize {
 fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
     match message {
         Message::Vote(signed) => turn.verifier.vote(signed),
-        Message::Polka { edition, height, value, certificate: Certificate { round, seals } } => {
+        Message::Polka {
+            edition,
+            height,
+            value,
+            certificate: Certificate { round, seals, .. },
+        } => {
             let (region, kind) = (turn.me.region, VoteKind::Prevote);
             let edition = *edition;
             let vote =

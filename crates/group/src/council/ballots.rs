@@ -85,7 +85,7 @@ impl Ballots {
             seals.sort();
             Some(Polka {
                 entry: self.entry(value)?.clone(),
-                certificate: Certificate { round, seals },
+                certificate: Certificate::new(round, seals),
             })
         };
         alike.into_iter().filter_map(whole).collect()

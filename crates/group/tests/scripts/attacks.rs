@@ -170,7 +170,7 @@ fn signatures_for_a_later_height_are_checked_while_their_sender_can_be_charged()
     assert_eq!(victim.verifier.checks(), 1);
 
     let seals = (0..3).map(|seat| (Seat(seat), signed.seal.clone())).collect();
-    let certificate = Certificate { round: Round(0), seals };
+    let certificate = Certificate::new(Round(0), seals);
     let polka = Message::Polka {
         height: Height(2),
         value: Hash::ZERO,

@@ -80,6 +80,7 @@ impl Amendment {
                 let is_known = region.index() < edition.groups().len();
                 [is_known.then(|| edition.steward(*region)), Some(*agency)]
             }
+            Clause::Crews => [None, None],
         });
         let concerned = BTreeSet::from_iter(concerned.flatten());
         concerned.first().copied().filter(|_| concerned.len() == 1)

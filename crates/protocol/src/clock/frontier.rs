@@ -26,7 +26,7 @@ impl Frontier {
         match self {
             Self::Committed(commit) => verifier.commit(commit),
             Self::Locked(header, polka) => {
-                verifier.quorum(&header.vote(polka.round, VoteKind::Prevote), &polka.seals)?;
+                verifier.quorum_for(header, VoteKind::Prevote, polka)?;
                 verifier.require_open(header)
             }
         }

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+use super::crews::KnownCertificates;
 use crate::*;
 
 /// When more regions than this have been named, all are forgotten.
@@ -22,6 +23,7 @@ pub struct Memory {
     places: SmallVec<[(RegionId, u16); 32]>,
     regions: Vec<KnownRegion>,
     pub(super) stamps: KnownStamps,
+    pub(super) certificates: KnownCertificates,
     /// That of the last vote.
     pub(super) edition: EditionId,
 }

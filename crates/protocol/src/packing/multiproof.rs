@@ -17,7 +17,7 @@ use super::{
     emptied,
     memory::{KnownStamp, KnownStamps, STAMP_BITS},
 };
-use crate::{seal::parent, *};
+use crate::{merkle::parent, *};
 
 /// A seal without its path, in Borsh.
 pub(super) const SEAL_BYTES: usize = 76;

@@ -1,6 +1,8 @@
 //! Votes and certificates. A block's hash is spelt out once on a connection, or never if its header
 //! has gone before.
 
+use std::cell::LazyCell;
+
 use super::{Field, Pack, Packer, Unpacked, Unpacker};
 use crate::*;
 
@@ -89,17 +91,25 @@ impl Pack for SignedVote {
 }
 
 impl Packer<'_> {
-    /// `vote_in` gives the vote that a certificate of some round is for. If it is wrong, the seals
-    /// still come back as they were, and only take more room.
+    /// `vote_in` gives the vote that a certificate of some round is for, unless it is a crew's. If it
+    /// is wrong, the seals still come back as they were, and only take more room.
     pub fn certificate(&mut self, certificate: &Certificate, vote_in: impl FnOnce(Round) -> Vote) {
-        let Certificate { round, seals } = certificate;
+        let Certificate { round, seals, crew } = certificate;
+        // A crew's begins like one with no seals, of which format 8 stored none.
+        let (round, seals) =
+            if crew.is_some() { (&Round(0), &[][..]) } else { (round, &seals[..]) };
         self.small(round.0.into());
-        let (leaf, mut next) = (vote_in(*round).hash(), 0);
+        let (vote, mut next) = (vote_in(*round), 0);
+        let leaf = LazyCell::new(|| vote.hash());
         self.list(seals, |to, (seat, seal)| {
             to.small(seat.0.wrapping_sub(next).into());
             next = seat.0.wrapping_add(1);
-            to.forest.add(leaf, seal, true);
+            to.forest.add(*leaf, seal, true);
         });
+        if seals.is_empty() {
+            self.flag(crew.is_some());
+            crew.iter().for_each(|crew| self.crew_certificate(certificate, crew, vote));
+        }
     }
 }
 
@@ -108,13 +118,17 @@ impl Unpacker<'_> {
     pub fn certificate(&mut self, vote_in: impl FnOnce(Round) -> Vote) -> Unpacked<Certificate> {
         self.charge(size_of::<Round>())?;
         let round = Round(self.small()? as u32);
-        let (leaf, mut next) = (vote_in(round).hash(), 0_u8);
+        let (vote, mut next) = (vote_in(round), 0_u8);
+        let leaf = LazyCell::new(|| vote.hash());
         let seals = self.list(|from| {
             let seat = next.wrapping_add(from.small()? as u8);
             next = seat.wrapping_add(1);
-            Ok((Seat(seat), from.seal(leaf)?))
+            Ok((Seat(seat), from.seal(*leaf)?))
         })?;
-        Ok(Certificate { round, seals })
+        if seals.is_empty() && self.flag()? {
+            return self.crew_certificate(vote);
+        }
+        Ok(Certificate::new(round, seals))
     }
 
     /// The certificate that commits this header.
@@ -127,13 +141,16 @@ impl Unpacker<'_> {
 impl Packer<'_> {
     /// The certificate of a commit whose header has just been packed.
     pub fn certificate_of(&mut self, commit: &Commit) {
-        self.certificate(&commit.certificate, |_| commit.vote());
+        self.certificate(&commit.certificate, |it| commit.header.vote(it, VoteKind::Precommit));
     }
 }
 
 impl Certificate {
+    /// See [`Pack::each_seal`]. A crew's certificate is unpacked with no blanks.
     pub fn each_seal(&mut self, visit: &mut dyn FnMut(&mut Seal)) {
-        self.seals.iter_mut().for_each(|(_, seal)| visit(seal));
+        if self.crew.is_none() {
+            self.seals.iter_mut().for_each(|(_, seal)| visit(seal));
+        }
     }
 }
 

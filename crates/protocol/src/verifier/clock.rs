@@ -21,7 +21,7 @@ impl Verifier {
         &mut self,
         entry: &Hashed<ClockEntry>,
         kind: VoteKind,
-        Certificate { round, seals }: &Certificate,
+        Certificate { round, seals, .. }: &Certificate,
     ) -> Result<(), ProofError> {
         known(&self.world, entry.next_edition)?;
         let council = known(&self.world, entry.edition)?.council();

@@ -73,7 +73,7 @@ pub fn signed(fixture: &Fixture, seat: u8, vote: Vote) -> SignedVote {
 
 pub fn commit_by(fixture: &Fixture, header: Header, round: u32, seats: &[u8]) -> Commit {
     let seals = seals(fixture, vote_on(&header, round, VoteKind::Precommit), seats);
-    Commit { header: Hashed::new(header), certificate: Certificate { round: Round(round), seals } }
+    Commit { header: Hashed::new(header), certificate: Certificate::new(Round(round), seals) }
 }
 
 /// For a world with f = 1.

@@ -21,7 +21,7 @@ pub(super) enum Held {
 #[derive(Default)]
 pub(super) struct Certificates(Vec<Certified>);
 
-/// A certificate with the vote that it seals, from which the paths are worked out again.
+/// A certificate with its region's own vote, from which the paths are worked out again.
 struct Certified(Vote, Certificate);
 
 impl Certificates {

@@ -158,7 +158,7 @@ impl Strategy for Decree {
             ..last.clone()
         });
         let signed = scene.signer.sign_at(seat, entry.vote(Round(0), VoteKind::Precommit));
-        let certificate = Certificate { round: Round(0), seals: vec![(seat, signed.seal)] };
+        let certificate = Certificate::new(Round(0), vec![(seat, signed.seal)]);
         let (holds, proof) = (entry.rank(), EntryProof::Council(certificate));
         let entry = Some(Arc::new(CertifiedEntry { entry, proof }));
         let news = Message::Clock(ClockNews { holds, entry, ..ClockNews::default() });

@@ -121,7 +121,7 @@ pub(super) fn slow_to_decode(model: &Arc<Commit>, bytes: usize) -> Vec<Message> 
     let (seat, seal) = model.certificate.seals[0].clone();
     let seal = (seat, Seal { path: Vec::new(), ..seal });
     let seals = vec![seal.clone(); bytes.min(60 << 10) / encoded_len(&seal)];
-    let certificate = Certificate { round: Round(0), seals };
+    let certificate = Certificate::new(Round(0), seals);
     // An empty tick has three fields in twelve bytes, and a packed batch two in twenty-four.
     let outline = empty_ticks(bytes.min(4 * FIELDS_MAX));
     let inputs = PackedInputs { outline, batches: Vec::new(), commands: Vec::new() };

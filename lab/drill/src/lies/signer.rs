@@ -104,7 +104,7 @@ impl LiarSigner {
             }
             Defect::WrongRound => round = round.next(),
         }
-        Certificate { round, seals }
+        Certificate::new(round, seals)
     }
 
     /// A true header, under a certificate with one of [`Defect::OF_A_TRUTH`].

@@ -77,6 +77,6 @@ impl Operators {
             (Seat(seat), Seal::all(key, world, 0, &[leaf]).remove(0))
         };
         let seals = edition.group(header.region).iter().zip(0..).map(seal).collect();
-        Arc::new(Commit { header, certificate: Certificate { round, seals } })
+        Arc::new(Commit { header, certificate: Certificate::new(round, seals) })
     }
 }

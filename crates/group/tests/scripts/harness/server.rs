@@ -197,7 +197,7 @@ impl Server {
                 edition,
                 height,
                 value,
-                certificate: Certificate { round, seals },
+                certificate: Certificate { round, seals, .. },
             } => {
                 let (kind, value) = (VoteKind::Prevote, Some(*value));
                 let vote = Vote {

@@ -54,7 +54,7 @@ fn vote(region: RegionId, height: u32, round: u32, kind: VoteKind) -> Vote {
 }
 
 fn certificate(round: u32) -> Certificate {
-    Certificate { round: Round(round), seals: Vec::new() }
+    Certificate::new(Round(round), Vec::new())
 }
 
 /// Server 0 of a world of two regions.
