@@ -27,9 +27,16 @@ impl Branch {
             let Begun { chain, replay, .. } = region.begun.as_ref()?;
             Some(chain.at_tick(replay.now())?.next_edition)
         };
+        let mut genesis = Vec::from_iter(regions.iter().map(|region| region.to_genesis(tick_hz)));
+        let entities = genesis.iter().flat_map(|it| &it.residents).map(|it| &it.entity);
+        for (keys, home) in
+            KeyRecords::at_genesis(regions.len(), entities).into_iter().zip(&mut genesis)
+        {
+            home.appendix.keys = keys;
+        }
         Self {
             edition: regions.iter().filter_map(edition).max().unwrap_or(EditionId::FIRST),
-            genesis: regions.iter().map(|region| region.to_genesis(tick_hz)).collect(),
+            genesis,
         }
     }
 }

@@ -9,6 +9,8 @@ pub enum Breach {
     Vanished,
     /// A spawn with an id that is not its region's next.
     WrongId,
+    /// Two entities of one agency have one key.
+    KeyDoubled,
     RiderUnaccounted,
     /// A `Free` entity ends a tick outside its region.
     Astray,
@@ -47,6 +49,8 @@ pub enum Breach {
     MissedWake,
     AppliedTwice,
     AppliedOutOfOrder,
+    /// A position report undid one that was no older.
+    StaleReport,
     AppliedUnoffered,
     WrongAgency,
     WrongEffect,
@@ -88,6 +92,8 @@ impl Breach {
             Seizure | AlteredInTransit | Teleport | MissedWake | AppliedTwice
             | AppliedOutOfOrder | AppliedUnoffered | WrongAgency | WrongEffect
             | BadCommandApplied | GoodCommandRejected | RejectedButApplied => "P6",
+            KeyDoubled => "P8",
+            StaleReport => "P6",
             FalseSchedule => "P7",
             Astray | WrongRelease => "H1",
             ConsumedTwice | ConsumedOutOfOrder | EarlyVerdict | UnexplainedRefusal

@@ -33,6 +33,11 @@ pub struct Findings {
     /// In a passive recording, how often each agency's command ids took effect again or out of
     /// order. An agency can cause that by itself, so it proves nothing against the servers.
     pub reused_ids: BTreeMap<AgencyId, u64>,
+    /// How many position reports were applied.
+    pub reports: u64,
+    /// In a passive recording, how often each agency gave a second entity a key that was in use.
+    /// Baton's own client never does, but an agency's may, so it proves nothing against the servers.
+    pub doubled_keys: BTreeMap<AgencyId, u64>,
     pub checkpoints: Tally,
     /// Counted by region.
     pub snapshots: Tally,

@@ -31,6 +31,7 @@ mod effect;
 mod entry;
 mod evidence;
 mod findings;
+mod keys;
 mod log;
 mod proofs;
 mod recording;

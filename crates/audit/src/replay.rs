@@ -12,8 +12,10 @@ mod motion;
 mod pace;
 mod population;
 mod refusals;
+mod reports;
 
 use std::{
+    collections::BTreeMap,
     fmt::Display,
     hash::{Hash as _, Hasher},
     iter::{self, Peekable},
@@ -34,6 +36,7 @@ use crate::{
     crossings::{Judgement, Step},
     digest::Digest,
     effect::Answer,
+    keys::KeyEvent,
     log::{Log, Site},
 };
 
@@ -46,6 +49,9 @@ pub struct Facts {
     pub steps: Vec<Step>,
     pub judgements: Vec<Judgement>,
     pub answers: Vec<Answer>,
+    pub key_events: Vec<KeyEvent>,
+    /// How many position reports were applied.
+    pub reports: u64,
 }
 
 /// A region's state after a tick, small enough to keep for every recent one.
@@ -72,6 +78,8 @@ pub struct Replay {
     set_aside: Vec<Entity>,
     closed: Kinds,
     next_serial: u32,
+    /// The ids that agencies have reserved and not used.
+    reserved: BTreeMap<EntityId, AgencyId>,
     /// In order of neighbour.
     borders: Vec<Border>,
     /// By agency.
@@ -86,6 +94,8 @@ impl Replay {
     /// The checkpoint's region must be one of the world's.
     pub fn new(world: Arc<World>, checkpoint: Checkpoint) -> Self {
         let region = checkpoint.region;
+        let reserved = checkpoint.appendix.keys.vacancies.iter();
+        let reserved = reserved.filter(|(_, it)| matches!(it, Vacancy::Reserved { .. }));
         let mut replay = Self {
             edition: EditionId::FIRST,
             region,
@@ -96,6 +106,7 @@ impl Replay {
             set_aside: checkpoint.set_aside.into_iter().map(|copy| copy.entity).collect(),
             closed: checkpoint.closed,
             next_serial: checkpoint.next_serial,
+            reserved: reserved.map(|&((agency, id), _)| (id, agency)).collect(),
             borders: world.neighbours(region).iter().copied().map(Border::new).collect(),
             budgets: Vec::new(),
             claims_max: budgets::claims_max(&world, region),
@@ -190,6 +201,10 @@ impl Replay {
             }
             Event::Carried { .. } => {
                 self.report(Breach::WrongRelease, None, "records were carried by no handoff");
+            }
+            Event::Reported(reported) => self.reported_unasked(&reported),
+            Event::Replied { .. } => {
+                self.report(Breach::WrongEffect, None, "a row of no bulletin was answered");
             }
             Event::Changed(entity) => {
                 self.report(Breach::Seizure, entity.id, "it was changed with no command");

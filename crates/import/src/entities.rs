@@ -100,7 +100,7 @@ impl<'a> Importer<'a> {
 
         let region = self.world.region_at(at).expect("the regions tile the world");
         let holding = self.holdings.entry(region).or_default();
-        *holding = holding.plus(Holding::of_one_with(&plan, &attributes));
+        *holding = holding.plus(Holding::of_one_with(&plan, &attributes, &Default::default()));
         if let Some(quota) = self.agency.quotas.exceeded_by(*holding) {
             return Err(format!("this takes {ours} over its {} in region {region}", quota.name()));
         }

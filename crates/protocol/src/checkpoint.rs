@@ -34,38 +34,71 @@ pub struct Checkpoint {
     pub live_since: Vec<Tick>,
     /// The live entities, in order of id.
     pub residents: Vec<Resident>,
+    pub appendix: Appendix,
+}
+
+/// What checkpoints have gained since format 8. Each part follows its own mark, and takes no bytes
+/// if it is empty. So the checkpoints of format 8 keep their hashes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Appendix {
     pub waiting: WaitingCommands,
+    pub keys: KeyRecords,
 }
 
 /// The [`Order::Awaiting`] commands that a region keeps, in order of agency, entity and id.
-///
-/// They end a checkpoint, and take no bytes if there are none. So the checkpoints of format 8, which
-/// had no such commands, keep their hashes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WaitingCommands(pub Vec<(CommandId, Command)>);
 
-impl WaitingCommands {
-    const MARK: u8 = 1;
+impl Appendix {
+    const WAITING: u8 = 1;
+    const KEYS: u8 = 2;
 }
 
-impl BorshSerialize for WaitingCommands {
+impl BorshSerialize for Appendix {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.0.is_empty() { Ok(()) } else { (Self::MARK, &self.0).serialize(writer) }
+        write_part(Self::WAITING, &self.waiting, writer)?;
+        write_part(Self::KEYS, &self.keys, writer)
     }
 }
 
-impl BorshDeserialize for WaitingCommands {
+impl BorshDeserialize for Appendix {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut mark = [0];
-        if reader.read(&mut mark)? == 0 {
-            return Ok(Self::default());
-        }
-        let commands = Vec::deserialize_reader(reader)?;
-        if mark != [Self::MARK] || commands.is_empty() {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "bytes are left over"));
-        }
-        Ok(Self(commands))
+        let next = &mut read_mark(reader)?;
+        let waiting = read_part(Self::WAITING, next, reader)?;
+        let keys = read_part(Self::KEYS, next, reader)?;
+        if next.is_some() { Err(left_over()) } else { Ok(Self { waiting, keys }) }
     }
+}
+
+fn write_part<T: BorshSerialize + Default + PartialEq>(
+    mark: u8,
+    part: &T,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    if *part == T::default() { Ok(()) } else { (mark, part).serialize(writer) }
+}
+
+/// Reads a part if its mark is `next`, and then the mark after it.
+fn read_part<T: BorshDeserialize + Default + PartialEq>(
+    mark: u8,
+    next: &mut Option<u8>,
+    reader: &mut impl io::Read,
+) -> io::Result<T> {
+    if *next != Some(mark) {
+        return Ok(T::default());
+    }
+    let part = T::deserialize_reader(reader)?;
+    *next = read_mark(reader)?;
+    if part == T::default() { Err(left_over()) } else { Ok(part) }
+}
+
+fn read_mark(reader: &mut impl io::Read) -> io::Result<Option<u8>> {
+    let mut mark = [0];
+    Ok((reader.read(&mut mark)? == 1).then_some(mark[0]))
+}
+
+fn left_over() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "bytes are left over")
 }
 
 impl Checkpoint {
@@ -90,7 +123,7 @@ impl Checkpoint {
             included: Vec::new(),
             live_since: Vec::new(),
             residents,
-            waiting: WaitingCommands::default(),
+            appendix: Appendix::default(),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What agencies tell a region to do, and what it answers. `docs/region.md` has the rules.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
@@ -71,6 +73,9 @@ pub enum Order {
     },
     /// Ends the waits of its client's copies for this entity. It has no answer but theirs.
     StopWaiting(EntityId),
+    /// Position reports and steps for keys, all for this region. It is `Applied` as a whole, and the
+    /// events of its rows follow. It is in no order with other commands.
+    Bulletin(RegionId, Arc<Bulletin>),
 }
 
 impl Order {
@@ -80,7 +85,7 @@ impl Order {
             Self::Entity(id, action)
             | Self::Pinned(id, action)
             | Self::Awaiting { id, action, .. } => Some((*id, action)),
-            Self::Spawn(_) | Self::Close { .. } | Self::StopWaiting(_) => None,
+            Self::Spawn(_) | Self::Close { .. } | Self::StopWaiting(_) | Self::Bulletin(..) => None,
         }
     }
 }

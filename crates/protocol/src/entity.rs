@@ -1,12 +1,11 @@
 //! What lives in the world. An entity stores how it moves, so a tick costs only what changed.
 
-use std::{io, ops::Deref, sync::Arc};
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use crate::{AgencyId, EntityId, Point, Rect, RegionId, Tick, Velocity};
+use crate::{AgencyId, Attributes, EntityId, Extras, Point, Rect, RegionId, Tick, Velocity};
 
 pub const ATTRIBUTE_BYTES_MAX: usize = 4_096;
 pub const WAYPOINTS_MAX: usize = 1_024;
@@ -14,7 +13,7 @@ pub const RIDERS_MAX: usize = 128;
 /// Millimetres a second.
 pub const SPEED_MAX: u32 = 10_000_000;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entity {
     pub id: EntityId,
     pub kind: Kind,
@@ -31,6 +30,50 @@ pub struct Entity {
     pub motion: Motion,
     pub status: Status,
     pub attributes: Attributes,
+    pub extras: Extras,
+}
+
+/// Set in the byte of an entity's kind if its extras follow its attributes. So an entity with none
+/// has the bytes that it had in format 8.
+const HAS_EXTRAS: u8 = 0x80;
+
+impl BorshSerialize for Entity {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, kind, agency, invited, born, hops, speed, .. } = self;
+        let Self { plan, motion, status, attributes, extras, .. } = self;
+        let kind = *kind as u8 | if extras.is_empty() { 0 } else { HAS_EXTRAS };
+        BorshSerialize::serialize(&(id, kind, agency, invited, born, hops, speed), writer)?;
+        BorshSerialize::serialize(&(plan, motion, status, attributes), writer)?;
+        if extras.is_empty() { Ok(()) } else { extras.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for Entity {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        fn read<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+            T::deserialize_reader(reader)
+        }
+        let (id, kind) = (read(reader)?, read::<u8>(reader)?);
+        let entity = Self {
+            id,
+            kind: read(&mut &[kind & !HAS_EXTRAS][..])?,
+            agency: read(reader)?,
+            invited: read(reader)?,
+            born: read(reader)?,
+            hops: read(reader)?,
+            speed: read(reader)?,
+            plan: read(reader)?,
+            motion: read(reader)?,
+            status: read(reader)?,
+            attributes: read(reader)?,
+            extras: if kind & HAS_EXTRAS == 0 { Extras::default() } else { read(reader)? },
+        };
+        // A value must have only one encoding.
+        if kind & HAS_EXTRAS != 0 && entity.extras.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an entity's extras are empty"));
+        }
+        Ok(entity)
+    }
 }
 
 impl Entity {
@@ -48,6 +91,7 @@ impl Entity {
             motion: Motion::still(at, Tick(0)),
             status: Status::Free,
             attributes: Attributes::default(),
+            extras: Extras::default(),
         }
     }
 }
@@ -174,45 +218,4 @@ pub enum Status {
     },
     /// It is wherever this vehicle is.
     Aboard(EntityId),
-}
-
-/// Opaque bytes that an entity carries. Short ones need no allocation.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Attributes(SmallVec<[u8; 16]>);
-
-impl Attributes {
-    /// Attributes over `ATTRIBUTE_BYTES_MAX` must still decode, so that only their command is
-    /// rejected and not the whole list.
-    pub(crate) const DECODED_MAX: usize = 1 << 20;
-}
-
-impl From<&[u8]> for Attributes {
-    fn from(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
-    }
-}
-
-impl Deref for Attributes {
-    type Target = [u8];
-    fn deref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl BorshSerialize for Attributes {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&self.0[..], writer)
-    }
-}
-
-impl BorshDeserialize for Attributes {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let len = u32::deserialize_reader(reader)? as usize;
-        if len > Self::DECODED_MAX {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "attributes are over 1 MiB"));
-        }
-        let mut bytes = SmallVec::from_elem(0, len);
-        reader.read_exact(&mut bytes)?;
-        Ok(Self(bytes))
-    }
 }

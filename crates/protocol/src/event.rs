@@ -85,4 +85,10 @@ pub enum Event {
         agency: AgencyId,
         records: u8,
     },
+    /// A report was applied. This and `Replied` follow the `Answered` of their bulletin.
+    Reported(Reported),
+    Replied {
+        row: u32,
+        reply: RowReply,
+    },
 }

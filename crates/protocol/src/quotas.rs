@@ -25,6 +25,10 @@ pub const ARRIVAL_CREDIT: i64 = 3 * WAKE_COST;
 const LIST_COST: i64 = 256;
 /// The cost of a command, apart from its bytes: looking up its target, and its answer.
 const COMMAND_COST: i64 = 64;
+/// The cost of a position report with its event. Its bytes count only for an altitude or a heading.
+const REPORT_COST: i64 = 48;
+/// The cost of a reply to a row of a bulletin.
+pub const REPLY_COST: i64 = 96;
 /// The cost of the events with which both regions report one release, apart from the entities in
 /// it.
 const RELEASE_COST: i64 = 96;
@@ -184,13 +188,13 @@ pub struct Holding {
 
 impl Holding {
     pub fn of(entity: &Entity) -> Self {
-        Self::of_one_with(&entity.plan, &entity.attributes)
+        Self::of_one_with(&entity.plan, &entity.attributes, &entity.extras)
     }
 
-    pub fn of_one_with(plan: &Plan, attributes: &Attributes) -> Self {
+    pub fn of_one_with(plan: &Plan, attributes: &Attributes, extras: &Extras) -> Self {
         let waypoints = if let Plan::Route(points) = plan { points.len() } else { 0 };
         let bytes = ENTITY_BYTES + (attributes.len() + waypoints * size_of::<Point>()) as u64;
-        Self { entities: 1, bytes }
+        Self { entities: 1, bytes: bytes + extras.held_bytes() }
     }
 
     #[must_use]
@@ -215,7 +219,13 @@ pub fn weight(items: usize, bytes: usize) -> i64 {
 /// twice: each replica is sent them, and logs them.
 pub fn commands_cost(commands: &Hashed<Commands>) -> i64 {
     let count = commands.list.len();
-    LIST_COST + 2 * weight(count, commands.size()) + COMMAND_COST * count as i64
+    let bulletins = commands.list.iter().filter_map(|command| match &command.order {
+        Order::Bulletin(_, bulletin) => Some((bulletin.steps.len(), bulletin.reports.len())),
+        _ => None,
+    });
+    let (steps, reports) = bulletins.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
+    let bytes = weight(count + steps, commands.size() - reports * packing::REPORT_BYTES);
+    LIST_COST + 2 * bytes + COMMAND_COST * count as i64 + REPORT_COST * reports as i64
 }
 
 /// What it costs to release this many entities, which take this many bytes with their dedup

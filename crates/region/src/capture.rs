@@ -24,10 +24,10 @@ pub(crate) fn is_due(limits: &Limits, header: &Header) -> bool {
 pub struct Capture {
     height: Height,
     tick: Tick,
-    /// The residents are in `pages`, and what follows them is in `waiting`.
+    /// The residents are in `pages`, and what follows them is in `appendix`.
     without_residents: Checkpoint,
     pages: Vec<CapturedPage>,
-    waiting: WaitingCommands,
+    appendix: Appendix,
     id: OnceLock<CheckpointId>,
 }
 
@@ -49,12 +49,20 @@ impl Capture {
             included: state.included.unexpired(tick).collect(),
             live_since: Vec::new(),
             residents: Vec::new(),
-            waiting: WaitingCommands::default(),
+            appendix: Appendix::default(),
         };
         state.population.drop_expired_dedup_counters(tick);
         let pages = state.population.share();
-        let (height, waiting) = (header.height, state.registry.waiting.listed());
-        Self { height, tick, without_residents, pages, waiting, id: OnceLock::new() }
+        let appendix =
+            Appendix { waiting: state.registry.waiting.listed(), keys: state.keys.sweep(tick) };
+        Self {
+            height: header.height,
+            tick,
+            without_residents,
+            pages,
+            appendix,
+            id: OnceLock::new(),
+        }
     }
 
     pub fn region(&self) -> RegionId {
@@ -99,7 +107,7 @@ impl Capture {
                 record.dedup_counters(self.tick).collect();
             encode_into(&(&record.entity, &dedup_counters[..]), &mut bytes);
         }
-        encode_into(&self.waiting, &mut bytes);
+        encode_into(&self.appendix, &mut bytes);
         bytes
     }
 }

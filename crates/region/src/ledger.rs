@@ -54,6 +54,14 @@ impl<K: Ord + Copy, V> Ledger<K, V> {
     }
 }
 
+impl<K: Ord + Copy, V: Copy> Ledger<K, V> {
+    /// Frees the entries that no longer last, which cannot be undone, and lists the rest.
+    pub fn keep(&mut self, lasts: impl Fn(&V) -> bool) -> Vec<(K, V)> {
+        self.entries.retain(|_, value| lasts(value));
+        self.entries.iter().map(|(key, value)| (*key, *value)).collect()
+    }
+}
+
 /// Keys that are each remembered up to and including a tick.
 impl<K: Ord + Copy> Ledger<K, Tick> {
     pub fn remembers(&self, key: K, now: Tick) -> bool {
@@ -63,7 +71,6 @@ impl<K: Ord + Copy> Ledger<K, Tick> {
     /// Frees the expired keys and lists the rest. `remembers` already ignores expired keys, so this
     /// changes no result.
     pub fn sweep(&mut self, now: Tick) -> Vec<(K, Tick)> {
-        self.entries.retain(|_, expires| now <= *expires);
-        self.entries.iter().map(|(key, expires)| (*key, *expires)).collect()
+        self.keep(|expires| now <= *expires)
     }
 }

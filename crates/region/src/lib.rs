@@ -12,6 +12,7 @@ mod departures;
 mod dice;
 mod included;
 mod inputs;
+mod keys;
 mod ledger;
 mod lending;
 mod motion;

@@ -63,6 +63,7 @@ pub(crate) fn resident(
         && invitation(edition, entity.invited)
         && course(world, entity.speed, &entity.plan)
         && attributes(&entity.attributes)
+        && entity.extras.is_in_range()
         && world.bounds().contains(entity.motion.from)
         && Offset::from(entity.motion.velocity).is_within(SPEED_MAX + SPEED_SLACK)
         && dedup_counters.len() <= DEDUP_COUNTERS_MAX

@@ -326,6 +326,7 @@ fn crowd(region: RegionId, intruder: AgencyId, dice: &mut Dice) -> Vec<Entity> {
         motion: Motion { until: Tick(1), ..Motion::still(at, Tick(0)) },
         status: Status::Free,
         attributes: Default::default(),
+        extras: Default::default(),
     };
     let corner = Point { x: SIDE_MM, y: SIDE_MM };
     let near = |offset| Point { x: corner.x + offset, y: corner.y + offset };

@@ -7,6 +7,7 @@ use crate::{
     Breach,
     crossings::verdict_due,
     effect::{Answer, Effect, alighted},
+    keys::{KeyEvent, Milestone},
     log::name,
 };
 
@@ -17,6 +18,8 @@ impl Replay {
         let result = match outcome {
             Outcome::TryAgain(_) => return,
             Outcome::Rejected(why) => Err(why),
+            // A client makes bulletins by itself, so no user has offered them or is told of them.
+            Outcome::Applied(None) if self.bulletin(id, rest) => return,
             Outcome::Applied(target) => {
                 let effect = match target {
                     Some(target) => self.commanded(id, target, rest),
@@ -41,14 +44,24 @@ impl Replay {
         Some(Effect::Closed(kinds))
     }
 
-    fn check_agency(&mut self, command: CommandId, agency: AgencyId, target: Option<EntityId>) {
+    pub(super) fn check_agency(
+        &mut self,
+        command: CommandId,
+        agency: AgencyId,
+        target: Option<EntityId>,
+    ) {
         if command.agency != agency {
             let message = format_args!("{} did what only agency {agency} may", name(command));
             self.report(Breach::WrongAgency, target, message);
         }
     }
 
-    fn commanded(&mut self, command: CommandId, id: EntityId, rest: &mut Events) -> Option<Effect> {
+    pub(super) fn commanded(
+        &mut self,
+        command: CommandId,
+        id: EntityId,
+        rest: &mut Events,
+    ) -> Option<Effect> {
         let is_birth = |event: &Event| matches!(event, Event::Spawned(new) if new.id == id);
         if let Some(Event::Spawned(entity)) = rest.next_if(is_birth) {
             self.check_agency(command, entity.agency, Some(id));
@@ -78,12 +91,23 @@ impl Replay {
     }
 
     pub(super) fn spawn(&mut self, entity: Entity) {
-        let (id, due) = (entity.id, EntityId::new(self.region, self.next_serial));
+        self.issue(entity.id);
+        self.bear(entity);
+    }
+
+    pub(super) fn issue(&mut self, id: EntityId) {
+        let due = EntityId::new(self.region, self.next_serial);
         if id == due {
             self.next_serial = self.next_serial.saturating_add(1);
         } else {
             self.report(Breach::WrongId, id, format_args!("the region's next id is {due}"));
         }
+    }
+
+    /// Puts in a new entity, whose id has been issued.
+    pub(super) fn bear(&mut self, entity: Entity) {
+        self.facts.key_events.extend(KeyEvent::of(Milestone::Born, &entity, self.region, self.now));
+        let id = entity.id;
         let party = std::slice::from_ref(&entity);
         if verdict_due(&self.world, party, Kinds::default(), self.live.by_agency())
             != Verdict::Accept
@@ -123,20 +147,10 @@ impl Replay {
             let message = "its kind, agency, birth or hops were changed, which no command can do";
             self.report(Breach::Seizure, after.id, message);
         }
-        let growth = Holding::of(&after).bytes.saturating_sub(Holding::of(&before).bytes);
-        let terms = self
-            .world
-            .edition()
-            .agencies()
-            .iter()
-            .zip(self.live.by_agency())
-            .nth(before.agency.index());
-        let room = |(agency, held): (&Agency, &Holding)| {
-            u64::from(agency.quotas.held_bytes_max).saturating_sub(held.bytes)
-        };
-        if growth > terms.map_or(0, room) {
-            self.report(Breach::WrongAdmission, after.id, "it grew beyond its agency's quota");
+        if (&before.extras.key, before.extras.fix) != (&after.extras.key, after.extras.fix) {
+            self.report(Breach::Seizure, after.id, "a command changed its key or its last report");
         }
+        self.check_growth(Holding::of(&before), &after);
         let course = |entity: &Entity| (entity.motion, entity.status);
         match after.status {
             _ if course(&before) == course(&after) => _ = self.put(after.clone()),
@@ -150,6 +164,23 @@ impl Replay {
             _ => self.set_off(after.clone(), self.place(&before)),
         }
         Effect::Changed(Box::new([before, after]))
+    }
+
+    pub(super) fn check_growth(&mut self, before: Holding, after: &Entity) {
+        let growth = Holding::of(after).bytes.saturating_sub(before.bytes);
+        let terms = self
+            .world
+            .edition()
+            .agencies()
+            .iter()
+            .zip(self.live.by_agency())
+            .nth(after.agency.index());
+        let room = |(agency, held): (&Agency, &Holding)| {
+            u64::from(agency.quotas.held_bytes_max).saturating_sub(held.bytes)
+        };
+        if growth > terms.map_or(0, room) {
+            self.report(Breach::WrongAdmission, after.id, "it grew beyond its agency's quota");
+        }
     }
 
     fn may_board(&self, rider: &Entity, vehicle: EntityId) -> bool {
@@ -183,7 +214,9 @@ impl Replay {
         }
     }
 
-    fn retired(&mut self, &Entity { id, hops, .. }: &Entity) -> Effect {
+    fn retired(&mut self, entity @ &Entity { id, hops, .. }: &Entity) -> Effect {
+        let retirement = KeyEvent::of(Milestone::Retired, entity, self.region, self.now);
+        self.facts.key_events.extend(retirement);
         let rider = self.live.riders(id).next();
         if rider.is_some() {
             let message = format_args!("it is still aboard {id}, which was retired");

@@ -13,6 +13,7 @@ mod motion;
 mod quotas;
 mod reads;
 mod recordings;
+mod reports;
 mod retired_keys;
 mod schedules;
 mod story;

@@ -65,6 +65,12 @@ impl fmt::Display for Audited {
             write!(f, "reused ids\t{count} of agency {agency}: unless it signed different ")?;
             writeln!(f, "commands under one id, its commands were replayed")?;
         }
+        if findings.reports > 0 {
+            writeln!(f, "reports\t{} applied", findings.reports)?;
+        }
+        for (agency, count) in &findings.doubled_keys {
+            writeln!(f, "doubled keys\t{count} of agency {agency}, whose own client is at fault")?;
+        }
         for proof in &findings.evidence {
             let culprits = proof.servers.iter().zip(&proof.agencies);
             let culprits =

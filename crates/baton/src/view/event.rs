@@ -29,6 +29,8 @@ pub enum EventView {
         id: EntityId,
         kind: Kind,
         agency: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        key: Option<String>,
     },
     Retired {
         id: EntityId,
@@ -84,6 +86,19 @@ pub enum EventView {
         agency: String,
         records: u8,
     },
+    Reported {
+        id: EntityId,
+        report_tick: Tick,
+        from_m: [f64; 2],
+        velocity_mps: [f64; 2],
+        altitude_m: Option<f64>,
+        heading_deg: Option<f64>,
+        waits: bool,
+    },
+    Replied {
+        row: u32,
+        reply: RowReply,
+    },
 }
 
 impl EventView {
@@ -94,11 +109,24 @@ impl EventView {
                 from_m: [from.x, from.y].map(metres),
                 velocity_mps: [velocity.x, velocity.y].map(metres),
             },
+            Event::Reported(Reported { id, motion: Motion { from, velocity, .. }, fix, waits }) => {
+                Self::Reported {
+                    id,
+                    report_tick: fix.tick,
+                    from_m: [from.x, from.y].map(metres),
+                    velocity_mps: [velocity.x, velocity.y].map(metres),
+                    altitude_m: fix.altitude.map(metres),
+                    heading_deg: fix.heading_deg(),
+                    waits,
+                }
+            }
+            Event::Replied { row, reply } => Self::Replied { row, reply },
             Event::Waiting { id, status, .. } => Self::Waiting { id, status: status.into() },
             Event::Changed(ref entity) => Self::Changed { id: entity.id },
             Event::Spawned(ref entity) => {
                 let agency = agency_name(world, entity.agency);
-                Self::Spawned { id: entity.id, kind: entity.kind, agency }
+                let key = entity.extras.key.as_deref().map(str::to_owned);
+                Self::Spawned { id: entity.id, kind: entity.kind, agency, key }
             }
             Event::Restored(ref entity) => Self::Restored { id: entity.id },
             Event::Retired(id) => Self::Retired { id },
@@ -141,9 +169,13 @@ impl fmt::Display for EventView {
             Self::Moved { id, from_m: [x, y], velocity_mps: [east, north] } => {
                 write!(f, "{id} moves from {x:.1},{y:.1} at {east:.1},{north:.1} m/s")
             }
+            Self::Reported { id, report_tick, from_m: [x, y], .. } => {
+                write!(f, "{id} is at {x:.1},{y:.1}, by a report from tick {report_tick}")
+            }
+            Self::Replied { row, reply } => write!(f, "its row {row} is answered: {}", word(reply)),
             Self::Waiting { id, status } => write!(f, "{id} waits, {status}"),
             Self::Changed { id } => write!(f, "{id} is changed"),
-            Self::Spawned { id, kind, agency } => {
+            Self::Spawned { id, kind, agency, .. } => {
                 write!(f, "{id} is {agency}'s new {}", word(kind))
             }
             Self::Restored { id } => write!(f, "{id} was set aside for its id, and is live again"),

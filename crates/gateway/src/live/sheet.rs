@@ -138,6 +138,7 @@ impl Sheet {
     fn name_changed(&self, event: &Event, touch: &mut impl FnMut(EntityId)) {
         let id = match event {
             Event::Moved { id, .. } | Event::Waiting { id, .. } | Event::Retired(id) => *id,
+            Event::Reported(reported) => reported.id,
             Event::Changed(entity)
             | Event::Spawned(entity)
             | Event::Restored(entity)

@@ -9,6 +9,10 @@ const ENTITY_BYTES: usize = 23;
 /// A coordinate this near an edge of its region is given from that edge. Crossings are all there.
 const EDGE_MM: i32 = 2_048;
 
+/// Most entities have invited nobody and are free, which takes one bit. Spelt out, it says instead
+/// that extras follow, and then the true standing. Format 8 never spelt it out.
+const USUAL_STANDING: (Option<AgencyId>, Status) = (None, Status::Free);
+
 /// How many bits tell apart the coordinates from `min` to `max`.
 fn width(min: i32, max: i32) -> u32 {
     u32::BITS - max.abs_diff(min).leading_zeros()
@@ -43,11 +47,16 @@ impl Packer<'_> {
         }
     }
 
+    pub(super) fn point(&mut self, point: Point) {
+        let [min, max] = self.guess.corners;
+        self.coordinate(point.x, min.x, max.x);
+        self.coordinate(point.y, min.y, max.y);
+    }
+
     pub(super) fn motion(&mut self, motion: &Motion, speed: Option<u32>) {
         let Motion { from, velocity, since, until, leg } = *motion;
-        let ([min, max], tick) = (self.guess.corners, self.guess.tick);
-        self.coordinate(from.x, min.x, max.x);
-        self.coordinate(from.y, min.y, max.y);
+        let tick = self.guess.tick;
+        self.point(from);
         self.out.near(Field::Velocity, velocity.x, 0);
         match speed.filter(|_| velocity.x != 0) {
             Some(speed) => {
@@ -82,11 +91,17 @@ impl Packer<'_> {
             motion,
             status,
             attributes,
+            extras,
         } = entity;
         self.id(*id);
         self.out.bits(*kind as u64, 2);
         self.out.number(Field::Agency, agency.0);
-        if !self.flag(invited.is_none() && *status == Status::Free) {
+        if !extras.is_empty() {
+            self.flag(false);
+            self.plain(&USUAL_STANDING);
+            self.plain(extras);
+        }
+        if !self.flag((*invited, *status) == USUAL_STANDING) {
             self.plain(&(invited, status));
         }
         self.out.near(Field::Born, born.0, 0);
@@ -132,10 +147,14 @@ impl Unpacker<'_> {
         self.input.offset(Field::Edge, edge)
     }
 
+    pub(super) fn point(&mut self) -> Unpacked<Point> {
+        let [min, max] = self.guess.corners;
+        Ok(Point { x: self.coordinate(min.x, max.x)?, y: self.coordinate(min.y, max.y)? })
+    }
+
     pub(super) fn motion(&mut self, speed: Option<u32>) -> Unpacked<Motion> {
         self.charge(MOTION_BYTES)?;
-        let ([min, max], tick) = (self.guess.corners, self.guess.tick);
-        let from = Point { x: self.coordinate(min.x, max.x)?, y: self.coordinate(min.y, max.y)? };
+        let (from, tick) = (self.point()?, self.guess.tick);
         let x = self.input.near(Field::Velocity, 0)?;
         let y = match speed.filter(|_| x != 0) {
             Some(speed) => {
@@ -168,7 +187,11 @@ impl Unpacker<'_> {
         let id = self.id()?;
         let kind = Kind::ALL[self.input.bits(2)? as usize];
         let agency = AgencyId(self.input.number(Field::Agency)?);
-        let (invited, status) = if self.flag()? { (None, Status::Free) } else { self.plain()? };
+        let (extras, standing) = match self.spelt_standing()? {
+            Some(USUAL_STANDING) => (self.plain()?, self.spelt_standing()?),
+            standing => (Extras::default(), standing),
+        };
+        let (invited, status) = standing.unwrap_or(USUAL_STANDING);
         let born = Tick(self.input.near(Field::Born, 0)?);
         let hops = self.input.number(Field::Hops)?;
         let speed = self.input.number(Field::Speed)?;
@@ -196,7 +219,12 @@ impl Unpacker<'_> {
             motion,
             status,
             attributes,
+            extras,
         })
+    }
+
+    fn spelt_standing(&mut self) -> Unpacked<Option<(Option<AgencyId>, Status)>> {
+        if self.flag()? { Ok(None) } else { self.plain().map(Some) }
     }
 
     fn plan(&mut self) -> Unpacked<Plan> {

@@ -31,6 +31,8 @@ pub(super) enum Field {
     Heading,
     Sequence,
     Leaf,
+    ReportedVelocity,
+    Altitude,
     Length,
 }
 
@@ -49,7 +51,8 @@ impl Field {
             IdStep | TurnTicks | Since | Until | CommandStep | Count | Sequence | Born => 9,
             Edge | Length => 10,
             Serial | Velocity | Speed | Lifetime => 13,
-            FirstNumber | Heading => 16,
+            ReportedVelocity => 14,
+            FirstNumber | Heading | Altitude => 16,
         }
     }
 }

@@ -28,6 +28,8 @@ pub(super) struct Guesses {
     pub delay: i32,
     pub lifetime: u32,
     pub set_bytes: usize,
+    /// That of the last position report.
+    pub fix: Fix,
 }
 
 pub(super) struct Likeness {

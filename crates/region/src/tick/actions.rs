@@ -12,7 +12,7 @@ use crate::{
 const BOARDING_REACH_MM: u32 = 100_000;
 
 impl Execution<'_> {
-    pub(super) fn spawn(&mut self, id: EntityId, agency: AgencyId, spawn: &Spawn) {
+    pub(super) fn spawn(&mut self, id: EntityId, agency: AgencyId, spawn: &Spawn, extras: Extras) {
         let entity = self.start_plan(Entity {
             id,
             kind: spawn.kind,
@@ -25,6 +25,7 @@ impl Execution<'_> {
             motion: Motion::still(spawn.at, self.now),
             status: Status::Free,
             attributes: spawn.attributes.clone(),
+            extras,
         });
         self.state.population.add(EntityRecord::new(entity.clone(), &[]), self.now);
         self.events.push(&Event::Spawned(Box::new(entity)));

@@ -14,6 +14,7 @@ mod lending;
 mod motion;
 mod properties;
 mod quotas;
+mod reports;
 mod riders;
 mod stays;
 mod view;

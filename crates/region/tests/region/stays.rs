@@ -149,7 +149,7 @@ fn a_waiting_copy_outlasts_a_checkpoint_and_a_block_that_is_not_committed() {
     }
     let bytes = land.history[B.index()].last().unwrap().checkpoint.clone().unwrap();
     let checkpoint: Checkpoint = decode(&bytes).unwrap();
-    assert_eq!((checkpoint.waiting.0.len(), encode(&checkpoint)), (1, bytes.clone()));
+    assert_eq!((checkpoint.appendix.waiting.0.len(), encode(&checkpoint)), (1, bytes.clone()));
     land.regions[B.index()] = restore(&land.fixture, B, &bytes);
     // Its wait would end in these ticks.
     let ticks = vec![TickInputs::default(); BLOCK_TICKS_MAX as usize];

@@ -1,0 +1,108 @@
+//! The events that a bulletin caused: position reports, and the births and removals of keyed entities.
+
+use baton_protocol::{
+    COAST_SECONDS, CommandId, Entity, EntityId, Event, Holding, Motion, REPORT_AHEAD_SECONDS,
+    Reported, RowReply, SPEED_MAX, Status, Velocity,
+};
+
+use super::{Events, Replay};
+use crate::{
+    Breach,
+    effect::{Effect, within_speed},
+};
+
+impl Replay {
+    /// Takes the events of the command that has just been applied, and says whether it was a bulletin.
+    pub(super) fn bulletin(&mut self, command: CommandId, rest: &mut Events) -> bool {
+        let mut has_rows = false;
+        let is_of_row = |it: &Event| matches!(it, Event::Reported(_) | Event::Replied { .. });
+        while let Some(event) = rest.next_if(is_of_row) {
+            has_rows = true;
+            match event {
+                Event::Reported(reported) => self.reported(command, &reported),
+                Event::Replied { reply: RowReply::Reserved(id), .. } => {
+                    self.issue(id);
+                    self.reserved.insert(id, command.agency);
+                }
+                Event::Replied { reply: RowReply::Created, .. } => self.created(command, rest),
+                Event::Replied { reply: RowReply::Removed(id), .. } => {
+                    self.removed(command, id, rest);
+                }
+                _ => {}
+            }
+        }
+        has_rows
+    }
+
+    fn created(&mut self, command: CommandId, rest: &mut Events) {
+        let Some(Event::Spawned(entity)) = rest.next_if(|it| matches!(it, Event::Spawned(_)))
+        else {
+            return self.report(Breach::WrongEffect, None, "a creation spawned nothing");
+        };
+        self.check_agency(command, entity.agency, Some(entity.id));
+        if self.reserved.remove(&entity.id) != Some(command.agency) {
+            self.report(Breach::WrongId, entity.id, "its id was not reserved for its agency");
+        }
+        self.bear(*entity);
+    }
+
+    fn removed(&mut self, command: CommandId, id: EntityId, rest: &mut Events) {
+        if !matches!(self.commanded(command, id, rest), Some(Effect::Retired { .. })) {
+            self.report(Breach::WrongEffect, id, "its removal did not retire it");
+        }
+    }
+
+    fn reported(&mut self, command: CommandId, reported: &Reported) {
+        let Reported { id, motion, fix, waits } = *reported;
+        let Some(mut entity) = self.subject(id) else { return };
+        self.check_agency(command, entity.agency, Some(id));
+        if let Some(newest) = entity.extras.fix.filter(|newest| newest.tick >= fix.tick) {
+            let (old, new) = (fix.tick, newest.tick);
+            let message = format_args!("a report from tick {old} undid one from tick {new}");
+            self.report(Breach::StaleReport, id, message);
+        }
+        if !self.is_reportable(reported) || self.must_wait(&entity, &motion) != Some(waits) {
+            self.report(Breach::WrongEffect, id, "no report can have had that effect on it");
+        }
+        let (before, was_held) =
+            (Holding::of(&entity), matches!(entity.status, Status::Held { .. }));
+        reported.apply_to(&mut entity);
+        self.check_growth(before, &entity);
+        self.handoffs.abandoned += u64::from(was_held && !waits);
+        self.facts.reports += 1;
+        self.put(entity);
+    }
+
+    pub(super) fn reported_unasked(&mut self, reported: &Reported) {
+        self.report(Breach::Seizure, reported.id, "it was reported by no agency");
+        if let Some(mut entity) = self.live.get(reported.id).cloned() {
+            reported.apply_to(&mut entity);
+            self.put(entity);
+        }
+    }
+
+    /// Whether the motion starts now, stays in the world, and ends when its report has grown old.
+    fn is_reportable(&self, Reported { motion, fix, .. }: &Reported) -> bool {
+        let (world, tick_hz) = (self.world.bounds(), self.world.tick_hz());
+        let ends_in_time = motion.until <= fix.tick.plus(COAST_SECONDS * tick_hz);
+        (motion.since, motion.leg) == (self.now, 0)
+            && (ends_in_time || motion.velocity == Velocity::default())
+            && world.contains(motion.from)
+            && world.contains(motion.position(motion.until, tick_hz))
+            && within_speed(motion.velocity, SPEED_MAX)
+            && fix.tick <= self.now.plus(REPORT_AHEAD_SECONDS * tick_hz)
+            && fix.is_in_range()
+    }
+
+    /// Whether it waits at the border that its new place is beyond. `None` if it takes no reports.
+    fn must_wait(&self, entity: &Entity, motion: &Motion) -> Option<bool> {
+        match entity.status {
+            Status::Free => Some(false),
+            Status::Held { to, .. } | Status::Refused { to, .. } => {
+                let first_step = self.bounds.widened().clamp(motion.from);
+                Some(self.world.region_at(first_step) == Some(to))
+            }
+            Status::Aboard(_) => None,
+        }
+    }
+}

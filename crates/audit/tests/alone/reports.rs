@@ -1,0 +1,94 @@
+//! Position reports, and the keys of entities.
+
+use baton_audit::{Breach, Coverage};
+use baton_protocol::{
+    AgencyId, CommandId, Entity, EntityId, Event, Fix, Kind, Motion, Outcome, Point, RegionId,
+    Reported, RowReply, Tick, Velocity,
+};
+
+use crate::story::{
+    Change, EAST, FIRST, OWNER, SECOND, Story, WEST, changed, command_id, rider, standing,
+};
+
+fn bulletin(agency: AgencyId) -> Event {
+    let command = CommandId { agency, ..command_id(1) };
+    Event::Answered { command, outcome: Outcome::Applied(None) }
+}
+
+fn replied(reply: RowReply) -> Event {
+    Event::Replied { row: 0, reply }
+}
+
+/// What a report from tick 8 does at tick 10.
+fn report(change: Change<Reported>) -> Event {
+    let still = Motion::still(Point { x: 60_000, y: 9_000 }, Tick(10));
+    let motion = Motion { velocity: Velocity { x: 100, y: 0 }, until: Tick(308), ..still };
+    let reported = Reported { id: FIRST, motion, fix: Fix::at(Tick(8)), waits: false };
+    Event::Reported(changed(&reported, change))
+}
+
+fn reporting(events: impl IntoIterator<Item = Event>) -> Story {
+    Story::new([standing(Kind::Vehicle, 500, 500), rider()]).at(WEST, 10, events)
+}
+
+#[test]
+fn only_its_own_agencys_newer_report_moves_an_entity() {
+    let (first, second) = (report(|_| {}), report(|it| it.fix.tick = Tick(9)));
+    assert_eq!(reporting([bulletin(OWNER), first.clone(), second.clone()]).passes().reports, 2);
+    reporting([first.clone()]).breaks(&[(Breach::Seizure, "reported by no agency")]);
+    reporting([bulletin(AgencyId(2)), first.clone()]).breaks(&[(Breach::WrongAgency, "agency 1")]);
+    for earlier in [second, first.clone()] {
+        reporting([bulletin(OWNER), earlier, first.clone()])
+            .breaks(&[(Breach::StaleReport, "a report from tick 8 undid")]);
+    }
+}
+
+#[test]
+fn a_report_has_only_the_effects_that_the_rules_give_it() {
+    let wrongs: [Change<Reported>; 7] = [
+        |it| it.motion.until = Tick(309),
+        |it| it.motion.since = Tick(11),
+        |it| it.motion.velocity.y = -700,
+        |it| it.fix.tick = Tick(51),
+        |it| it.fix.heading = Some(36_000),
+        |it| it.waits = true,
+        |it| it.id = SECOND,
+    ];
+    for wrong in wrongs {
+        reporting([bulletin(OWNER), report(wrong)]).breaks(&[(Breach::WrongEffect, "no report")]);
+    }
+    reporting([bulletin(OWNER), report(|it| it.motion.from.x = 250_000)])
+        .breaks(&[(Breach::Astray, "neither released nor held")]);
+}
+
+/// The region's first entity gets the key "car".
+fn birth(story: &Story, region: RegionId, tick: u32, agency: AgencyId) -> Story {
+    let (id, x) = (EntityId::new(region, 0), 100_000 * i32::from(region.0));
+    let mut car = Entity { id, agency, born: Tick(tick), ..standing(Kind::Vehicle, x, 500) };
+    car.extras.edit(|parts| parts.key = "car".parse().ok());
+    let reserved = story.at(region, 2, [bulletin(agency), replied(RowReply::Reserved(id))]);
+    reserved.at(
+        region,
+        tick,
+        [bulletin(agency), replied(RowReply::Created), Event::Spawned(car.into())],
+    )
+}
+
+#[test]
+fn a_key_has_one_entity_at_each_tick_in_the_whole_world() {
+    let removal = [bulletin(OWNER), replied(RowReply::Removed(FIRST)), Event::Retired(FIRST)];
+    let first_life = birth(&Story::new([]), WEST, 5, OWNER).at(WEST, 20, removal);
+    birth(&first_life, EAST, 21, OWNER).passes();
+    birth(&first_life, EAST, 10, AgencyId(2)).passes();
+    let doubled = birth(&first_life, EAST, 19, OWNER);
+    doubled.breaks(&[(Breach::KeyDoubled, "\"car\"")]);
+    let watched = Story { coverage: Coverage::Passive, ..doubled }.passes();
+    assert_eq!(watched.doubled_keys, [(OWNER, 1)].into());
+}
+
+#[test]
+fn an_entity_is_created_only_with_an_id_that_its_agency_reserved() {
+    let mut story = birth(&Story::new([]), WEST, 5, OWNER);
+    story.events.get_mut(&(WEST, 2)).unwrap()[0] = bulletin(AgencyId(2));
+    story.breaks(&[(Breach::WrongId, "not reserved for its agency")]);
+}

@@ -1,0 +1,153 @@
+//! The steps by which a key gets an entity, and loses it. The region keeps K1, and clients K2 and K3.
+
+use baton_protocol::{
+    Action, AgencyId, BINDING_AGE_TICKS_MAX, Binding, COMMAND_LIFETIME_TICKS_MAX, Creation,
+    EntityId, ExtraParts, Extras, Holding, KeyDigest, KeyStep, Quota, Rejection, Removal, RowReply,
+    Tick, Vacancy,
+};
+
+use super::{
+    Execution,
+    reports::{Row, refuse_if},
+};
+use crate::ranges;
+
+impl Execution<'_> {
+    pub(super) fn take_step(&mut self, agency: AgencyId, row: u32, step: &KeyStep) {
+        // A step that causes events replies by itself, since its reply comes before them.
+        let unsent = match *step {
+            KeyStep::LookUp(key) => self.look_up(agency, key).map(Some),
+            KeyStep::Bind { key, id, tick } => self.bind(agency, key, id, tick).map(Some),
+            KeyStep::Unbind { key, id, revives_from } => {
+                self.unbind(agency, key, id, revives_from).map(Some)
+            }
+            KeyStep::Reserve => self.reserve(agency).map(Some),
+            KeyStep::Find(id) => self.find_own(agency, id).map(|_| Some(RowReply::Live)),
+            KeyStep::Create(ref creation) => self.create(agency, row, creation).map(|()| None),
+            KeyStep::Remove { id, tick } => self.remove(agency, row, id, tick).map(|()| None),
+        };
+        if let Ok(Some(reply)) | Err(reply) = unsent {
+            self.reply(agency, row, reply);
+        }
+    }
+
+    fn look_up(&self, agency: AgencyId, key: KeyDigest) -> Row<RowReply> {
+        refuse_if(key.home(self.world.regions().len()) != self.region, Rejection::Malformed)?;
+        Ok(match self.state.keys.binding(agency, key, self.now) {
+            Some(Binding::To(id)) => RowReply::Bound(id),
+            Some(Binding::Freed(Removal { revives_from, .. })) => RowReply::Free { revives_from },
+            None => RowReply::Free { revives_from: Tick(0) },
+        })
+    }
+
+    /// K1.
+    fn bind(&mut self, agency: AgencyId, key: KeyDigest, id: EntityId, at: Tick) -> Row<RowReply> {
+        let standing = self.look_up(agency, key)?;
+        if !matches!(standing, RowReply::Free { revives_from } if revives_from <= at) {
+            return Ok(standing);
+        }
+        refuse_if(self.now.since(at) > BINDING_AGE_TICKS_MAX, Rejection::Expired)?;
+        if self.state.keys.bound(agency) >= self.quotas(agency).entities_max {
+            self.state.accounts.note_met(agency, Quota::EntitiesMax, self.now);
+            return Err(RowReply::Rejected(Rejection::OverQuota));
+        }
+        self.state.keys.set_binding(agency, key, Binding::To(id));
+        Ok(RowReply::Bound(id))
+    }
+
+    fn unbind(
+        &mut self,
+        agency: AgencyId,
+        key: KeyDigest,
+        id: Option<EntityId>,
+        revives_from: Tick,
+    ) -> Row<RowReply> {
+        refuse_if(revives_from > self.horizon().next(), Rejection::Malformed)?;
+        let changes = match self.look_up(agency, key)? {
+            RowReply::Free { revives_from: known } => known < revives_from,
+            bound => Some(bound) == id.map(RowReply::Bound),
+        };
+        if changes {
+            self.pay_for_record(agency)?;
+            self.state.keys.set_binding(agency, key, Binding::Freed(self.removal(revives_from)));
+        }
+        self.look_up(agency, key)
+    }
+
+    fn reserve(&mut self, agency: AgencyId) -> Row<RowReply> {
+        let no_id = self.state.accounts.of(agency).ids_left == 0;
+        let one_more = Holding { entities: 1, bytes: 0 };
+        refuse_if(no_id || self.exceeds_quota(agency, one_more), Rejection::OverQuota)?;
+        self.pay_for_record(agency)?;
+        let (id, until) = (self.issue_id(agency), self.now.plus(COMMAND_LIFETIME_TICKS_MAX));
+        self.state.keys.set_vacancy(agency, id, Vacancy::Reserved { until });
+        Ok(RowReply::Reserved(id))
+    }
+
+    fn create(&mut self, agency: AgencyId, row: u32, creation: &Creation) -> Row {
+        let Creation { id, ref key, ref spawn, report } = *creation;
+        match self.find_own(agency, id) {
+            Err(RowReply::Unborn) => {}
+            other => return Err(other.err().unwrap_or(RowReply::Live)),
+        }
+        let extras = Extras::from(ExtraParts { key: Some(key.clone()), ..ExtraParts::default() });
+        let more = Holding::of_one_with(&spawn.plan, &spawn.attributes, &extras);
+        if let Err(reply) = self.check_creation(agency, creation, more) {
+            self.note_removal(agency, id, Tick(0));
+            return Err(reply);
+        }
+        self.state.keys.fill(agency, id);
+        self.reply(agency, row, RowReply::Created);
+        self.charge_events(agency, |tick| tick.spawn(id, agency, spawn, extras));
+        if let Some(report) = report {
+            self.take_report(agency, id, &report).expect("a new entity takes any sound report");
+        }
+        Ok(())
+    }
+
+    fn check_creation(&mut self, agency: AgencyId, creation: &Creation, more: Holding) -> Row {
+        let Creation { spawn, report, .. } = creation;
+        let is_sound =
+            ranges::spawn(self.world, spawn) && report.is_none_or(|it| self.is_sound(&it));
+        refuse_if(!is_sound, Rejection::Malformed)?;
+        // Another client reserved the id, for another place.
+        if !self.bounds.contains(spawn.at) {
+            return Err(RowReply::Gone { revives_from: Tick(0) });
+        }
+        refuse_if(self.exceeds_quota(agency, more), Rejection::OverQuota)
+    }
+
+    fn remove(&mut self, agency: AgencyId, row: u32, id: EntityId, tick: Tick) -> Row {
+        refuse_if(tick > self.horizon(), Rejection::Malformed)?;
+        let revives_from = tick.next();
+        let found = self.find_own(agency, id);
+        if found == Err(RowReply::Unborn) {
+            self.note_removal(agency, id, revives_from);
+            return Err(RowReply::Gone { revives_from });
+        }
+        let slot = found?;
+        if self.entity(slot).extras.fix.is_some_and(|newest| newest.tick > tick) {
+            return Err(RowReply::Superseded);
+        }
+        if self.has_used_its_share(agency) || self.require_record(agency).is_err() {
+            return Err(RowReply::Busy);
+        }
+        self.note_removal(agency, id, revives_from);
+        self.reply(agency, row, RowReply::Removed(id));
+        let caused = self.charge_events(agency, |tick| tick.act(slot, &Action::Retire));
+        *self.events.commanded.at(agency) += caused;
+        Ok(())
+    }
+
+    fn note_removal(&mut self, agency: AgencyId, id: EntityId, revives_from: Tick) {
+        self.state.keys.set_vacancy(agency, id, Vacancy::Removed(self.removal(revives_from)));
+    }
+
+    fn removal(&self, revives_from: Tick) -> Removal {
+        Removal { revives_from, until: self.now.plus(COMMAND_LIFETIME_TICKS_MAX) }
+    }
+
+    fn pay_for_record(&mut self, agency: AgencyId) -> Row {
+        self.afford_record(agency).map_err(|_| RowReply::Busy)
+    }
+}

@@ -1,0 +1,121 @@
+//! Position reports. The newest wins, and one beyond a border leaves the rest to the handoff.
+
+use baton_protocol::{
+    AgencyId, Bulletin, COAST_SECONDS, COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, Extras, Motion,
+    Point, PositionReport, Presence, Quota, REPLY_COST, REPORT_AHEAD_SECONDS, Rejection, Removal,
+    Reported, RowReply, Status, Tick, Vacancy,
+};
+
+use super::Execution;
+use crate::{
+    motion::next_turn,
+    population::{Slot, WARM_RUN},
+};
+
+/// An error is the reply to a row that has had no effect.
+pub(super) type Row<T = ()> = Result<T, RowReply>;
+
+pub(super) fn refuse_if(condition: bool, rejection: Rejection) -> Row {
+    if condition { Err(RowReply::Rejected(rejection)) } else { Ok(()) }
+}
+
+impl Execution<'_> {
+    pub(super) fn read_bulletin(&mut self, agency: AgencyId, bulletin: &Bulletin) {
+        let Bulletin { steps, reports } = bulletin;
+        for (row, step) in (0..).zip(steps) {
+            self.take_step(agency, row, step);
+        }
+        let mut rows = steps.len() as u32..;
+        for run in reports.chunks(WARM_RUN) {
+            self.state.population.warm_ids(run.iter().map(|(id, _)| *id));
+            for ((id, report), row) in run.iter().zip(&mut rows) {
+                if let Err(reply) = self.take_report(agency, *id, report) {
+                    self.reply(agency, row, reply);
+                }
+            }
+        }
+    }
+
+    pub(super) fn reply(&mut self, agency: AgencyId, row: u32, reply: RowReply) {
+        self.state.accounts.charge_commands(agency, REPLY_COST);
+        self.events.push(&Event::Replied { row, reply });
+    }
+
+    pub(super) fn take_report(
+        &mut self,
+        agency: AgencyId,
+        id: EntityId,
+        report: &PositionReport,
+    ) -> Row {
+        refuse_if(!self.is_sound(report), Rejection::Malformed)?;
+        let slot = self.find_own(agency, id)?;
+        let entity = self.entity(slot);
+        if entity.extras.fix.is_some_and(|newest| newest.tick >= report.fix.tick) {
+            return Err(RowReply::Superseded);
+        }
+        let (status, motion) = (entity.status, self.extrapolated(report));
+        let waits = match status {
+            Status::Aboard(_) => return Err(RowReply::Rejected(Rejection::Impossible)),
+            Status::Free => false,
+            Status::Held { to, .. } | Status::Refused { to, .. } => {
+                !self.bounds.contains(motion.from) && self.neighbour_towards(motion.from) == to
+            }
+        };
+        let room = self.quotas(agency).held_bytes_max.into();
+        if entity.extras.is_empty() && self.holding(agency).bytes + Extras::BASE_BYTES > room {
+            self.state.accounts.note_met(agency, Quota::HeldBytesMax, self.now);
+            return Err(RowReply::Rejected(Rejection::OverQuota));
+        }
+        let reported = Reported { id, motion, fix: report.fix, waits };
+        self.state.population.report(slot, &reported);
+        self.events.push(&Event::Reported(reported));
+        Ok(())
+    }
+
+    /// One from the far future would supersede every true report until then.
+    pub(super) fn is_sound(&self, report: &PositionReport) -> bool {
+        report.is_in_range(self.world.bounds()) && report.fix.tick <= self.horizon()
+    }
+
+    /// The latest tick that a report or a removal may be from.
+    pub(super) fn horizon(&self) -> Tick {
+        self.now.plus(REPORT_AHEAD_SECONDS * self.world.tick_hz())
+    }
+
+    /// The agency's live entity, or else what is known of that id here.
+    pub(super) fn find_own(&self, agency: AgencyId, id: EntityId) -> Row<Slot> {
+        let slot = self.state.population.find(id).ok_or_else(|| self.whereabouts(agency, id))?;
+        refuse_if(self.entity(slot).agency != agency, Rejection::WrongAgency).map(|()| slot)
+    }
+
+    fn whereabouts(&self, agency: AgencyId, id: EntityId) -> RowReply {
+        match (self.state.keys.vacancy(agency, id, self.now), self.state.locate(id, self.now)) {
+            (_, Some(Presence::Released { to, .. })) => RowReply::Crossing(to),
+            (Some(Vacancy::Reserved { .. }), _) => RowReply::Unborn,
+            (Some(Vacancy::Removed(Removal { revives_from, .. })), _) => {
+                RowReply::Gone { revives_from }
+            }
+            (None, Some(Presence::Retired)) => {
+                let retired = self.state.retired[&id].minus(COMMAND_LIFETIME_TICKS_MAX);
+                RowReply::Gone { revives_from: retired.next() }
+            }
+            (None, _) => RowReply::NotHere,
+        }
+    }
+
+    /// The rest of the reported path, from now on. It ends before the edge of the world.
+    fn extrapolated(&self, &PositionReport { at, velocity, fix }: &PositionReport) -> Motion {
+        let (world, tick_hz) = (self.world.bounds(), self.world.tick_hz());
+        let coast = COAST_SECONDS * tick_hz;
+        let age =
+            i64::from(self.now.since(fix.tick).min(coast)) - i64::from(fix.tick.since(self.now));
+        let along = |at: i32, speed: i32| {
+            at.saturating_add((i64::from(speed) * age / i64::from(tick_hz)) as i32)
+        };
+        let from = world.clamp(Point { x: along(at.x, velocity.x), y: along(at.y, velocity.y) });
+        let path = Motion { from, velocity, since: self.now, until: fix.tick.plus(coast), leg: 0 };
+        let turn = next_turn(&path, world, self.now, tick_hz);
+        let until = turn.minus((!world.contains(path.position(turn, tick_hz))).into());
+        if until > self.now { Motion { until, ..path } } else { Motion::still(from, self.now) }
+    }
+}
