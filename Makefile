@@ -1,5 +1,5 @@
 .PHONY: build web map demo bench planted mutants fuzz outsider witness test test-venv test-build \
-	test-lints test-docs test-product test-planted test-web test-simulated test-processes test-clients test-witness
+	test-lints test-docs test-product test-planted test-web test-simulated test-processes test-clients test-witness test-outsider
 
 # `make build PROFILE=dist` builds for a package, into target/dist.
 PROFILE = release
@@ -72,8 +72,8 @@ test-web: map
 		$(MAKE) --no-print-directory web && cd web && npm run --silent check; \
 	fi
 
-# The Rust tests: those in made-up time, and those with real processes, sockets or timers.
-test-simulated test-processes: test-build
+# The Rust tests: those in made-up time, those with real processes, sockets or timers, and the outsider's.
+test-simulated test-processes test-outsider: test-build
 	python3 -m lab.suite.programs $(@:test-%=%)
 
 # Third-party clients against a running cluster. Each test that is skipped says what it lacks.

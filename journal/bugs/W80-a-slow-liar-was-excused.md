@@ -20,9 +20,12 @@ So on such a machine, sound servers and ones that never replace a slow leader le
 
 A busy machine explains no other lie, and no region that is later than the honest ones by more than the liar's delay. Those are breaches, as before.
 
-The test in CI cannot ask for idle cores. If its run is unreadable and nothing broke, it plays the siege alone with a liar that is 480 ms late, and if need be 1,920 ms. One of the three must be readable and hold.
-A breach is never played again. So CI always sees a slow liar replaced, and the simulator goes on demanding that of small delays, in made-up time.
+**Attacked.** A second reader found the program strict, and the test in CI not. After an unreadable run, that test played the siege again with a liar that was 480 ms late, and then 1,920 ms, and passed if either held.
+So it still passed when the liar of 120 ms had kept the lead, and a change that made every region 60 ms late would have gone unseen. That second chance is gone: the test demands "held" of its one run, as at `b7cb232`.
+To give it idle cores, `make test` runs it last and alone, as `test-outsider`.
 
-**Cost.** 40 s for each further siege, on a busy machine only. [C22](C22-outsider-counted-one-height.md) can still fail the test on a machine with several times as much work as cores, and is then right to.
+The same reader checked the other test that had become looser. At `89dbdb8d` the simulator's client dropped any error from submitting a schedule. Since `84fba2fe` such an error fails the run again, and the director picks signers whom the client knows.
+
+**Cost.** The test fails on a machine that other work keeps busy. Its 204 s move from the longest part of `make test` to the end, so the whole should take about as long, which was not measured.
 
 **Tests.** `a_liar_that_kept_the_lead_never_passes_however_busy_the_machine_was` and `an_unreadable_world_keeps_a_run_from_passing_and_hides_no_breach`.

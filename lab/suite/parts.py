@@ -22,6 +22,8 @@ class Part:
     needs: tuple[str, ...] = ()
     # It only computes, so it takes the CPU that the tests on real servers leave.
     yields: bool = False
+    # A busy machine can keep it from a verdict, so it waits until nothing else runs.
+    runs_alone: bool = False
 
 
 # A part comes after those that it needs. All that run cargo wait for the build, since they share
@@ -39,6 +41,7 @@ PARTS = {
     "test-processes": Part(needs=("test-build",)),
     "test-clients": Part(needs=("test-build", "test-venv")),
     "test-witness": Part(needs=("test-build", "test-venv")),
+    "test-outsider": Part(needs=("test-build",), runs_alone=True),
 }
 
 
@@ -69,6 +72,8 @@ def run_parts(names: list[str]) -> dict[str, Outcome]:
         while True:
             passed = {name for name, outcome in outcomes.items() if outcome.passed}
             for name in [it for it in waiting if passed.issuperset(PARTS[it].needs)]:
+                if PARTS[name].runs_alone and running:
+                    continue
                 print(f"==== started {name}", flush=True)
                 waiting.remove(name)
                 running[pool.submit(run_part, name)] = name

@@ -31,7 +31,7 @@ SIMULATED = [
 ]
 
 # Real servers share one disk, and each program starts many, so those programs take turns.
-AT_ONCE = {"simulated": 4, "processes": 1}
+AT_ONCE = {"simulated": 4, "processes": 1, "outsider": 1}
 
 
 @dataclass(frozen=True)
@@ -52,6 +52,8 @@ class Program:
 
     @property
     def group(self) -> str:
+        if self.name == "baton-lab-outsider":
+            return "outsider"
         return "processes" if self.rank is None else "simulated"
 
 

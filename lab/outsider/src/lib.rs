@@ -58,14 +58,6 @@ pub fn play(programs: &Programs, folder: &Path, seed: u64, duration: Duration) -
     })
 }
 
-/// Plays only the seed's siege, in `folder`, with a slow liar that is `delay_ms` late, and judges it.
-/// A machine that was busy enough to hide the usual delay may not hide a longer one.
-pub fn besiege(programs: &Programs, folder: &Path, seed: u64, delay_ms: u32) -> Result<Verdict> {
-    let stage = Stage::new(programs, folder, seed, false)?;
-    play_within(&stage, OVERTIME_MAX, || besieged::play_siege(&stage, delay_ms))?;
-    Ok(judge(&RunRecord::read(folder)?))
-}
-
 /// Plays one world and saves its record, also if it fails or outlasts the `limit`.
 fn play_within(stage: &Stage, limit: Duration, play: impl FnOnce() -> Result<()>) -> Result<()> {
     let folder = stage.folder.display();

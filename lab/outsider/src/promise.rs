@@ -232,7 +232,7 @@ impl Verdict {
         self.tallies.get(&promise).map_or((0, None), |t| (t.breaches, t.examples.first()))
     }
 
-    pub fn finding(&self, promise: Promise) -> Finding {
+    fn finding(&self, promise: Promise) -> Finding {
         self.tallies.get(&promise).map_or(Finding::Untried, Tally::finding)
     }
 

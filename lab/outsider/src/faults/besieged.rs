@@ -10,7 +10,9 @@ use anyhow::Result;
 use baton_protocol::{AgencyId, ServerId};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::drill::{ANYONES_LIES, LEADERS_LIES, SKEW_MS, Script, Span, f_agencies, some_servers};
+use super::drill::{
+    ANYONES_LIES, LEADERS_LIES, SKEW_MS, SLOW_MS, Script, Span, f_agencies, some_servers,
+};
 use crate::{
     record::Fact,
     stage::{Dice, Stage},
@@ -40,14 +42,6 @@ pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
     script.play()
 }
 
-/// The same siege with no storm after it. If its lie is to be slow, it is by this much.
-pub fn play_siege(stage: &Stage, slow_ms: u32) -> Result<()> {
-    let mut script = Script::new(stage, SIEGE_S);
-    script.slow_ms = slow_ms;
-    lay_siege(stage, &mut script, &mut stage.dice("siege"));
-    script.play()
-}
-
 /// Returns the rogues.
 fn lay_siege(stage: &Stage, script: &mut Script, dice: &mut Dice) -> Vec<AgencyId> {
     script.delay_links(dice.random_range(2..30), dice.random_range(0..8));
@@ -61,7 +55,7 @@ fn lay_siege(stage: &Stage, script: &mut Script, dice: &mut Dice) -> Vec<AgencyI
     }
     script.skew(&(SIEGE_S / 6.0..SIEGE_S), &servers_of(stage, &rogues), SKEW_MS);
     let [begun_us, until_us] = [SIEGE_S / 3.0, SIEGE_S].map(|s| script.unix_us(s));
-    let delay_ms = (how == "slow").then_some(script.slow_ms);
+    let delay_ms = (how == "slow").then_some(SLOW_MS);
     script.note(Fact::Siege { rogues: rogues.clone(), begun_us, until_us, delay_ms });
     rogues
 }

@@ -22,7 +22,7 @@ use crate::{
 pub const LEADERS_LIES: [&str; 7] =
     ["silent", "slow", "censor", "equivocate", "duplicate", "erase", "seize"];
 pub const ANYONES_LIES: [&str; 4] = ["replay", "forge", "mislead", "flood"];
-/// How late a slow liar is, unless a script says otherwise.
+/// How late a slow liar is.
 pub const SLOW_MS: u32 = 120;
 pub const SKEW_MS: i64 = 2_000;
 /// Between one set of liars and the next, so that they never add up to more than f.
@@ -40,8 +40,6 @@ pub type Span = std::ops::Range<f64>;
 pub struct Script<'a> {
     stage: &'a Stage,
     seconds: f64,
-    /// How late its slow liars are.
-    pub slow_ms: u32,
     scenario: String,
     /// Each fault's name, in the scenario's order.
     names: Vec<String>,
@@ -56,7 +54,7 @@ impl<'a> Script<'a> {
             "name = \"outsider\"\nseed = 1\nwarmup_s = {WARMUP_S}\nduration_s = {seconds}\n"
         );
         let (names, facts, leaders_lies) = Default::default();
-        Self { stage, seconds, slow_ms: SLOW_MS, scenario, names, facts, leaders_lies }
+        Self { stage, seconds, scenario, names, facts, leaders_lies }
     }
 
     pub fn unix_us(&self, at_s: f64) -> i64 {
@@ -143,8 +141,7 @@ impl<'a> Script<'a> {
     }
 
     fn lie(&mut self, how: &str, span: &Span, who: &str, servers: Vec<ServerId>) {
-        let delay =
-            if how == "slow" { format!("\ndelay_ms = {}", self.slow_ms) } else { String::new() };
+        let delay = if how == "slow" { format!("\ndelay_ms = {SLOW_MS}") } else { String::new() };
         let keys = format!("do = \"lie\"\nhow = \"{how}\"\nwho = {{ {who} }}{delay}");
         self.add(&format!("lie: {how}"), span, &keys);
         let (since_us, until_us) = (self.unix_us(span.start), self.unix_us(span.end));
