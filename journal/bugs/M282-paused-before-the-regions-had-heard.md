@@ -13,4 +13,8 @@ The client believes any entry that proves itself. Servers that held an older one
 
 **Cost.** None.
 
-**Tests.** `a_pause_is_believed_of_any_server_that_proves_it_and_refuses_commands_once_a_quorum_holds_it`, and the seed. That test used to expect `paused` on one server's word, which was this fault. No second reader has checked the change.
+**Tests.** `a_pause_is_believed_of_any_server_that_proves_it_and_refuses_commands_once_a_quorum_holds_it`, and the seed. That test used to expect `paused` on one server's word, which was this fault.
+
+**Attacked.** A second reader found the new test as strict as the old one. The old expectation broke promise 15, since three of the four servers were playing on. All else that it asserted is still asserted:
+one server's proof gives the phase, no command is sent, `paused` comes within 5 ms once it is true, and the phase never goes back. But the test went from one holder straight to three, and so did not show that f+1 are too few.
+It now asks with two as well. One thing is slower than before: while only some servers hold the pause, a command waits two seconds for its refusal.
