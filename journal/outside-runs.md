@@ -641,6 +641,6 @@ The kernel's log shows that, and the clients of another world logged a step of 2
 - **Only by hand, above:** 50's limits on seats, 64's quota of entities, 67's other world, a real full disk, Parquet, and a branch that runs for more than 3 s.
 - **In part:** 6 (no invalid entity in a batch), 11 (only the drill's imitation of a power cut), 17 (runs are shorter than five minutes), 44 (no agency attacks the clock),
   51 (one retired key, and not a roster's worth), 56 (no forged recording), 61 (no stampede) and 63 (that a group goes on, and not the shares).
-- **A disk in doubt:** the witness kills processes, which leaves no doubt, so it never plays the quorum of 2f+2 after a power cut.
+- **A disk in doubt:** the witness loses counters, but never beside a liar, so it does not try the fork that the quorum of 2f+2 prevents. Nor does it play a second store.
 - **Bugs whose kind of fault neither checker plays:** colluders and ids that two entities have, small or full links, an impostor on a gateway's port, failing syncs,
   schedules that a liar keeps back, changes of the clock that are planned with `--at`, and a dishonest clerk at the making of a world.

@@ -18,6 +18,7 @@ from . import (
     network,
     operations,
     pileups,
+    power_cuts,
     record,
     splits,
     strains,
@@ -76,8 +77,8 @@ def play(
 
 
 def main():
-    kinds = operations, hardships, strains, mishaps, errands, pileups, splits, disturbances
-    names = [it.__name__ for rounds in kinds for it in rounds.WEIGHTS]
+    kinds = operations, hardships, strains, mishaps, errands, pileups, splits, power_cuts
+    names = [it.__name__ for rounds in (*kinds, disturbances) for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(
         "folder", type=Path, help="a new folder for the world, its logs and the record"

@@ -554,6 +554,32 @@ def call_a_recording_on_a_full_disk_complete(record):
     return 55
 
 
+def _halt_in_doubt(record, **changes):
+    timing = {"tick_due": 100, "cut_after_s": 0.5, "speed": 2, "reached": 121}
+    told = {"health": {"1": "region 0: doubtful"}, "code": 1, "advice": ["DOUBTFUL: server 1"]}
+    record["halt_in_doubt"].append({"at": 1, "region": 0, **timing, **told, **changes})
+
+
+def commit_with_a_doubtful_vote(record):
+    _halt_in_doubt(record, reached=122)
+    return 34
+
+
+def call_a_doubtful_server_well(record):
+    _halt_in_doubt(record, health={"1": "ok"})
+    return 39
+
+
+def call_a_world_in_doubt_whole(record):
+    _halt_in_doubt(record, code=0)
+    return 39
+
+
+def name_the_wrong_server_as_doubtful(record):
+    _halt_in_doubt(record, advice=["DOUBTFUL: server 2"])
+    return 36
+
+
 def drop_a_row_from_a_data_frame(record):
     reads = (it for it in record["read"] if it.get("user", "").endswith("python"))
     next(it for it in reads if "entity" not in it and it.get("entities"))["entities"].pop()
@@ -658,4 +684,8 @@ DOCTORINGS = [
     let_a_rival_that_failed_win,
     crash_a_player_on_a_full_disk,
     call_a_recording_on_a_full_disk_complete,
+    commit_with_a_doubtful_vote,
+    call_a_doubtful_server_well,
+    call_a_world_in_doubt_whole,
+    name_the_wrong_server_as_doubtful,
 ]

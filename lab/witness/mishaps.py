@@ -21,11 +21,9 @@ def _write_back(copy, data):
         shutil.copyfile(file, data / file.name)
 
 
-def old_disk_in_place(stage, rng):
-    """It does not look copied. Its mates may restart first, and so may it, offline."""
-    await_health(stage)
-    server = rng.choice(stage.world.servers)
-    copy, party, noticed = server.home / "snapshot", server.party, operations.times_noticed(server)
+def roll_back_in_place(stage, rng, server):
+    """Leaves the server stopped, with the disk that it had some seconds before."""
+    copy = server.home / "snapshot"
     server.freeze()
     time.sleep(0.2)  # for a write that it had begun
     shutil.copytree(server.data, copy)
@@ -36,6 +34,14 @@ def old_disk_in_place(stage, rng):
     server.kill()
     _write_back(copy, server.data)
     shutil.rmtree(copy)
+
+
+def old_disk_in_place(stage, rng):
+    """It does not look copied. Its mates may restart first, and so may it, offline."""
+    await_health(stage)
+    server = rng.choice(stage.world.servers)
+    party, noticed = server.party, operations.times_noticed(server)
+    roll_back_in_place(stage, rng, server)
     if rng.random() < 0.5:
         server.party = network.OFFLINE
         server.start()

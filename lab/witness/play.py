@@ -20,6 +20,7 @@ from . import (
     mishaps,
     operations,
     pileups,
+    power_cuts,
     splits,
     strains,
 )
@@ -166,7 +167,7 @@ class Play:
         weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
         if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
             weights.pop(hardships.fill_the_disks, None)
-        for rounds in (strains, mishaps, errands, pileups, splits):
+        for rounds in (strains, mishaps, errands, pileups, splits, power_cuts):
             weights |= rounds.WEIGHTS if are_drawn(rounds, self.seed, self.only) else {}
         return weights
 

@@ -21,6 +21,7 @@ class Ran:
     code: int
     lines: list
     error: str
+    text: str
 
     @property
     def ok(self):
@@ -62,7 +63,7 @@ class Baton:
                 32, f"`baton {line}` ended with {child.returncode}: {error[-300:]}"
             )
         lines = [json.loads(it) for it in out.splitlines() if it.startswith("{")]
-        return Ran(child.returncode, lines, error.strip())
+        return Ran(child.returncode, lines, error.strip(), out)
 
     def must(self, line):
         ran = self.run(line)

@@ -8,6 +8,7 @@ from . import (
     check_commands,
     check_errands,
     check_operating,
+    check_power_cuts,
     check_reads,
     check_splits,
     check_strains,
@@ -41,6 +42,7 @@ def judge(record):
         check_strains.check(record, history, complain)
         check_errands.check(record, complain)
         check_splits.check(record, history, complain)
+        check_power_cuts.check(record, complain)
     return complaints
 
 

@@ -1,0 +1,13 @@
+# O30. A power cut halts a group of four if one disk comes back old, though every server is up
+
+**State:** a limit of the design
+
+**Found by.** The witness, in seed 90001, in the first run of its power cuts.
+
+**How it showed.** Four servers lost power, and one came back on a snapshot. A mate exposed it within 0.2 s, so it waited to rejoin. The other three were doubtful, and regions and council stood until the run gave up.
+Nothing was lost. Promise 30 says that no operator is needed, and only one server was faulty.
+
+**Cause.** Doubtful votes count only among 2f+2, and a server that rejoins has no vote. That is [the chosen rule](../old-disks.md), and `operating.md` states it. But the limits named only a mate that is dead.
+
+**What changed.** The limits now name this case, and the list of promises names both. The product is the same: `baton status` names the right servers, though its first advice is to bring back one that is missing.
+The witness's round now vouches for the other disks, only at f = 1 and only if the old one has been exposed. Otherwise it still demands that the world recovers unaided. No second reader has checked that change.
