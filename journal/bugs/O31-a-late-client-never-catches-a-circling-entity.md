@@ -1,0 +1,34 @@
+# O31. A client whose copies take a second never catches an entity that circles a corner
+
+**State:** open
+
+**Found by.** The outsider, in seed 18402, with f = 2 on four cores.
+
+**How it showed.** Under two liars the regions were 0.5 to 1.7 s late, and played long blocks. One client got no command through to one vehicle for 36 s, which broke L3 139 times.
+Under `grind`, 117 commands for four entities waited for up to 23 s, which broke P7. All were answered in the end, and truly.
+
+**Cause.** Each try reached its region just after the entity, or after it had left. In the siege:
+
+| tick | region 4 |
+| --- | --- |
+| 78 | The vehicle arrives. Later in that tick the copy comes, pinned to before the arrival, and so is `Awaited` for the *next* one. |
+| 133 | The vehicle leaves. |
+| 178 | The wait ends as `Missed`. The client starts its chase again, with pinned copies, which miss in regions 0 and 1. |
+| 308 | The vehicle is back. The next copy that waits comes at tick 312. |
+
+A wait is meant to outlast a lap, but lasts at most `COMMANDS_LIFETIME_TICKS`. With longer laps the tries can fall in step with the entity. Under `grind`, one wait also named the wrong neighbour, since the vehicle had turned round.
+
+It needs no liar and no load. These are the ticks that one command took in made-up time, where a dash is over 1,200:
+
+| ticks in each region | uplink of 0.3 s | 0.6 s | 0.9 s | 1.2 s | 1.5 s | 1.8 s | 2.4 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 68 | 87 | 87 | 188 | 177 | 318 | - |
+| 20 | 26 | 133 | 92 | 172 | 412 | 572 | - |
+| 25 | 27 | 64 | 209 | - | 215 | 540 | - |
+| 30 | 29 | 71 | 167 | 253 | - | - | - |
+| 35 | 32 | 50 | 319 | - | - | - | - |
+| 40 | 20 | 50 | 98 | - | - | - | - |
+| 50 | 20 | 51 | 74 | 125 | 518 | 218 | - |
+| 60 | 20 | 56 | 74 | 140 | 152 | - | - |
+
+**Tests.** `a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel`, which is expected to fail.
