@@ -78,7 +78,7 @@ impl Admission {
 
     pub fn forget(&mut self, turn: &mut Turn, nonce: Hash) {
         *self = Self::new(Fence::Forgotten, nonce);
-        turn.outbox.emit(Effect::Log(LogRecord::Fence(self.fence)));
+        turn.outbox.log(LogRecord::Fence(self.fence));
         turn.outbox.took(Path::VotesForgotten);
     }
 
@@ -101,7 +101,7 @@ impl Admission {
         let ours = Rejoin { seat: turn.me.seat, nonce: self.nonce };
         if self.must_rejoin() && self.is_nonce_committed {
             self.fence = Fence::Above(height);
-            turn.outbox.emit(Effect::Log(LogRecord::Fence(self.fence)));
+            turn.outbox.log(LogRecord::Fence(self.fence));
             turn.outbox.took(Path::Rejoined);
         }
         self.is_nonce_committed |= inputs.rejoins.contains(&ours);

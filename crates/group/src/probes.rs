@@ -4,8 +4,11 @@
 //! queued on the link. So an echo shows how slow the links and the servers are just now, and that
 //! the mate has whatever we sent it before. We go by the echo that completes a quorum: f liars can
 //! neither hold that back nor make it come before an honest one.
+//!
+//! Each region's inputs have a queue of their own. So a probe also goes by each region for which we have
+//! forwarded any, and a mate has echoed it only once it has done so in all of those.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use baton_protocol::*;
 
@@ -25,14 +28,26 @@ struct Echo {
     came: Moment,
 }
 
+/// The probes for one seat that go by one region.
+#[derive(Default)]
+struct Lane {
+    echoed: ProbeNumber,
+    /// The first after the last inputs.
+    needed: ProbeNumber,
+}
+
 #[derive(Default)]
 pub(crate) struct Probes {
     /// The newest probe, and when it was sent.
     newest: (ProbeNumber, Moment),
     /// The oldest probe that a quorum has yet to echo, and when it was sent.
     awaited: Option<(ProbeNumber, Moment)>,
-    /// Each seat's newest echo.
+    /// Each seat's newest whole echo.
     echoes: Vec<Echo>,
+    /// Each seat's newest echo by the anchor, which every probe goes by.
+    heard: BTreeMap<Seat, ProbeNumber>,
+    /// Those in which a seat has yet to echo a probe that followed inputs.
+    lanes: BTreeMap<(Seat, RegionId), Lane>,
     /// How long a quorum took to echo the last probe that it has, and when it had.
     answered: (Duration, Moment),
 }
@@ -47,6 +62,26 @@ impl Probes {
         self.newest = (self.next(), turn.now);
         self.awaited.get_or_insert(self.newest);
         turn.outbox.tell_group(Message::Probe(self.newest.0.0));
+        for (seat, region) in self.lanes.keys().filter(|(_, region)| *region != turn.me.region) {
+            let mate = [turn.me.server_at(*seat)].into_iter().collect();
+            turn.outbox.send(mate, *region, Message::Probe(self.newest.0.0));
+        }
+    }
+
+    /// This turn's region has forwarded inputs.
+    pub fn note_inputs(&mut self, turn: &Turn) {
+        let (echoed, needed) = (self.newest.0, self.next());
+        let seats = (0..turn.me.world.group_size() as u8).map(Seat);
+        for lane in seats.filter(|seat| *seat != turn.me.seat).map(|it| (it, turn.me.region)) {
+            self.lanes.entry(lane).or_insert(Lane { echoed, needed }).needed = needed;
+        }
+    }
+
+    /// Probes, if inputs have been forwarded since the last time.
+    pub fn send_after_inputs(&mut self, turn: &mut Turn) {
+        if self.lanes.values().any(|lane| lane.needed > self.newest.0) {
+            self.send(turn);
+        }
     }
 
     /// Probes, unless a probe is on its way already.
@@ -67,11 +102,23 @@ impl Probes {
         }
     }
 
-    pub fn on_echo(&mut self, turn: &Turn, from: Seat, number: u64) {
+    pub fn on_echo(&mut self, turn: &Turn, (from, region): (Seat, RegionId), number: u64) {
         let number = ProbeNumber(number);
+        if number > self.newest.0 {
+            return;
+        }
+        if region == turn.me.region {
+            let heard = self.heard.entry(from).or_default();
+            *heard = number.max(*heard);
+        }
+        self.lanes.entry((from, region)).and_modify(|lane| lane.echoed = lane.echoed.max(number));
+        self.lanes.retain(|_, lane| lane.echoed < lane.needed);
+        let open = self.lanes.iter().filter(|((seat, _), _)| *seat == from);
+        let heard = self.heard.get(&from).copied().unwrap_or_default();
+        let number = open.map(|(_, lane)| lane.echoed).fold(heard, ProbeNumber::min);
         self.echoes.resize(turn.me.world.group_size(), Echo::default());
         let echo = &mut self.echoes[from.index()];
-        if echo.number < number && number <= self.newest.0 {
+        if echo.number < number {
             *echo = Echo { number, came: turn.now };
         }
         if let Some((awaited, since)) = self.awaited

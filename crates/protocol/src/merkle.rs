@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use crate::{Domain, Hash};
 
 /// A tree of one leaf has that leaf as its root.
+#[derive(Debug, PartialEq, Eq)]
 pub struct MerkleTree {
     /// The leaves come first.
     levels: Vec<Vec<Hash>>,

@@ -90,7 +90,7 @@ impl World {
         let plan = |region| RegionPlan {
             bounds: self.region(region).bounds,
             servers: BTreeSet::from_iter(edition.group(region)).into_iter().copied().collect(),
-            first_leader: edition.first_leader(region),
+            first_leader: edition.named_leader(region),
             steward: edition.steward(region),
             genesis: self.region(region).genesis,
         };
@@ -272,5 +272,11 @@ impl World {
     pub(crate) fn accept_stand_ins(&mut self) {
         let first = self.editions.get_mut(0).expect("a world has a first edition");
         Arc::make_mut(first).accept_stand_ins();
+    }
+
+    #[cfg(feature = "testing")]
+    pub(crate) fn keep_solo(&mut self) {
+        let first = self.editions.get_mut(0).expect("a world has a first edition");
+        Arc::make_mut(first).keep_solo();
     }
 }

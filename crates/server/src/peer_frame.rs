@@ -4,7 +4,7 @@ mod packed;
 
 use std::{borrow::Borrow, io};
 
-use baton_group::{Envelope, Heartbeat, Message, MessageKind};
+use baton_group::{CREW_INPUTS_MAX, Envelope, Heartbeat, Message, MessageKind};
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -80,7 +80,7 @@ impl BorshDeserialize for PeerFrame {
 const FRAME_ENVELOPES_MAX: u32 = 1 << 16;
 /// The most fields that a message may have. The largest block has about four for each input.
 const FIELDS_MAX: usize = 1 << 17;
-const _: () = assert!(FIELDS_MAX >= 8 * BLOCK_INPUTS_MAX && FIELDS_MAX >= COMMANDS_BYTES_MAX / 3);
+const _: () = assert!(FIELDS_MAX >= 5 * CREW_INPUTS_MAX && FIELDS_MAX >= COMMANDS_BYTES_MAX / 3);
 
 /// An envelope whose message has not been decoded.
 pub(crate) struct Unopened<'a> {
@@ -113,7 +113,7 @@ fn bytes_max(kind: MessageKind) -> usize {
         | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Clock | Council
         | Offer | RoundTrip => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
-        Outline => bytes_max(Want) + BILL_BYTES_MAX,
+        Outline => SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX,
         Bill | Editions => SMALL + BILL_BYTES_MAX,
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         Piece => SMALL + CHUNK_BYTES_MAX,

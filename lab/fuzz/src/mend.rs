@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{BlockOutline, Message, PackedDecided};
+use baton_group::{BlockOutline, CrewOutline, Message, PackedDecided};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 
@@ -101,8 +101,11 @@ impl Keys {
         match message {
             Message::Vote(signed) => self.vote(signed),
             Message::Outline(block) => {
-                let BlockOutline { header, outline, .. } = Arc::make_mut(block);
-                *header = Hashed::new(Header { inputs: outline.hash(), ..Header::clone(header) });
+                let parts = block.parts().iter().map(|part| {
+                    let header = Header { inputs: part.outline.hash(), ..Header::clone(&part.header) };
+                    BlockOutline { header: Hashed::new(header), outline: part.outline.clone() }
+                });
+                *block = Arc::new(CrewOutline::new(parts, block.bytes));
             }
             Message::Block { header, inputs } => {
                 *header = Hashed::new(Header { inputs: named(inputs), ..Header::clone(header) });

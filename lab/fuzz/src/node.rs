@@ -142,12 +142,12 @@ fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Parts {
     keys.message(region, &mut envelope.message);
     let mut envelopes = Vec::new();
     let header = match &envelope.message {
-        Message::Outline(block) => Some(&block.header),
-        Message::Block { header, .. } => Some(header),
+        Message::Outline(block) => Some((block.header().height, block.header().hash())),
+        Message::Block { header, .. } => Some((header.height, header.hash())),
         _ => None,
     };
-    if let Some(header) = header {
-        let (height, round, value) = (header.height, Round(round.into()), Some(header.hash()));
+    if let Some((height, hash)) = header {
+        let (round, value) = (Round(round.into()), Some(hash));
         for kind in [VoteKind::Proposal { polka: None }, VoteKind::Prevote, VoteKind::Precommit] {
             let sign = |seat: &u8| {
                 keys.sign(

@@ -12,7 +12,7 @@ use baton_protocol::*;
 
 use crate::{
     member::Member,
-    message::{BlockOutline, Message},
+    message::{CrewOutline, Message},
     tuning::{EARLY_MESSAGES_MAX, HEIGHTS_AHEAD},
     turn::Turn,
 };
@@ -49,7 +49,8 @@ impl Early {
         };
         let queue = self.queues.entry(from).or_default();
         let bytes = footprint(&message);
-        let room = turn.me.world.limits().early_bytes as usize;
+        let siblings = turn.me.world.edition().siblings(turn.me.region).len();
+        let room = siblings * turn.me.world.limits().early_bytes as usize;
         if queue.len() < EARLY_MESSAGES_MAX && bytes + bytes_of(queue) <= room {
             check(turn, &message)?;
             queue.push_back(Waiting { height, bytes, arrived: turn.now, message });
@@ -78,7 +79,7 @@ impl Early {
         me: &Member,
         seat: Seat,
         slot: Vote,
-    ) -> Option<(&Arc<BlockOutline>, Moment)> {
+    ) -> Option<(&Arc<CrewOutline>, Moment)> {
         let queue = self.queues.get(&me.server_at(seat))?;
         let (value, signed) = queue.iter().find_map(|held| match &held.message {
             Message::Vote(it) if it.seat == seat && Vote { value: None, ..it.vote } == slot => {
@@ -114,8 +115,11 @@ impl Early {
 
 /// The most memory that a message takes. Each tick of an outline has its lists, even if they are empty.
 fn footprint(message: &Message) -> usize {
-    let ticks = if let Message::Outline(it) = message { it.outline.ticks.len() } else { 0 };
-    2 * encoded_len(message) + ticks * size_of::<TickOutline>() + OVERHEAD_BYTES
+    let parts = if let Message::Outline(it) = message { it.parts() } else { &[] };
+    let ticks: usize = parts.iter().map(|part| part.outline.ticks.len()).sum();
+    2 * encoded_len(message)
+        + ticks * size_of::<TickOutline>()
+        + parts.len().max(1) * OVERHEAD_BYTES
 }
 
 fn bytes_of(queue: &VecDeque<Waiting>) -> usize {

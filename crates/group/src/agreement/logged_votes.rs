@@ -67,7 +67,14 @@ impl LoggedVotes {
     /// Applies a new record, and has it appended to the log.
     pub(crate) fn log(&mut self, turn: &mut Turn, record: LogRecord) {
         self.note(&record);
-        turn.outbox.emit(Effect::Log(record));
+        turn.outbox.log(record);
+    }
+
+    /// The same for this region's part of a block that its crew locks on.
+    pub(crate) fn log_lock(&mut self, turn: &mut Turn, block: Arc<Block>, polka: Certificate) {
+        let (region, record) = (block.header.region, LogRecord::Lock { block, polka });
+        self.note(&record);
+        turn.outbox.emit(Effect::Log(region, record));
     }
 
     /// Adds one of our votes, and drops those from before the last two rounds, which would
@@ -79,6 +86,12 @@ impl LoggedVotes {
         let matters = |round| round >= vote.round.minus(1) || Some(round) == locked;
         self.votes.retain(|ours| *ours != vote && matters(ours.round));
         self.votes.push(vote);
+    }
+
+    /// The hash of the block that we are locked on, and its polka.
+    pub(crate) fn locked(&self) -> Option<(Hash, &Certificate)> {
+        let (part, polka) = self.lock.as_ref()?;
+        Some((polka.vote(&part.header, VoteKind::Prevote).value?, polka))
     }
 
     /// The newest height that had begun when a vote was logged at it.

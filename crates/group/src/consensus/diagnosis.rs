@@ -3,18 +3,22 @@
 use baton_protocol::*;
 
 use super::Consensus;
-use crate::{chain::Chain, turn::Turn};
+use crate::{chain::Chain, stall::Diagnosis, turn::Turn};
 
 impl Consensus {
     /// `proven` is the highest height for which a mate has shown a certificate.
-    pub fn diagnose(
-        &self,
-        turn: &Turn,
-        chain: &Chain,
-        proven: Height,
-    ) -> (StallReason, Vec<ServerId>) {
+    pub fn diagnose(&self, turn: &Turn, chain: &Chain, proven: Height) -> Diagnosis {
+        let (reason, servers) = self.reason(turn, chain, proven);
+        (reason, self.round(), servers)
+    }
+
+    fn reason(&self, turn: &Turn, chain: &Chain, proven: Height) -> (StallReason, Vec<ServerId>) {
         let (vote_set, round) = (&self.vote_set, self.round());
-        let is_refuted = |value: Option<Hash>| value.is_some_and(|value| chain.has_refuted(value));
+        let is_refuted = |value: Option<Hash>| {
+            let parts =
+                value.and_then(|it| vote_set.block(it)).into_iter().flat_map(|it| &it.0.parts);
+            parts.map(|part| part.header.hash()).chain(value).any(|it| chain.has_refuted(it))
+        };
         match vote_set.decision() {
             Some(decided) if is_refuted(decided.value) => return (StallReason::Diverged, vec![]),
             Some(_) => return (StallReason::CatchingUp, vec![]),

@@ -10,17 +10,17 @@ use super::Consensus;
 use crate::{
     catch_up::Gap,
     member::{Member, Recipients, Role},
-    mempool::Mempool,
-    message::{BlockOutline, size_of_inputs},
+    message::{CrewOutline, Decided, size_of_inputs},
+    patch::Patch,
     tuning::{HEIGHTS_BEHIND, UNASKED_BYTES_MAX},
     turn::{Turn, longest_wait},
 };
 
 /// Only its builder's word tells a block's size. Any other counts as long, unless it names no input.
-pub(super) fn is_long(proposed: &BlockOutline) -> bool {
-    let outline = &proposed.outline;
+pub(super) fn is_long(proposed: &CrewOutline) -> bool {
+    let mut outlines = proposed.parts.iter().map(|part| &part.outline);
     proposed.bytes as usize > UNASKED_BYTES_MAX
-        && (outline.commands().next().is_some() || outline.batches().next().is_some())
+        && outlines.any(|it| it.commands().next().is_some() || it.batches().next().is_some())
 }
 
 impl Consensus {
@@ -59,17 +59,19 @@ impl Consensus {
 
     /// Checks the size that this height's block was said to have. A builder that calls its long blocks
     /// short would have us ask every mate for each, so it is not believed again.
-    pub fn check_size(&mut self, me: &Member, header: &Hashed<Header>, inputs: &Inputs) {
-        let said = self.vote_set.outline(header.hash()).map(|(proposed, _)| proposed.bytes);
-        if said.is_some_and(|bytes| (bytes as usize) < size_of_inputs(inputs)) {
+    pub fn check_size(&mut self, me: &Member, index: usize, Decided { commit, inputs }: &Decided) {
+        let header = &commit.header;
+        let has_it = |it: &&CrewOutline| it.parts.get(index).is_some_and(|it| it.header == *header);
+        let said = self.vote_set.outlines().find(has_it).map(|proposed| proposed.bytes);
+        if said.is_some_and(|bytes| (bytes as usize) < size_of_inputs(&me.world, header, inputs)) {
             self.understaters.insert(me.server_at(header.leader));
         }
     }
 
-    pub fn gap(&self, turn: &mut Turn, mempool: &Mempool) -> Gap {
+    pub fn gap(&self, turn: &mut Turn, patch: &Patch) -> Gap {
         Gap {
             bytes: self.assembly.as_ref().map_or(0, |it| it.proposed.bytes as usize),
-            is_closing: self.expects_inputs(turn, mempool),
+            is_closing: self.expects_inputs(turn, patch),
             is_urgent: self.is_group_held_up(turn),
         }
     }
@@ -89,13 +91,15 @@ impl Consensus {
 
     /// Whether all that we lack of a long block is probably on its way, so that it is too soon to
     /// fetch the block. Batches come unasked, but only while we keep up with their streams.
-    fn expects_inputs(&self, turn: &mut Turn, mempool: &Mempool) -> bool {
+    fn expects_inputs(&self, turn: &mut Turn, patch: &Patch) -> bool {
         let Some(assembly) = &self.assembly else { return false };
         let has_kept_up = self.last_vote_set.decision().and_then(|it| it.value);
         let has_kept_up = has_kept_up.is_some_and(|it| self.last_vote_set.block(it).is_some());
-        assembly.lacks_inputs()
-            && assembly.has_asked_for_its_commands(mempool)
-            && (has_kept_up || assembly.has_its_batches())
-            && self.can_wait_for(turn, assembly.value())
+        let is_coming = assembly.unfinished(patch).all(|(part, mempool)| {
+            part.lacks_inputs()
+                && part.has_asked_for_its_commands(mempool)
+                && (has_kept_up || part.has_its_batches())
+        });
+        is_coming && self.can_wait_for(turn, assembly.value())
     }
 }

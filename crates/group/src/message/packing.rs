@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_protocol::*;
 
-use super::{BlockOutline, Envelope, Message, PackedDecided};
+use super::{BlockOutline, CrewOutline, Envelope, Message, PackedDecided};
 
 /// A message with no form of its own is packed in Borsh if it is at most this long, so that it does
 /// not split the frame, and the multiproof, of those around it.
@@ -57,8 +57,7 @@ pub fn pack_envelopes<'a>(to: &mut Packer, envelopes: impl Iterator<Item = &'a E
         match (&envelope.message, envelopes.next_if(outlines_it).map(|next| &next.message)) {
             (Message::Vote(signed), Some(Message::Outline(proposed))) => {
                 to.small(PROPOSAL);
-                to.outlined(&proposed.header, &proposed.outline);
-                to.plain(&proposed.bytes);
+                pack_outline(to, proposed);
                 signed.pack(to);
             }
             _ => pack_message(to, envelope),
@@ -102,6 +101,19 @@ fn usual_region(message: &Message) -> Option<RegionId> {
     }
 }
 
+fn pack_outline(to: &mut Packer, proposed: &CrewOutline) {
+    to.list(&proposed.parts, |to, part| to.outlined(&part.header, &part.outline));
+    to.plain(&proposed.bytes);
+}
+
+fn unpack_outline(from: &mut Unpacker) -> Unpacked<CrewOutline> {
+    let parts = from.list(Unpacker::outlined)?.into_iter();
+    Ok(CrewOutline::new(
+        parts.map(|(header, outline)| BlockOutline { header, outline }),
+        from.plain()?,
+    ))
+}
+
 fn pack_head(to: &mut Packer, head: &Option<Arc<Commit>>) {
     to.flag(head.is_some());
     head.iter().for_each(|head| head.pack(to));
@@ -129,8 +141,7 @@ fn pack_message(to: &mut Packer, Envelope { region, message }: &Envelope) {
         }
         Message::Outline(proposed) => {
             to.small(OUTLINE);
-            to.outlined(&proposed.header, &proposed.outline);
-            to.plain(&proposed.bytes);
+            pack_outline(to, proposed);
         }
         Message::Commands(signed) => {
             to.small(COMMANDS);
@@ -177,10 +188,7 @@ fn unpack_message(from: &mut Unpacker, tag: u64) -> Unpacked<Message> {
         VOTE => Message::Vote(Pack::unpack(from)?),
         SLICE => Message::StreamSlice(Pack::unpack(from)?),
         HEAD => Message::Head { commit: unpack_head(from)?, ask: from.flag()? },
-        OUTLINE => {
-            let (header, outline) = from.outlined()?;
-            Message::Outline(Arc::new(BlockOutline { header, outline, bytes: from.plain()? }))
-        }
+        OUTLINE => Message::Outline(Arc::new(unpack_outline(from)?)),
         COMMANDS => Message::Commands(Pack::unpack(from)?),
         WANTED => Message::Wanted(SignedCommands::unpack(from)?.into()),
         POLKA => {

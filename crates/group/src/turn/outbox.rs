@@ -3,7 +3,7 @@
 use baton_protocol::{RegionId, ServerId};
 
 use crate::{
-    effect::{Effect, Path},
+    effect::{Effect, LogRecord, Path},
     member::{Member, Recipients},
     message::{Envelope, Message},
 };
@@ -22,7 +22,17 @@ impl<'a> Outbox<'a> {
         self.effects.push(effect);
     }
 
+    /// The same outbox, for another replica.
+    pub fn of<'b>(&'b mut self, me: &'b Member) -> Outbox<'b> {
+        Outbox { me, effects: self.effects }
+    }
+
+    pub fn log(&mut self, record: LogRecord) {
+        self.emit(Effect::Log(self.me.region, record));
+    }
+
     pub fn took(&mut self, path: Path) {
+        tracing::debug!(region = %self.me.region, ?path);
         self.emit(Effect::Took(path));
     }
 

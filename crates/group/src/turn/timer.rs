@@ -16,6 +16,11 @@ impl Timer {
         Self { now, retry_every, alarm: Moment::NEVER }
     }
 
+    /// One like it, with no alarm yet.
+    pub fn unset(&self) -> Self {
+        Self::new(self.now, self.retry_every)
+    }
+
     /// When the replica needs its next turn, if no message comes first.
     pub fn alarm(&self) -> Moment {
         self.alarm

@@ -6,6 +6,8 @@ use baton_group::*;
 use baton_protocol::{testing::Fixture, *};
 use baton_region::{Region, StandardRules};
 
+use crate::harness::{Solo, wire};
+
 const REGION: RegionId = RegionId(0);
 /// It leads, and is the first mate that we fetch from.
 const LIAR: ServerId = ServerId(0);
@@ -34,7 +36,7 @@ impl History for NoHistory {
 
 struct Victim {
     fixture: Fixture,
-    replica: Replica,
+    replica: Solo,
     now: Moment,
     verifier: Verifier,
     peers: Peers,
@@ -49,22 +51,23 @@ impl Victim {
         let (world, genesis) = (fixture.world.clone(), fixture.genesis[0].clone());
         let now = Now { steady: Moment(0), unix_us: world.first_schedule().due_us(Tick(0)) };
         let me = Member::new(world.clone(), Arc::new(StandardRules), REGION, ME, 0).unwrap();
-        let mut victim = Self {
-            replica: Replica::new(
-                me,
-                now,
-                Fence::Above(Height(0)),
-                LoggedVotes::default(),
-                Hash::ZERO,
-            ),
+        let mut replica =
+            Replica::new(me, Fence::Above(Height(0)), LoggedVotes::default(), Hash::ZERO);
+        let (peers, mut verifier) =
+            (Peers::new(world.edition().mates_of(ME)), Verifier::new(world));
+        let (mut forward_limit, mut effects) = (ForwardLimit::default(), Vec::new());
+        let context = Context {
             now: now.steady,
-            peers: Peers::new(world.edition().mates_of(ME)),
-            forward_limit: ForwardLimit::default(),
-            verifier: Verifier::new(world),
-            effects: Vec::new(),
-            fixture,
+            verifier: &mut verifier,
+            peers: &peers,
+            forward_limit: &mut forward_limit,
+            history: &NoHistory,
+            effects: &mut effects,
         };
-        victim.call(|replica, context| replica.restore(context, &genesis)).unwrap();
+        replica.restore(now, context, &genesis).unwrap();
+        let replica = Solo::new(replica, now);
+        let mut victim =
+            Self { replica, now: now.steady, peers, forward_limit, verifier, effects, fixture };
         for mate in Vec::from_iter(victim.peers.mates()) {
             let heartbeat = victim.peers.heartbeat(mate, now, None);
             victim.peers.on_heartbeat(mate, now.steady, &heartbeat);
@@ -76,7 +79,7 @@ impl Victim {
         victim
     }
 
-    fn call<T>(&mut self, call: impl FnOnce(&mut Replica, Context) -> T) -> T {
+    fn call<T>(&mut self, call: impl FnOnce(&mut Solo, Context) -> T) -> T {
         let Self { replica, now, verifier, peers, forward_limit, effects, .. } = self;
         call(
             replica,
@@ -87,7 +90,7 @@ impl Victim {
     fn hear(&mut self, from: ServerId, message: Message) -> Result<(), ProofError> {
         [LIAR, MATE].into_iter().for_each(|mate| self.peers.on_frame(mate, self.now));
         let result = self.call(|replica, context| replica.on_message(context, from, message));
-        self.call(Replica::advance);
+        self.call(Solo::advance);
         result
     }
 
@@ -193,7 +196,7 @@ fn an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on() {
     let (value, header) = (header.hash(), Hashed::new(header));
     let proposal = victim.lie(1, VoteKind::Proposal { polka: None }, value);
     victim.hear(LIAR, Message::Vote(proposal)).unwrap();
-    victim.hear(LIAR, Message::outline_of(&Block { header, inputs })).unwrap();
+    victim.hear(LIAR, wire::proposed_block(&Block { header, inputs })).unwrap();
 
     victim.now = victim.now + Duration::from_millis(5);
     for want in [Want::Outline(value), Want::Block(value)] {
@@ -280,7 +283,7 @@ fn more_than_f_liars_cannot_make_a_replica_count_through_billions_of_rounds() {
     // One wait ends the round, and the next its successor's proposer.
     for _ in 0..2 {
         victim.now = victim.now + Duration::from_secs(400 * 24 * 3_600);
-        victim.call(Replica::advance);
+        victim.call(Solo::advance);
     }
     let last = victim.signed().map(|vote| vote.round).max().unwrap();
     assert!((2_000_000_000..2_000_000_003).contains(&last.0), "it voted in round {}", last.0);

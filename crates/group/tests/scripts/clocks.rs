@@ -98,8 +98,8 @@ fn a_server_goes_by_a_group_that_it_still_hears() {
         groups[0].measure(D, |_| (0, 0));
         groups.iter_mut().for_each(|story| story.run_ms(silent_ms));
         groups[1].measure(D, |_| (0, -100_002));
-        let replicas = groups.iter().map(|story| &story[D].replica);
-        let unix_us = baton_group::Replica::unix_us_by_any(replicas, groups[1].now).unwrap();
+        let replicas = groups.iter().map(|story| &*story[D].replica);
+        let unix_us = baton_group::Crew::unix_us_by_any(replicas, groups[1].now).unwrap();
         (unix_us - groups[1].clocks().unix_us) / 1_000_000
     };
     // It does not change groups for every heartbeat, since their times differ a little.

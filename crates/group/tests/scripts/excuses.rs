@@ -222,7 +222,7 @@ fn long_inputs_are_not_asked_for_again_while_they_may_be_on_their_way() {
         let block = story.branch(HOME).draft(A, naming(&list_of(&story, 1)));
         let (header, outline) = (block.header.clone(), block.inputs.outline());
         story.cast(&[A], proposal(0, &block));
-        story.say(A, Message::Outline(BlockOutline { header, outline, bytes }.into())).unwrap();
+        story.say(A, Message::Outline(wire::outline(header, outline, bytes).into())).unwrap();
         story.run_ms(700);
         assert_eq!(story[D].took(Path::InputWanted), requests);
         story.run_until(|story| story[D].took(Path::InputWanted) > requests);

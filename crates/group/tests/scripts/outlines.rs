@@ -176,7 +176,7 @@ fn a_mate_that_passes_an_outline_on_first_cannot_cut_the_time_for_its_inputs() {
         let (header, outline) = (block.header.clone(), block.inputs.outline());
         story.cast(&[A], proposal(0, &block));
         for (from, bytes) in [(first, 0), (A, 200 << 10)] {
-            let claim = BlockOutline { header: header.clone(), outline: outline.clone(), bytes };
+            let claim = wire::outline(header.clone(), outline.clone(), bytes);
             story.say(from, Message::Outline(claim.into())).unwrap();
         }
         story.run_ms(200);

@@ -56,7 +56,7 @@ struct Storm {
     away: Option<ServerId>,
     /// Whether the liars also make use of old votes. They then keep each block's outline.
     hoards: bool,
-    outlines: BTreeMap<Hash, Arc<BlockOutline>>,
+    outlines: BTreeMap<Hash, Arc<CrewOutline>>,
 }
 
 impl Storm {
@@ -124,7 +124,7 @@ impl Storm {
         let mut letters = self.posted.take();
         for letter in &letters {
             if let Message::Outline(proposed) = &letter.message {
-                self.outlines.insert(proposed.header.hash(), proposed.clone());
+                self.outlines.insert(proposed.header().hash(), proposed.clone());
             }
         }
         if !self.late.is_empty() && self.dice.percent(30) {
@@ -246,7 +246,8 @@ impl Storm {
             let signers = self.honest.iter().filter(has_signed).chain(&self.liars).copied();
             let signers = Vec::from_iter(BTreeSet::from_iter(signers));
             let certificate = self.story.certificate(&signers, vote);
-            let (header, is_quorum) = (proposed.header.clone(), self.could_have_quorum(vote));
+            let (header, is_quorum) =
+                (proposed.parts()[0].header.clone(), self.could_have_quorum(vote));
             let Vote { edition, height, .. } = vote;
             if is_quorum && vote.kind == VoteKind::Prevote {
                 messages.push(Message::Polka {

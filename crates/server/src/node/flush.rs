@@ -97,8 +97,8 @@ impl Node {
                 self.with_councillor(now, |it, chamber| it.on_sealed(chamber, vote, seal));
                 continue;
             }
-            self.with_replica(vote.region, now, out, |replica, context| {
-                replica.on_sealed(context, vote, seal)
+            self.with_crew(vote.region, now, out, |crew, context| {
+                crew.on_sealed(context, vote, seal)
             });
         }
         true

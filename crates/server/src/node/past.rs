@@ -8,7 +8,7 @@ use crate::backfill::blocks_below;
 
 impl Node {
     pub(super) fn ask_for_past(&mut self, now: Moment) {
-        let standing = |region| Some(self.replicas.get(&region)?.replica.standing());
+        let standing = |region| Some(self.crews.replica(region)?.standing());
         let votes = |region| standing(region).is_some_and(Standing::votes);
         if let Some((mate, envelope)) =
             self.backfill.ask(now, (&self.world, self.me), &self.store, votes)
@@ -18,9 +18,8 @@ impl Node {
     }
 
     pub(super) fn review_past(&mut self, now: Moment) {
-        let hears_all = |region| {
-            self.replicas.get(&region).is_some_and(|hosted| hosted.replica.unheard().is_empty())
-        };
+        let hears_all =
+            |region| self.crews.of(region).is_some_and(|crew| crew.unheard().is_empty());
         self.backfill.review(now, (&self.world, self.me), &mut self.store, hears_all);
     }
 

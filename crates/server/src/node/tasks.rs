@@ -99,7 +99,7 @@ impl Node {
                 }
                 Task::Answer(_) => continue,
                 Task::Block(link, region) => {
-                    let tip = self.replicas.get(&region).and_then(|hosted| hosted.replica.tip());
+                    let tip = self.crews.replica(region).and_then(|replica| replica.tip());
                     let tip = tip.map_or(Tick(0), |tip| tip.tick);
                     let Self { subscribers, store, shares, .. } = self;
                     subscribers.serve((now.steady, payer), (link, region), tip, store, shares, out);

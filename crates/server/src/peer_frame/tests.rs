@@ -22,7 +22,7 @@ fn each_kind_of_message_may_be_as_long_as_the_longest_honest_one_and_little_more
     let whole_frame = PEER_FRAME_BYTES_MAX - (frame(Block, 1).len() - 1);
     for (kind, longest) in [
         (Vote, spare),
-        (Outline, names + BILL_BYTES_MAX + spare),
+        (Outline, 34 * CREW_INPUTS_MAX + BILL_BYTES_MAX + spare),
         (Bill, BILL_BYTES_MAX + spare),
         (Want, names + spare),
         (Commands, COMMANDS_BYTES_MAX + spare),

@@ -70,11 +70,13 @@ impl Strategy for Censor {
 
     fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
         if let Message::Outline(block) = message
-            && !scene.is_accomplice(*region, block.header.leader)
+            && !scene.is_accomplice(*region, block.header().leader)
         {
-            let grudge = self.0.entry(*region).or_default();
-            if grudge.resents(scene.memory, &block.outline) {
-                grudge.boycotted = Some(block.header.hash());
+            let resented = block.parts().iter().filter(|part| {
+                self.0.entry(part.header.region).or_default().resents(scene.memory, &part.outline)
+            });
+            if resented.count() > 0 {
+                self.0.entry(*region).or_default().boycotted = Some(block.header().hash());
             }
         }
     }

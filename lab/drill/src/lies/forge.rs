@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{BlockOutline, Envelope, Heartbeat, Lacking, Message, Want};
+use baton_group::{BlockOutline, CrewOutline, Envelope, Heartbeat, Lacking, Message, Want};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -138,7 +138,8 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
         }
         Check::EarlyOutlineHash => {
             let header = Hashed::new(successor(&model.header, EARLY));
-            plain(Message::Outline(Arc::new(BlockOutline { header, outline: ticks(3), bytes: 0 })))
+            let part = BlockOutline { header, outline: ticks(3) };
+            plain(Message::Outline(Arc::new(CrewOutline::new([part], 0))))
         }
         Check::OutlineLength => {
             plain(outline_at(region, early, &Hashed::new(ticks(BLOCK_TICKS_MAX as usize + 1))))
@@ -228,8 +229,9 @@ impl Strategy for Forge {
             Message::StreamSlice(slice) => self.slices.note(slice),
             // Our own proposal's header, with inputs that it does not name.
             Message::Outline(proposed) if scene.roll(4) == 0 => {
-                let mut proposed = BlockOutline::clone(proposed);
-                proposed.outline.ticks[0].commands.pop()?;
+                let mut parts = Vec::from_iter(proposed.parts().iter().map(|it| (**it).clone()));
+                parts.last_mut()?.outline.ticks[0].commands.pop()?;
+                let proposed = CrewOutline::new(parts, proposed.bytes);
                 let frame = frame_of(envelope.region, [Message::Outline(Arc::new(proposed))]);
                 scene.send_forgery(to, Check::OutlineHash.into(), frame);
                 return None;

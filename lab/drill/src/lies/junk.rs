@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use baton_group::{BlockOutline, Lacking, Message, PackedDecided, Want};
+use baton_group::{BlockOutline, CrewOutline, Lacking, Message, PackedDecided, Want};
 use baton_protocol::*;
 
 use super::{signer::command, strategy::Scene};
@@ -81,11 +81,8 @@ pub(super) fn empty_ticks(bytes: usize) -> Outline {
 pub(super) fn outline_at(region: RegionId, height: Height, outline: &Hashed<Outline>) -> Message {
     let header =
         Hashed::new(Header { region, height, inputs: outline.hash(), ..Header::default() });
-    Message::Outline(Arc::new(BlockOutline {
-        header,
-        outline: Outline::clone(outline),
-        bytes: u32::MAX,
-    }))
+    let part = BlockOutline { header, outline: Outline::clone(outline) };
+    Message::Outline(Arc::new(CrewOutline::new([part], u32::MAX)))
 }
 
 /// It is addressed to no region, and so is ignored without blame once it has been decoded.

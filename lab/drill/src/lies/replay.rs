@@ -34,8 +34,10 @@ impl Strategy for Replay {
         let region = envelope.region;
         match &envelope.message {
             Message::Outline(block) => {
-                let named = block.outline.commands().filter_map(|hash| scene.memory.commands(hash));
-                self.commands.extend(named.last().map(|last| (region, last.clone())));
+                for part in block.parts() {
+                    let named = part.outline.commands().filter_map(|it| scene.memory.commands(it));
+                    self.commands.extend(named.last().map(|it| (part.header.region, it.clone())));
+                }
             }
             // A mate asks for the replayed commands. The node dropped them when they were first
             // committed, so the liar answers in its place.

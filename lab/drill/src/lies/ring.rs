@@ -60,7 +60,7 @@ impl Strategy for Ring {
                 let Some((proposal, voted @ false)) = self.proposals.get_mut(region) else {
                     return;
                 };
-                if proposal.value == Some(block.header.hash()) {
+                if proposal.value == Some(block.header().hash()) {
                     *voted = true;
                     for kind in [VoteKind::Prevote, VoteKind::Precommit] {
                         let signed = scene.signer.sign(Vote { kind, ..*proposal });

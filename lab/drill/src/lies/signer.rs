@@ -114,7 +114,8 @@ impl LiarSigner {
 
     pub fn certify(&self, header: Header, model: &Commit, defect: Defect) -> Arc<Commit> {
         let mut commit = Commit { header: Hashed::new(header), ..model.clone() };
-        commit.certificate = self.certificate(commit.vote(), &model.certificate, defect);
+        let certificate = self.certificate(commit.vote(), &model.certificate, defect);
+        commit.certificate = Certificate { crew: commit.certificate.crew.take(), ..certificate };
         Arc::new(commit)
     }
 

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use baton_group::{Envelope, Message, Want};
+use baton_group::{CrewOutline, Envelope, Message, Want};
 use baton_protocol::*;
 use baton_region::{Region, StandardRules};
 use baton_server::{Job, Machine, PeerFrame, ServerError};
@@ -99,6 +99,10 @@ impl Prophet {
         self.blocks.insert(height, Block { header, inputs });
     }
 
+    fn outline_of(&self, block: &Block) -> Message {
+        Message::Outline(CrewOutline::of(&self.world, [block].into_iter()).into())
+    }
+
     fn vote(&self, height: Height, kind: VoteKind) -> Message {
         let (edition, value) = (EditionId::FIRST, Some(self.blocks[&height].header.hash()));
         let vote = Vote { edition, region: REGION, height, round: Round(0), kind, value };
@@ -116,7 +120,7 @@ impl Prophet {
             // The last proposal goes again, in case this mate was still a height too far from it.
             let mut messages = Vec::from_iter((told.0 > 0).then(|| proposal(*told)));
             for height in (told.0 + 1..=last.0).map(Height) {
-                messages.extend([proposal(height), Message::outline_of(&self.blocks[&height])]);
+                messages.extend([proposal(height), self.outline_of(&self.blocks[&height])]);
             }
             messages.extend(
                 [VoteKind::Prevote, VoteKind::Precommit].map(|it| self.vote(self.height, it)),
@@ -150,7 +154,7 @@ impl Prophet {
             }
             Message::Want(Want::Outline(value)) => {
                 let block = self.blocks.values().rfind(|block| block.header.hash() == value);
-                tell(out, from, block.map(Message::outline_of).into_iter().collect());
+                tell(out, from, block.map(|it| self.outline_of(it)).into_iter().collect());
             }
             Message::Commands(signed) => self.take(signed.commands),
             Message::StreamSlice(slice) => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_drill::scenario::Lie;
-use baton_group::{BlockOutline, Message};
+use baton_group::{BlockOutline, CrewOutline, Message};
 use baton_protocol::*;
 
 use crate::field::{Field, HOSTILE, LIAR, REGION};
@@ -89,7 +89,8 @@ fn a_proposal_that_names_more_than_any_mempool_holds_halts_nothing() {
             value,
         };
         let proposal = Message::Vote(field.fixture.sign(Seat(0), vote));
-        let outline = Message::Outline(Arc::new(BlockOutline { header, outline, bytes: 0 }));
+        let outline =
+            Message::Outline(Arc::new(CrewOutline::new([BlockOutline { header, outline }], 0)));
         field.liar_leaves();
         for mate in field.honest() {
             field.send_as_liar(mate, [proposal.clone(), outline.clone()]);

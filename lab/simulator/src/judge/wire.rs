@@ -144,10 +144,12 @@ impl Wire {
         if signer != from || matches!(vote.kind, VoteKind::Accusation | VoteKind::Ready) {
             return Ok(());
         }
-        if vote.kind == VoteKind::Precommit && self.is_doomed(vote.region) {
+        let edition = self.world.edition_named(vote.edition);
+        let regions = edition.map(|it| it.siblings(vote.region)).unwrap_or_default();
+        if vote.kind == VoteKind::Precommit && regions.iter().any(|it| self.is_doomed(*it)) {
             self.backed.extend(vote.value.map(|value| (vote.height, value)));
         }
-        self.voters.extend(vote.value.map(|_| (from, vote.region)));
+        self.voters.extend(regions.iter().filter(|_| vote.value.is_some()).map(|it| (from, *it)));
         let earlier = self.said.insert(slot(signer, &vote), vote).unwrap_or(vote);
         require!(
             earlier == vote || repute.may_equivocate(),

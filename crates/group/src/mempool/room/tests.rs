@@ -8,6 +8,7 @@ const EAST: RegionId = RegionId(1);
 /// An empty block, when each of four agencies has this much left of its budget for commands.
 fn room(budget: i64) -> Room {
     Room::new(
+        1,
         &[Account { ids_left: 0, records: 0, arriving_records: 0, commands: budget, motion: 0 }; 4],
     )
 }

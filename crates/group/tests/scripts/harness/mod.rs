@@ -9,6 +9,7 @@
 
 mod forge;
 mod server;
+mod solo;
 mod story;
 pub mod wire;
 mod world;
@@ -17,5 +18,6 @@ pub use baton_group::*;
 pub use baton_protocol::*;
 pub use forge::*;
 pub use server::Server;
+pub use solo::Solo;
 pub use story::{Letter, Story};
 pub use world::*;

@@ -78,7 +78,7 @@ impl History for Disk {
 
 pub struct Server {
     pub id: ServerId,
-    pub replica: Replica,
+    pub replica: Solo,
     pub peers: Peers,
     pub disk: Disk,
     /// What it has done since it started.
@@ -107,10 +107,25 @@ impl Server {
         let world = fixture.world.clone();
         let member = Member::new(world.clone(), Arc::new(StandardRules), HOME, id, 0).unwrap();
         let nonce = Hash::of(Domain::Root, &(id, now.steady.0));
+        let mut replica = Replica::new(member, disk.fence(), logged_votes, nonce);
+        let (peers, mut verifier) =
+            (Peers::new(world.edition().mates_of(id)), Verifier::new(world.clone()));
+        let (mut forward_limit, mut effects) = (ForwardLimit::default(), Vec::new());
+        if let Some(checkpoint) = disk.checkpoints.get(&disk.base) {
+            let context = Context {
+                now: now.steady,
+                verifier: &mut verifier,
+                peers: &peers,
+                forward_limit: &mut forward_limit,
+                history: &disk,
+                effects: &mut effects,
+            };
+            replica.restore(now, context, checkpoint).unwrap();
+        }
         let mut server = Self {
             id,
-            replica: Replica::new(member, now, disk.fence(), logged_votes, nonce),
-            peers: Peers::new(world.edition().mates_of(id)),
+            replica: Solo::new(replica, now),
+            peers,
             disk,
             signed: Vec::new(),
             signed_without_sync: Vec::new(),
@@ -118,21 +133,19 @@ impl Server {
             convicted: Vec::new(),
             paths: Vec::new(),
             fixture,
-            verifier: Verifier::new(world.clone()),
+            verifier,
             auditor: Verifier::new(world),
-            forward_limit: ForwardLimit::default(),
+            forward_limit,
             outbox: Vec::new(),
             alarm: now.steady,
             unsealed: Vec::new(),
         };
-        if let Some(checkpoint) = server.disk.checkpoints.get(&server.disk.base).cloned() {
-            server.call(now.steady, |it, context| it.restore(context, &checkpoint)).unwrap();
-        }
+        effects.into_iter().for_each(|effect| server.carry_out(effect));
         server
     }
 
     /// Calls the replica, and carries out what it asks for, except for signing.
-    pub fn call<T>(&mut self, now: Moment, call: impl FnOnce(&mut Replica, Context) -> T) -> T {
+    pub fn call<T>(&mut self, now: Moment, call: impl FnOnce(&mut Solo, Context) -> T) -> T {
         let (Self { replica, verifier, peers, forward_limit, disk, .. }, mut effects) =
             (&mut *self, Vec::new());
         let result = call(
@@ -154,7 +167,7 @@ impl Server {
                     self.outbox.extend((region == HOME).then_some(letter));
                 }
             }
-            Effect::Log(record) => {
+            Effect::Log(_, record) => {
                 if let LogRecord::Lock { block, polka: certificate } = &record {
                     self.check_proof(&polka(block, certificate.clone()));
                 }
@@ -175,7 +188,7 @@ impl Server {
             Effect::Capture(capture) => {
                 self.disk.checkpoints.insert(capture.height(), capture.encode().1);
             }
-            Effect::Install { proof, bytes } => {
+            Effect::Install { proof, bytes, .. } => {
                 self.disk.base = proof.map_or(Height(0), |proof| proof.header.checkpoint.height);
                 self.disk.checkpoints.insert(self.disk.base, bytes);
             }
@@ -219,7 +232,7 @@ impl Server {
 
     /// Gives the replica a turn, and returns the votes that were then signed.
     pub(super) fn step(&mut self, now: Moment) -> Vec<Vote> {
-        self.alarm = self.call(now, Replica::advance);
+        self.alarm = self.call(now, Solo::advance);
         let votes = mem::take(&mut self.unsealed);
         for vote in &votes {
             let seal = self

@@ -6,7 +6,12 @@ use super::*;
 
 /// What follows a proposal.
 pub fn proposed_block(block: &Block) -> Message {
-    Message::outline_of(block)
+    Message::Outline(CrewOutline::of(&F1.world, [block].into_iter()).into())
+}
+
+/// The outline of a block with one part, whose inputs are said to have this size.
+pub fn outline(header: Hashed<Header>, outline: Outline, bytes: u32) -> CrewOutline {
+    CrewOutline::new([BlockOutline { header, outline }], bytes)
 }
 
 /// What a mate sends when it is asked for a block that a quorum has voted for.
@@ -17,7 +22,7 @@ pub fn wanted_block(block: &Block) -> Message {
 /// The hash of the block that a message carries, whole or in outline.
 pub fn block_in(message: &Message) -> Option<Hash> {
     match message {
-        Message::Outline(proposed) => Some(proposed.header.hash()),
+        Message::Outline(proposed) => Some(proposed.header().hash()),
         Message::Block { header, .. } => Some(header.hash()),
         _ => None,
     }

@@ -60,7 +60,7 @@ pub fn fixture(f: u8) -> Fixture {
         charter.limits.checkpoint_ticks = CHECKPOINT_TICKS;
         charter.limits.checkpoint_delay_ticks = 2;
     });
-    Fixture { server_keys: keys, ..fixture }
+    Fixture { server_keys: keys, ..fixture.solo() }
 }
 
 /// A person who walks 100 mm a tick, and is released in `tick`, the last before it passes `border`.

@@ -1,0 +1,196 @@
+//! A crew's turn: commit all that is decided, let each replica catch up, and vote if allowed.
+
+use baton_protocol::{Commit, Evidence, Moment, ProofError};
+
+use crate::{
+    consensus::{Consensus, Parts},
+    effect::Effect,
+    message::{Decided, Message},
+    patch::Patch,
+    replica::{Replica, Witnessed},
+    turn::Turn,
+    watch::LeaderWatch,
+};
+
+/// All of a crew that a turn can change. It is a separate struct because the `Turn` borrows the rest.
+pub(super) struct State {
+    pub patch: Patch,
+    /// `None` until we know how far every sibling has got.
+    pub session: Option<Session>,
+    /// Whether a replica may have reached an edition for which our place in the group has yet to be
+    /// worked out. That is done between turns.
+    pub has_new_edition: bool,
+}
+
+/// Our part in deciding blocks. It is at the height of the replicas that are furthest behind.
+pub(super) struct Session {
+    pub consensus: Consensus,
+    pub watch: LeaderWatch,
+}
+
+impl Session {
+    /// Forgets what we held against those who have left the group. It would be held against the
+    /// newcomers in their seats.
+    pub fn forget_mates(&mut self, now: Moment) {
+        self.watch = LeaderWatch::new(now, self.consensus.height().minus(1));
+    }
+}
+
+impl State {
+    /// Begins a session, if there is none and can be one.
+    pub fn convene(&mut self, turn: &Turn) {
+        if self.session.is_none()
+            && let Some(tip) = self.patch.begin_height(turn)
+        {
+            let mut consensus = Consensus::new(turn, tip);
+            let restored = self.patch.replicas.iter().filter_map(|it| it.restored).max();
+            restored.into_iter().for_each(|restored| consensus.begin_recovery(restored));
+            self.session =
+                Some(Session { consensus, watch: LeaderWatch::new(turn.now, tip.height) });
+        }
+    }
+
+    /// Ends the session. The next takes up our logged votes, as after a restart.
+    pub fn adjourn(&mut self) {
+        self.session = None;
+        self.patch.replicas.iter_mut().for_each(Replica::count_lock_as_sent);
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) {
+        self.convene(turn);
+        // Our mates are waiting for our due precommits. Let the server send them, and do the rest
+        // in another turn straight afterwards.
+        if self.session.as_mut().is_some_and(|it| it.consensus.send_due_precommits(turn)) {
+            return turn.timer.wake_soon();
+        }
+        while !self.has_new_edition && self.commit_decided(turn) {}
+        if self.has_new_edition {
+            return turn.timer.wake_soon();
+        }
+        let consensus = self.session.as_ref().map(|session| &session.consensus);
+        let gap = consensus.map(|it| it.gap(turn, &self.patch)).unwrap_or_default();
+        for replica in &mut self.patch.replicas {
+            replica.tend(turn, gap, |turn, chain, proven| {
+                consensus.map(|consensus| consensus.diagnose(turn, chain, proven))
+            });
+        }
+        if let Some(Session { consensus, watch }) = &mut self.session {
+            let patch = &mut self.patch;
+            assert_eq!(
+                Some(consensus.height().minus(1)),
+                patch.height(),
+                "we vote on the next block"
+            );
+            patch.await_adoption(turn);
+            consensus.advance(turn, &mut Parts { patch, watch });
+            watch.probes.advance(turn);
+            if turn.timetable.is_scheduled(patch.next_tick()) {
+                watch.distances.advance(turn);
+            }
+        }
+    }
+
+    /// Commits each part of the next block that is decided and whole. Returns whether there was any.
+    fn commit_decided(&mut self, turn: &mut Turn) -> bool {
+        let mut has_committed = false;
+        if let Some(Session { consensus, .. }) = &mut self.session {
+            consensus.hear_certified(turn, &self.patch);
+            let (evidence, decided) = (consensus.hear_early(turn), consensus.decided(&self.patch));
+            for evidence in evidence {
+                self.on_evidence(turn, 0, Some(evidence)).ok();
+            }
+            for (index, decided) in decided {
+                has_committed |= self.commit(turn, index, decided, true);
+            }
+        }
+        for index in 0..if has_committed { 0 } else { self.patch.replicas.len() } {
+            let Replica { me, state, .. } = &self.patch.replicas[index];
+            if let Some(decided) = state.decided_before_restart(turn, me.region) {
+                has_committed |= self.commit_missed(turn, index, decided);
+            }
+        }
+        has_committed
+    }
+
+    /// Commits one replica's next block, which was decided without us.
+    pub fn commit_missed(&mut self, turn: &mut Turn, index: usize, decided: Decided) -> bool {
+        let commit = decided.commit.clone();
+        let was_held = self.session.as_ref().is_some_and(|it| it.consensus.holds(&commit));
+        if !self.commit(turn, index, decided, was_held) {
+            return false;
+        }
+        self.patch.pass_on_batches(turn, index);
+        for (index, decided) in self.patch.locked_with(&commit) {
+            self.commit(turn, index, decided, true);
+        }
+        self.convene(turn);
+        true
+    }
+
+    fn commit(&mut self, turn: &mut Turn, index: usize, decided: Decided, was_held: bool) -> bool {
+        let (me, commit) = (turn.me, decided.commit.clone());
+        self.session.iter_mut().for_each(|it| it.consensus.check_size(me, index, &decided));
+        let consensus = self.session.as_ref().map(|session| &session.consensus);
+        let has_voted = &|mate| consensus.is_some_and(|it| it.has_voted(me, mate));
+        let replica = &mut self.patch.replicas[index];
+        if !replica
+            .with(turn, |it, turn| it.commit(turn, decided, Witnessed { was_held, has_voted }))
+        {
+            return false;
+        }
+        self.has_new_edition |= commit.header.next_edition() != commit.header.edition;
+        self.patch.note_commit(index);
+        if consensus.is_some_and(|it| self.patch.height() == Some(it.height())) {
+            self.end_height(turn, &commit);
+        }
+        true
+    }
+
+    /// Every replica has committed its part of this height's block. This is the last part's commit.
+    fn end_height(&mut self, turn: &mut Turn, commit: &Commit) {
+        let (Some(Session { consensus, watch }), patch) = (&mut self.session, &mut self.patch)
+        else {
+            return;
+        };
+        let (first_tick, ticks_max) = (patch.next_tick(), patch.weight().ticks_max());
+        patch.begin_height(turn);
+        consensus.review_outcome(turn, watch, first_tick, patch.weight().is_full(ticks_max));
+        let (height, leader) = (consensus.height(), consensus.leader());
+        consensus.end_height(turn, commit);
+        if watch.on_commit(turn, commit, (height, leader)) {
+            patch.replicas.iter_mut().for_each(|replica| replica.begin_term(turn.now));
+        }
+    }
+
+    /// Takes evidence that has come to this replica.
+    pub fn on_evidence(
+        &mut self,
+        turn: &mut Turn,
+        index: usize,
+        evidence: Option<Evidence>,
+    ) -> Result<(), ProofError> {
+        let Some(evidence) = evidence else { return Ok(()) };
+        let servers = evidence.verify(turn.verifier)?;
+        let lied_at = match &evidence {
+            Evidence::Equivocation(pair) => Some(pair[0].vote.height),
+            Evidence::FalseBlock { proposal, .. } => Some(proposal.vote.height),
+            Evidence::Fork(_) => None,
+        };
+        match (lied_at, &mut self.session) {
+            (None, _) => {
+                self.patch.replicas[index].with(turn, |state, turn| state.on_fork(turn, &evidence));
+            }
+            (Some(height), Some(Session { consensus, watch }))
+                if evidence.region() == turn.me.region =>
+            {
+                if servers.contains(&turn.me.server_at(consensus.leader())) && watch.convict(height)
+                {
+                    turn.outbox.tell_group(Message::Evidence(evidence.clone()));
+                }
+            }
+            (Some(_), _) => {}
+        }
+        turn.outbox.emit(Effect::Convict(evidence, servers));
+        Ok(())
+    }
+}

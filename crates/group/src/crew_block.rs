@@ -1,0 +1,75 @@
+//! What a crew votes on: the next block of every region on its chain. Each of those is a *part*.
+
+use std::sync::Arc;
+
+use baton_protocol::{
+    Block, Certificate, Commands, CrewPath, Hash, Hashed, Header, Height, MerkleTree, RegionId,
+    Seat, Tick,
+};
+
+/// What the parts' headers come to. It is never sent, since anyone who has them can work it out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CrewHeader {
+    tree: Arc<MerkleTree>,
+    anchor: RegionId,
+    /// The hash of the block that the parts' parents make.
+    pub parent: Hash,
+    /// These two are the first part's.
+    pub height: Height,
+    pub leader: Seat,
+    /// These two are the latest of any part's. The parts differ only while a region catches up
+    /// with its siblings.
+    pub first_tick: Tick,
+    pub last_tick: Tick,
+}
+
+impl CrewHeader {
+    pub(crate) fn of<'a>(parts: impl Iterator<Item = &'a Hashed<Header>> + Clone) -> Self {
+        let first = parts.clone().next().map(|it| (it.region, it.height, it.leader));
+        let (anchor, height, leader) = first.unwrap_or_default();
+        Self {
+            tree: Arc::new(MerkleTree::new(parts.clone().map(Hashed::hash))),
+            anchor,
+            parent: MerkleTree::new(parts.clone().map(|it| it.parent)).root(),
+            height,
+            leader,
+            first_tick: parts.clone().map(|it| it.first_tick).max().unwrap_or_default(),
+            last_tick: parts.map(|it| it.last_tick).max().unwrap_or_default(),
+        }
+    }
+
+    /// What votes name. If there is one part, it is the hash of that part's header.
+    pub fn hash(&self) -> Hash {
+        self.tree.root()
+    }
+
+    /// Makes a certificate of one part from that of the whole, or of any other part.
+    pub fn certificate_of(&self, part: usize, any: &Certificate) -> Certificate {
+        let (anchor, height, path) = (self.anchor, self.height, self.tree.path(part));
+        let crew = (!path.is_empty()).then_some(CrewPath { anchor, height, path });
+        Certificate { round: any.round, seals: any.seals.clone(), crew }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct CrewBlock {
+    pub header: CrewHeader,
+    /// In order of region.
+    pub parts: Vec<Arc<Block>>,
+}
+
+impl CrewBlock {
+    pub fn new(parts: Vec<Arc<Block>>) -> Self {
+        Self { header: CrewHeader::of(parts.iter().map(|part| &part.header)), parts }
+    }
+
+    /// Whether its parts have one builder, and lead to one edition.
+    pub fn is_coherent(&self) -> bool {
+        let shared = |part: &Arc<Block>| (part.header.leader, part.header.next_edition());
+        self.parts.is_sorted_by(|a, b| shared(a) == shared(b))
+    }
+
+    pub fn commands(&self) -> impl Iterator<Item = &Hashed<Commands>> {
+        self.parts.iter().flat_map(|part| &part.inputs.ticks).flat_map(|tick| &tick.commands)
+    }
+}

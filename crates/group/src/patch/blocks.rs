@@ -1,0 +1,171 @@
+//! Building, executing and reviewing a block, part by part.
+
+use std::sync::Arc;
+
+use baton_protocol::{AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Moment, Tick};
+use baton_region::InvalidBlock;
+
+use super::Patch;
+use crate::{
+    chain::Chain,
+    crew_block::CrewBlock,
+    member::{Member, Recipients},
+    mempool::Uncommitted,
+    replica::Running,
+    turn::{Turn, Weight},
+    watch::LeaderWatch,
+};
+
+impl Patch {
+    /// Executes the waiting inputs up to this tick, and returns the block that they make.
+    pub fn build(&mut self, turn: &mut Turn, last: Tick) -> Result<CrewBlock, InvalidBlock> {
+        self.build_on(turn, &[], last)
+    }
+
+    /// The same on top of a block that is staged, if every region can.
+    pub fn build_ahead(
+        &mut self,
+        turn: &mut Turn,
+        parent: &CrewBlock,
+        last: Tick,
+    ) -> Option<CrewBlock> {
+        let parents = self.pin(parent).then(|| self.uncommitted(parent))?;
+        self.build_on(turn, &parents, last).ok()
+    }
+
+    fn build_on(
+        &mut self,
+        turn: &mut Turn,
+        parents: &[Uncommitted],
+        last: Tick,
+    ) -> Result<CrewBlock, InvalidBlock> {
+        let is_adoption = |step: &AmendingStep| matches!(step, AmendingStep::Adopt(_));
+        let mut steps = self.running().map(|it| it.mempool.amendments.to_propose(turn.now));
+        let adopts = steps.all(|step| step.as_ref().is_some_and(is_adoption));
+        drop(steps);
+        let (mut parents, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
+        self.each(turn, |Running { chain, mempool, .. }, turn| {
+            let parent = parents.next();
+            let first = parent.map_or(chain.next_tick(), |it| it.block.header.last_tick.next());
+            let ticks = (first, last.min(first.plus(BLOCK_TICKS_MAX - 1)));
+            let base = parent.map(|parent| (parent, chain.region().base_accounts()));
+            let mut inputs = mempool.build(turn, base, ticks);
+            inputs.amending.take_if(|step| is_adoption(step) && !adopts);
+            parts.push(match parent {
+                None => chain.build(turn.me, inputs),
+                Some(parent) => (chain.build_ahead(turn.me, inputs))
+                    .inspect(|_| mempool.command_pool.note_built_on(&parent.block)),
+            });
+        });
+        parts
+            .into_iter()
+            .map(|part| part.map(Arc::new))
+            .collect::<Result<_, _>>()
+            .map(CrewBlock::new)
+    }
+
+    /// What each region may count on in the block after this one, which must be staged.
+    pub(super) fn uncommitted(&self, block: &CrewBlock) -> Vec<Uncommitted> {
+        let mut all = Vec::from_iter(block.parts.iter().cloned().map(Uncommitted::new));
+        for (Running { chain, .. }, part) in self.with_parts(block) {
+            assert!(chain.weight_if_staged(part).is_some(), "these are the batches of this block");
+            for (to, start, batches) in chain.region().unsent() {
+                let Some(index) = self.index_of(to) else { continue };
+                let mempool = self.replicas[index].state.running.iter().map(|it| &it.mempool);
+                mempool.for_each(|it| all[index].add(it, (part.header.region, start), batches));
+            }
+        }
+        all
+    }
+
+    fn with_parts<'a>(
+        &'a self,
+        block: &'a CrewBlock,
+    ) -> impl Iterator<Item = (&'a Running, &'a Block)> {
+        self.running().zip(block.parts.iter().map(|part| &**part))
+    }
+
+    /// How much work this block was, if it is the one that is staged.
+    pub fn weight_if_staged(&self, block: &CrewBlock) -> Option<Weight> {
+        self.with_parts(block).map(|(it, part)| it.chain.weight_if_staged(part)).sum()
+    }
+
+    /// Makes this block the base for the next, if it is staged and every region can.
+    fn pin(&mut self, block: &CrewBlock) -> bool {
+        let can_pin = self.with_parts(block).all(|(it, part)| it.chain.can_pin(part));
+        can_pin && self.running_mut().all(|it| it.chain.pin())
+    }
+
+    /// Whether we know the edition that a block leads to. If not, we cannot tell yet whether it is true.
+    pub fn can_judge(me: &Member, block: &CrewBlock) -> bool {
+        block.parts.iter().all(|part| Chain::can_judge(me, &part.header))
+    }
+
+    /// Executes a block on the tips, unless that is done already, and says whether it is true.
+    pub fn execute(&mut self, block: &CrewBlock) -> bool {
+        self.has_place_for(block)
+            && (self.running_mut().zip(&block.parts))
+                .all(|(it, part)| it.chain.execute(&part.header, &part.inputs))
+    }
+
+    /// Executes a block on top of `parent`, if that is staged and every region can. Says whether it
+    /// has, and found it true.
+    pub fn execute_ahead(&mut self, parent: &CrewBlock, block: &CrewBlock) -> bool {
+        self.has_place_for(block)
+            && self.pin(parent)
+            && self.running_mut().zip(&block.parts).all(|(it, part)| it.chain.execute_ahead(part))
+    }
+
+    /// No region may sit a block out.
+    fn has_place_for(&self, block: &CrewBlock) -> bool {
+        block.parts.len() == self.siblings.len() && block.is_coherent()
+    }
+
+    /// Whether each part's inputs can make the block after its tip. It costs little, whatever they hold.
+    pub fn check(&self, block: &CrewBlock) -> bool {
+        let check = |it: &Running, part: &Block| {
+            it.chain.region().check(part.header.leader, &part.inputs).is_ok()
+        };
+        self.with_parts(block).all(|(it, part)| check(it, part))
+    }
+
+    /// Whether the leader's block, which is staged and came at `arrived`, is unfair to any region. This
+    /// also forwards to the `voters` the overdue inputs that it leaves out.
+    pub fn is_censored(
+        &mut self,
+        turn: &mut Turn,
+        watch: &mut LeaderWatch,
+        (block, arrived): (&CrewBlock, Moment),
+        voters: Recipients,
+    ) -> bool {
+        let ticks_max = self.weight.ticks_max();
+        let is_held_back = |(Running { chain, .. }, part): (&Running, &Block)| {
+            let has_room = |it: Weight| it.ticks < ticks_max && it.bytes < BLOCK_EVENT_BYTES_FULL;
+            part.header.last_tick < block.header.last_tick
+                && chain.weight_if_staged(part).is_some_and(has_room)
+        };
+        let (mut is_censored, mut parts) =
+            (self.with_parts(block).any(is_held_back), block.parts.iter());
+        self.each(turn, |it, turn| {
+            let Some(part) = parts.next() else { return };
+            is_censored |= it.mempool.is_censored(turn, watch, (part, arrived), &voters);
+        });
+        watch.probes.send_after_inputs(turn);
+        is_censored
+    }
+
+    /// Whether a block that came at `arrived`, on top of one that is yet to be committed, may turn
+    /// out to be unfair. It is then not prevoted before it has been reviewed.
+    pub fn may_be_censored(
+        &self,
+        turn: &Turn,
+        watch: &LeaderWatch,
+        [parent, block]: [&CrewBlock; 2],
+        arrived: Moment,
+    ) -> bool {
+        self.with_parts(parent).zip(&block.parts).any(|((it, parent), part)| {
+            part.header.last_tick < block.header.last_tick
+                || it.mempool.may_be_censored(turn, watch, [parent, part], arrived)
+        })
+    }
+}
