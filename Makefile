@@ -104,7 +104,8 @@ demo: build
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
 # Those from `field` on imitate links with real packets, and need root: see docs/scenarios.md.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
-	field field-stampede field-siege field-rogue overrun brownout two-days
+	field field-stampede field-siege field-rogue overrun brownout two-days \
+	field-f2 field-far one-border starved bad-days
 
 bench: PROFILE = dist
 bench: build

@@ -1,10 +1,14 @@
-//! Loaded into a server ahead of the C library, this makes each of its syncs take at least
-//! `BATON_LAB_SYNC_US` microseconds. The sync itself is still done.
+//! Loaded into a server ahead of the C library, this makes each of its syncs take at least so many
+//! microseconds. The number is the first eight bytes of the file `BATON_LAB_SYNC_FILE`, and may change
+//! at any time. The sync itself is still done.
 
 use std::{
     env,
     ffi::{CStr, c_char, c_int, c_void},
-    mem, ptr,
+    fs::File,
+    mem,
+    os::unix::fs::FileExt,
+    ptr,
     sync::LazyLock,
     thread,
     time::{Duration, Instant},
@@ -16,10 +20,15 @@ unsafe extern "C" {
     fn dlsym(library: *mut c_void, name: *const c_char) -> *mut c_void;
 }
 
-static LEAST: LazyLock<Duration> = LazyLock::new(|| {
-    let micros = env::var("BATON_LAB_SYNC_US").ok().and_then(|text| text.parse().ok());
-    Duration::from_micros(micros.expect("BATON_LAB_SYNC_US must be a number"))
-});
+fn least() -> Duration {
+    static SETTING: LazyLock<File> = LazyLock::new(|| {
+        let file = env::var_os("BATON_LAB_SYNC_FILE").and_then(|path| File::open(path).ok());
+        file.expect("BATON_LAB_SYNC_FILE must name a file")
+    });
+    let mut micros = [0; 8];
+    SETTING.read_exact_at(&mut micros, 0).expect("the runner has written it");
+    Duration::from_micros(u64::from_le_bytes(micros))
+}
 
 #[unsafe(no_mangle)]
 pub extern "C" fn fsync(file: c_int) -> c_int {
@@ -45,7 +54,7 @@ fn slowly(sync: SyncCall, file: c_int) -> c_int {
     let result = sync(file);
     // After a failure the caller reads `errno`, which nothing must disturb.
     if result == 0 {
-        thread::sleep(LEAST.saturating_sub(began.elapsed()));
+        thread::sleep(least().saturating_sub(began.elapsed()));
     }
     result
 }

@@ -12,6 +12,7 @@ fn a_killed_leader_is_replaced_and_comes_back() {
     let report = drill.pass(&[]);
     assert!(report.figure("faults.0.leader_changes") >= 1.0);
     assert!(report.figure("faults.0.replaced_ms") > 0.0);
+    assert!(report.figure("failed_rounds") >= 2.0, "a round fails with each leader");
     let worst_rss_mb = report.figure("faults.0.worst_honest_server.rss_mb");
     assert!(0.0 < worst_rss_mb && worst_rss_mb < report.figure("cost.server_rss_mb"));
     assert!(report.figure("faults.1.worst_honest_server.cores") > 0.0);
@@ -53,6 +54,15 @@ fn a_server_comes_back_from_a_bad_disk_and_is_needed() {
         });
         assert!(ticks_on, "{harm}");
     }
+}
+
+#[test]
+fn a_group_is_not_whole_while_any_seat_is_empty() {
+    let faults =
+        fault(0, 1, "kill", "{ servers = [1] }") + &fault(0, 4, "wipe", "{ servers = [2] }");
+    let report = Drill::new(&faults, &[]).pass(&[]);
+    let [first, second] = [0, 1].map(|n| report.figure(&format!("faults.{n}.whole_ms")));
+    assert!(second > 0.0 && first > second + 2_000.0, "{first} and {second}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{env, fs::File, process::Command};
 use crate::drill::{Drill, fault};
 
 /// Only CI insists on links, since a laptop's user may lack the right to make them.
-fn can_make_links() -> bool {
+pub fn can_make_links() -> bool {
     let unshare = Command::new("unshare").args(["--net", "true"]).output();
     let can = unshare.is_ok_and(|it| it.status.success()) && File::open("/dev/net/tun").is_ok();
     if !can {

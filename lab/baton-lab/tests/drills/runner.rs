@@ -64,4 +64,12 @@ fn a_missed_bound_is_reported_and_is_no_failure() {
         report.0["expect"].as_array().unwrap().iter().map(|b| b["met"] == true).collect();
     assert_eq!(met, [false, true]);
     assert!(report.figure("cost.server_cores") > 0.0);
+    assert!(report.figure("cost.client_cores") > 0.0);
+}
+
+#[test]
+fn the_audit_is_no_part_of_the_clients_cost() {
+    let drill = Drill::new("", &["duration_s=1", "watchers.count=0", "commands.0.per_s=0"]);
+    assert_eq!(drill.run(&[]), Some(0));
+    assert_eq!(drill.report("report.json").figure("cost.client_cores"), 0.0);
 }

@@ -13,11 +13,17 @@ use anyhow::{Result, anyhow};
 use baton_audit::Entry;
 use baton_protocol::{CertifiedBlock, Event, Header, Round, Tick};
 
-use crate::{Stage, measure::Ledger, traffic::Offer};
+use super::Recoveries;
+use crate::{
+    Stage,
+    measure::{ChainVote, Ledger},
+    traffic::Offer,
+};
 
 pub(super) struct Shared {
     pub stage: Arc<Stage>,
     ledger: Mutex<Ledger>,
+    recoveries: Mutex<Recoveries>,
     /// Commanders that have commands still to offer, or still unanswered.
     pub busy_commanders: AtomicU64,
     pub answers: AtomicU64,
@@ -33,6 +39,10 @@ pub(super) struct Shared {
 impl Shared {
     pub fn improvised(&self) -> MutexGuard<'_, Vec<Offer>> {
         self.improvised.lock().expect("no thread panics with the commands in hand")
+    }
+
+    pub fn recoveries(&self) -> MutexGuard<'_, Recoveries> {
+        self.recoveries.lock().expect("no thread panics with the recoveries in hand")
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -52,6 +62,7 @@ impl ThreadContext {
         let shared = Arc::new(Shared {
             stage: stage.clone(),
             ledger: Mutex::new(Ledger::for_stage(stage)),
+            recoveries: Mutex::default(),
             busy_commanders: AtomicU64::new(0),
             answers: AtomicU64::new(0),
             improvised: Mutex::default(),
@@ -74,12 +85,12 @@ impl ThreadContext {
     /// Gives a block to the ledger and to the audit.
     pub fn enter(&self, block: CertifiedBlock, ticks: &[(Tick, Vec<Event>)], held_us: i64) {
         let Header { region, first_tick, last_tick, leader, .. } = **block.header();
-        let round = block.commit.certificate.round;
+        let by @ ChainVote { round, .. } = ChainVote::of(&block.commit);
         if round > Round(0) || last_tick > first_tick {
             let late_ms = (held_us - self.stage().clock.schedule.due_us(first_tick)) / 1_000;
             tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "a late or contested block");
         }
-        self.shared.ledger().enter(block.header(), ticks, held_us);
+        self.shared.ledger().enter(block.header(), by, ticks, held_us);
         self.record(Entry::Block(block));
     }
 

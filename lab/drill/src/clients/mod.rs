@@ -7,16 +7,19 @@
 mod checker;
 mod commander;
 mod context;
+mod cost;
 mod driver;
 mod leader_tracker;
 mod observer;
 mod remote;
+mod roll_call;
 mod sampler;
 mod station;
 mod timekeeper;
 mod watcher;
 
 use std::{
+    collections::BTreeMap,
     net::{Shutdown, TcpStream},
     sync::{
         Arc, MutexGuard,
@@ -32,9 +35,11 @@ use baton_protocol::{Checkpoint, decode};
 use bytes::Bytes;
 pub use commander::Tally;
 use context::{Closer, Shared, ThreadContext, join, spawn};
+pub use cost::ClientMeter;
 use driver::{Driver, Part};
 pub use leader_tracker::LeaderTracker;
 pub use remote::{Drivers, drive};
+use roll_call::Recoveries;
 
 use crate::{
     Stage,
@@ -63,6 +68,8 @@ pub struct Harvest {
     pub ledger: Ledger,
     pub findings: Findings,
     pub commands: Tally,
+    /// By fault, when every seat voted again.
+    pub whole_us: BTreeMap<usize, i64>,
     /// When they stopped listening.
     pub closed_us: i64,
     /// Clients that gave up.
@@ -99,6 +106,7 @@ impl Clients {
             driver.commanders.push(context.spawn("driver", |context| remote::hear(context, line))?);
         }
         driver.readers.push(context.spawn("timekeeper", timekeeper::run)?);
+        driver.readers.push(context.spawn("roll call", roll_call::run)?);
         let shared = context.shared.clone();
         Ok(Self {
             checker: spawn("audit", move || checker::run(&shared, to_check, recorder))?,
@@ -128,6 +136,21 @@ impl Clients {
             self.ledger().sieges.start(agency, episode.window.start_us);
             self.context.record(Entry::Unrecorded(agency));
         }
+    }
+
+    /// Starts to time how long it is until every seat votes again.
+    pub fn note_undoing(&self, episode: &Episode) {
+        let newest_ticks = self.ledger().newest_ticks();
+        self.context.shared.recoveries().await_after(episode.number, newest_ticks);
+    }
+
+    /// Whether every seat has voted since the last undoing.
+    pub fn is_world_whole(&self) -> bool {
+        self.context.shared.recoveries().are_over()
+    }
+
+    pub fn are_elsewhere(&self) -> bool {
+        !self.lines.is_empty()
     }
 
     /// The scenario must have commands of its own, or there is no commander to send these.
@@ -193,6 +216,7 @@ impl Closed {
         failures.extend(failure);
         let blank = Ledger::new(shared.stage.world.clone());
         let ledger = std::mem::replace(&mut *shared.ledger(), blank);
-        Ok(Harvest { ledger, findings: join(checker)?, commands, closed_us, failures })
+        let whole_us = shared.recoveries().whole_us.clone();
+        Ok(Harvest { ledger, whole_us, findings: join(checker)?, commands, closed_us, failures })
     }
 }

@@ -16,6 +16,7 @@ pub use schedule::{Cue, Schedule};
 pub use who::{Cast, cast};
 
 use crate::{
+    links::Impairment,
     measure::Window,
     scenario::{Fault, Harm},
 };
@@ -44,15 +45,26 @@ impl Episode {
     }
 
     fn takes_seat_of(&self, server: ServerId) -> bool {
-        !matches!(self.fault.harm, Harm::Split | Harm::Skew) && self.who.contains(&server)
+        let harm = self.fault.harm;
+        !matches!(harm, Harm::Split | Harm::Skew) && !harm.degrades() && self.who.contains(&server)
     }
 }
 
-/// The least that any of these faults leaves of an agency's link.
-pub fn throttle_mbit_s(world: &World, agency: AgencyId, on: &[&Episode]) -> Option<f64> {
+/// The worst that any of these faults does to an agency's link.
+pub(crate) fn impairment(world: &World, agency: AgencyId, on: &[&Episode]) -> Impairment {
     let is_its = |server: &ServerId| world.edition().agency_of(*server) == agency;
-    let suffered = on.iter().filter(|episode| episode.who.iter().any(is_its));
-    suffered.filter_map(|episode| episode.fault.mbit_s).reduce(f64::min)
+    let suffered = || on.iter().filter(|it| it.who.iter().any(is_its)).map(|it| &it.fault);
+    Impairment {
+        mbit_s: suffered().filter_map(|fault| fault.mbit_s).reduce(f64::min),
+        loss: suffered().filter_map(|fault| fault.percent).fold(0.0, f64::max) / 100.0,
+        rtt_ms: suffered().filter_map(|fault| fault.rtt_ms).reduce(f64::max),
+    }
+}
+
+/// The longest that any of these faults makes a server's syncs.
+pub(crate) fn sync_ms(server: ServerId, on: &[&Episode]) -> f64 {
+    let suffered = on.iter().filter(|episode| episode.who.contains(&server));
+    suffered.filter_map(|episode| episode.fault.sync_ms).fold(0.0, f64::max)
 }
 
 /// The members of a group that are up, honest and in touch with each other, if they are a quorum.

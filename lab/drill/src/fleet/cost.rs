@@ -9,13 +9,13 @@ use crate::report::{Cost, ServerCost};
 
 /// The sum of how far some counters have risen, when each may come and go.
 #[derive(Default)]
-struct Rises {
+pub struct Rises {
     last: HashMap<u64, u64>,
-    total: u64,
+    pub total: u64,
 }
 
 impl Rises {
-    fn note(&mut self, counter: u64, value: u64) {
+    pub fn note(&mut self, counter: u64, value: u64) {
         self.total += value.saturating_sub(self.last.insert(counter, value).unwrap_or(0));
     }
 }

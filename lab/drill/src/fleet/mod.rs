@@ -2,10 +2,12 @@
 
 mod baton;
 mod cost;
+mod cpu_limit;
 mod damage;
 mod fault_cost;
 mod net_cost;
 mod process;
+mod rations;
 mod slow_disk;
 mod sockets;
 
@@ -24,9 +26,11 @@ use baton_protocol::{Party, ServerId};
 use baton_setup::WorldFolder;
 use bytes::Bytes;
 use cost::Meter;
+pub use cost::Rises;
 use fault_cost::FaultMeters;
 use net_cost::{Directory, NetMeter};
 use process::{Launch, Process};
+use rations::Rations;
 use rayon::prelude::*;
 use slow_disk::SlowDisk;
 use sockets::SocketTable;
@@ -72,6 +76,7 @@ pub struct Fleet<'a> {
     listeners: BTreeMap<ServerId, SocketAddr>,
     links: Option<&'a Links>,
     slow_disk: Option<SlowDisk>,
+    rations: Rations,
     running: BTreeMap<ServerId, Process>,
     /// Servers that ended by themselves, with how. They stay down.
     crashed: BTreeMap<ServerId, String>,
@@ -89,8 +94,7 @@ impl<'a> Fleet<'a> {
         listeners: BTreeMap<ServerId, SocketAddr>,
         links: Option<&'a Links>,
     ) -> Result<Self> {
-        let sync_ms = stage.scenario.disk.map(|disk| disk.sync_ms).filter(|ms| *ms > 0.0);
-        let slow_disk = sync_ms.map(SlowDisk::new).transpose().context("cannot slow the disks")?;
+        let slow_disk = SlowDisk::for_scenario(&stage.scenario).context("cannot slow the disks")?;
         let (running, crashed, copying, meter, fault_meters) = Default::default();
         Ok(Self {
             stage,
@@ -99,6 +103,7 @@ impl<'a> Fleet<'a> {
             listeners,
             links,
             slow_disk,
+            rations: Rations::default(),
             running,
             crashed,
             copying,
@@ -120,9 +125,10 @@ impl<'a> Fleet<'a> {
     pub fn obey(&mut self, on: &[&Episode], starting: &[&Episode]) -> Result<()> {
         // Look for crashes first. Otherwise a server that had just crashed would pass for killed.
         self.notice_crashes();
+        self.note_usage();
         let Stage { scenario, world, .. } = self.stage;
         if let Some(links) = self.links {
-            links.throttle(|agency| faults::throttle_mbit_s(world, agency, on));
+            links.impair(|agency| faults::impairment(world, agency, on));
         }
         let victims = |of: fn(Harm) -> bool| -> BTreeSet<ServerId> {
             on.iter().filter(|e| of(e.fault.harm)).flat_map(|e| e.who.iter().copied()).collect()
@@ -136,13 +142,17 @@ impl<'a> Fleet<'a> {
             if down.contains(&server) || self.crashed.contains_key(&server) {
                 continue;
             }
+            if let Some(disk) = &mut self.slow_disk {
+                disk.set(server, faults::sync_ms(server, on)).context("cannot slow a disk")?;
+            }
             if !self.running.contains_key(&server) {
                 let process = self.launch(server).start().context("cannot start a server")?;
                 self.running.insert(server, process);
             }
             let process = self.running.get_mut(&server).expect("it was just started");
             process.order(Orders::for_server(server, scenario, world, on));
-            process.pause(paused.contains(&server))?;
+            let cores = self.rations.cores(server, on);
+            process.hinder(paused.contains(&server), cores).context("cannot signal a server")?;
         }
         if let Some(meter) = &mut self.meter {
             meter.processes.read(&Vec::from_iter(dying.iter().map(Process::id)));
@@ -234,7 +244,16 @@ impl<'a> Fleet<'a> {
         let pids = self.pids();
         self.meter.iter_mut().for_each(|meter| meter.read(&pids));
         self.fault_meters.read(&pids);
+        self.note_usage();
         self.notice_crashes();
+    }
+
+    fn note_usage(&mut self) {
+        for (server, pid) in self.pids() {
+            if let Ok(used) = cpu_limit::cpu_time(pid) {
+                self.rations.note(server, pid, used, baton_transport::now().unix_us);
+            }
+        }
     }
 
     fn notice_crashes(&mut self) {

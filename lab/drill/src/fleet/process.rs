@@ -14,7 +14,7 @@ use baton_protocol::ServerId;
 use baton_setup::WorldFolder;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{Baton, SlowDisk};
+use super::{Baton, SlowDisk, cpu_limit::CpuLimit};
 use crate::{faults::Orders, links::Namespace};
 
 pub(super) struct Launch<'a> {
@@ -30,6 +30,7 @@ pub(super) struct Launch<'a> {
 pub(super) struct Process {
     child: Child,
     paused: bool,
+    cpu_limit: Option<CpuLimit>,
     orders: Option<Orders>,
 }
 
@@ -46,7 +47,7 @@ impl Launch<'_> {
         self.log_file().parent().map(fs::create_dir_all).transpose()?;
         let append = |path| File::options().create(true).append(true).open(path);
         let mut command = Command::new(env::current_exe()?);
-        self.slow_disk.iter().for_each(|disk| disk.impose(&mut command));
+        self.slow_disk.iter().for_each(|disk| disk.impose(self.server, &mut command));
         let child = command
             .arg("drill-server")
             .arg(self.root)
@@ -60,7 +61,7 @@ impl Launch<'_> {
             // Ctrl-C is for the runner, which must not take the servers' deaths for crashes.
             .process_group(0)
             .spawn()?;
-        Ok(Process { child, paused: false, orders: None })
+        Ok(Process { child, paused: false, cpu_limit: None, orders: None })
     }
 }
 
@@ -74,10 +75,17 @@ impl Process {
         let _ = self.child.kill();
     }
 
-    pub fn pause(&mut self, paused: bool) -> io::Result<()> {
+    /// Pauses it, or else holds it to so many cores, or else lets it run.
+    pub fn hinder(&mut self, paused: bool, cores: Option<f64>) -> io::Result<()> {
+        // A limit continues the process, so it must be gone before a pause begins.
+        let cores = cores.filter(|_| !paused);
+        self.cpu_limit.take_if(|limit| Some(limit.cores) != cores);
         if std::mem::replace(&mut self.paused, paused) != paused {
             let signal = if paused { Signal::STOP } else { Signal::CONT };
             kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        if let (Some(cores), None) = (cores, &self.cpu_limit) {
+            self.cpu_limit = Some(CpuLimit::impose(&self.child, cores)?);
         }
         Ok(())
     }

@@ -96,7 +96,7 @@ fn configure(
 }
 
 /// Puts this thread ahead of the servers and the clients, if it has the right to ask that.
-pub(super) fn run_in_real_time() -> io::Result<()> {
+pub fn run_in_real_time() -> io::Result<()> {
     let high = libc::sched_param { sched_priority: 40 };
     // SAFETY: it only reads the parameter.
     checked(unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &raw const high) })

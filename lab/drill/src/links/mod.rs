@@ -9,6 +9,7 @@
 //!
 //! So the servers run real TCP against real queues and real loss, and know nothing of the test.
 
+mod conditions;
 mod kernel;
 mod path;
 mod queue;
@@ -30,9 +31,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use baton_protocol::AgencyId;
-pub use kernel::Namespace;
+use conditions::Conditions;
+pub use conditions::Impairment;
+pub use kernel::{Namespace, run_in_real_time};
 use path::Path;
-use queue::Capacity;
 use router::{Downlink, Router, Uplink};
 use tally::Tally;
 
@@ -94,7 +96,7 @@ struct Shared {
 }
 
 struct Control {
-    capacity: Capacity,
+    conditions: Conditions,
     tally: Tally,
 }
 
@@ -110,12 +112,15 @@ impl Links {
         let sites = || (0..=scenario.world.agencies.into()).map(Site);
         let made = sites().map(|site| Namespace::new(site.address(), MASK));
         let (namespaces, devices): (_, Vec<_>) = made.collect::<Result<_, _>>().context(NEEDS)?;
-        let routers = connect(devices, &network, scenario.seed);
-        let control = |_| Control { capacity: Capacity::unlimited(), tally: Tally::default() };
+        let routers = connect(devices, scenario.seed);
+        let sound = Vec::from_iter(sites().map(|_| Impairment::default()));
+        let control = |site| Control {
+            conditions: Conditions::of(site, &network, &sound),
+            tally: Tally::default(),
+        };
         let controls = sites().map(control).map(Mutex::new).collect();
         let shared = Arc::new(Shared { epoch: Instant::now(), controls, stop: false.into() });
         let mut links = Self { network, namespaces, shared, threads: Vec::new() };
-        links.throttle(|_| None);
         for routers in deal(routers) {
             let (shared, builder) = (links.shared.clone(), thread::Builder::new());
             links.threads.push(builder.name("links".into()).spawn(move || run(routers, &shared))?);
@@ -131,12 +136,12 @@ impl Links {
         &self.namespaces
     }
 
-    /// From now on each agency's link carries no more than this, if anything is given for it.
-    pub fn throttle(&self, mbit_s: impl Fn(AgencyId) -> Option<f64>) {
-        let Network { agency_mbit_s, buffer_ms, .. } = self.network;
-        for agency in (0..self.namespaces.len() - 1).map(|n| AgencyId(n as u16)) {
-            self.shared.control(Site::of(agency)).capacity =
-                Capacity::new(agency_mbit_s, mbit_s(agency), buffer_ms);
+    /// From now on each agency's link suffers this, and nothing else.
+    pub fn impair(&self, of: impl Fn(AgencyId) -> Impairment) {
+        let agencies = (0..self.namespaces.len() - 1).map(|n| of(AgencyId(n as u16)));
+        let by_site = Vec::from_iter([Impairment::default()].into_iter().chain(agencies));
+        for site in (0..by_site.len() as u32).map(Site) {
+            self.shared.control(site).conditions = Conditions::of(site, &self.network, &by_site);
         }
     }
 
@@ -156,24 +161,19 @@ impl Drop for Links {
 }
 
 /// A router for each site's device.
-fn connect(devices: Vec<File>, network: &Network, seed: u64) -> Vec<Router> {
+fn connect(devices: Vec<File>, seed: u64) -> Vec<Router> {
     let devices = Vec::from_iter(devices.into_iter().map(Arc::new));
     let (downlinks, inboxes): (Vec<_>, Vec<_>) = devices.iter().cloned().map(Downlink::new).unzip();
     let router = |(site, downlink): (Site, Downlink)| {
         let (to_clients, its_inbox) = Downlink::new(devices[Site::CLIENTS.index()].clone());
         let mut inboxes = inboxes.clone();
         inboxes[Site::CLIENTS.index()] = its_inbox;
-        let paths = (0..).map(|to| path(network, site, Site(to))).zip(inboxes).collect();
+        let paths = inboxes.into_iter().map(|inbox| (Path::default(), inbox)).collect();
         let rng = Purpose::Jitter.rng(seed, site.index());
         let uplink = Uplink::new(devices[site.index()].clone(), paths, rng);
         Router { site, uplink, downlink, to_clients }
     };
     (0..).map(Site).zip(downlinks).map(router).collect()
-}
-
-fn path(network: &Network, from: Site, to: Site) -> Path {
-    let is_near = !network.clients_remote && [from, to].contains(&Site::CLIENTS);
-    if is_near { Path::default() } else { Path::new(network.rtt_ms, network.jitter_ms) }
 }
 
 /// Each thread's routers. The clients' comes first, and reads as much as several agencies' together.
@@ -194,8 +194,8 @@ fn run(mut routers: Vec<Router>, shared: &Shared) {
     }
     while !shared.stop.load(Relaxed) {
         for router in &mut routers {
-            let Control { capacity, tally } = &mut *shared.control(router.site);
-            router.turn(shared.epoch, *capacity, tally);
+            let Control { conditions, tally } = &mut *shared.control(router.site);
+            router.turn(shared.epoch, conditions, tally);
         }
         thread::sleep(REST);
     }

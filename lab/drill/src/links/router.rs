@@ -11,10 +11,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{
     Site,
+    conditions::Conditions,
     path::Path,
     queue::{Capacity, Queue},
     tally::Tally,
@@ -72,11 +74,12 @@ pub(super) struct Router {
 
 impl Router {
     /// Does all that is due.
-    pub fn turn(&mut self, epoch: Instant, capacity: Capacity, tally: &mut Tally) {
+    pub fn turn(&mut self, epoch: Instant, conditions: &Conditions, tally: &mut Tally) {
+        let capacity = conditions.capacity;
         (self.uplink.queue.capacity, self.downlink.queue.capacity) = (capacity, capacity);
         self.downlink.receive(epoch, tally);
         self.to_clients.receive(epoch, tally);
-        self.uplink.send(epoch, tally);
+        self.uplink.send(epoch, conditions, tally);
     }
 }
 
@@ -86,12 +89,12 @@ impl Uplink {
         Self { device, drained_at: Duration::ZERO, queue, paths, rng }
     }
 
-    fn send(&mut self, epoch: Instant, tally: &mut Tally) {
+    fn send(&mut self, epoch: Instant, conditions: &Conditions, tally: &mut Tally) {
         let mut buffer = [0; PACKET_BYTES_MAX];
         for _ in 0..READS_AT_ONCE_MAX {
             let read = self.device.read(&mut buffer);
             let now = epoch.elapsed();
-            self.dispatch(now);
+            self.dispatch(now, conditions, tally);
             let Ok(length) = read else { return self.drained_at = now };
             let bytes = &buffer[..length];
             if let Some(to) = Site::of_packet(bytes).filter(|to| to.index() < self.paths.len()) {
@@ -101,11 +104,16 @@ impl Uplink {
         }
     }
 
-    fn dispatch(&mut self, now: Duration) {
+    fn dispatch(&mut self, now: Duration, conditions: &Conditions, tally: &mut Tally) {
         while let Some((left, packet)) = self.queue.pop(now) {
+            let route = conditions.routes[packet.to.index()];
+            if route.loss > 0.0 && self.rng.random_bool(route.loss) {
+                tally.lost += 1;
+                continue;
+            }
             let (path, inbox) = &mut self.paths[packet.to.index()];
             // It fails only when the links are being taken down.
-            let _ = inbox.send((path.arrival(left, &mut self.rng), packet));
+            let _ = inbox.send((path.arrival(left, route.length, &mut self.rng), packet));
         }
     }
 }

@@ -10,6 +10,7 @@ const GRAIN_US: u64 = 50;
 #[derive(Default)]
 pub(super) struct Tally {
     pub dropped: u64,
+    pub lost: u64,
     /// How many packets were so many microseconds late.
     late_us: BTreeMap<u64, u64>,
 }
@@ -21,6 +22,7 @@ impl Tally {
 
     pub fn plus(mut self, other: Self) -> Self {
         self.dropped += other.dropped;
+        self.lost += other.lost;
         for (late_us, count) in other.late_us {
             *self.late_us.entry(late_us).or_default() += count;
         }
@@ -28,6 +30,10 @@ impl Tally {
     }
 
     pub fn report(&self) -> LinksReport {
-        LinksReport { dropped: self.dropped, late_ms: Latency::from_counts(&self.late_us) }
+        LinksReport {
+            dropped: self.dropped,
+            lost: self.lost,
+            late_ms: Latency::from_counts(&self.late_us),
+        }
     }
 }

@@ -24,7 +24,6 @@ impl Measure<'_> {
     pub fn clock(&self, speed: f64, during: Window, faults: &[Episode]) -> ClockReport {
         let regions = || self.ledger.world.region_ids();
         let watched = Window { end_us: during.end_us + AFTERMATH_US, ..during };
-        let changes = regions().flat_map(|region| self.ledger.leader_changes(region));
         let stood = self.ledger.schedule.tick_at(during.start_us);
         let overrun = |region| {
             let before = self.ledger.receipts(region).iter().rfind(|it| it.at_us <= during.end_us);
@@ -46,7 +45,7 @@ impl Measure<'_> {
                 .filter(|_| is_pause)
                 .map(|at_us| (at_us - during.end_us) as f64 / 1e3),
             tick_lag_ms: self.tick_lag_ms(watched, regions()),
-            leader_changes: changes.filter(|at_us| watched.holds(*at_us)).count() as u64,
+            leader_changes: self.ledger.chains.leader_changes(watched, |_| true),
         }
     }
 }

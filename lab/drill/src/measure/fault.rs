@@ -15,8 +15,8 @@ use crate::{
 pub const HEALED_TICKS: u32 = 3;
 
 impl Measure<'_> {
-    /// The figures for `episode`, which is one of `all`. `acts` and `worst_honest_server` are
-    /// left empty, since clients cannot see them.
+    /// The figures for `episode`, which is one of `all`. `acts`, `whole_ms` and
+    /// `worst_honest_server` are left empty, since blocks do not show them.
     pub fn fault(&self, episode: &Episode, all: &[Episode]) -> FaultReport {
         let world = &self.ledger.world;
         let during = episode.window;
@@ -24,8 +24,7 @@ impl Measure<'_> {
             world.region_ids().filter(|r| self.is_hit(*r, episode, all)).collect();
         let healed_us = self.healed_us(during.end_us, &hit);
         let until_healed = Window { end_us: healed_us.unwrap_or(self.closed_us), ..during };
-        let touched = world.region_ids().filter(|region| episode.touches(world, *region));
-        let leader_changes = touched.flat_map(|region| self.ledger.leader_changes(region));
+        let touched = |region| episode.touches(world, region);
         let bystanders = world.region_ids().filter(|region| {
             !hit.contains(region) && world.neighbours(*region).iter().any(|n| hit.contains(n))
         });
@@ -37,9 +36,10 @@ impl Measure<'_> {
             what: episode.fault.to_string(),
             servers: episode.who.iter().copied().collect(),
             acts: None,
+            whole_ms: None,
             worst_honest_server: ServerCost::default(),
             regions_hit: hit.len(),
-            leader_changes: leader_changes.filter(|at| until_healed.holds(*at)).count() as u64,
+            leader_changes: self.ledger.chains.leader_changes(until_healed, touched),
             replaced_ms: self.replaced_us(episode, all, until_healed).map(ms),
             longest_stall_ms: stalls.max().map(ms),
             handoff_ms: self.handoff_ms(during, |c| hit.contains(&c.from) || hit.contains(&c.to)),
@@ -60,6 +60,9 @@ impl Measure<'_> {
     }
 
     fn is_hit(&self, region: RegionId, episode: &Episode, all: &[Episode]) -> bool {
+        if episode.fault.harm.degrades() {
+            return episode.touches(&self.ledger.world, region);
+        }
         let start_us = episode.window.start_us;
         let takes_leader = episode.who.contains(&self.ledger.leader_at(region, start_us));
         let takes_seats = episode.fault.harm != Harm::Skew;

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Sieges,
+    chains::{ChainVote, Chains},
     closures::{Closures, any_kind},
 };
 use crate::Stage;
@@ -112,6 +113,7 @@ pub struct Ledger {
     pub schedule: Schedule,
     regions: Vec<RegionLog>,
     borders: BTreeMap<(RegionId, RegionId), Border>,
+    pub(super) chains: Chains,
     accepted: u64,
     pub sieges: Sieges,
     /// How often a region has ended a tick with one of each agency's budgets used up.
@@ -126,6 +128,7 @@ impl Ledger {
             world,
             regions,
             borders: BTreeMap::new(),
+            chains: Chains::default(),
             accepted: 0,
             sieges: Sieges::default(),
             throttled: BTreeMap::new(),
@@ -149,9 +152,18 @@ impl Ledger {
     }
 
     /// Takes each region's verified blocks in order, with the events of all their ticks.
-    pub fn enter(&mut self, header: &Header, ticks: &[(Tick, Vec<Event>)], at_us: i64) {
+    pub fn enter(
+        &mut self,
+        header: &Header,
+        by: ChainVote,
+        ticks: &[(Tick, Vec<Event>)],
+        at_us: i64,
+    ) {
         let &Header { region, first_tick, last_tick, .. } = header;
         let Some(leader) = self.world.edition().server_at(region, header.leader) else { return };
+        let before = self.receipts(region).last().map(|receipt| receipt.leader);
+        let before = before.unwrap_or_else(|| self.leader_at(region, i64::MIN));
+        self.chains.enter(region, by, [before, leader], at_us);
         self.regions[region.index()].receipts.push(Receipt {
             first_tick,
             last_tick,
@@ -213,6 +225,11 @@ impl Ledger {
 
     pub fn newest_tick(&self, region: RegionId) -> Tick {
         self.receipts(region).last().map_or(Tick(0), |receipt| receipt.last_tick)
+    }
+
+    /// By region.
+    pub fn newest_ticks(&self) -> Vec<Tick> {
+        self.world.region_ids().map(|region| self.newest_tick(region)).collect()
     }
 
     /// The newest tick that clients hold of every region.

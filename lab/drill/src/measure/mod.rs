@@ -3,6 +3,7 @@
 //! Every wait counts from when the thing was due. What never came counts as having waited until
 //! the clients stopped listening, so that a stall cannot hide by lasting.
 
+mod chains;
 mod clock;
 mod closures;
 mod fault;
@@ -15,6 +16,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use baton_protocol::{EntityId, RegionId};
+pub use chains::ChainVote;
 pub use clock::{AFTERMATH_US, wait_us};
 pub use fault::HEALED_TICKS;
 pub use ledger::Ledger;
@@ -32,6 +34,8 @@ pub struct Window {
 }
 
 impl Window {
+    pub const ALWAYS: Self = Self { start_us: i64::MIN, end_us: i64::MAX };
+
     pub fn holds(self, at_us: i64) -> bool {
         self.start_us < at_us && at_us <= self.end_us
     }
@@ -47,7 +51,6 @@ pub struct Measure<'a> {
 impl Measure<'_> {
     pub fn flow(&self, timed: Window, in_stampede: impl Fn(EntityId) -> bool) -> Flow {
         let regions = || self.ledger.world.region_ids();
-        let leader_changes = regions().flat_map(|region| self.ledger.leader_changes(region));
         Flow {
             handoffs: self.handoffs(timed),
             handoff_ms: self.handoff_ms(timed, |_| true),
@@ -57,7 +60,8 @@ impl Measure<'_> {
             stampede_handoff_ms: self.handoff_ms(timed, |crossing| in_stampede(crossing.id)),
             background_handoff_ms: self.handoff_ms(timed, |crossing| !in_stampede(crossing.id)),
             tick_lag_ms: self.tick_lag_ms(timed, regions()),
-            leader_changes: leader_changes.count() as u64,
+            leader_changes: self.ledger.chains.leader_changes(Window::ALWAYS, |_| true),
+            failed_rounds: self.ledger.chains.failed_rounds(),
         }
     }
 

@@ -22,7 +22,8 @@ impl Story {
         let (first_tick, last_tick) = (self.0.newest_tick(region).next(), Tick(last));
         let header =
             Header { region, leader: Seat(leader), first_tick, last_tick, ..Header::default() };
-        self.0.enter(&header, &[(last_tick, events.to_vec())], at_ms * 1_000);
+        let by = ChainVote { chain: region, height: Height(last), round: Round(0) };
+        self.0.enter(&header, by, &[(last_tick, events.to_vec())], at_ms * 1_000);
     }
 
     /// Each tick up to `last` comes 5 ms after it is due.
@@ -237,4 +238,20 @@ fn a_throttle_hits_the_regions_whose_leader_it_has_or_more_than_f_seats() {
         story.measure().fault(&throttle, std::slice::from_ref(&throttle)).regions_hit
     };
     assert_eq!([hit(&[3]), hit(&[0]), hit(&[0, 3])], [0, 1, 3]);
+}
+
+#[test]
+fn a_poor_server_hits_every_region_that_it_sits_in_and_takes_no_quorum() {
+    use crate::scenario::Harm;
+
+    let mut story = Story::new();
+    [WEST, MIDDLE, EAST].into_iter().for_each(|region| story.calm(region, 100, region.0 as u8));
+    for harm in [Harm::Starve, Harm::SlowDisk, Harm::Lose, Harm::Distance] {
+        for who in [&[3][..], &[0, 1, 2, 3]] {
+            let mut poor = episode("kill", who, window(1_000, 2_000));
+            poor.fault.harm = harm;
+            let report = story.measure().fault(&poor, std::slice::from_ref(&poor));
+            assert_eq!((report.regions_hit, report.longest_stall_ms), (3, Some(50.0)), "{harm:?}");
+        }
+    }
 }

@@ -54,6 +54,7 @@ pub struct Flow {
     pub background_handoff_ms: Latency,
     pub tick_lag_ms: Latency,
     pub leader_changes: u64,
+    pub failed_rounds: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -79,6 +80,7 @@ pub struct FaultReport {
     pub handoff_ms: Latency,
     pub bystander_tick_lag_ms: Latency,
     pub heal_ms: Option<f64>,
+    pub whole_ms: Option<f64>,
     pub worst_honest_server: ServerCost,
 }
 
@@ -117,6 +119,8 @@ impl ServerCost {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Cost {
     pub server_cores: Option<f64>,
+    /// Of the clients that command, feed and watch. Absent if drivers elsewhere ran them.
+    pub client_cores: Option<f64>,
     pub server_rss_mb: Option<f64>,
     pub net_mb_per_s: Option<f64>,
     pub net: NetCost,
@@ -139,6 +143,8 @@ pub struct NetCost {
 pub struct LinksReport {
     /// Packets that found a queue full.
     pub dropped: u64,
+    /// Packets that a `lose` took.
+    pub lost: u64,
     /// For each packet that arrived, the most that the imitation can have added to its journey.
     pub late_ms: Latency,
 }

@@ -65,11 +65,15 @@ impl Report {
             f,
             "{rejected} rejected, {unanswered} unanswered, {lost} lost, {unchecked} unchecked"
         )?;
-        writeln!(f, "leaders    {} changes", self.flow.leader_changes)?;
+        let super::Flow { leader_changes, failed_rounds, .. } = self.flow;
+        writeln!(f, "leaders    {leader_changes} changes, {failed_rounds} failed rounds")?;
         for (agency, ticks) in &self.throttled {
             writeln!(f, "throttled  agency {agency}, in {ticks} ticks of its regions")?;
         }
         writeln!(f, "servers    {}", self.cost)?;
+        if let Some(cores) = self.cost.client_cores {
+            writeln!(f, "clients    {cores:.2} cores")?;
+        }
         if let Some(busiest) = self.cost.busiest_agency_mbit_s {
             let NetCost { between_servers, to_clients, from_clients } = self.cost.net;
             let [between, to, from] = [between_servers, to_clients, from_clients].map(figure);
@@ -113,8 +117,8 @@ impl Display for super::Cost {
 
 impl Display for LinksReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Self { dropped, late_ms: Latency { p99, max, count, .. } } = *self;
-        write!(f, "{count} packets carried, {dropped} dropped; ")?;
+        let Self { dropped, lost, late_ms: Latency { p99, max, count, .. } } = *self;
+        write!(f, "{count} packets carried, {dropped} dropped, {lost} lost; ")?;
         write!(f, "late by {} ms at p99, {} at most", figure(p99), figure(max))?;
         if p99 > Some(LINKS_LATE_MS_MAX) {
             write!(f, ": THIS MACHINE WAS TOO BUSY TO TRUST THE LATENCIES")?;
@@ -133,11 +137,11 @@ impl Display for FaultReport {
         }
         write!(f, "{regions_hit} regions hit, {leader_changes} leader changes")?;
         self.acts.filter(|acts| *acts > 0).map_or(Ok(()), |acts| write!(f, ", {acts} acts"))?;
-        let [replaced, stall, heal] =
-            [self.replaced_ms, self.longest_stall_ms, self.heal_ms].map(figure);
+        let [replaced, stall, heal, whole] =
+            [self.replaced_ms, self.longest_stall_ms, self.heal_ms, self.whole_ms].map(figure);
         let [handoff, lag] = [self.handoff_ms.p99, self.bystander_tick_lag_ms.p99].map(figure);
         write!(f, "\n  ms: replaced {replaced}, longest stall {stall}, healed {heal}, ")?;
-        writeln!(f, "p99 handoff {handoff}, p99 bystander lag {lag}")?;
+        writeln!(f, "whole {whole}, p99 handoff {handoff}, p99 bystander lag {lag}")?;
         let super::ServerCost { cores, rss_mb, disk_mb_per_s } = self.worst_honest_server;
         let [rss, disk] = [rss_mb, disk_mb_per_s].map(figure);
         cores.map_or(Ok(()), |cores| {

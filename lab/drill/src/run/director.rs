@@ -8,6 +8,7 @@ use baton_protocol::{RegionId, ServerId};
 use super::now_us;
 use crate::{
     Stage,
+    clients::ClientMeter,
     faults::{Cue, Episode, Schedule},
     fleet::Fleet,
     report::{Cost, LinksReport},
@@ -32,6 +33,7 @@ pub(super) struct Director<'a> {
     pub phase: Phase,
     pub cost: Cost,
     pub links: Option<LinksReport>,
+    client_meter: Option<ClientMeter>,
     next_look_us: i64,
 }
 
@@ -42,7 +44,16 @@ impl<'a> Director<'a> {
         fleet.iter_mut().try_for_each(|fleet| fleet.obey(&[], &[]))?;
         let schedule = Schedule::new(stage, from_us);
         let (phase, cost) = (Phase::WarmUp, Cost::default());
-        Ok(Self { stage, schedule, fleet, phase, cost, links: None, next_look_us: 0 })
+        Ok(Self {
+            stage,
+            schedule,
+            fleet,
+            phase,
+            cost,
+            links: None,
+            client_meter: None,
+            next_look_us: 0,
+        })
     }
 
     /// Does what is due, and returns the cues that it took.
@@ -62,11 +73,15 @@ impl<'a> Director<'a> {
             if let Some(fleet) = &mut self.fleet {
                 (self.cost, self.links) = fleet.stop_meter(due_by_us)?;
             }
+            self.cost.client_cores = self.client_meter.take().map(|meter| meter.cores(now_us()));
         }
         let cues = self.take_cues(due_by_us, leader_of)?;
         // Only now, or a busy machine would meter the time before a fault that is on from the start.
         if let Some(fleet) = self.fleet.as_mut().filter(|_| is_metered) {
             fleet.start_meter(now_us());
+        }
+        if is_metered {
+            self.client_meter = Some(ClientMeter::start(now_us()));
         }
         Ok(cues)
     }
@@ -95,6 +110,7 @@ impl<'a> Director<'a> {
 
     fn look(&mut self, now_us: i64) -> Result<()> {
         self.next_look_us = now_us + LOOK_GAP_US;
+        self.client_meter.iter_mut().for_each(ClientMeter::read);
         let Some(fleet) = &mut self.fleet else { return Ok(()) };
         fleet.look();
         ensure!(!fleet.is_wrecked(), "no server is left: {}", fleet.crashes().swap_remove(0));

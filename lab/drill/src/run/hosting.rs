@@ -34,7 +34,7 @@ pub fn host(
     ensure!(
         !scenario.has_links(),
         "guests could not reach servers behind imitated links: with --world, leave out \
-         clients_remote, agency_mbit_s and throttle"
+         clients_remote, agency_mbit_s, throttle, lose and distance"
     );
     ensure!(
         world.start_unix_ms().is_some(),

@@ -42,6 +42,9 @@ pub(super) fn play(
             let episode = director.schedule.episode(cue);
             let starts = matches!(cue, Cue::Start(_));
             progress.announce(stage, episode, if starts { "starts" } else { "is undone" });
+            if !starts {
+                clients.note_undoing(episode);
+            }
             if starts && episode.fault.harm == Harm::Lie {
                 clients.attach_to_liars(episode)?;
             }
@@ -54,6 +57,7 @@ pub(super) fn play(
         progress.show(stage, if is_prolonged { Phase::Timed } else { director.phase }, &clients);
     }
     progress.say("checking what the clients saw");
+    director.cost.client_cores.take_if(|_| clients.are_elsewhere());
     let closing = clients.close();
     let Director { schedule, mut fleet, cost, links, .. } = director;
     fleet.iter_mut().for_each(Fleet::look);
@@ -63,7 +67,8 @@ pub(super) fn play(
     Ok(reporting::report(stage, harvest, schedule.episodes(), cost, links, crashes, inside))
 }
 
-/// Whether all that was due by the end is finished, and every region is back with the clock.
+/// Whether all that was due by the end is finished, and every region is back with the clock
+/// and has all its seats.
 fn is_drained(stage: &Stage, clients: &Clients, end_us: i64) -> bool {
     let ledger = clients.ledger();
     let watched =
@@ -78,4 +83,5 @@ fn is_drained(stage: &Stage, clients: &Clients, end_us: i64) -> bool {
             || ledger.schedule.tick_at(now_us()).since(held) <= HEALED_TICKS)
         && ledger.open_by(end) == 0
         && clients.all_answered()
+        && clients.is_world_whole()
 }

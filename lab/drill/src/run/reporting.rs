@@ -23,11 +23,13 @@ pub(super) fn report(
     mut problems: Vec<String>,
     inside: Option<(Vec<u64>, Vec<ServerCost>)>,
 ) -> Report {
-    let Harvest { ledger, mut findings, commands, closed_us, failures } = harvest;
+    let Harvest { ledger, mut findings, commands, whole_us, closed_us, failures } = harvest;
     let measure = Measure { ledger: &ledger, closed_us };
     let fault = |episode: &Episode| FaultReport {
         acts: inside.as_ref().map(|(acts, _)| acts[episode.number]),
         worst_honest_server: inside.as_ref().map(|(_, it)| it[episode.number]).unwrap_or_default(),
+        whole_ms: (whole_us.get(&episode.number))
+            .map(|at_us| (at_us - episode.window.end_us) as f64 / 1e3),
         ..measure.fault(episode, episodes)
     };
     let faults: Vec<_> = episodes.iter().map(fault).collect();

@@ -40,7 +40,7 @@ pub struct Share {
     pub folder: PathBuf,
     /// Whether it plays the scenario's faults. If not, they can be done to the machine instead.
     pub plays_faults: bool,
-    /// Whether the machines' own network stands for the scenario's, and for its throttles.
+    /// Whether the machines' own network stands for the scenario's, and for the faults of its links.
     pub has_real_links: bool,
 }
 
@@ -90,7 +90,7 @@ pub fn run_share(
     let mut leader_tracker = LeaderTracker::new(&stage, led.filter(ours))?;
     let report = |director: &Director| ShareReport {
         servers: servers.clone(),
-        cost: director.cost.clone(),
+        cost: Cost { client_cores: None, ..director.cost.clone() },
         acts: director.fleet.iter().flat_map(|fleet| fleet.acts(&director.schedule)).collect(),
         worst_honest_servers: (director.fleet.iter())
             .flat_map(|fleet| fleet.worst_honest_servers(&director.schedule))

@@ -66,6 +66,9 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
         nth("fault", n).fault(fault)?;
         nth("fault", n).who(&fault.who)?;
     }
+    for (n, amend) in scenario.amendments.iter().enumerate() {
+        nth("amend", n).amend(amend)?;
+    }
     for (n, entry) in scenario.clock.iter().enumerate() {
         nth("clock", n).clock(entry, &scenario.clock[..n])?;
     }
@@ -265,9 +268,16 @@ impl Table<'_> {
         };
         paired("how", fault.how.is_some(), fault.harm == Harm::Lie, r#"do = "lie""#)?;
         paired("skew_ms", fault.skew_ms.is_some(), fault.harm == Harm::Skew, r#"do = "skew""#)?;
-        let throttles = fault.harm == Harm::Throttle;
-        paired("mbit_s", fault.mbit_s.is_some(), throttles, r#"do = "throttle""#)?;
-        self.within("mbit_s", fault.mbit_s.unwrap_or(1.0), MBIT_S)?;
+        for (key, value, harm, name, range) in [
+            ("mbit_s", fault.mbit_s, Harm::Throttle, "throttle", MBIT_S),
+            ("sync_ms", fault.sync_ms, Harm::SlowDisk, "slow_disk", 0.0..=60_000.0),
+            ("percent", fault.percent, Harm::Lose, "lose", 0.0..=100.0),
+            ("rtt_ms", fault.rtt_ms, Harm::Distance, "distance", 0.0..=60_000.0),
+        ] {
+            paired(key, value.is_some(), fault.harm == harm, &format!("do = {name:?}"))?;
+            value.map_or(Ok(()), |value| self.within(key, value, range))?;
+        }
+        self.ration(fault)?;
         let slow = fault.how == Some(Lie::Slow);
         self.require(
             fault.delay_ms.is_none() || slow,
@@ -284,6 +294,29 @@ impl Table<'_> {
         let most = SECONDS_MAX * 1e3;
         self.within("delay_ms", fault.delay_ms.unwrap_or(0.0), 0.0..=most)?;
         self.within("skew_ms", fault.skew_ms.unwrap_or(0.0), -most..=most)
+    }
+
+    fn ration(&self, fault: &Fault) -> Checked {
+        let starves = fault.harm == Harm::Starve;
+        for (key, value) in [("cores", fault.cores), ("share", fault.share)] {
+            self.require(starves || value.is_none(), key, r#"goes only with do = "starve""#)?;
+            self.within(key, value.unwrap_or(1.0), 0.001..=1_000.0)?;
+        }
+        self.require(fault.cores.and(fault.share).is_none(), "share", "cannot go with cores")?;
+        let is_given = fault.cores.or(fault.share).is_some();
+        self.require(is_given || !starves, "cores", r#"is needed for do = "starve", or else share"#)
+    }
+
+    fn amend(&self, amend: &Amend) -> Checked {
+        self.span(amend.at_s, None)?;
+        let lacking = match amend.change {
+            Change::Replace => "a scenario cannot yet replace a server",
+            Change::Expel => "Baton cannot yet expel an agency",
+            Change::Rekey => "Baton cannot yet change an agency's key",
+            Change::Move => "Baton cannot yet move a region in one step",
+            Change::Admit => "Baton cannot yet admit an agency",
+        };
+        self.require(false, "do", format!("{lacking}, so this cannot be played"))
     }
 
     fn who(&self, who: &Who) -> Checked {

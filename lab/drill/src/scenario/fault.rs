@@ -24,6 +24,11 @@ pub struct Fault {
     pub within: Option<bool>,
     pub mbit_s: Option<f64>,
     pub at_once: Option<bool>,
+    pub cores: Option<f64>,
+    pub share: Option<f64>,
+    pub sync_ms: Option<f64>,
+    pub percent: Option<f64>,
+    pub rtt_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -39,12 +44,26 @@ pub enum Harm {
     Skew,
     Lie,
     Throttle,
+    Starve,
+    SlowDisk,
+    Lose,
+    Distance,
 }
 
 impl Harm {
     /// Whether the server's process is gone while this lasts.
     pub fn ends_process(self) -> bool {
         matches!(self, Self::Kill | Self::Wipe | Self::PowerLoss | Self::Rollback | Self::Corrupt)
+    }
+
+    /// Whether it only makes a server poor. Such a server still counts towards a quorum, and all of
+    /// its regions are hit.
+    pub fn degrades(self) -> bool {
+        matches!(self, Self::Starve | Self::SlowDisk | Self::Lose | Self::Distance)
+    }
+
+    pub fn needs_links(self) -> bool {
+        matches!(self, Self::Throttle | Self::Lose | Self::Distance)
     }
 
     /// Whether this is done inside the server's process, which a plain server has no means for.

@@ -2,6 +2,7 @@
 //!
 //! Times are seconds from the end of the warm-up, and lengths are metres.
 
+mod amend;
 mod check;
 mod fault;
 mod load;
@@ -11,6 +12,7 @@ pub(crate) mod tests;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+pub use amend::{Amend, Change, Subject};
 use baton_protocol::{Kind, Limits, Tick};
 use baton_setup::AgencyName;
 pub use fault::{Fault, Harm, Lie, Who};
@@ -47,6 +49,8 @@ pub struct Scenario {
     pub watchers: Option<Watchers>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "amend")]
+    pub amendments: Vec<Amend>,
     #[serde(default)]
     pub clock: Vec<ClockEntry>,
     /// Bounds on the report, by dotted key.
@@ -272,7 +276,7 @@ impl Scenario {
     /// Whether its network takes more than a delay between servers, and so must carry real packets.
     pub fn has_links(&self) -> bool {
         self.network.is_some_and(|it| it.clients_remote || it.agency_mbit_s.is_some())
-            || self.faults.iter().any(|fault| fault.harm == Harm::Throttle)
+            || self.faults.iter().any(|fault| fault.harm.needs_links())
     }
 
     pub fn crowd_named(&self, name: &str) -> Option<usize> {

@@ -48,8 +48,11 @@ fn error(more: &str, sets: &[&str]) -> String {
 fn every_scenario_in_the_project_is_sound() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     let read = |entry: std::io::Result<fs::DirEntry>| Scenario::read(&entry.unwrap().path(), &[]);
-    let scenarios: Result<Vec<_>, _> = fs::read_dir(folder).unwrap().map(read).collect();
-    assert!(scenarios.unwrap().len() >= 8);
+    let scenarios = Vec::from_iter(fs::read_dir(folder).unwrap().map(read));
+    assert!(scenarios.len() >= 8);
+    let errors = Vec::from_iter(scenarios.into_iter().filter_map(|it| Some(it.err()?.to_string())));
+    let [relief] = &errors[..] else { panic!("{errors:?}") };
+    assert!(relief.contains("relief.toml:") && relief.contains("cannot yet"), "{relief}");
 }
 
 #[test]
@@ -81,6 +84,17 @@ fn an_error_names_the_file_the_line_and_the_key() {
         (fault("do = 'kill'\nwho = { leader_of = [3, 0] }"), "t.toml:15: fault.0.who.leader_of:"),
         (fault("do = 'kill'\nwho = { agency = 0, servers = [1] }"), "t.toml:15: fault.0.who:"),
         (fault("do = 'throttle'\nwho = 'all'"), "t.toml:12: fault.0.mbit_s: is needed"),
+        (fault("do = 'starve'\nwho = 'all'"), "t.toml:12: fault.0.cores: is needed"),
+        (fault("do = 'starve'\nwho = 'all'\ncores = 0"), "t.toml:16: fault.0.cores: must be"),
+        (fault("do = 'starve'\nwho = 'all'\ncores = 1\nshare = 1"), "t.toml:17: fault.0.share:"),
+        (fault("do = 'kill'\nwho = 'all'\nshare = 1"), "t.toml:16: fault.0.share: goes only"),
+        (fault("do = 'slow_disk'\nwho = 'all'"), "t.toml:12: fault.0.sync_ms: is needed"),
+        (fault("do = 'lose'\nwho = 'all'\npercent = 101"), "t.toml:16: fault.0.percent: must"),
+        (fault("do = 'distance'\nwho = 'all'\nrtt_ms = nan"), "t.toml:16: fault.0.rtt_ms: must"),
+        (
+            "[[amend]]\nat_s = 1\ndo = 'admit'\nservers = 3".to_owned(),
+            "t.toml:14: amend.0.do: Baton cannot yet admit",
+        ),
         ("[network]\nagency_mbit_s = 0".to_owned(), "t.toml:13: network.agency_mbit_s: must be"),
         ("[disk]\nsync_ms = -1".to_owned(), "t.toml:13: disk.sync_ms: must be"),
         ("[expect]\n'faults.0.acts' = { min = 1 }".to_owned(), "t.toml:13: expect.faults.0.acts:"),
