@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_protocol::{EditionId, LinkEvent, Moment, Now, Outlet, Party, ServerId};
-use baton_transport::{Endpoint, now};
+use baton_transport::{Endpoint, KeptAlive, now};
 
 use crate::{
     Job, ServerError,
@@ -39,7 +39,7 @@ pub trait Machine {
 /// It lets go of the disk before it closes the port, so whoever finds the port free can start again.
 pub fn serve(
     machine: impl Machine,
-    mut endpoint: Endpoint,
+    endpoint: Endpoint,
     stop: &AtomicBool,
 ) -> Result<(), ServerError> {
     let (jobs, queue) = mpsc::channel::<Job>();
@@ -68,33 +68,33 @@ pub fn serve(
     thread::scope(|scope| {
         thread::Builder::new().name("sync".into()).spawn_scoped(scope, syncer)?;
         thread::Builder::new().name("disk".into()).spawn_scoped(scope, worker)?;
-        let result = run(machine, &mut endpoint, hand_over, stop);
+        let result = KeptAlive::during(endpoint, |kept| run(machine, kept, hand_over, stop));
         ended.store(true, Ordering::Relaxed);
-        result
+        result?
     })
 }
 
 fn run(
     mut machine: impl Machine,
-    endpoint: &mut Endpoint,
+    endpoint: &mut KeptAlive,
     hand_over: impl Fn(Job),
     stop: &AtomicBool,
 ) -> Result<(), ServerError> {
-    connect(&machine, endpoint);
+    connect(&machine, &mut endpoint.lock());
     let mut connected = (EditionId::FIRST, Moment(0));
     let (mut events, mut next_step) = (Vec::new(), now().steady);
     while !stop.load(Ordering::Relaxed) {
         let due = next_step;
-        endpoint.poll(due, &mut events);
+        endpoint.lock().poll(due, &mut events);
         let arrived = now();
         events.drain(..).for_each(|event| machine.handle(arrived, event, endpoint));
         next_step = machine.step(now(), endpoint)?;
         // The jobs go first, so that the log is synced while the frames are sent.
         iter::from_fn(|| machine.take_job()).for_each(&hand_over);
-        endpoint.flush();
-        let edition = endpoint.world().edition().id();
+        endpoint.lock().flush();
+        let edition = endpoint.lock().world().edition().id();
         if edition != connected.0 || (edition > EditionId::FIRST && arrived.steady > connected.1) {
-            connect(&machine, endpoint);
+            connect(&machine, &mut endpoint.lock());
             connected = (edition, arrived.steady + PEERS_CHECKED_EVERY);
         }
         let done = now().steady;

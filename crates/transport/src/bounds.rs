@@ -15,10 +15,14 @@ pub const IDLE_SWEEPS: u32 = 2;
 /// would back off for far longer than a new connection takes.
 pub const SILENT_SWEEPS: u32 = 9;
 const _: () = assert!(SILENT_SWEEPS > 4 * IDLE_SWEEPS);
+/// While a server is at work, a second thread sends its keepalives this often.
+pub const BUSY: Duration = Duration::from_millis(500);
+/// But not for longer than this. A server that has not looked at its sockets since then is stuck.
+pub const BUSY_MAX: Duration = Duration::from_secs(60);
 /// A connection for bulk is given longer, since it is the first to suffer on a full link, and the one
 /// for votes already watches for a partition.
 pub const BULK_SILENT_SWEEPS: u32 = 40;
-/// A server that is short of CPU is silent too, and a client that kept hanging up on it would never
+/// A server that seldom gets a core at all is silent too, and a client that kept hanging up on it would never
 /// be served. So a client doubles its patience with each link that falls silent, up to this.
 pub const SILENT_SWEEPS_MAX: u32 = 16 * SILENT_SWEEPS;
 /// Its patience begins anew once no keepalive has been late for this many sweeps, or the server's

@@ -356,6 +356,13 @@ impl Connection {
         self.outbox = queued;
     }
 
+    /// Sees to it that there is something to write, and that a write is tried. Nobody has asked lately
+    /// whether a full socket has room again.
+    pub fn prepare_sign_of_life(&mut self) {
+        self.queue_keepalive();
+        self.writable = true;
+    }
+
     fn queue_keepalive(&mut self) {
         if self.backlog() == 0 {
             self.outbox.push_keepalive();

@@ -34,6 +34,7 @@ mod dial;
 mod endpoint;
 mod format;
 mod frames;
+mod kept_alive;
 mod knock;
 mod knock_filter;
 mod listener;
@@ -46,4 +47,5 @@ mod tls;
 
 pub use clock::now;
 pub use endpoint::{Endpoint, EndpointError, Waker};
+pub use kept_alive::KeptAlive;
 pub use listener::listen;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_protocol::{LinkEvent::*, *};
-use baton_transport::{Endpoint, EndpointError, now};
+use baton_transport::{Endpoint, EndpointError, KeptAlive, now};
 use support::{Member, Stage, until};
 
 const S0: Link = Link::Server(ServerId(0));
@@ -195,6 +195,31 @@ fn keepalives_keep_an_idle_link_and_silence_ends_it() {
     assert!(low.events.is_empty() && high.events.is_empty());
     until(&mut [&mut low], |all| all[0].saw(&Down(S1)));
     until(&mut [&mut low, &mut high], |all| all[0].saw(&Up(S1)));
+}
+
+#[test]
+fn a_busy_server_keeps_its_links_and_what_was_queued_on_them() {
+    let (stage, mut mate, mut busy) = Stage::linked_servers();
+    let (mut client, to_client) = stage.client_of(&mut busy, 0);
+    let bulk = vec![Class::BULK_MARK; 100_000];
+    mate.endpoint.send(S1, &bulk);
+    until(&mut [&mut mate, &mut busy], |all| all[1].frames().len() == 1);
+
+    let work = |busy: &mut KeptAlive| {
+        busy.send(S0, &bulk);
+        busy.send_heavy(to_client, &bulk);
+        let end = now().steady + Duration::from_secs(4);
+        until(&mut [&mut mate, &mut client], |_| now().steady > end);
+        assert_eq!((&mate.events[..], &client.events[..]), (&[][..], &[][..]));
+        let mut events = Vec::new();
+        until(&mut [&mut mate, &mut client], |all| {
+            busy.lock().poll(now().steady, &mut events);
+            all.iter().all(|member| member.frames() == [&bulk])
+        });
+        assert_eq!(events, []);
+    };
+    KeptAlive::during(busy.endpoint, work).unwrap();
+    until(&mut [&mut mate], |all| all[0].saw(&Down(S1)));
 }
 
 #[test]
