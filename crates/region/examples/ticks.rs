@@ -1,23 +1,29 @@
 //! What a region's ticks cost, on one core: `cargo run --release -p baton-region --example ticks`.
 //!
-//! Name parts to run only those: `memory`, `idle`, `server`, `checkpoint`, `stampede`, `shares`.
+//! Name parts to run only those: `memory`, `idle`, `server`, `town`, `commands`, `checkpoint`,
+//! `stampede`, `shares`.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
-use std::{mem, sync::Arc, time::Instant};
+use std::{hint::black_box, mem, sync::Arc, time::Instant};
 
 use baton_protocol::{testing::Fixture, *};
 use baton_region::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HZ: u32 = 20;
 /// Each region's side, so that about as many walkers cross as in the evacuation.
 const SIDE: i32 = 1_000_000;
 
 fn main() {
-    let parts: [(&str, fn()); 6] = [
+    let parts: [(&str, fn()); 8] = [
         ("memory", memory),
         ("idle", idle),
         ("server", server),
+        ("town", town),
+        ("commands", commands),
         ("checkpoint", checkpoint),
         ("stampede", stampede),
         ("shares", shares),
@@ -32,11 +38,14 @@ fn main() {
 
 /// Regions that tick in turn, as on one server, and pass each other's batches on.
 struct Bench {
+    world: Arc<World>,
     regions: Vec<Region>,
     inboxes: Vec<TickInputs>,
     /// Kept until cleared, as by a worker that is slow to write them.
     captures: Vec<Arc<Capture>>,
     events: u64,
+    /// The last tick's.
+    blocks: Vec<Staged>,
 }
 
 impl Bench {
@@ -57,13 +66,15 @@ impl Bench {
         let ids = fixture.world.region_ids();
         let regions: Vec<_> = fixture.genesis.iter().zip(ids).map(restore).collect();
         let inboxes = vec![TickInputs::default(); regions.len()];
-        Self { regions, inboxes, captures: Vec::new(), events: 0 }
+        let (captures, blocks) = Default::default();
+        Self { world: fixture.world, regions, inboxes, captures, events: 0, blocks }
     }
 
     /// The microseconds that each region took.
     fn tick(&mut self) -> Vec<f64> {
         let inputs: Vec<_> = self.inboxes.iter_mut().map(mem::take).collect();
         let mut times = Vec::with_capacity(inputs.len());
+        self.blocks.clear();
         for (region, tick) in self.regions.iter_mut().zip(inputs) {
             let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new(), amending: None };
             let start = Instant::now();
@@ -77,8 +88,42 @@ impl Bench {
             }
             // The work of a worker thread, so not timed.
             self.captures.extend(committed.checkpoint.inspect(|capture| _ = capture.id()));
+            self.blocks.push(staged);
         }
         times
+    }
+
+    /// The microseconds that it takes to pack each of the last tick's blocks.
+    fn pack(&self) -> impl Iterator<Item = f64> {
+        self.blocks.iter().map(|Staged { header, changes }| {
+            let start = Instant::now();
+            black_box(pack_changes(&self.world, header.region, header.first_tick, changes));
+            micros_since(start)
+        })
+    }
+
+    /// Gives each region so many lists of so many steers, for some of the first that were born there.
+    fn steer(&mut self, lists: u32, length: u32, among: u32) {
+        for (region, inbox) in self.regions.iter().zip(&mut self.inboxes) {
+            let (region, tick) = (region.id(), region.tip().tick.next());
+            for client in 0..lists {
+                let command = |n: u32| {
+                    let number = (tick.0 * lists + client) * length + n;
+                    let serial = spread(number, 0x9e37_79b9) as u32 % among / 4 * 4 + client % 4;
+                    let heading = Velocity { x: spread(number, 0xc13f_a9a9) - SIDE / 2, y: 1_000 };
+                    Command {
+                        number: number.into(),
+                        after: None,
+                        valid_from: tick,
+                        valid_until: tick.plus(1_200),
+                        order: Order::Pinned(EntityId::new(region, serial), Action::Steer(heading)),
+                    }
+                };
+                let (agency, list) = (AgencyId(client as u16 % 4), (0..length).map(command).collect());
+                let client = ClientId(client.into());
+                inbox.commands.push(Hashed::new(Commands { region, agency, client, tick, list }));
+            }
+        }
     }
 
     /// Every region's every tick, with checkpoints let go of at once.
@@ -164,6 +209,36 @@ fn server() {
         "server, 20 regions of 10,000, 0.5% turning: {}; {each:.0} ns an event",
         summary(times)
     );
+}
+
+/// All the regions of the evacuation, so that each finds the caches as cold as on a server.
+fn town() {
+    let mut bench = Bench::new(16, 13, |region, corner| {
+        let mut crowd = walkers(9_700, 600)(region, corner);
+        for car in &mut crowd[6_300..] {
+            let (speed, plan) = (14_000, Plan::Wander { turn_ticks: 300 });
+            *car = StandardRules::set_off(Entity { speed, plan, ..car.clone() }, Tick(0), HZ);
+        }
+        crowd
+    });
+    steered("town, 208 regions of 9,700, 5 commands a tick", &mut bench, [5, 1, 3_400]);
+}
+
+fn commands() {
+    let mut bench = Bench::new(1, 1, walkers(500_000, 600));
+    steered("commands, 10,000 a tick among 500,000", &mut bench, [4, 2_500, 500_000]);
+}
+
+/// The hash shows that a change has left the results as they were.
+fn steered(name: &str, bench: &mut Bench, [lists, length, among]: [u32; 3]) {
+    let (mut executing, mut packing) = (Vec::new(), Vec::new());
+    for _ in 0..600 {
+        bench.steer(lists, length, among);
+        executing.extend(bench.run(1));
+        packing.extend(bench.pack());
+    }
+    let hash = bench.regions[bench.regions.len() / 2].tip().hash;
+    println!("{name}: {}\n  packing: {}; ends at {hash:?}", summary(executing), summary(packing));
 }
 
 fn checkpoint() {
