@@ -119,7 +119,8 @@ impl Bench {
                         order: Order::Pinned(EntityId::new(region, serial), Action::Steer(heading)),
                     }
                 };
-                let (agency, list) = (AgencyId(client as u16 % 4), (0..length).map(command).collect());
+                let (agency, list) =
+                    (AgencyId(client as u16 % 4), (0..length).map(command).collect());
                 let client = ClientId(client.into());
                 inbox.commands.push(Hashed::new(Commands { region, agency, client, tick, list }));
             }

@@ -12,11 +12,13 @@ pub(crate) type UndoLog<K, V> = Vec<(K, Option<V>)>;
 pub(crate) struct Ledger<K, V> {
     entries: BTreeMap<K, V>,
     undo: UndoLog<K, V>,
+    /// How many entries were left when the expired ones were last freed.
+    pruned_to: usize,
 }
 
 impl<K: Ord, V> FromIterator<(K, V)> for Ledger<K, V> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
-        Self { entries: entries.into_iter().collect(), undo: Vec::new() }
+        Self { entries: entries.into_iter().collect(), undo: Vec::new(), pruned_to: 0 }
     }
 }
 
@@ -68,9 +70,36 @@ impl<K: Ord + Copy> Ledger<K, Tick> {
         self.entries.get(&key).is_some_and(|expires| now <= *expires)
     }
 
+    /// Frees the keys that expired before a committed tick, if the map has grown by half since that
+    /// was last done. So each key pays for a few steps of a walk, and the map stays shallow.
+    pub fn prune(&mut self, committed: Tick) {
+        self.pruned_to = self.pruned_to.min(self.entries.len());
+        if self.entries.len() > self.pruned_to + self.pruned_to / 2 {
+            self.entries.retain(|_, expires| committed <= *expires);
+            self.pruned_to = self.entries.len();
+        }
+    }
+
     /// Frees the expired keys and lists the rest. `remembers` already ignores expired keys, so this
     /// changes no result.
     pub fn sweep(&mut self, now: Tick) -> Vec<(K, Tick)> {
         self.keep(|expires| now <= *expires)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pruning_keeps_every_unexpired_key_and_at_most_half_as_many_others() {
+        let mut ledger = Ledger::from_iter([]);
+        for tick in 100..1_000 {
+            ledger.insert(tick, Tick(tick + 99));
+            ledger.commit();
+            ledger.prune(Tick(tick));
+            assert!((100.max(tick - 99)..=tick).all(|key| ledger.remembers(key, Tick(tick))));
+            assert!(ledger.len() <= 150, "{} keys at tick {tick}", ledger.len());
+        }
     }
 }

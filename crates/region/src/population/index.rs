@@ -43,10 +43,10 @@ impl Index {
         prefetch(&self.0[place(id).0]);
     }
 
-    /// The slots in which the id may be. It reads no record.
-    pub fn candidates(&self, id: EntityId) -> impl Iterator<Item = Slot> {
+    /// Where the id's slot probably is. It reads neither the slot nor the record.
+    pub fn likely_place(&self, id: EntityId) -> Option<&Slot> {
         let (table, hash) = place(id);
-        self.0[table].iter_hash(hash).copied()
+        self.0[table].iter_hash(hash).next()
     }
 
     pub fn insert(&mut self, id: EntityId, slot: Slot, slab: &Slab) {

@@ -4,7 +4,7 @@
 //! within a few ticks of a checkpoint. Instead a shared page takes writes as patches, a record at
 //! a time, and folds them in once the checkpoint has let go of it.
 
-use std::{mem, sync::Arc};
+use std::{iter, mem, sync::Arc};
 
 use baton_protocol::{Tick, prefetch};
 
@@ -132,6 +132,21 @@ impl Slab {
             Page::Own(records) => prefetch(&records[slot.line()]),
             Page::Shared(shared) => prefetch(&shared.base[slot.line()]),
         }
+    }
+
+    /// Prefetches what tells where the record is, and the tick since which it has been live.
+    pub fn prefetch_entry(&self, slot: Slot) {
+        prefetch(&self.pages[slot.page()]);
+        prefetch(&self.live_since[slot.page()][slot.line()]);
+    }
+
+    /// The slots that the next records will take.
+    pub fn vacancies(&self) -> impl Iterator<Item = Slot> {
+        self.roomy.iter().rev().flat_map(|&page| {
+            let fuller = |used: &u128| Some(used | (used + 1)).filter(|used| *used != u128::MAX);
+            iter::successors(Some(self.used[page]), fuller)
+                .map(move |used| Slot((page * PAGE_RECORDS) as u32 + used.trailing_ones()))
+        })
     }
 
     pub fn at(&self, slot: Slot) -> &EntityRecord {

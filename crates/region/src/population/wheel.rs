@@ -14,6 +14,8 @@ use super::Slot;
 /// revolution.
 const SPOKES: u32 = 1_024;
 const UNFILED_MAX: usize = 256;
+/// One cache line.
+const SPOKE_CAPACITY_FIRST: usize = 16;
 
 pub(super) struct Wheel {
     spokes: Vec<Vec<Slot>>,
@@ -46,7 +48,10 @@ impl Wheel {
         spokes().for_each(prefetch);
         spokes().filter_map(|spoke| spoke.last()).for_each(prefetch);
         for (due, slot) in self.unfiled.drain(..) {
-            self.spokes[spoke(due)].push(slot);
+            let spoke = &mut self.spokes[spoke(due)];
+            // Growing by doubling from four would allocate several times in each revolution.
+            spoke.reserve(if spoke.is_empty() { SPOKE_CAPACITY_FIRST } else { 1 });
+            spoke.push(slot);
         }
     }
 
