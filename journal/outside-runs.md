@@ -3,7 +3,10 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 8 runs on `47069f53`: 6 of the witness and 2 of the outsider. All held, through 209 faults and 41,494 acknowledged commands in the witness's runs.
+The latest check had 15 runs on `269953dc`: 11 of the witness and 4 of the outsider, on four cores, beside other work on the same disk. The witness's had 391 faults and 50,238 acknowledged commands.
+12 held. [Both of the outsider's with f = 2](#the-outsider-with-f--2) failed by commands that were held up, and one of the witness's by a halt. None showed lost data or a wrong answer.
+
+The check before it had 8 runs on `47069f53`: 6 of the witness and 2 of the outsider. All held, through 209 faults and 41,494 acknowledged commands in the witness's runs.
 
 The one just before had 12 runs on `aeda9600`: 10 of the witness and 2 of the outsider, up to four at once on six cores. All held, through 384 faults and 59,125 acknowledged commands in the witness's runs.
 Of their splits, 3 outlasted the lease. No run of the outsider had f = 2.
@@ -477,6 +480,21 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 47069f53 | witness | 83003 | `--seconds 130`, with `--only` for the three rounds of `splits.py` | held, 3 rounds. Its long splits took 35, 15, 55 s |
 | 47069f53 | witness | 74002 | `--seconds 150` | held, 6 rounds |
 | 47069f53 | outsider | 18302 | `--duration 60` | held |
+| 269953dc | witness | 84000 | `--seconds 180`, without gRPC | held, 7 rounds |
+| 269953dc | witness | 84004 | `--seconds 180`, without gRPC | held, 9 rounds |
+| 269953dc | witness | 84002 | `--seconds 180` | held, 8 rounds |
+| 269953dc | witness | 84001 | `--seconds 180` | held, 9 rounds |
+| 269953dc | witness | 90001 | `--seconds 130`, with `--only` for the three rounds of `power_cuts.py` and `nothing` | **broke 30** ([O30](bugs/O30-an-old-disk-in-a-power-cut-of-all.md)) in round 2 |
+| 269953dc | witness | 90004 | `--seconds 130`, with `--only` for the three rounds of `power_cuts.py` and `nothing` | held, 10 rounds |
+| 269953dc | outsider | 18402 | `--duration 60`, f = 2 | **broke L3 and P7** ([O31](bugs/O31-a-late-client-never-catches-a-circling-entity.md)), and left one line of P7 untried |
+| 269953dc | outsider | 18404 | `--duration 60` | held, with a slow liar in the siege |
+| 269953dc | witness | 90006 | `--seconds 150`, with `--only` for the three rounds of `power_cuts.py` | held, 8 rounds |
+| 269953dc | witness | 90002 | `--seconds 150`, with `--only` for the three rounds of `power_cuts.py` | held, 10 rounds |
+| 269953dc | outsider | 18405 | `--duration 60`, f = 2 | **broke L3 and P7** ([O31](bugs/O31-a-late-client-never-catches-a-circling-entity.md)), and left one line of P7 untried |
+| 269953dc | witness | 90001 | as above, now that the round vouches in O30's case | held, 8 rounds. It had to vouch in two |
+| 269953dc | witness | 90003 | `--seconds 180` | held, 7 rounds |
+| 269953dc | witness | 90005 | `--seconds 180` | held, 5 rounds |
+| 269953dc | outsider | 18406 | `--duration 60` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -486,6 +504,18 @@ With the recall that replaced that wait, the same run holds every promise.
 
 After a halt, a `set` row stayed `sent`, and no later row was played. In each run that row's last line in the player's journal is a copy that waits for its entity.
 That fits [G280](bugs/G280-a-wait-called-off-stops-the-player.md), which a reader had found and was fixing meanwhile: calling off such a wait stopped the player. The cause is inferred from that, and from the runs after its fix.
+
+## The outsider with f = 2
+
+Seeds 18402 and 18405 ran on four cores, where the outsider asks for eight. Under the lies and under `grind`, most regions were 0.4 to 1.7 s late.
+
+**L3 and P7.** 256 and 163 commands were not answered while the lies lasted. In each of the four worlds that failed, the entity with most of them was traced, and was circling a corner: [O31](bugs/O31-a-late-client-never-catches-a-circling-entity.md).
+That repeats in made-up time, so the few cores only brought it out. In 18405 a copy also waited for 68 ticks while its entity passed through that region four times, with no region late. The entity had turned round, so it is inferred that the wait named the wrong neighbour.
+
+**Untried.** "A proven liar does not lead while a clean seat can" had no case. Eight pauses of 0.8 s should push the lead round the group, but after the liars it moved only once or twice.
+It is inferred that such late servers bore those pauses, as in [C23](bugs/C23-a-slow-leader-among-overloaded-mates.md). So that line is unchecked for f = 2 on this code.
+
+**Not looked into.** In the storm after each siege, groups stood for 25 s or more though the absent server was not in them. With both rogues' disks lost they needed all five others, of which the storm hit some every few seconds. No check bounds that.
 
 ## The siege of seed 18101
 
