@@ -15,6 +15,7 @@ from xml.etree import ElementTree
 
 import baton
 import grpc
+import pytest
 from baton import Metres
 
 from conftest import BATON, PATIENCE_S, eventually, free_ports, need
@@ -168,33 +169,27 @@ def test_streams_pass_through_nginx_at_once_and_beat_in_a_pause(make_world, tmp_
         assert json.loads(watch.readline())["tick"] in (0, 1)
 
 
-def test_a_gateway_that_cannot_start_a_thread_refuses_and_recovers(world, monkeypatch):
+def limit_address_space(gateway, spare):
+    """Leaves the gateway so many more bytes than it has. Returns the limits that it had."""
+    status = Path(f"/proc/{gateway.child.pid}/status").read_text()
+    size = int(re.search(r"VmSize:\s*(\d+)", status)[1]) << 10
+    before = resource.prlimit(gateway.child.pid, resource.RLIMIT_AS)
+    return resource.prlimit(gateway.child.pid, resource.RLIMIT_AS, (size + spare, before[1]))
+
+
+def test_a_gateway_that_cannot_start_a_thread_still_serves_every_read(world, monkeypatch):
     """With stacks so large, it runs out of addresses for a thread and not for anything else."""
     monkeypatch.setenv("RUST_MIN_STACK", str(4 << 30))
     gateway = world.gateway()
     person = gateway.spawn("person", 5, 1500)
-    status = Path(f"/proc/{gateway.child.pid}/status").read_text()
-    size = int(re.search(r"VmSize:\s*(\d+)", status)[1]) << 10
-    before = resource.prlimit(gateway.child.pid, resource.RLIMIT_AS)
-    resource.prlimit(gateway.child.pid, resource.RLIMIT_AS, (size + (1 << 30), before[1]))
+    limit_address_space(gateway, 1 << 30)
 
-    def refusal(watches):
-        try:
-            watches.append(gateway.open("/v1/watch"))
-        except HTTPError as error:
-            return error.code, json.load(error)["error"]["code"]
-
-    watches = []
-    assert eventually(lambda: refusal(watches), "a refusal") == (429, "exhausted")
+    for watch in [gateway.open("/v1/watch") for _ in range(20)]:
+        assert person in [it["id"] for it in json.loads(watch.readline())["entities"]]
     assert gateway.json(f"/v1/entities/{person}")["entity"]["id"] == person
-    gateway.open("/v1/view?region=2").close()
-    eventually(lambda: "thread to load a region" in gateway.log.read_text(), "a mirror to fail")
-
-    resource.prlimit(gateway.child.pid, resource.RLIMIT_AS, before)
-    path = "/v1/entities.geojson?region=2&kind=person"
-    assert [it["id"] for it in eventually(lambda: gateway.json(path)["features"], "it")] == [person]
-    with gateway.open("/v1/watch") as watch:
-        assert json.loads(watch.readline())["reset"]
+    for route, key in [("entities.geojson", "features"), ("snapshot", "entities")]:
+        listed = gateway.json(f"/v1/{route}?region=2&kind=person")[key]
+        assert [it["id"] for it in listed] == [person]
 
 
 def gateway_within(kib, world, monkeypatch, tmp_path):
@@ -209,20 +204,16 @@ def test_under_a_limit_on_address_space_watches_that_do_not_fit_are_refused(
     world, monkeypatch, tmp_path
 ):
     gateway = gateway_within(2_000_000, world, monkeypatch, tmp_path)
-
-    def watch(_=None):
-        try:
-            return gateway.open("/v1/watch?region=3")
-        except HTTPError as error:
-            assert json.load(error)["error"]["code"] == "exhausted"
-
     with ThreadPoolExecutor(50) as pool:
-        served = [it for it in pool.map(watch, range(500)) if it]
-    assert 50 < len(served) < 500
-    for each in served:
-        each.close()
-    with eventually(watch, "room for another watch") as another:
-        assert json.loads(another.readline())["reset"]
+        served = list(pool.map(gateway.open, ["/v1/watch?region=3"] * 500))
+
+    before = limit_address_space(gateway, 128 << 20)
+    with pytest.raises(HTTPError) as refusal:
+        gateway.open("/v1/watch?region=3")
+    assert json.load(refusal.value)["error"]["code"] == "exhausted"
+    resource.prlimit(gateway.child.pid, resource.RLIMIT_AS, before)
+    for watch in [*served, gateway.open("/v1/watch?region=3")]:
+        assert json.loads(watch.readline())["reset"]
 
 
 def test_watches_that_begin_at_once_are_not_let_in_on_memory_that_others_will_need(
@@ -233,7 +224,7 @@ def test_watches_that_begin_at_once_are_not_let_in_on_memory_that_others_will_ne
     bearer = f"Authorization: Bearer {gateway.token('view')}"
     lines = [gateway.connect() for _ in range(100)]
     for line in lines:
-        line.sendall(f"GET /v1/watch?kind=fire HTTP/1.1\r\nHost: x\r\n{bearer}\r\n\r\n".encode())
+        line.sendall(f"GET /v1/watch HTTP/1.1\r\nHost: x\r\n{bearer}\r\n\r\n".encode())
     answers = [HTTPResponse(line) for line in lines]
     for answer in answers:
         answer.begin()

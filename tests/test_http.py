@@ -271,7 +271,7 @@ def test_sigterm_ends_a_watch_with_a_reason_and_exits_cleanly(world):
 
 def test_searches_whose_callers_hang_up_do_not_hold_up_other_reads(make_world):
     world = make_world("--grid", "1x1")
-    gateway = world.gateway()
+    gateway = world.gateway("--timeout", 600)
     bus = gateway.spawn("vehicle", 20, 20)
 
     def ask(path):
@@ -285,6 +285,10 @@ def test_searches_whose_callers_hang_up_do_not_hold_up_other_reads(make_world):
         with ask("snapshot?bbox_m=5000,5000,6000,6000") as call, contextlib.suppress(TimeoutError):
             return b"200 OK" in call.recv(100)
 
+    def has_searches(count):
+        with gateway.open("/metrics") as metrics:
+            return f"\nbaton_gateway_searches {count}\n" in metrics.read().decode()
+
     # So that a search is slow, as it is in a crowded region.
     for server in world.servers.values():
         server.pause()
@@ -293,7 +297,9 @@ def test_searches_whose_callers_hang_up_do_not_hold_up_other_reads(make_world):
     with contextlib.ExitStack() as callers:
         for _ in range(8):
             callers.enter_context(ask(f"entities/{bus}"))
-        eventually(lambda: not is_read(), "the searches to take every permit")
+        eventually(lambda: has_searches(8), "the searches to take every permit")
+        assert is_read()
+    eventually(lambda: has_searches(0), "the searches to end")
     assert is_read()
 
 

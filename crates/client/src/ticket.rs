@@ -14,10 +14,3 @@ pub(crate) struct Part {
     pub region: RegionId,
     pub verdicts_for: Option<RegionId>,
 }
-
-impl Part {
-    /// Whether it takes in the region's verdicts on this neighbour's releases.
-    pub fn reads(self, neighbour: RegionId) -> bool {
-        self.verdicts_for.is_none_or(|source| source == neighbour)
-    }
-}

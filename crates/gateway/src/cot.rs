@@ -23,7 +23,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Gateway, door::Door, error::Result, filter::Filter, gateway::Present,
+    Gateway, api::outgoing, door::Door, error::Result, filter::Filter, gateway::Present,
     heartbeat::with_heartbeat, params::Params,
 };
 
@@ -74,8 +74,10 @@ impl Feed {
         let (present, _turn) = self.gateway.present(&self.filter, self.limit).await?;
         let client = &self.gateway.client;
         let (schedule, time) = (client.schedule(), Time { tick: present.tick, ..client.time() });
-        let event =
-            |it| events::entity(client.world(), &schedule, (it, present.is_stale(it)), time);
+        let event = |seen| {
+            let entity = outgoing::entity(client.world(), seen);
+            events::entity(client.world(), &schedule, (&entity, present.is_stale(&entity)), time)
+        };
         Ok((present.entities.iter().map(event).collect(), present))
     }
 

@@ -1,5 +1,7 @@
 //! Which entities a reader wants, and so which regions must be read.
 
+use std::collections::BTreeSet;
+
 use baton_protocol::*;
 use baton_setup::metres;
 
@@ -8,6 +10,19 @@ use crate::{
     error::{Error, Result},
     seen::Seen,
 };
+
+/// What the mirror files an entity under. It never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Class {
+    kind: Kind,
+    agency: AgencyId,
+}
+
+impl Class {
+    pub fn of(entity: &Entity) -> Self {
+        Self { kind: entity.kind, agency: entity.agency }
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Filter {
@@ -18,6 +33,7 @@ pub struct Filter {
     pub kinds: Kinds,
     /// Empty for all.
     agencies: Vec<AgencyId>,
+    pub id: Option<EntityId>,
 }
 
 impl Filter {
@@ -41,13 +57,37 @@ impl Filter {
             regions: world.region_ids().filter(is_wanted).collect(),
             kinds,
             agencies: agencies.collect::<Result<_>>()?,
+            id: None,
         })
     }
 
+    /// Passes whatever has this id in these regions.
+    pub fn only(world: &World, id: EntityId, regions: &BTreeSet<RegionId>) -> Self {
+        let (regions, kinds) = (regions.iter().copied().collect(), Kinds::from_iter(Kind::ALL));
+        Self { area: world.bounds(), regions, kinds, agencies: Vec::new(), id: Some(id) }
+    }
+
+    pub fn reads(&self, region: RegionId) -> bool {
+        self.regions.binary_search(&region).is_ok()
+    }
+
+    pub fn wants(&self, class: Class) -> bool {
+        self.kinds.contains(class.kind)
+            && (self.agencies.is_empty() || self.agencies.contains(&class.agency))
+    }
+
+    /// Whether an entity of this class that keeps within `reach` can pass.
+    pub fn may_pass(&self, class: Class, reach: Rect) -> bool {
+        self.wants(class) && reach.overlaps(&self.area)
+    }
+
+    /// Whether the entity passes if it is in the area.
+    pub fn admits(&self, entity: &Entity) -> bool {
+        self.wants(Class::of(entity)) && self.id.is_none_or(|id| id == entity.id)
+    }
+
     pub fn passes(&self, seen: &Seen) -> bool {
-        self.kinds.contains(seen.entity.kind)
-            && self.area.contains(seen.position)
-            && (self.agencies.is_empty() || self.agencies.contains(&seen.entity.agency))
+        self.admits(&seen.entity) && self.area.contains(seen.position)
     }
 
     /// Whether an entity can enter or leave the area without leaving this region.

@@ -1,22 +1,19 @@
-//! Room for the mirrors of watches that have been let in, under a limit on address space.
+//! Room for the regions and the watches that are loading, under a limit on address space.
 //!
-//! A watch takes its memory only as it loads. If each were judged by what is in use when it asks,
+//! Each takes its memory only as it loads. If each were judged by what is in use when it asks,
 //! hundreds that ask at once would all be let in, and the gateway would abort.
 
-use std::{sync::Arc, time::Duration};
-
-use tokio::{
-    sync::Mutex,
-    time::{sleep, timeout},
+use std::{
+    env, fs, io, os::unix::process::CommandExt, process::Command, sync::Arc, time::Duration,
 };
 
-use crate::{
-    error::{Code, Result},
-    threads,
-};
+use rustix::process::{Resource, getrlimit};
+use tokio::{sync::Mutex, time::sleep};
 
 /// What loading a region may take. That is enough for about 100,000 entities.
 const REGION_BYTES: u64 = 48 << 20;
+/// For the threads that are yet to be started, and for the requests in hand.
+const SPARE_BYTES: u64 = 256 << 20;
 const GLANCE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -26,34 +23,42 @@ pub struct Headroom {
     queue: Mutex<()>,
 }
 
-/// Room that is kept for the regions that one watch has yet to load.
+/// Room that is kept until this is dropped.
 pub struct Reservation {
-    regions: Vec<Arc<()>>,
-}
-
-impl Reservation {
-    pub fn shrink_to(&mut self, regions: usize) {
-        self.regions.truncate(regions);
-    }
+    _regions: Vec<Arc<()>>,
 }
 
 impl Headroom {
-    /// Waits while the watches that are loading may need the room. Most take far less than they may.
-    pub async fn reserve(&self, regions: usize, wait: Duration) -> Result<Reservation> {
+    /// Waits while those that are loading may need the room. Most take far less than they may, so one
+    /// that is alone is let in if anything is to spare.
+    pub async fn reserve(&self, regions: usize) -> Reservation {
         let fits = || {
             let loading = Arc::strong_count(&self.loading) - 1;
-            loading == 0 || threads::has_room_for((loading + regions) as u64 * REGION_BYTES)
+            let needed = if loading == 0 { 0 } else { (loading + regions) as u64 * REGION_BYTES };
+            unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + needed)
         };
-        let reserve = async {
-            let _first = self.queue.lock().await;
-            while !fits() {
-                sleep(GLANCE).await;
-            }
-            Reservation { regions: vec![self.loading.clone(); regions] }
-        };
-        timeout(wait, reserve).await.map_err(|_| {
-            Code::Exhausted
-                .because("other watches are loading, and memory is short: try again later")
-        })
+        let _first = self.queue.lock().await;
+        while !fits() {
+            sleep(GLANCE).await;
+        }
+        Reservation { _regions: vec![self.loading.clone(); regions] }
     }
+}
+
+/// Under a limit on address space, starts this program anew with one arena for glibc's allocator.
+/// Otherwise each thread reserves 64 MiB of that space for good. Call it before anything is done.
+pub fn fit_address_space() -> io::Result<()> {
+    const ARENAS: &str = "MALLOC_ARENA_MAX";
+    if unused_address_space().is_none() || env::var_os(ARENAS).is_some() {
+        return Ok(());
+    }
+    Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).env(ARENAS, "1").exec())
+}
+
+/// `None` if there is no limit. Only Linux tells how much is in use.
+fn unused_address_space() -> Option<u64> {
+    let limit = getrlimit(Resource::As).current?;
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.split_once("VmSize:")?.1.split_whitespace().next()?.parse::<u64>().ok()?;
+    Some(limit.saturating_sub(kib << 10))
 }

@@ -38,14 +38,17 @@ impl Metrics {
     }
 }
 
+/// What readers have in hand.
+pub struct Reads {
+    pub mirrors: usize,
+    pub past_mirrors: usize,
+    pub watched_regions: usize,
+    pub searches: usize,
+}
+
 /// Renders the metrics. The gauges are made anew each time, so that a figure which is no longer
 /// known is absent and not out of date.
-pub fn text(
-    metrics: &Metrics,
-    mirrors: usize,
-    watched: usize,
-    status: &api::Status,
-) -> Result<String> {
+pub fn text(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<String> {
     let registry = Registry::new_custom(Some("baton_gateway".into()), None)?;
     registry.register(Box::new(metrics.requests.clone()))?;
     registry.register(Box::new(metrics.commands.clone()))?;
@@ -56,8 +59,14 @@ pub fn text(
     };
 
     for (name, help, count) in [
-        ("mirrors", "Regions kept live for the map, GeoJSON and TAK", mirrors),
-        ("watched_regions", "Regions, summed over the open watches", watched),
+        ("mirrors", "Regions that the mirror keeps up to date", reads.mirrors),
+        (
+            "past_mirrors",
+            "Further copies of regions, for readers of past ticks",
+            reads.past_mirrors,
+        ),
+        ("watched_regions", "Regions, summed over the open watches", reads.watched_regions),
+        ("searches", "Finds that are asking the servers", reads.searches),
         ("unreachable_servers", "Servers that do not answer", status.unreachable.len()),
     ] {
         gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(count as f64);

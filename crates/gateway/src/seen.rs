@@ -1,13 +1,14 @@
-//! An entity as a reader is shown it, whether from a snapshot or from a live mirror.
+//! An entity as a reader is shown it.
 
-use baton_client::{Listed, Snapshot};
+use std::sync::Arc;
+
 use baton_protocol::*;
 
 use crate::api;
 
-#[derive(Clone, Copy, Debug)]
-pub struct Seen<'a> {
-    pub entity: &'a Entity,
+#[derive(Clone, Debug)]
+pub struct Seen {
+    pub entity: Arc<Entity>,
     pub region: RegionId,
     pub tick: Tick,
     pub position: Point,
@@ -17,17 +18,10 @@ pub struct Seen<'a> {
     pub is_set_aside: bool,
 }
 
-impl<'a> Seen<'a> {
-    /// An entity from a snapshot.
-    pub fn listed(listed: &'a Listed, region: RegionId, tick: Tick) -> Self {
-        let Listed { ref entity, position, velocity, crossing_to, is_set_aside } = *listed;
-        Self { entity, region, tick, position, velocity, crossing_to, is_set_aside }
-    }
-
-    pub fn all_in(snapshot: &'a Snapshot) -> impl Iterator<Item = Self> {
-        snapshot.regions.iter().flat_map(move |(region, owned)| {
-            owned.iter().map(move |listed| Self::listed(listed, *region, snapshot.tick))
-        })
+impl Seen {
+    /// What it takes in a message beyond what every entity does.
+    pub fn extra_bytes(&self) -> usize {
+        self.entity.attributes.len()
     }
 
     pub fn vehicle(&self) -> Option<EntityId> {

@@ -1,9 +1,11 @@
 //! Work that takes a thread, and the bounds on how much of it is in hand.
 
 use std::{
-    sync::Arc,
+    future::ready,
+    num::NonZero,
+    sync::{Arc, LazyLock},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures_util::{
@@ -14,14 +16,10 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    error::{Code, Error, Result},
-    threads,
-};
+use crate::error::{Code, Error, Result};
 
-/// A reader that takes nothing for this long is cut off, so that it cannot keep its permit.
-const READER_TIME: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(50);
 /// Well under the ten seconds after which Tokio ends an idle thread.
 const THREAD_NUDGE: Duration = Duration::from_secs(4);
@@ -36,14 +34,13 @@ pub struct Permits {
     unit: &'static str,
 }
 
-/// The right to read the world, for a snapshot, a search or an export.
-pub struct ReadPermit {
-    _permit: OwnedSemaphorePermit,
-}
-
 impl Permits {
     pub fn new(all: usize, unit: &'static str) -> Self {
         Self { free: Arc::new(Semaphore::new(all)), all, queue: watch::Sender::new(()), unit }
+    }
+
+    pub fn taken(&self) -> usize {
+        self.all - self.free.available_permits()
     }
 
     pub fn take_now(&self) -> Result<OwnedSemaphorePermit> {
@@ -73,58 +70,37 @@ impl Permits {
     }
 }
 
-pub struct ReadPermits(Permits);
-
-impl ReadPermits {
-    /// Each large read may hold a copy of much of the world. Others wait for a permit.
-    const AT_ONCE: usize = 8;
-
-    pub fn new() -> Self {
-        Self(Permits::new(Self::AT_ONCE, "snapshots or searches"))
-    }
-
-    pub async fn take(&self, wait: Duration) -> Result<ReadPermit> {
-        Ok(ReadPermit { _permit: self.0.take(1, wait).await? })
-    }
+/// Runs `produce` as a task, and streams what it sends, no faster than that is read, and then its error if
+/// it fails. The task ends when the reader goes.
+pub fn produced<T: Send + 'static, F: Future<Output = Result<()>> + Send + 'static>(
+    produce: impl FnOnce(mpsc::Sender<Result<T>>) -> F,
+) -> BoxStream<'static, Result<T>> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let producing = produce(sender.clone());
+    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        if let Err(error) = producing.await {
+            _ = sender.send(Err(error)).await;
+        }
+    }));
+    let parts = stream::poll_fn(move |context| receiver.poll_recv(context));
+    // An answer that a panic has cut short must not pass for a whole one.
+    let panicked = |_| Err(Code::Unavailable.because("the gateway has failed: see its log"));
+    parts
+        .chain(stream::once(task).filter_map(move |ended| ready(ended.err().map(panicked))))
+        .boxed()
 }
 
-impl ReadPermit {
-    /// Runs `produce` on a thread, and streams the parts that it hands over. The callback returns
-    /// false once the reader has gone or is too slow.
-    pub fn stream<T: Send + 'static>(
-        self,
-        produce: impl FnOnce(&mut dyn FnMut(T) -> bool) + Send + 'static,
-    ) -> Result<BoxStream<'static, Result<T>>> {
-        produced(move |reader| {
-            let mut is_read = true;
-            produce(&mut |part| {
-                let began = Instant::now();
-                while reader.capacity() == 0 && !reader.is_closed() && began.elapsed() < READER_TIME
-                {
-                    thread::sleep(Duration::from_millis(1));
-                }
-                is_read = is_read && reader.try_send(Ok(part)).is_ok();
-                is_read
-            });
-            drop(self);
-            if !is_read {
-                let problem = format!("nothing was read for {READER_TIME:?}: read it faster");
-                _ = reader.blocking_send(Err(Code::Exhausted.because(problem)));
-            }
-        })
-    }
-}
-
-/// Runs `produce` on a thread of its own, and streams what it sends, no faster than that is read.
-pub fn produced<T: Send + 'static>(
-    produce: impl FnOnce(mpsc::Sender<T>) + Send + 'static,
-) -> Result<BoxStream<'static, T>> {
-    let (sender, mut receiver) = mpsc::channel(2);
-    threads::start(move || produce(sender)).map_err(|error| {
-        tracing::warn!(%error, "cannot start a thread");
-        Code::Exhausted.because(format!("the gateway cannot start a thread: {error}"))
-    })?;
-    Ok(stream::poll_fn(move |context| receiver.poll_recv(context)).boxed())
+/// [`blocking`], for work that thousands may ask for at once. It takes no more threads than there are cores.
+pub async fn heavy<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static CORES: LazyLock<Semaphore> = LazyLock::new(|| {
+        Semaphore::new(thread::available_parallelism().map_or(1, NonZero::get).clamp(2, 16))
+    });
+    let core = CORES.acquire().await;
+    blocking(move || {
+        let _core = core;
+        work()
+    })
+    .await
 }
 
 /// Keeps a thread for [`blocking`] from ending as idle. Work that comes while no new thread can be

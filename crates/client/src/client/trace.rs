@@ -41,15 +41,8 @@ impl Client {
         let patience = &patience.into();
         let (mut has_slipped, mut bound_for) = (false, Vec::new());
         loop {
-            let (sighting, rivals) = self.search(id, patience)?;
-            let mut regions = vec![sighting.region];
-            match sighting.presence {
-                Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
-                _ if has_slipped => regions.extend(self.world.neighbours(sighting.region)),
-                Presence::Released { to, .. } => regions.push(to),
-                Presence::Live { .. } => {}
-            }
-            regions.extend(bound_for.iter().chain(&rivals));
+            let mut regions = self.whereabouts(id, has_slipped, patience)?;
+            regions.extend(&bound_for);
             let ask = |it: &mut Session| it.snapshot_for(now(), id, &regions, patience.left());
             let snapshot = self.ask(ask, snapshot_in).wait_unless_cancelled(patience)?;
             let holders = Vec::from_iter(snapshot.find_all(id).map(|(region, _)| region));
@@ -70,6 +63,26 @@ impl Client {
             }
             has_slipped = true;
         }
+    }
+
+    /// The regions in which to look for an entity, by the servers' word. If it `has_slipped` away from
+    /// such regions once already, their neighbours are among them.
+    pub fn whereabouts(
+        &self,
+        id: EntityId,
+        has_slipped: bool,
+        patience: &Patience,
+    ) -> Result<Vec<RegionId>, Error> {
+        let (sighting, rivals) = self.search(id, patience)?;
+        let mut regions = vec![sighting.region];
+        match sighting.presence {
+            Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
+            _ if has_slipped => regions.extend(self.world.neighbours(sighting.region)),
+            Presence::Released { to, .. } => regions.push(to),
+            Presence::Live { .. } => {}
+        }
+        regions.extend(rivals);
+        Ok(regions)
     }
 
     /// The handoffs that brought an entity to where it was found, newest first: at most `limit`,

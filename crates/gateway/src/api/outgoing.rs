@@ -68,7 +68,7 @@ pub fn servers(world: &World, ids: &[ServerId]) -> Vec<api::Server> {
 }
 
 pub fn entity(world: &World, seen: &Seen) -> api::Entity {
-    let Seen { entity, position, velocity, .. } = *seen;
+    let Seen { ref entity, position, velocity, .. } = *seen;
     let [lon, lat] = Projection::new(world.origin()).lon_lat(position);
     let (state, to) = seen.state();
     api::Entity {

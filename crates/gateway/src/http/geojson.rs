@@ -1,5 +1,7 @@
 //! Entities and regions as RFC 7946 features, with flat properties, which is what a GIS can style by.
 
+use std::mem;
+
 use axum::{
     Json,
     extract::State,
@@ -8,12 +10,13 @@ use axum::{
 };
 use baton_protocol::{Rect, Schedule, Tick, World};
 use baton_setup::{ExerciseTime, Projection, wall_time};
+use futures_util::TryStreamExt;
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{
     request::Shared,
-    response::{joined, streamed, to_json},
+    response::{joined, listed, streamed, to_json},
 };
 use crate::{
     api::{self, outgoing},
@@ -25,7 +28,6 @@ use crate::{
 
 const GEOJSON: &str = "application/geo+json";
 const FEATURES_MAX: u32 = 500_000;
-const FEATURES_AT_ONCE: usize = 1_000;
 
 #[derive(Serialize)]
 #[serde(tag = "type")]
@@ -52,7 +54,7 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     let filter = Filter::new(gateway.world(), params.filter()?)?;
     let limit = params.count("limit", FEATURES_MAX)?.unwrap_or(FEATURES_MAX + 1);
     params.finish()?;
-    let (present, permit) = gateway.present(&filter, limit as usize).await?;
+    let (mut present, turn) = gateway.present(&filter, limit as usize).await?;
     if present.entities.len() > FEATURES_MAX as usize {
         let problem = format!("that is over {FEATURES_MAX} entities: give a filter or a limit");
         return Err(Error::invalid(problem));
@@ -62,16 +64,12 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
         r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"features":["#
     );
     let schedule = gateway.client.schedule();
-    let parts = permit.stream(move |send| {
-        let features = present.entities.chunks(FEATURES_AT_ONCE).enumerate().map(|(n, part)| {
-            let features = joined(
-                part.iter().map(|entity| point(gateway.world(), &schedule, entity, &present)),
-            );
-            if n == 0 { features } else { format!(",{features}") }
-        });
-        _ = [head].into_iter().chain(features).chain(["]}".into()]).all(send);
+    let listing = mem::take(&mut present.entities).into();
+    let parts = turn.stream(listing, move |part| {
+        let entities = outgoing::entities(gateway.world(), tick, part).entities;
+        joined(entities.iter().map(|entity| point(gateway.world(), &schedule, entity, &present)))
     });
-    Ok(streamed(GEOJSON, parts?))
+    Ok(streamed(GEOJSON, listed(parts.map_ok(move |part| (head.clone(), part)))))
 }
 
 fn point<'a>(

@@ -10,19 +10,23 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{MethodRouter, get},
 };
-use baton_client::{Client, Present};
+use baton_client::Client;
 use baton_protocol::{Phase, RegionId, Tick, Velocity};
+use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::request::Shared;
 use crate::{
+    Gateway,
     api::{
         self,
         columns::{column, single},
     },
+    density::Density,
     error::{Error, Result},
     filter::Filter,
-    live::{Density, Picture},
+    mirror::{PATIENCE, Picture, nearly},
     params::Params,
     seen::Seen,
     work::blocking,
@@ -33,7 +37,7 @@ const VIEW_LIMIT_DEFAULT: u32 = 50_000;
 const VIEW_LIMIT_MAX: u32 = 500_000;
 const CELLS_DEFAULT: u32 = 128;
 const CELLS_MAX: u32 = 512;
-/// How long a view waits for the servers, and then for the mirrors. It shows what is late as stale.
+/// How long a view waits for the servers to say what is now. It shows what is late as stale.
 const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 /// The bit that is added to an entity's state when its region is stale.
 const STALE: u8 = 128;
@@ -50,22 +54,36 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     let limit = params.count("limit", VIEW_LIMIT_MAX)?.unwrap_or(VIEW_LIMIT_DEFAULT) as usize;
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
-    gateway.atlas.want(&filter.regions)?;
-    let present = gateway.client.confirm_present(&filter.regions, VIEW_PATIENCE).await;
-    let present = present.unwrap_or(Present { tick: Tick(0), unheard: filter.regions.clone() });
-    gateway.atlas.reach(present.tick, VIEW_PATIENCE).await;
+    let regions = &filter.regions;
+    let (picture, unheard) = match gateway.client.confirm_present(regions, VIEW_PATIENCE).await {
+        Ok(now) => (gateway.latest(regions, now.tick, Duration::ZERO).await, now.unheard),
+        Err(_) => (as_it_stands(&gateway, &filter).await, regions.clone()),
+    };
     let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let bytes = blocking(move || {
         let _turn = turn;
-        packed(&gateway.client, (&gateway.atlas.picture(), &present), &filter, limit)
+        packed(&gateway.client, (&picture, &unheard), &filter, limit)
     });
     Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
+}
+
+/// Those of the filter's regions that the mirror has anyway. It asks no server, and keeps no region loaded.
+async fn as_it_stands(gateway: &Gateway, filter: &Filter) -> Picture {
+    let mut feeds = gateway.mirror.followed();
+    feeds.retain(|feed| filter.reads(feed.region()));
+    let (time, schedule) = (gateway.client.time(), gateway.client.schedule());
+    let newest = feeds.iter().filter_map(|feed| feed.tick()).max();
+    let tick = if time.is_confirmed() { Some(time.tick) } else { newest };
+    let tick = tick.unwrap_or(gateway.world().first_tick());
+    let near = feeds.iter().filter(|feed| feed.tick() >= Some(nearly(&schedule, tick)));
+    _ = timeout(PATIENCE, join_all(near.map(|feed| feed.reach(tick)))).await;
+    Picture::new(tick, tick, feeds.iter().filter_map(|feed| feed.view(tick)))
 }
 
 /// Encodes the entities in view as binary columns. The widest come first, so that each is aligned.
 fn packed(
     client: &Client,
-    (picture, present): (&Picture, &Present),
+    (picture, unheard): (&Picture, &[RegionId]),
     filter: &Filter,
     limit: usize,
 ) -> Vec<u8> {
@@ -82,7 +100,7 @@ fn packed(
         _ => (time.unix_us, 0.0, 0),
     };
     let left_s = ticks_left as f32 / client.world().tick_hz() as f32;
-    let stale = picture.stale_at(&filter.regions, present);
+    let stale = picture.stale(&filter.regions, unheard);
     let is_named = |region: RegionId| stale.iter().any(|it| it.region == u32::from(region.0));
     let is_stale = |row: &Seen| row.tick < tick || is_named(row.region);
     rows.iter_mut().filter(|row| is_stale(row)).for_each(|row| row.velocity = Velocity::default());
@@ -120,11 +138,12 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Json<
     let columns = params.count("columns", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
     let rows = params.count("rows", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
     params.finish()?;
+    let picture = as_it_stands(&gateway, &filter).await;
     let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let density = blocking(move || {
         let _turn = turn;
         let mut density = Density::new(gateway.world(), &filter, columns, rows);
-        let others = density.add_live(&gateway.atlas.picture(), &filter);
+        let others = density.add_live(&picture, &filter);
         gateway.census.want(&gateway.client, &others);
         for region in others {
             density.add_counted(gateway.world(), &gateway.census, region);

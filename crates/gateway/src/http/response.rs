@@ -5,7 +5,7 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use futures_util::Stream;
+use futures_util::{Stream, StreamExt, stream};
 
 use crate::error::Result;
 
@@ -27,4 +27,14 @@ pub fn to_json(value: &impl serde::Serialize) -> String {
 /// Part of a JSON array.
 pub fn joined(items: impl Iterator<Item = impl serde::Serialize>) -> String {
     Vec::from_iter(items.map(|item| to_json(&item))).join(",")
+}
+
+/// A JSON object that ends in a long array. Each part of the array comes with all that is before the first.
+pub fn listed(
+    parts: impl Stream<Item = Result<(String, String)>>,
+) -> impl Stream<Item = Result<String>> {
+    let parts = parts.enumerate().map(|(n, part)| {
+        part.map(|(head, items)| if n == 0 { head + &items } else { format!(",{items}") })
+    });
+    parts.chain(stream::iter([Ok("]}".to_owned())]))
 }

@@ -9,13 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::Client;
+use baton_client::{Client, Mirror};
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 use serde::Serialize;
 
-use super::{Picture, sheet::Sheet};
-use crate::{filter::Filter, seen::Seen, work::blocking};
+use crate::{filter::Filter, mirror::Picture, seen::Seen, work::blocking};
 
 const IDLE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(5);
@@ -32,10 +31,10 @@ struct Entry {
     count: Option<Arc<Count>>,
 }
 
-pub(super) struct Count {
+pub struct Count {
     tick: Tick,
     /// Each entity's kind and place, in 65,536ths of the region's sides.
-    pub(super) dots: Vec<(Kind, [u16; 2])>,
+    pub dots: Vec<(Kind, [u16; 2])>,
 }
 
 #[derive(Serialize)]
@@ -83,9 +82,8 @@ impl Census {
                 && let Ok(checkpoint) =
                     client.checkpoint(region, Tick::NEVER, CHECKPOINT_TIME).await
             {
-                let (world, bounds) = (world.clone(), world.region(region).bounds);
-                let count =
-                    blocking(move || Count::new(bounds, &Sheet::new(&world, checkpoint))).await;
+                let world = world.clone();
+                let count = blocking(move || Count::new(&Mirror::new(&world, checkpoint))).await;
                 next = count.tick.plus(checkpoint_ticks).plus(checkpoint_delay_ticks);
                 self.entries().entry(region).and_modify(|entry| entry.count = Some(count.into()));
             }
@@ -104,15 +102,19 @@ impl Census {
 }
 
 impl Count {
-    pub(super) fn new(Rect { min, max }: Rect, sheet: &Sheet) -> Self {
+    /// All that the region holds by its own account: live, set aside, or released with no verdict yet.
+    pub fn new(mirror: &Mirror) -> Self {
+        let Rect { min, max } = mirror.reckoning().bounds;
         let share = |at: i32, min: i32, max: i32| {
             ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)) as u16
         };
-        let dots = sheet.all().map(|seen| {
-            let Point { x, y } = seen.position;
-            (seen.entity.kind, [share(x, min.x, max.x), share(y, min.y, max.y)])
+        let here = mirror.entities().chain(mirror.set_aside());
+        let here = here.map(|entity| (entity.kind, mirror.position(entity)));
+        let crossing = mirror.frozen().flat_map(|frozen| {
+            frozen.members().map(|entity| (entity.kind, mirror.frozen_position(frozen)))
         });
-        Self { tick: sheet.tick(), dots: dots.collect() }
+        let dot = |(kind, Point { x, y })| (kind, [share(x, min.x, max.x), share(y, min.y, max.y)]);
+        Self { tick: mirror.tick(), dots: here.chain(crossing).map(dot).collect() }
     }
 }
 
@@ -143,12 +145,12 @@ impl Density {
         picture.set_aside(filter).into_iter().for_each(add);
         let mut others = Vec::new();
         for region in filter.regions.iter().copied() {
-            let Some(sheet) = picture.sheet(region) else {
+            let Some(view) = picture.view(region) else {
                 others.push(region);
                 continue;
             };
-            let live = sheet.tick() == picture.tick();
-            self.regions.push(Source { region, tick: sheet.tick(), live });
+            let live = view.tick() == picture.tick();
+            self.regions.push(Source { region, tick: view.tick(), live });
         }
         others
     }

@@ -1,7 +1,7 @@
 //! The density of a world in which many are crossing at any tick.
 
 use super::*;
-use crate::live::{Density, density::Count};
+use crate::density::{Count, Density};
 
 #[test]
 fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
@@ -10,7 +10,7 @@ fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
     let world = &history.fixture.world;
     let (filter, mut crossing) = (Filter::new(world, None).unwrap(), 0);
     watch(&history, &filter, 0, dice, |picture, _| {
-        if !picture.stale(&filter.regions).is_empty() {
+        if !picture.stale(&filter.regions, &[]).is_empty() {
             return;
         }
         // Each cell is a region.
@@ -28,12 +28,12 @@ fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
 
 #[test]
 fn a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has_their_verdicts() {
-    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } =
-        &play(&mut Dice::seed_from_u64(0));
-    let first = VerifiedCheckpoint::genesis(world, RegionId(0), genesis[0].clone()).unwrap();
-    let (mut sheet, mut held, mut crossing) = (Sheet::new(world, first), EACH, 0);
-    for block in &blocks[0] {
-        sheet.apply(block, Tick::NEVER, &mut |_| {}).unwrap();
+    let history = play(&mut Dice::seed_from_u64(0));
+    let mut mirror =
+        baton_client::Mirror::new(&history.fixture.world, history.genesis(RegionId(0)));
+    let (mut held, mut crossing) = (EACH, 0);
+    for block in &history.blocks[0] {
+        mirror.apply(block).unwrap();
         for (_, event) in block.events() {
             match event {
                 Event::Arrived { .. } => held += 1,
@@ -41,9 +41,9 @@ fn a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has
                 _ => {}
             }
         }
-        let count = Count::new(world.region(RegionId(0)).bounds, &sheet);
-        assert_eq!(count.dots.len(), held, "at tick {}", sheet.tick());
-        crossing += held - sheet.live().count();
+        let count = Count::new(&mirror);
+        assert_eq!(count.dots.len(), held, "at tick {}", mirror.tick());
+        crossing += held - mirror.entities().len();
     }
     assert!(crossing > 50, "only {crossing} were crossing");
 }

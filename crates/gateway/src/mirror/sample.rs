@@ -16,17 +16,17 @@ const TURNS: usize = 1_000;
 
 type Rank = (bool, u64);
 
-pub struct Sample<'a> {
-    all: Lowest<'a>,
-    classes: FxHashMap<(AgencyId, u8, bool), Lowest<'a>>,
+pub struct Sample {
+    all: Lowest,
+    classes: FxHashMap<(AgencyId, u8, bool), Lowest>,
     offered: usize,
 }
 
 /// The entities of lowest rank. It keeps no more than twice its limit.
-struct Lowest<'a> {
+struct Lowest {
     limit: usize,
     /// Each has its rank beside it, so that sorting does not visit entities all over memory.
-    kept: Vec<(Rank, Seen<'a>)>,
+    kept: Vec<(Rank, Seen)>,
     /// Nothing that ranks after this can be among them.
     cutoff: Rank,
 }
@@ -37,15 +37,15 @@ fn rank(Seen { entity, .. }: &Seen) -> Rank {
     (matches!(entity.kind, Kind::Person | Kind::Vehicle), hash)
 }
 
-impl<'a> Sample<'a> {
+impl Sample {
     pub fn new(limit: usize) -> Self {
         Self { all: Lowest::new(limit), classes: FxHashMap::default(), offered: 0 }
     }
 
-    pub fn offer(&mut self, seen: Seen<'a>) {
+    pub fn offer(&mut self, seen: &Seen) {
         self.offered += 1;
-        let (rank, turns) = (rank(&seen), self.all.limit.min(TURNS));
-        let entity = seen.entity;
+        let (rank, turns) = (rank(seen), self.all.limit.min(TURNS));
+        let entity = &seen.entity;
         let mut offer_among = |named: bool| {
             let class = self.classes.entry((entity.agency, entity.kind as u8, named));
             class.or_insert_with(|| Lowest::new(turns)).offer(rank, seen);
@@ -58,7 +58,7 @@ impl<'a> Sample<'a> {
     }
 
     /// The newest copy of each, with those that can best be spared last, and how many were offered.
-    pub fn finish(self) -> (Vec<Seen<'a>>, usize) {
+    pub fn finish(self) -> (Vec<Seen>, usize) {
         let limit = self.all.limit;
         let (all, copies) = self.all.finish();
         let classes = self.classes.into_values().map(|class| class.finish().0);
@@ -69,7 +69,7 @@ impl<'a> Sample<'a> {
         // The class of the named lacks a newer copy that has lost its name.
         for (_, (rank, seen)) in &mut turns {
             if let Ok(place) = all.binary_search_by_key(rank, |(rank, _)| *rank) {
-                *seen = all[place].1;
+                *seen = all[place].1.clone();
             }
         }
         let rest = all.into_iter().filter(|(rank, _)| !taken.contains(rank));
@@ -78,14 +78,14 @@ impl<'a> Sample<'a> {
     }
 }
 
-impl<'a> Lowest<'a> {
+impl Lowest {
     fn new(limit: usize) -> Self {
         Self { limit, kept: Vec::new(), cutoff: (true, u64::MAX) }
     }
 
-    fn offer(&mut self, rank: Rank, seen: Seen<'a>) {
+    fn offer(&mut self, rank: Rank, seen: &Seen) {
         if rank <= self.cutoff {
-            self.kept.push((rank, seen));
+            self.kept.push((rank, seen.clone()));
             if self.kept.len() > 2 * self.limit {
                 self.thin();
             }
@@ -100,7 +100,7 @@ impl<'a> Lowest<'a> {
     }
 
     /// The newest copy of each, in order, and how many older copies it has dropped.
-    fn finish(mut self) -> (Vec<(Rank, Seen<'a>)>, usize) {
+    fn finish(mut self) -> (Vec<(Rank, Seen)>, usize) {
         if self.kept.len() > self.limit {
             self.thin();
         }

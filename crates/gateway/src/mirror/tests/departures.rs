@@ -65,26 +65,22 @@ impl Story {
     }
 
     fn block(&self, region: RegionId, tick: u32) -> Arc<VerifiedBlock> {
-        let certified = self.history.blocks[region.index()][tick as usize - 1].certified.clone();
         let events = self.events.iter().filter(|it| (it.0, it.1) == (tick, region));
-        let ticks = vec![(Tick(tick), events.map(|it| it.2.clone()).collect())];
-        Arc::new(VerifiedBlock { certified, ticks })
+        self.history.block_of(region, tick, events.map(|it| it.2.clone()).collect())
     }
 
     fn deliver(&self, region: RegionId, tick: u32) -> Delivery {
-        let Fixture { world, genesis, .. } = &self.history.fixture;
         let joins = if region == THIRD { self.third_joins } else { 1 };
         let load = || {
-            let first = VerifiedCheckpoint::genesis(world, region, genesis[region.index()].clone());
-            let mut sheet = Sheet::new(world, first.unwrap());
+            let sheet = self.history.sheet(region);
             for tick in 1..joins {
-                sheet.apply(&self.block(region, tick), Tick::NEVER, &mut |_| {}).unwrap();
+                sheet.write().apply(&self.block(region, tick)).unwrap();
             }
             sheet
         };
         let is_silent = region == UNHEARD || (region == HOME && self.home_stalls.contains(&tick));
         let blocks = (1..=tick).filter(|_| !is_silent).map(|tick| self.block(region, tick));
-        Delivery { region, sheet: (tick == joins).then(load), blocks: Ok(blocks.collect()) }
+        Delivery { region, sheet: (tick == joins).then(load), blocks: blocks.collect() }
     }
 
     /// Plays it to a picture of these regions. Also gives the last tick at which a watcher of them, or
@@ -92,17 +88,17 @@ impl Story {
     fn play(&self, regions: &[RegionId]) -> (Picture, u32) {
         let filter = self.filter(regions);
         let mut table = Table::new(&self.history.fixture.world, filter.clone());
-        let (mut picture, mut is_in_table, mut last_shown) = (Picture::default(), false, 0);
+        let (mut stage, mut is_in_table, mut last_shown) = (Stage::default(), false, 0);
         for tick in 1..=END {
             let deliveries = regions.iter().map(|region| self.deliver(*region, tick)).collect();
-            assert_eq!(picture.advance(Tick(tick), deliveries, |r, id| table.touch(r, id)), []);
+            let picture = stage.advance(tick, deliveries);
             let (put, gone) = table.take(&picture);
             is_in_table = (is_in_table || !put.is_empty()) && gone.is_empty();
             if is_in_table || picture.entities(&filter, 10).1 > 0 {
                 last_shown = tick;
             }
         }
-        (picture, last_shown)
+        (stage.advance(END, Vec::new()), last_shown)
     }
 
     fn last_shown(&self, regions: &[RegionId]) -> u32 {

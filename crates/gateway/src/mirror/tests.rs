@@ -11,12 +11,16 @@ use baton_region::{Region, Rules, StandardRules};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng as Dice;
 
-use super::{Picture, picture::Delivery, sample::Sample, sheet::Sheet, table::Table};
-use crate::{api, filter::Filter, seen::Seen};
+use stage::{Delivery, Playback, Stage};
+
+use super::{At, Picture, View, sample::Sample};
+use crate::{api, filter::Filter, seen::Seen, watch::Table};
 
 mod densities;
 mod departures;
 mod feeds;
+mod sharing;
+mod stage;
 mod waits;
 
 const TICKS: u32 = 300;
@@ -35,7 +39,7 @@ struct History {
 }
 
 /// Fast wanderers, and a quota that they often fill, so that some are refused.
-fn crowded_world(motion_bytes_per_s: u32) -> Fixture {
+fn crowd_of(each: usize, motion_bytes_per_s: u32) -> Fixture {
     let populate = |region, bounds: Rect| {
         let wanderer = |serial| {
             let entity = Entity {
@@ -46,16 +50,16 @@ fn crowded_world(motion_bytes_per_s: u32) -> Fixture {
             };
             StandardRules::set_off(entity, Tick(0), 20)
         };
-        (0..EACH as u32).map(wanderer).collect()
+        (0..each as u32).map(wanderer).collect()
     };
     Fixture::with(2, 2, 1, populate, |charter| {
-        (charter.agencies[0].quotas.entities_max, charter.limits.open_ticks) = (EACH as u32, 10);
+        (charter.agencies[0].quotas.entities_max, charter.limits.open_ticks) = (each as u32, 10);
         charter.agencies[0].quotas.motion_bytes_per_s = motion_bytes_per_s;
     })
 }
 
 fn play(dice: &mut Dice) -> History {
-    play_in(crowded_world(Quotas::LIFTED.motion_bytes_per_s), dice)
+    play_in(crowd_of(EACH, Quotas::LIFTED.motion_bytes_per_s), dice)
 }
 
 fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
@@ -65,7 +69,10 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
         Region::restore(world.clone(), rules.clone(), id, &fixture.genesis[id.index()]).unwrap()
     };
     let mut regions = Vec::from_iter(world.region_ids().map(restore));
-    let born = |region| (0..EACH as u32).map(move |n| (EntityId::new(region, n), (region, 0)));
+    let born = |region: RegionId| {
+        let genesis: Checkpoint = decode(&fixture.genesis[region.index()]).unwrap();
+        genesis.residents.into_iter().map(move |it| (it.entity.id, (region, 0)))
+    };
     let mut owners = vec![Owners::from_iter(world.region_ids().flat_map(born))];
     let (mut blocks, mut refusals) = (vec![Vec::new(); regions.len()], 0);
     let mut verifier = Verifier::new(world.clone());
@@ -119,17 +126,15 @@ fn watch(
     dice: &mut Dice,
     mut check: impl FnMut(&Picture, &Owners),
 ) {
-    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } = history;
-    let (mut picture, mut changes) = (Picture::default(), Table::new(world, filter.clone()));
+    let History { fixture: Fixture { world, .. }, blocks, .. } = history;
+    let (mut stage, mut changes) = (Stage::default(), Table::new(world, filter.clone()));
     let (mut table, mut heard_to) = (Owners::new(), vec![0; blocks.len()]);
     for tick in 0..=TICKS {
         let deliver = |region: &RegionId| {
             let joins = if *region == RegionId(0) { joins } else { 0 };
             if tick < joins {
-                return Delivery { region: *region, sheet: None, blocks: Ok(Vec::new()) };
+                return Delivery { region: *region, sheet: None, blocks: Vec::new() };
             }
-            let first =
-                VerifiedCheckpoint::genesis(world, *region, genesis[region.index()].clone());
             let from = heard_to[region.index()];
             // Each has trouble for some of the time, and then only now and then catches up a bit.
             let is_troubled = tick % 100 > 40 && (tick / 20 + u32::from(region.0)) % 3 > 0;
@@ -137,17 +142,14 @@ fn watch(
             heard_to[region.index()] = to;
             let blocks = blocks[region.index()][from as usize..to as usize].to_vec();
             let load = || {
-                let mut sheet = Sheet::new(world, first.unwrap());
-                blocks.iter().for_each(|b| sheet.apply(b, Tick(to), &mut |_| {}).unwrap());
-                sheet.departed().clear();
+                let sheet = history.sheet(*region);
+                blocks.iter().for_each(|block| sheet.write().apply(block).unwrap());
                 sheet
             };
-            Delivery { region: *region, sheet: (tick == joins).then(load), blocks: Ok(blocks) }
+            Delivery { region: *region, sheet: (tick == joins).then(load), blocks }
         };
         let deliveries = filter.regions.iter().map(deliver).collect();
-        let broken =
-            picture.advance(Tick(tick), deliveries, |region, id| changes.touch(region, id));
-        assert_eq!(broken, []);
+        let picture = stage.advance(tick, deliveries);
         let (put, gone) = changes.take(&picture);
         table.extend(owners(&put));
         gone.iter().for_each(|id| assert!(table.remove(id).is_some()));
@@ -173,7 +175,7 @@ fn everyone_is_shown_once_however_regions_stall_and_under_their_owner_when_none_
             );
             let few = owners(&picture.entities(&filter, 5).0);
             assert!(few.iter().all(|(id, owner)| table[id] == *owner), "seed {seed}, tick {tick}");
-            if picture.stale(&filter.regions).is_empty() {
+            if picture.stale(&filter.regions, &[]).is_empty() {
                 assert_eq!(table, truth, "seed {seed}, tick {tick}");
                 level += 1;
             } else {
@@ -195,7 +197,7 @@ fn nobody_is_gone_for_crossing_into_a_region_that_is_still_loading() {
             let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
             let gone = before.keys().find(|id| !table.contains_key(id));
             assert_eq!(gone, None, "seed {seed}, tick {tick}");
-            if picture.stale(&filter.regions).is_empty() {
+            if picture.stale(&filter.regions, &[]).is_empty() {
                 assert_eq!(table, truth, "seed {seed}, tick {tick}");
             }
             before = table.clone();
@@ -224,15 +226,14 @@ fn an_old_copy_never_stands_for_one_that_has_walked_into_the_area() {
         let mut checked = 0;
         watch(&history, &filter, 0, &mut dice, |picture, table| {
             let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
-            let sheets = filter.regions.iter().filter_map(|region| picture.sheet(*region));
-            let current = sheets.filter(|sheet| sheet.tick() == tick).flat_map(Sheet::live);
-            for Seen { entity, .. } in current.filter(|seen| filter.passes(seen)) {
+            let current = picture.views(&filter).filter(|view| view.tick() == tick);
+            for Seen { entity, .. } in current.flat_map(|view| view.live(&filter)) {
                 assert_eq!(
                     table.get(&entity.id),
                     truth.get(&entity.id),
                     "seed {seed}, tick {tick}"
                 );
-                checked += usize::from(!picture.stale(&filter.regions).is_empty());
+                checked += usize::from(!picture.stale(&filter.regions, &[]).is_empty());
             }
         });
         assert!(checked > 50, "seed {seed} tried too little");
@@ -245,7 +246,7 @@ fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
         let dice = &mut dice;
         let mut shown = 0;
         watch(&history, &filter, 0, dice, |picture, table| {
-            if picture.stale(&filter.regions).is_empty() {
+            if picture.stale(&filter.regions, &[]).is_empty() {
                 let tick = picture.tick();
                 assert_eq!(
                     owners(&picture.entities(&filter, 1_000).0),
@@ -261,20 +262,21 @@ fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
 
 #[test]
 fn a_watcher_is_told_when_an_entity_stops_for_lack_of_budget() {
-    let history = play_in(crowded_world(500), &mut Dice::seed_from_u64(0));
-    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } = &history;
-    let first = VerifiedCheckpoint::genesis(world, RegionId(0), genesis[0].clone()).unwrap();
-    let (mut sheet, mut stops) = (Sheet::new(world, first), 0);
-    for block in &blocks[0] {
-        let before = Vec::from_iter(sheet.live().map(|seen| (seen.entity.id, seen.velocity)));
-        let mut named = Vec::new();
-        sheet.apply(block, Tick::NEVER, &mut |id| named.push(id)).unwrap();
-        for (id, velocity) in before {
-            let Some(seen) = sheet.get(id).filter(|seen| seen.velocity != velocity) else {
+    let history = play_in(crowd_of(EACH, 500), &mut Dice::seed_from_u64(0));
+    let everyone = Filter::new(&history.fixture.world, None).unwrap();
+    let (sheet, mut stops) = (history.sheet(RegionId(0)), 0);
+    let newest = || View::new(sheet.clone(), Tick::NEVER).unwrap();
+    for block in &history.blocks[0] {
+        let (before, mut named) = (newest(), Vec::new());
+        sheet.write().apply(block).unwrap();
+        let view = newest();
+        assert!(view.changes_since(before.tick(), |change| named.push(change.id)));
+        for (id, velocity) in before.live(&everyone).map(|seen| (seen.entity.id, seen.velocity)) {
+            let Some(seen) = view.get(id).filter(|seen| seen.velocity != velocity) else {
                 continue;
             };
-            assert!(named.contains(&id), "{id} changed its velocity at tick {}", sheet.tick());
-            stops += usize::from(seen.entity.motion.until == sheet.tick());
+            assert!(named.contains(&id), "{id} changed its velocity at tick {}", view.tick());
+            stops += usize::from(seen.entity.motion.until == view.tick());
         }
     }
     assert!(stops > 5, "only {stops} stopped");
@@ -284,23 +286,21 @@ fn a_watcher_is_told_when_an_entity_stops_for_lack_of_budget() {
 #[test]
 fn a_watcher_follows_a_release_to_the_border_and_is_told_if_it_must_stop_there() {
     let history = play(&mut Dice::seed_from_u64(0));
-    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } = &history;
+    let History { fixture: Fixture { world, .. }, blocks, .. } = &history;
     let filter = Filter::new(world, None).unwrap();
-    let (mut picture, mut changes) = (Picture::default(), Table::new(world, filter.clone()));
+    let (mut stage, mut changes) = (Stage::default(), Table::new(world, filter.clone()));
     let (mut told, mut ahead, mut stopped) = (BTreeMap::new(), 0, 0);
     for tick in (1..=TICKS).map(Tick) {
         let deliver = |region: RegionId| {
-            let first = VerifiedCheckpoint::genesis(world, region, genesis[region.index()].clone());
-            let sheet = (tick == Tick(1)).then(|| Sheet::new(world, first.unwrap()));
+            let sheet = (tick == Tick(1)).then(|| history.sheet(region));
             let block = blocks[region.index()][tick.0 as usize - 1].clone();
-            Delivery { region, sheet, blocks: Ok(vec![block]) }
+            Delivery { region, sheet, blocks: vec![block] }
         };
-        picture
-            .advance(tick, world.region_ids().map(deliver).collect(), |r, id| changes.touch(r, id));
+        let picture = stage.advance(tick.0, world.region_ids().map(deliver).collect());
         for Seen { entity, position: from, velocity, .. } in changes.take(&picture).0 {
             told.insert(entity.id, Motion { velocity, ..Motion::still(from, tick) });
         }
-        for seen @ Seen { entity, position, .. } in picture.entities(&filter, 1_000).0 {
+        for seen @ &Seen { ref entity, position, .. } in &picture.entities(&filter, 1_000).0 {
             let (bounds, reckoned) =
                 (world.region(seen.region).bounds, told[&entity.id].position(tick, 20));
             let error = position.x.abs_diff(reckoned.x).max(position.y.abs_diff(reckoned.y));
@@ -339,31 +339,19 @@ fn watch_a_forgery(is_heard: impl Fn(RegionId, u32) -> bool) -> Vec<Vec<RegionId
         (true, 10) => vec![Event::Retired(id)],
         _ => Vec::new(),
     };
-    let History { blocks, .. } =
-        play_in(Fixture::with(2, 1, 1, parked, |_| {}), &mut Dice::seed_from_u64(0));
-    let (mut picture, mut changes) =
-        (Picture::default(), Table::new(world, Filter::new(world, None).unwrap()));
+    let history = play_in(Fixture::with(2, 1, 1, parked, |_| {}), &mut Dice::seed_from_u64(0));
+    let (mut stage, mut changes) =
+        (Stage::default(), Table::new(world, Filter::new(world, None).unwrap()));
     let (mut table, mut heard_to, mut shown) = (Owners::new(), [0; 2], Vec::new());
     for tick in 1..15 {
         let deliver = |region: RegionId| {
-            let genesis = fixture.genesis[region.index()].clone();
-            let load =
-                || Sheet::new(world, VerifiedCheckpoint::genesis(world, region, genesis).unwrap());
-            let block = |tick: u32| {
-                let certified = blocks[region.index()][tick as usize - 1].certified.clone();
-                let ticks = vec![(Tick(tick), events(region, tick))];
-                Arc::new(VerifiedBlock { certified, ticks })
-            };
+            let block = |tick| history.block_of(region, tick, events(region, tick));
             let from = heard_to[region.index()];
             heard_to[region.index()] = if is_heard(region, tick) { tick } else { from };
-            let blocks = Ok((from + 1..=heard_to[region.index()]).map(block).collect());
-            Delivery { region, sheet: (tick == 1).then(load), blocks }
+            let blocks = (from + 1..=heard_to[region.index()]).map(block).collect();
+            Delivery { region, sheet: (tick == 1).then(|| history.sheet(region)), blocks }
         };
-        let deliveries = [west, east].map(deliver).into();
-        assert_eq!(
-            picture.advance(Tick(tick), deliveries, |region, id| changes.touch(region, id)),
-            []
-        );
+        let picture = stage.advance(tick, [west, east].map(deliver).into());
         let (put, gone) = changes.take(&picture);
         table.extend(owners(&put));
         gone.iter().for_each(|id| _ = table.remove(id));
@@ -405,8 +393,8 @@ fn a_sample_shows_the_newest_copy_of_an_entity_that_has_lost_its_name() {
     let mut sample = Sample::new(100);
     for entity in others.iter().chain([&named, &nameless]) {
         let (region, tick, position, velocity) = Default::default();
-        let (crossing_to, is_set_aside) = (None, false);
-        sample.offer(Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside });
+        let (entity, crossing_to, is_set_aside) = (entity.clone().into(), None, false);
+        sample.offer(&Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside });
     }
     let (shown, passed) = sample.finish();
     assert_eq!((Vec::from_iter(shown.iter().map(|it| it.entity.hops)), passed), (vec![1; 9], 9));

@@ -18,17 +18,15 @@ fn bus_and_rider() -> Vec<Entity> {
 /// The only event is the one given, at tick 5.
 fn told(event: Option<Event>) -> Vec<(u32, bool)> {
     let fixture = Fixture::with(1, 1, 1, |_, _| bus_and_rider(), |_| {});
-    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } =
-        &play_in(fixture, &mut Dice::seed_from_u64(0));
-    let (region, filter) = (RegionId(0), Filter::new(world, None).unwrap());
-    let first = VerifiedCheckpoint::genesis(world, region, genesis[0].clone()).unwrap();
-    let (mut picture, mut changes) = (Picture::default(), Table::new(world, filter));
-    let (mut sheet, mut told) = (Some(Sheet::new(world, first)), Vec::new());
-    for (block, tick) in blocks[0].iter().zip(1..=30) {
-        let ticks = vec![(Tick(tick), Vec::from_iter(event.clone().filter(|_| tick == 5)))];
-        let block = Arc::new(VerifiedBlock { certified: block.certified.clone(), ticks });
-        let delivery = Delivery { region, sheet: sheet.take(), blocks: Ok(vec![block]) };
-        picture.advance(Tick(tick), vec![delivery], |region, id| changes.touch(region, id));
+    let history = play_in(fixture, &mut Dice::seed_from_u64(0));
+    let (world, region) = (&history.fixture.world, RegionId(0));
+    let mut changes = Table::new(world, Filter::new(world, None).unwrap());
+    let (mut stage, mut sheet, mut told) =
+        (Stage::default(), Some(history.sheet(region)), Vec::new());
+    for tick in 1..=30 {
+        let events = Vec::from_iter(event.clone().filter(|_| tick == 5));
+        let blocks = vec![history.block_of(region, tick, events)];
+        let picture = stage.advance(tick, vec![Delivery { region, sheet: sheet.take(), blocks }]);
         let put = changes.take(&picture).0;
         if let Some(Seen { velocity, .. }) = put.first() {
             assert!(owners(&put).keys().eq(&[BUS, RIDER]), "at tick {tick}");

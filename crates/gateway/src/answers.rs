@@ -1,0 +1,112 @@
+//! Long answers, which are encoded a part at a time, no faster than they are read.
+//!
+//! A few are made at once, straight from the mirror. One whose reader is slow gives up its turn and its
+//! hold on the mirror, and keeps only its own list of the entities that it has yet to send.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::stream::BoxStream;
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc::Sender},
+    time::{Instant, sleep_until, timeout},
+};
+
+use crate::{
+    api,
+    budget::Budget,
+    error::{Code, Result},
+    mirror::Listing,
+    seen::Seen,
+    work::{Permits, blocking, produced},
+};
+
+const AT_ONCE: usize = 8;
+/// How long an answer may keep the mirror from forgetting its tick.
+const TURN: Duration = Duration::from_secs(2);
+/// A reader that takes nothing for this long gives its turn to one that is waiting.
+const GRACE: Duration = Duration::from_millis(100);
+/// A reader that takes nothing for this long is cut off.
+const READER_TIME: Duration = Duration::from_secs(30);
+/// The most entities that slow readers have yet to be sent. Each takes 40 bytes, and 150 more once it
+/// has changed.
+const UNSENT_MAX: usize = 16_000_000;
+/// The parts that wait for a slow reader count as this many.
+const PARTS_WEIGHT: usize = 100_000;
+
+pub struct Answers {
+    turns: Permits,
+    unsent: Budget,
+}
+
+/// The right to make an answer from the mirror.
+pub struct Turn {
+    answers: Arc<Answers>,
+    permit: OwnedSemaphorePermit,
+}
+
+impl Answers {
+    pub fn new() -> Arc<Self> {
+        let unsent = Budget::new(UNSENT_MAX, "answers that are read slowly");
+        Arc::new(Self { turns: Permits::new(AT_ONCE, "snapshots or exports"), unsent })
+    }
+
+    pub async fn turn(self: &Arc<Self>, wait: Duration) -> Result<Turn> {
+        Ok(Turn { permit: self.turns.take(1, wait).await?, answers: self.clone() })
+    }
+}
+
+impl Turn {
+    /// The listing in parts, each made by `encode`. There is at least one.
+    pub fn stream<T: Send + 'static>(
+        self,
+        listing: Listing,
+        encode: impl Fn(&[Seen]) -> T + Send + Sync + 'static,
+    ) -> BoxStream<'static, Result<T>> {
+        produced(move |reader| self.send(listing, Arc::new(encode), reader))
+    }
+
+    async fn send<T: Send + 'static>(
+        self,
+        mut listing: Listing,
+        encode: Arc<impl Fn(&[Seen]) -> T + Send + Sync + 'static>,
+        reader: Sender<Result<T>>,
+    ) -> Result<()> {
+        let (answers, mut turn, ends) = (self.answers, Some(self.permit), Instant::now() + TURN);
+        let mut share = answers.unsent.share();
+        loop {
+            let encode = encode.clone();
+            let (rest, part, is_last) = blocking(move || {
+                let part = encode(&api::take_part(&mut listing, Seen::extra_bytes));
+                let is_last = listing.is_empty();
+                (listing, part, is_last)
+            })
+            .await;
+            listing = rest;
+            if turn.is_some() && !answers.is_read_in_turn(&reader, ends).await {
+                let unsent;
+                (unsent, listing) = blocking(move || (listing.detach(), listing)).await;
+                turn = None;
+                share.claim(unsent + PARTS_WEIGHT)?;
+            }
+            let Ok(sent) = timeout(READER_TIME, reader.send(Ok(part))).await else {
+                let problem = format!("nothing was read for {READER_TIME:?}: read it faster");
+                return Err(Code::Exhausted.because(problem));
+            };
+            if is_last || sent.is_err() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Answers {
+    /// Waits until the reader has room for a part. Returns false if its turn is over first.
+    async fn is_read_in_turn<T>(&self, reader: &Sender<T>, ends: Instant) -> bool {
+        tokio::select! {
+            biased;
+            () = sleep_until(ends) => false,
+            _ = reader.reserve() => true,
+            () = self.turns.needed_after(GRACE) => false,
+        }
+    }
+}

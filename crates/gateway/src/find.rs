@@ -1,0 +1,104 @@
+//! Finding one entity, with the handoffs that brought it there.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use baton_client::{Client, Error, Found, Handoff, Listed, Patience, VerifiedBlock};
+use baton_protocol::{EntityId, RegionId};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Gateway,
+    api::{self, incoming, outgoing},
+    error::Result,
+    filter::Filter,
+    mirror::Listing,
+    seen::Seen,
+    work::blocking,
+};
+
+const HANDOFFS_MAX: u32 = 100;
+
+pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::Found> {
+    let (id, limit) = (incoming::entity("id", request.id)?, request.handoffs.unwrap_or(5));
+    incoming::within("handoffs", limit.into(), 0.0, HANDOFFS_MAX.into(), "handoffs")?;
+    let (world, seen) = (gateway.world(), owner(gateway, id).await?);
+    let proof = |VerifiedBlock { certified, .. }: &VerifiedBlock, tick| {
+        // With `proofs` the caller can check a handoff without trusting the gateway. It is off because
+        // each proof is a whole block. Neither the gain nor that cost was measured. Ask for it when the
+        // answer is to be shown to another agency. No journal entry discusses it.
+        let block = request.proofs.then_some(&**certified);
+        Some(outgoing::certificate(world, &certified.commit, tick, block))
+    };
+    let handoffs = handoffs(gateway, &seen, limit).await?;
+    let handoffs = handoffs.iter().map(|handoff| api::Handoff {
+        traveller: handoff.traveller.0,
+        number: handoff.number,
+        release: proof(&handoff.release, handoff.released_at),
+        accept: proof(&handoff.accept, handoff.accepted_at),
+    });
+    let entity = outgoing::entity(world, &seen);
+    Ok(api::Found {
+        name: entity.name(),
+        entity: Some(entity),
+        owners: outgoing::servers(world, world.edition().group(seen.region)),
+        handoffs: handoffs.collect(),
+    })
+}
+
+/// The entity now, under its owner. The mirror or the servers say where to look, and a snapshot proves it.
+async fn owner(gateway: &Gateway, id: EntityId) -> Result<Seen> {
+    let mut leads = gateway.mirror.holders(id).unwrap_or_default();
+    let (mut has_slipped, mut bound_for) = (false, Vec::new());
+    loop {
+        if leads.is_empty() {
+            leads = ask_servers(gateway, id, std::mem::replace(&mut has_slipped, true)).await?;
+        }
+        let regions = BTreeSet::from_iter(leads.iter().chain(&bound_for).copied());
+        let filter = Filter::only(gateway.world(), id, &regions);
+        let picture = gateway.exact(&filter, None).await?;
+        let mut copies = Vec::from_iter(Listing::snapshot(picture, filter));
+        copies.dedup_by_key(|seen| seen.region);
+        match &copies[..] {
+            [] => leads.clear(),
+            // The neighbour may be further on, and have acknowledged a command for it there.
+            [Seen { crossing_to: Some(to), .. }] if !regions.contains(to) => bound_for.push(*to),
+            [seen] => return Ok(seen.clone()),
+            [Seen { tick, .. }, ..] => {
+                let regions = copies.iter().map(|seen| seen.region).collect();
+                return Err(Error::Ambiguous { id, regions, tick: *tick }.into());
+            }
+        }
+    }
+}
+
+async fn ask_servers(gateway: &Gateway, id: EntityId, has_slipped: bool) -> Result<Vec<RegionId>> {
+    search(gateway, move |client, patience| client.whereabouts(id, has_slipped, &patience)).await
+}
+
+async fn handoffs(gateway: &Gateway, seen: &Seen, limit: u32) -> Result<Vec<Handoff>> {
+    if limit.min(seen.entity.hops) == 0 {
+        return Ok(Vec::new());
+    }
+    let Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside } = seen.clone();
+    let entity = Arc::unwrap_or_clone(entity);
+    let listed = Listed { entity, position, velocity, crossing_to, is_set_aside };
+    // A rider's handoffs are traced through the arrivals that name it, and not through its vehicle.
+    let found = Found { region, tick, listed, vehicle: None };
+    search(gateway, move |client, patience| client.handoffs(&found, limit as usize, patience)).await
+}
+
+/// Runs a search of the servers on a thread, which ends if the caller hangs up.
+async fn search<T: Send + 'static>(
+    gateway: &Gateway,
+    search: impl FnOnce(&Client, Patience) -> Result<T, Error> + Send + 'static,
+) -> Result<T> {
+    let permit = gateway.finds.take(1, gateway.timeout).await?;
+    let (client, timeout) = (gateway.client.clone(), gateway.timeout);
+    let hung_up = CancellationToken::new();
+    let _caller = hung_up.clone().drop_guard();
+    let search = move || {
+        let _permit = permit;
+        search(&client, Patience::from(timeout).unless(move || hung_up.is_cancelled()))
+    };
+    Ok(blocking(search).await?)
+}

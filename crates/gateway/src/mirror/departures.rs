@@ -1,0 +1,109 @@
+//! What has left a region, which its own state soon forgets and a picture may still need.
+//!
+//! A release is still shown while its destination is not heard from, even once it is settled. The entity
+//! may meanwhile go on to a region that is heard, and leave that one too. No sheet then has a newer copy,
+//! and only that later **exit** shows that the release is out of date.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use baton_client::{Frozen, Mirror};
+use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, RegionId, Tick, Verdict};
+use rustc_hash::FxHashMap;
+
+/// The most settled releases that are kept for a neighbour that has not been heard from.
+const DEPARTED_MAX: usize = 1 << 18;
+
+pub struct Departures {
+    /// By destination, oldest first.
+    settled: BTreeMap<RegionId, VecDeque<Settled>>,
+    /// Who was released, and when.
+    released: BTreeSet<(EntityId, Tick)>,
+    /// Who was retired lately, and when.
+    retired: FxHashMap<EntityId, Tick>,
+}
+
+pub struct Settled {
+    pub frozen: Frozen,
+    pub at: Tick,
+    pub verdict: Verdict,
+}
+
+impl Departures {
+    /// `retired` is from the mirror's checkpoint, and has the ticks at which they are forgotten.
+    pub fn new(mirror: &Mirror, retired: Vec<(EntityId, Tick)>) -> Self {
+        let at = |(id, until): (_, Tick)| (id, until.minus(COMMAND_LIFETIME_TICKS_MAX));
+        Self {
+            settled: BTreeMap::new(),
+            released: mirror.frozen().flat_map(exits).collect(),
+            retired: retired.into_iter().map(at).collect(),
+        }
+    }
+
+    /// Call it before the mirror has the tick's events.
+    pub fn note_settled(&mut self, mirror: &Mirror, at: Tick, events: &[Event]) {
+        for event in events {
+            if let Event::Settled { to, number, verdict, .. } = *event
+                && let Some(frozen) = mirror.release(to, number).cloned()
+            {
+                self.settled.entry(to).or_default().push_back(Settled { frozen, at, verdict });
+            }
+        }
+    }
+
+    /// Call it once the mirror has them.
+    pub fn note_exits(&mut self, mirror: &Mirror, events: &[Event]) {
+        let tick = mirror.tick();
+        for event in events {
+            match *event {
+                Event::Released { to, number, .. } => {
+                    self.released.extend(mirror.release(to, number).into_iter().flat_map(exits));
+                }
+                Event::Retired(id) => _ = self.retired.insert(id, tick),
+                _ => {}
+            }
+        }
+        if tick.0.is_multiple_of(COMMAND_LIFETIME_TICKS_MAX) {
+            self.retired.retain(|_, at| at.plus(COMMAND_LIFETIME_TICKS_MAX) >= tick);
+        }
+    }
+
+    /// The releases that were settled after the tick which `since` gives for their destination.
+    pub fn settled(&self, since: impl Fn(RegionId) -> Tick) -> impl Iterator<Item = &Settled> {
+        self.settled.iter().flat_map(move |(to, settled)| {
+            let since = since(*to);
+            settled.iter().rev().take_while(move |it| it.at > since)
+        })
+    }
+
+    pub fn retired_at(&self, id: EntityId) -> Option<Tick> {
+        self.retired.get(&id).copied()
+    }
+
+    /// The entity's last exit, by a release or by its retirement, at or before `tick`.
+    pub fn last_exit(&self, id: EntityId, tick: Tick) -> Option<Tick> {
+        let released = self.released.range((id, Tick(0))..=(id, tick)).next_back();
+        released.map(|(_, at)| *at).max(self.retired_at(id).filter(|at| *at <= tick))
+    }
+
+    pub fn exits(&self) -> usize {
+        self.released.len()
+    }
+
+    /// Forgets the releases that were settled by the tick `oldest`, but for those that a reader of their
+    /// destination may yet lack. `oldest_of` gives the earliest tick at which a region may be read.
+    pub fn forget_settled(&mut self, oldest: Tick, oldest_of: impl Fn(RegionId) -> Tick) {
+        for (to, settled) in &mut self.settled {
+            let by = |tick: Tick| settled.partition_point(|it| it.at <= tick);
+            let spare = by(oldest_of(*to)).max(settled.len().saturating_sub(DEPARTED_MAX));
+            settled.drain(..spare.min(by(oldest)));
+        }
+    }
+
+    pub fn keep_exits(&mut self, is_needed: impl Fn(EntityId, Tick) -> bool) {
+        self.released.retain(|(id, tick)| is_needed(*id, *tick));
+    }
+}
+
+fn exits(frozen: &Frozen) -> impl Iterator<Item = (EntityId, Tick)> {
+    frozen.members().map(|entity| (entity.id, frozen.released_at))
+}

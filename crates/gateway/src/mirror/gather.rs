@@ -1,0 +1,138 @@
+//! Waiting for regions to reach a tick, and making a picture of them: exact, or as good as can be had.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use baton_client::Error;
+use baton_protocol::{RegionId, Schedule, Tick};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{timeout, timeout_at};
+
+use super::{Mirror, Picture, View};
+use crate::{error::Result, filter::Filter};
+
+/// How long a reader that can show a region as stale waits for one that is late. It is enough for a
+/// change of leader, and too short for the map to look frozen.
+pub const PATIENCE: Duration = Duration::from_millis(500);
+
+/// The tick that was due [`PATIENCE`] before this one. A region that has not reached it is not waited for.
+/// It cannot be asked to come closer: its blocks may take that long to reach us.
+pub fn nearly(schedule: &Schedule, tick: Tick) -> Tick {
+    schedule.tick_at(schedule.due_us(tick) - PATIENCE.as_micros() as i64)
+}
+
+/// The tick of a snapshot. If it is now, the mirror goes on following the regions, for the next reader.
+#[derive(Clone, Copy)]
+pub enum At {
+    Now(Tick),
+    Past(Tick),
+}
+
+/// By source, the newest release whose verdict is needed.
+type Awaited = BTreeMap<RegionId, u64>;
+
+impl Picture {
+    /// H6: every region of the filter at `tick`, with the neighbours' verdicts on whatever passes it and is
+    /// crossing. It fails, naming the regions that it hangs on, once none has come for `patience`.
+    pub async fn exact(
+        mirror: &Mirror,
+        filter: &Filter,
+        at: At,
+        patience: Duration,
+    ) -> Result<Self> {
+        let (At::Now(tick) | At::Past(tick)) = at;
+        let states =
+            filter.regions.iter().map(|region| (*region, await_view(mirror, *region, at, None)));
+        let picture = Self::new(tick, tick, all(states.collect(), patience).await?);
+
+        let mut awaited = BTreeMap::<_, Awaited>::new();
+        for released in picture.undecided(filter) {
+            let region = released.seen.region;
+            if !mirror.source.world().neighbours(region).contains(&released.to) {
+                return Err(Error::Inconsistent { region, tick: released.at }.into());
+            }
+            let newest = awaited.entry(released.to).or_default().entry(region).or_default();
+            *newest = released.number.max(*newest);
+        }
+        let verdicts = awaited
+            .into_iter()
+            .map(|(to, numbers)| (to, await_view(mirror, to, at, Some(numbers))));
+        Ok(picture.with(all(verdicts.collect(), patience).await?))
+    }
+
+    /// The regions at `tick`, but for those that are late. One that is loading is waited for until it has
+    /// been so for `load_time`, which another reader may have used up.
+    pub async fn latest(
+        mirror: &Mirror,
+        regions: &[RegionId],
+        (tick, schedule): (Tick, &Schedule),
+        load_time: Duration,
+    ) -> Self {
+        let view = async |region| {
+            let loaded_by = mirror.open(region, tick).ok()?.began() + load_time;
+            let (feed, view) = timeout_at(loaded_by, mirror.load(region, tick)).await.ok()?.ok()?;
+            // One that has just loaded is behind for that reason, and is catching up.
+            let is_new = view.tick() >= feed.first() && feed.began().elapsed() < load_time;
+            if view.tick() < tick && (is_new || view.tick() >= nearly(schedule, tick)) {
+                _ = timeout(PATIENCE, feed.reach(tick)).await;
+                return feed.view(tick);
+            }
+            Some(view)
+        };
+        let views = join_all(regions.iter().copied().map(view)).await;
+        let missing = regions.iter().zip(&views).filter(|(_, view)| view.is_none());
+        let asked_at = missing.filter_map(|(region, _)| mirror.open(*region, tick).ok());
+        let since = asked_at.map(|feed| feed.first()).fold(tick, Tick::min);
+        Self::new(tick, since, views.into_iter().flatten())
+    }
+}
+
+/// The region at the tick, or at an earlier one by which it has given the verdicts that are `awaited`.
+async fn await_view(
+    mirror: &Mirror,
+    region: RegionId,
+    at: At,
+    awaited: Option<Awaited>,
+) -> Result<View> {
+    let (At::Now(tick) | At::Past(tick)) = at;
+    let will_do = |view: &View| {
+        let has_all = |all: &Awaited| all.iter().all(|it| view.verdicts().has_judged(*it.0, *it.1));
+        view.tick() == tick || awaited.as_ref().is_some_and(has_all)
+    };
+    loop {
+        let _followed = matches!(at, At::Now(_)).then(|| mirror.follow(region, tick));
+        let (feed, mut view) = mirror.load(region, tick).await?;
+        loop {
+            if will_do(&view) {
+                return Ok(view);
+            }
+            feed.reach(view.tick().next()).await;
+            let Some(newer) = feed.view(tick).filter(|it| it.tick() > view.tick()) else { break };
+            view = newer;
+        }
+        // An older feed may have failed only because it was cut off for longer than blocks are kept.
+        if feed.first() == tick || feed.failure().is_none() {
+            return Err(feed.failure().unwrap_or(Error::TimedOut(vec![region])).into());
+        }
+    }
+}
+
+/// A whole world takes long to load, so only a time in which no region comes counts against `patience`.
+async fn all(
+    views: BTreeMap<RegionId, impl Future<Output = Result<View>>>,
+    patience: Duration,
+) -> Result<Vec<View>> {
+    let (mut missing, mut all) = (BTreeSet::from_iter(views.keys().copied()), Vec::new());
+    let mut coming = FuturesUnordered::from_iter(views.into_values());
+    while let Ok(Some(view)) = timeout(patience, coming.next()).await {
+        let view = view?;
+        missing.remove(&view.region());
+        all.push(view);
+    }
+    match missing.is_empty() {
+        true => Ok(all),
+        false => Err(Error::TimedOut(missing.into_iter().collect()).into()),
+    }
+}

@@ -1,0 +1,58 @@
+//! Where a mirror gets regions' certified history. It needs no clock and no network, so a recording
+//! can be a source as well as a client.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_client::{Client, Error, VerifiedBlock, VerifiedCheckpoint};
+use baton_protocol::{RegionId, Tick, World};
+use futures_util::{
+    StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+
+/// It is long because downloads take turns, and a whole world's may be asked for at once.
+const CHECKPOINT_TIME: Duration = Duration::from_secs(120);
+
+pub type Blocks = BoxStream<'static, Result<Arc<VerifiedBlock>, Error>>;
+
+pub trait Source: Send + Sync {
+    fn world(&self) -> &Arc<World>;
+
+    /// The region's newest checkpoint at or before `at_most`. If it is known that no block is kept from
+    /// before some tick, that is `oldest`, and the checkpoint must need none of those.
+    fn checkpoint(
+        &self,
+        region: RegionId,
+        oldest: Option<Tick>,
+        at_most: Tick,
+    ) -> BoxFuture<'static, Result<VerifiedCheckpoint, Error>>;
+
+    /// The region's blocks, in order and with no gap, from the one that holds the tick `from`. If they
+    /// end, the region stays as it is then.
+    fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error>;
+}
+
+impl Source for Client {
+    fn world(&self) -> &Arc<World> {
+        self.world()
+    }
+
+    fn checkpoint(
+        &self,
+        region: RegionId,
+        oldest: Option<Tick>,
+        at_most: Tick,
+    ) -> BoxFuture<'static, Result<VerifiedCheckpoint, Error>> {
+        let reply = match oldest {
+            Some(oldest) => self.checkpoint_since(region, oldest, at_most),
+            None => self.checkpoint(region, at_most, CHECKPOINT_TIME),
+        };
+        reply.into_future()
+    }
+
+    fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error> {
+        let blocks = self.subscribe(region, Some(from))?;
+        Ok(stream::unfold(blocks, async |blocks| Some((blocks.next_async().await, blocks))).boxed())
+    }
+}

@@ -1,0 +1,176 @@
+//! A view: one region at one tick. It stays as it is while its sheet goes on.
+
+use std::sync::Arc;
+
+use baton_client::{Frozen, Reckoning, Verdicts};
+use baton_protocol::{Entity, EntityId, RegionId, Tick, Verdict};
+
+use super::{
+    index::Row,
+    sheet::{Change, Ledger, Page, SharedSheet, Sheet},
+};
+use crate::{filter::Filter, seen::Seen};
+
+/// Its sheet forgets nothing from its tick on while it lasts, so never keep one for a caller's sake.
+pub struct View {
+    sheet: SharedSheet,
+    page: Arc<Page>,
+    region: RegionId,
+    reckoning: Reckoning,
+}
+
+/// A traveller or a rider that a region has released.
+pub struct Released {
+    pub seen: Seen,
+    pub to: RegionId,
+    pub number: u64,
+    pub at: Tick,
+}
+
+impl View {
+    /// At `tick`, or at the sheet's newest if that is earlier. `None` if it has forgotten that tick.
+    pub fn new(shared: SharedSheet, tick: Tick) -> Option<Self> {
+        let sheet = shared.read();
+        let (tick, mirror) = (tick.min(*sheet.ticks().end()), &sheet.ledger.mirror);
+        let page = sheet.pages_from(tick)?.next()?.clone();
+        let (region, reckoning) = (mirror.region(), Reckoning { tick, ..mirror.reckoning() });
+        drop(sheet);
+        Some(Self { sheet: shared, page, region, reckoning })
+    }
+
+    pub fn region(&self) -> RegionId {
+        self.region
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.reckoning.tick
+    }
+
+    pub fn reckoning(&self) -> Reckoning {
+        self.reckoning
+    }
+
+    pub fn verdicts(&self) -> &Verdicts {
+        &self.page.verdicts
+    }
+
+    fn later_pages<'a>(&self, sheet: &'a Sheet) -> impl Iterator<Item = &'a Arc<Page>> + use<'a> {
+        sheet.pages_from(self.tick().next()).expect("our page keeps the later ones")
+    }
+
+    /// The live entity with this id.
+    pub fn row(&self, id: EntityId) -> Option<Row> {
+        let sheet = self.sheet.read();
+        if let Some(row) = sheet.index.get(id).filter(|row| row.since <= self.tick()) {
+            return Some(row.clone());
+        }
+        let next_change = self.later_pages(&sheet).find_map(|page| {
+            page.changes.get(page.changes.binary_search_by_key(&id, |change| change.id).ok()?)
+        });
+        next_change?.before.as_ref().map(|(_, row)| row.clone())
+    }
+
+    pub fn get(&self, id: EntityId) -> Option<Seen> {
+        self.row(id).map(|row| self.see(row))
+    }
+
+    /// The live entities that pass the filter, those that may come to before they change, and a few more.
+    pub fn rows(&self, filter: &Filter) -> Vec<Row> {
+        let (sheet, mut rows) = (self.sheet.read(), Vec::new());
+        let mut offer = |row: &Row| {
+            if row.since <= self.tick() && filter.admits(&row.entity) {
+                rows.push(row.clone());
+            }
+        };
+        sheet.index.select(filter, &mut offer);
+        let changes = self.later_pages(&sheet).flat_map(|page| &page.changes);
+        let replaced = changes.filter_map(|change| change.before.as_ref());
+        replaced.filter(|(class, _)| filter.wants(*class)).for_each(|(_, row)| offer(row));
+        rows
+    }
+
+    /// The live entities that pass the filter.
+    pub fn live(&self, filter: &Filter) -> impl Iterator<Item = Seen> {
+        let all = self.rows(filter).into_iter().map(|row| self.see(row));
+        all.filter(|seen| filter.area.contains(seen.position))
+    }
+
+    pub fn set_aside(&self) -> impl Iterator<Item = Seen> {
+        self.page.set_aside.iter().map(|entity| {
+            let row = Row { entity: entity.clone(), vehicle: None, since: self.tick() };
+            Seen { is_set_aside: true, ..self.see(row) }
+        })
+    }
+
+    pub fn see(&self, row: Row) -> Seen {
+        Seen {
+            region: self.region,
+            tick: self.tick(),
+            position: self.reckoning.position(row.carrier()),
+            velocity: self.reckoning.velocity(row.carrier()),
+            crossing_to: None,
+            is_set_aside: false,
+            entity: row.entity,
+        }
+    }
+
+    /// Visits the changes after the tick `known`. Returns false instead if some are forgotten.
+    pub fn changes_since(&self, known: Tick, visit: impl FnMut(&Change)) -> bool {
+        let sheet = self.sheet.read();
+        let Some(pages) = sheet.pages_from(known) else { return false };
+        let pages = pages.skip(1).take_while(|page| page.tick <= self.tick());
+        pages.flat_map(|page| &page.changes).for_each(visit);
+        true
+    }
+
+    /// Those that the filter admits, wherever they are, of the releases that are open. `heard_to` says how
+    /// far the reader has heard a neighbour. What has since been settled as accepted there is listed too.
+    pub fn released(&self, filter: &Filter, heard_to: impl Fn(RegionId) -> Tick) -> Vec<Released> {
+        let (sheet, tick) = (self.sheet.read(), self.tick());
+        let Ledger { mirror, departures, .. } = &sheet.ledger;
+        let settled = departures.settled(|to| heard_to(to).min(tick));
+        let settled = settled.filter(|it| it.at > tick || it.verdict == Verdict::Accept);
+        let settled = settled.map(|it| (&it.frozen, it.at > tick));
+        let all = mirror.frozen().map(|frozen| (frozen, true)).chain(settled);
+        let mut released = Vec::new();
+        for (frozen, is_open) in all.filter(|(frozen, _)| frozen.released_at <= tick) {
+            let members = frozen.members().filter(|entity| filter.admits(entity));
+            released.extend(members.map(|entity| self.see_released(frozen, entity, is_open)));
+        }
+        released
+    }
+
+    /// Once it has departed, this region has no news of it. So it keeps the tick at which it reached the
+    /// border, and is stale.
+    fn see_released(&self, frozen: &Frozen, entity: &Entity, is_open: bool) -> Released {
+        let Frozen { to, number, released_at, stops_at, entity: ref traveller, .. } = *frozen;
+        let seen = Seen {
+            entity: entity.clone().into(),
+            region: self.region,
+            tick: if is_open { self.tick() } else { self.tick().min(stops_at) },
+            position: self.reckoning.frozen_position(traveller, stops_at),
+            velocity: self.reckoning.frozen_velocity(traveller, stops_at),
+            crossing_to: Some(to),
+            is_set_aside: false,
+        };
+        Released { seen, to, number, at: released_at }
+    }
+
+    /// Those whose releases to the neighbours that `is_wanted` were settled as accepted after `known`.
+    pub fn handed_over(&self, known: Tick, is_wanted: impl Fn(RegionId) -> bool) -> Vec<EntityId> {
+        let (sheet, since) =
+            (self.sheet.read(), |to| if is_wanted(to) { known } else { Tick::NEVER });
+        let settled = sheet.ledger.departures.settled(since);
+        let accepted = settled.filter(|it| it.at <= self.tick() && it.verdict == Verdict::Accept);
+        accepted.flat_map(|it| it.frozen.members()).map(|entity| entity.id).collect()
+    }
+
+    /// Whether the entity has been released or retired here after `tick`.
+    pub fn has_left_since(&self, id: EntityId, tick: Tick) -> bool {
+        self.sheet.read().ledger.departures.last_exit(id, self.tick()) > Some(tick)
+    }
+
+    pub fn has_retired(&self, id: EntityId) -> bool {
+        self.sheet.read().ledger.departures.retired_at(id).is_some_and(|at| at <= self.tick())
+    }
+}

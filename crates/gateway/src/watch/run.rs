@@ -1,0 +1,249 @@
+//! One watch, from one snapshot on: it takes a picture for each tick, and tells its reader what has changed.
+//!
+//! Nothing queues up for a slow reader. The sheets' pages are its buffer, and after them the servers' history.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use baton_client::Present;
+use baton_protocol::Tick;
+use futures_util::future::{join_all, try_join_all};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout, timeout_at},
+};
+
+use super::{
+    Watch,
+    beat::Beat,
+    pace::Pace,
+    table::Table,
+    updates::{News, ReaderLeft},
+    vigil::Vigil,
+};
+use crate::{
+    api,
+    error::Error,
+    mirror::{Feed, Picture, View},
+    work::heavy,
+};
+
+/// A watch that merges many ticks reads their changes this many at a time, before they are forgotten.
+const STRIDE_TICKS: u32 = 10;
+/// A table with more entities is brought up to date on a thread apart.
+const LIGHT_ENTITIES_MAX: usize = 20_000;
+
+/// Why a run has ended.
+pub enum End {
+    ReaderLeft,
+    /// It cannot go on without a new snapshot.
+    Broken,
+    Refused(Error),
+}
+
+impl From<ReaderLeft> for End {
+    fn from(_: ReaderLeft) -> Self {
+        Self::ReaderLeft
+    }
+}
+
+pub struct Run<'a> {
+    watch: &'a mut Watch,
+    beats: watch::Receiver<Beat>,
+    /// For each region, the feed that follows the present.
+    present: Vec<Arc<Feed>>,
+    /// For each region, the feed that is read: the same, unless that has forgotten our tick.
+    feeds: Vec<Arc<Feed>>,
+    /// It is away while a thread works on it.
+    table: Option<Table>,
+    pace: Pace,
+    vigil: Vigil,
+    first: Tick,
+    /// The tick of the last picture, and when it was due by the schedule of that moment.
+    last: (Tick, i64),
+}
+
+impl<'a> Run<'a> {
+    pub fn new(watch: &'a mut Watch, now: Present, resume: Option<Tick>) -> Self {
+        let (all, filter, first) = (&watch.all, &watch.filter, resume.unwrap_or(now.tick));
+        let present =
+            Vec::from_iter(filter.regions.iter().map(|it| all.mirror.follow(*it, now.tick)));
+        // The last beat may be from before the time was confirmed.
+        all.beats.send_if_modified(|beat| {
+            *beat = Beat::read(&all.client);
+            false
+        });
+        let due_us = all.beats.borrow().schedule.due_us(first);
+        Self {
+            beats: all.beats.subscribe(),
+            feeds: present.clone(),
+            present,
+            table: Some(Table::new(all.client.world(), filter.clone())),
+            pace: Pace::default(),
+            vigil: Vigil::new(now.unheard),
+            first,
+            last: (first, due_us),
+            watch,
+        }
+    }
+
+    pub async fn follow(mut self, is_resumed: bool) -> Result<(), End> {
+        let held = self.await_first().await?;
+        let picture = self.picture(self.first).await?;
+        drop(held);
+        let (mut stale, mut told) = (self.stale(&picture), self.first);
+        let news = self.news(picture).await;
+        self.watch.room.take();
+        let entities = self.table().len();
+        self.watch.share.claim(entities).map_err(End::Refused)?;
+        match is_resumed {
+            false => self.watch.updates.tell(news, &stale, true).await?,
+            // The reader already has the table as of that tick.
+            true if stale.is_empty() => drop(news),
+            true => return Err(End::Broken),
+        }
+        loop {
+            let next = self.await_next(told, !stale.is_empty()).await?;
+            let (ControlFlow::Continue(tick) | ControlFlow::Break(tick)) = next;
+            let picture = self.picture(tick).await?;
+            let now_stale = self.stale(&picture);
+            if next.is_continue() || (tick == told && now_stale == stale) {
+                self.on_table(picture, Table::note).await;
+                continue;
+            }
+            (stale, told) = (now_stale, tick);
+            let news = self.news(picture).await;
+            let entities = self.table().len();
+            self.watch.share.set(entities);
+            self.watch.updates.tell(news, &stale, false).await?;
+        }
+    }
+
+    /// Waits for the regions to load or catch up. Their views keep the first tick from being forgotten
+    /// meanwhile. A region that takes too long joins when it can.
+    async fn await_first(&mut self) -> Result<Vec<Option<View>>, End> {
+        let (first, deadline) = (self.first, Instant::now() + self.watch.all.timeout);
+        loop {
+            self.choose_feeds().await?;
+            let views = join_all(self.feeds.iter().map(|feed| async move {
+                _ = timeout_at(deadline, feed.catch_up(first)).await;
+                feed.view(first)
+            }));
+            let views = views.await;
+            if Instant::now() >= deadline || self.feeds.iter().all(|it| it.failure().is_none()) {
+                return Ok(views);
+            }
+        }
+    }
+
+    /// Waits for the tick of the next picture, and breaks if the reader is to be told of it. A pause cuts an
+    /// update short, so that the reader has the world as it stands. During one, this gives the same tick
+    /// again if there is cause to look.
+    async fn await_next(
+        &mut self,
+        told: Tick,
+        is_stale: bool,
+    ) -> Result<ControlFlow<Tick, Tick>, End> {
+        let (Watch { all, filter, every_ticks, .. }, (last, due_us)) = (&*self.watch, self.last);
+        let (update, stride) = (told.plus(*every_ticks), last.plus(STRIDE_TICKS));
+        let towards = |tick: Tick| match tick <= stride {
+            true => ControlFlow::Break(tick),
+            false => ControlFlow::Continue(stride),
+        };
+        let mut has_waited = false;
+        loop {
+            let beat = self.beats.borrow_and_update().clone();
+            let has_news = self.vigil.keep(&all.roll_call, &filter.regions, beat.time);
+            // The clock has stopped short of our tick, as it does after an outage.
+            if beat.schedule.due_us(last) > due_us && beat.time.tick < last {
+                return Err(End::Broken);
+            } else if beat.is_due(update.min(stride)) {
+                return Ok(towards(update));
+            }
+            // "Now" is the pause's tick, or a later one if a region has run past that.
+            let stands = !beat.time.phase.is_running();
+            let now = if stands { beat.time.tick.max(last) } else { last };
+            if (stands && (now > told || (is_stale && has_waited))) || (has_news && now == told) {
+                return Ok(towards(now));
+            }
+            self.beats.changed().await.expect("the watch itself keeps the sender");
+            has_waited = true;
+        }
+    }
+
+    async fn picture(&mut self, tick: Tick) -> Result<Picture, End> {
+        let schedule = self.beats.borrow().schedule.clone();
+        loop {
+            self.choose_feeds().await?;
+            self.pace.wait(&self.feeds, &schedule, tick).await;
+            let loaded = self.feeds.iter().filter(|feed| feed.tick().is_some());
+            // A sheet may have forgotten the tick while we waited for another.
+            if let Some(views) = loaded.map(|feed| feed.view(tick)).collect::<Option<Vec<_>>>() {
+                if tick != self.last.0 {
+                    self.last = (tick, schedule.due_us(tick));
+                }
+                return Ok(Picture::new(tick, self.first, views));
+            }
+        }
+    }
+
+    /// Gives each region a feed that still has the last tick: that of the present, if it will do.
+    async fn choose_feeds(&mut self) -> Result<(), End> {
+        let (all, last) = (&self.watch.all, self.last.0);
+        let (table, mut lost) = (self.table.as_ref().expect("the table is back"), Vec::new());
+        for (feed, present) in self.feeds.iter_mut().zip(&mut self.present) {
+            let (region, is_read) = (feed.region(), table.has_read(feed.region()));
+            if is_read && feed.failure().is_some() {
+                return Err(End::Broken);
+            } else if present.failure().is_some() {
+                *present = all.mirror.follow(region, self.beats.borrow().time.tick);
+            }
+            let will_do = |it: &Feed| {
+                it.oldest() <= last && (it.tick() >= Some(last) || feed.failure().is_some())
+            };
+            if !Arc::ptr_eq(feed, present) && will_do(present) {
+                *feed = present.clone();
+            } else if feed.oldest() > last || feed.failure().is_some() {
+                lost.push(async move {
+                    all.mirror.load(region, last).await.map(|(loaded, _)| *feed = loaded)
+                });
+            }
+        }
+        if !lost.is_empty() && !matches!(timeout(all.timeout, try_join_all(lost)).await, Ok(Ok(_)))
+        {
+            return Err(End::Broken);
+        }
+        Ok(())
+    }
+
+    fn stale(&self, picture: &Picture) -> Vec<api::Stale> {
+        picture.stale(&self.watch.filter.regions, &self.vigil.unheard)
+    }
+
+    async fn news(&mut self, picture: Picture) -> News {
+        let set_aside = picture.set_aside(&self.watch.filter);
+        let take = |table: &mut Table, picture: &Picture| {
+            let (put, gone) = table.take(picture);
+            let set_aside = [set_aside, table.doubles(picture)].concat();
+            News { tick: picture.tick(), put, gone, set_aside }
+        };
+        self.on_table(picture, take).await
+    }
+
+    fn table(&self) -> &Table {
+        self.table.as_ref().expect("the table is back")
+    }
+
+    async fn on_table<T: Send + 'static>(
+        &mut self,
+        picture: Picture,
+        work: impl FnOnce(&mut Table, &Picture) -> T + Send + 'static,
+    ) -> T {
+        let mut table = self.table.take().expect("the table is back");
+        let is_joined = picture.views(&self.watch.filter).any(|it| !table.has_read(it.region()));
+        let is_heavy = is_joined || table.len() > LIGHT_ENTITIES_MAX;
+        let work = move || (work(&mut table, &picture), table);
+        let (result, table) = if is_heavy { heavy(work).await } else { work() };
+        self.table = Some(table);
+        result
+    }
+}

@@ -1,0 +1,70 @@
+//! What a watch sends, in messages that are small enough.
+
+use std::{sync::Arc, vec};
+
+use baton_protocol::{EntityId, Tick, World};
+use tokio::sync::mpsc::Sender;
+
+use super::Cursors;
+use crate::{
+    api::{self, outgoing},
+    error::Error,
+    seen::Seen,
+};
+
+pub struct News {
+    pub tick: Tick,
+    pub put: Vec<Seen>,
+    pub gone: Vec<EntityId>,
+    pub set_aside: Vec<Seen>,
+}
+
+pub struct ReaderLeft;
+
+pub struct Updates {
+    reader: Sender<Result<api::Update, Error>>,
+    world: Arc<World>,
+    world_id: String,
+}
+
+impl Updates {
+    pub fn new(world: Arc<World>, reader: Sender<Result<api::Update, Error>>) -> Self {
+        Self { reader, world_id: world.id().to_string(), world }
+    }
+
+    /// Waits for as long as the reader takes.
+    pub async fn tell(
+        &self,
+        News { tick, put, gone, set_aside }: News,
+        stale: &[api::Stale],
+        mut reset: bool,
+    ) -> Result<(), ReaderLeft> {
+        let (mut put, mut aside) = (put.into_iter(), set_aside.into_iter());
+        let mut gone = gone.into_iter();
+        let take_part = |rest: &mut vec::IntoIter<Seen>| {
+            outgoing::entities(&self.world, tick, &api::take_part(rest, Seen::extra_bytes)).entities
+        };
+        loop {
+            let (entities, set_aside) = (take_part(&mut put), take_part(&mut aside));
+            let ids = api::take_part(&mut gone, |_| 0);
+            let more = put.len() + gone.len() + aside.len() > 0;
+            let can_resume = !more && stale.is_empty();
+            let update = api::Update {
+                tick: tick.0,
+                reset,
+                more,
+                entities,
+                gone: ids.into_iter().map(|id| id.0).collect(),
+                stale: stale.to_vec(),
+                cursor: if can_resume { Cursors::of(&self.world).at(tick) } else { 0 },
+                world: self.world_id.clone(),
+                set_aside,
+            };
+            self.reader.send(Ok(update)).await.map_err(|_| ReaderLeft)?;
+            reset = false;
+            if !more {
+                return Ok(());
+            }
+        }
+    }
+}
