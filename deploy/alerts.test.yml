@@ -186,3 +186,42 @@ tests:
             exp_annotations:
               summary: Our recorder is down or far behind, and the ticks that it lacks will soon be gone
               runbook: a-recorder-that-is-behind
+
+  - name: recorders that are down, stuck, behind or short of room, beside one that is well
+    interval: 10s
+    input_series:
+      - { series: 'up{job="baton-recorder", instance="a"}', values: 1 0x99 }
+      - { series: 'baton_recorder_syncs_total{instance="b"}', values: 7x99 }
+      - { series: 'baton_recorder_lag_seconds{instance="c"}', values: 45x99 }
+      - { series: 'baton_recorder_gaps_total{instance="d"}', values: 2x99 }
+      - { series: 'baton_recorder_free_bytes{instance="e"}', values: 500-1x99 }
+      - { series: 'baton_recorder_syncs_total{instance="well"}', values: 0+10x99 }
+      - { series: 'baton_recorder_lag_seconds{instance="well"}', values: 90 60 0x97 }
+      - { series: 'baton_recorder_gaps_total{instance="well"}', values: 0x99 }
+      - { series: 'baton_recorder_free_bytes{instance="well"}', values: 5000-1x99 }
+    alert_rule_test:
+      - alertname: BatonRecorderDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: baton-recorder, instance: a }
+            exp_annotations: { summary: The recorder at a saves nothing, runbook: a-recorder-that-is-behind }
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: The recorder at b saves nothing, runbook: a-recorder-that-is-behind }
+      - alertname: BatonRecorderBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: c }
+            exp_annotations: { summary: The recorder at c is 45s behind, runbook: a-recorder-that-is-behind }
+      - alertname: BatonRecordingGap
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: d }
+            exp_annotations: { summary: The recorder at d has lost ticks, runbook: a-recorder-that-is-behind }
+      - alertname: BatonRecordingGap
+        eval_time: 15m
+        exp_alerts: []
+      - alertname: BatonRecorderDiskFilling
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: e }
+            exp_annotations: { summary: The disk of the recorder at e will be full within two hours, runbook: a-recorder-that-is-behind }

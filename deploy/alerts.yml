@@ -128,3 +128,38 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off"
           runbook: a-wrong-clock
+
+  - name: baton-recorder
+    rules:
+      # One that is stuck on its disk still answers.
+      - alert: BatonRecorderDown
+        expr: up{job="baton-recorder"} == 0 or changes(baton_recorder_syncs_total[30s]) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The recorder at {{ $labels.instance }} saves nothing"
+          runbook: a-recorder-that-is-behind
+
+      - alert: BatonRecorderBehind
+        expr: baton_recorder_lag_seconds > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The recorder at {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
+          runbook: a-recorder-that-is-behind
+
+      # A recorder that comes back too late has its gap before it is first scraped.
+      - alert: BatonRecordingGap
+        expr: baton_recorder_gaps_total > (baton_recorder_gaps_total offset 10m or baton_recorder_gaps_total * 0)
+        labels: { severity: critical }
+        annotations:
+          summary: "The recorder at {{ $labels.instance }} has lost ticks"
+          runbook: a-recorder-that-is-behind
+
+      - alert: BatonRecorderDiskFilling
+        expr: predict_linear(baton_recorder_free_bytes[15m], 2 * 3600) < 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of the recorder at {{ $labels.instance }} will be full within two hours"
+          runbook: a-recorder-that-is-behind

@@ -8,6 +8,8 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: baton-server
     static_configs: [{ targets: ["127.0.0.1:9400"] }]
+  - job_name: baton-recorder
+    static_configs: [{ targets: ["127.0.0.1:9500"] }]
   - job_name: baton-gateway
     # Copies of the gateway's certificate.pem and view.token, beside this file. Only Prometheus may
     # be able to read the token.

@@ -1,5 +1,6 @@
 """What operators are given: a server's metrics, the alerts on them, and the systemd units."""
 
+import json
 import re
 import shutil
 import socket
@@ -63,19 +64,46 @@ def test_promtool_passes_the_alerts(tmp_path):
     check("promtool", "test", "rules", DEPLOY / "alerts.test.yml")
 
 
-def test_every_alert_is_tested_has_a_runbook_and_reads_metrics_that_exist(metrics_url, gateway):
+@pytest.fixture(scope="module")
+def recorders_metrics(world) -> str:
+    """Of a recorder that has saved some ticks."""
+    line = [BATON, "record", "watched", "--regions", "1-3", "--metrics", "127.0.0.1:0"]
+    with subprocess.Popen(line, cwd=world.folder, stderr=subprocess.PIPE, text=True) as recorder:
+        try:
+            url = recorder.stderr.readline().split()[-1]
+            eventually(lambda: re.search(r"\nbaton_recorder_tick [1-9]", scrape(url)), "a tick")
+            return scrape(url)
+        finally:
+            recorder.kill()
+
+
+def test_a_recorder_that_is_killed_has_the_tick_that_its_metrics_gave(recorders_metrics, world):
+    check("promtool", "check", "metrics", given=recorders_metrics)
+    values = dict(re.findall(r"^baton_recorder_(\w+) (.+)", recorders_metrics, re.MULTILINE))
+    assert (values["regions"], values["gaps_total"]) == ("3", "0")
+    assert float(values["free_bytes"]) > 0
+    world.run("record", "rest", "--regions", 0, "--until", values["tick"])
+    findings = json.loads(world.run("audit", "watched", "--with", "rest", "--json"))
+    assert findings["ticks_checked"] >= int(values["tick"])
+
+
+def test_every_alert_is_tested_has_a_runbook_and_reads_metrics_that_exist(
+    metrics_url, gateway, recorders_metrics
+):
     alerts = (DEPLOY / "alerts.yml").read_text()
     tested = re.findall(r"alertname: (\w+)", (DEPLOY / "alerts.test.yml").read_text())
     assert set(re.findall(r"alert: (\w+)", alerts)) == set(tested)
     headings = re.findall(r"^#+ (.+)", (ROOT / "docs" / "operating.md").read_text(), re.MULTILINE)
     anchors = {heading.lower().replace(" ", "-") for heading in headings}
     assert set(re.findall(r"runbook: (\S+)", alerts)) <= anchors
-    served = scrape(metrics_url) + gateway.open("/metrics").read().decode()
-    read = set(re.findall(r"baton_(?:server|gateway)_\w+", alerts))
+    served = scrape(metrics_url) + gateway.open("/metrics").read().decode() + recorders_metrics
+    read = set(re.findall(r"baton_(?:server|gateway|recorder)_\w+", alerts))
     assert read and read <= set(re.findall(r"^\w+", served, re.MULTILINE))
 
 
-@pytest.mark.parametrize("name", ["baton-server.service", "baton-gateway.service"])
+@pytest.mark.parametrize(
+    "name", ["baton-server.service", "baton-gateway.service", "baton-recorder.service"]
+)
 def test_systemd_accepts_the_unit_and_baton_its_options(name, tmp_path):
     unit = tmp_path / name
     unit.write_text((DEPLOY / name).read_text().replace("/usr/local/bin/baton", BATON))

@@ -1,5 +1,6 @@
 """A bus crosses a border with its riders, and other people's tools read the record of it."""
 
+import itertools
 import json
 import struct
 import subprocess
@@ -87,6 +88,68 @@ def test_duckdb_finds_one_owner_at_every_tick_and_the_riders_with_the_bus(trip, 
         *2 * [("person", "aboard", trip.bus, 1, b"")],
     ]
     assert rows("select count(distinct epoch_ms(time) - 50 * tick) from trip") == [(1,)]
+
+
+def exported(trip, folder: Path, columns: str, *options: object) -> list[tuple]:
+    file = folder / f"{len(list(folder.iterdir()))}.parquet"
+    read("export", trip.recording, file, "--to", trip.last_tick, *options)
+    return duckdb.sql(f"select {columns} from '{file}'").fetchall()
+
+
+def test_a_velocity_leads_to_the_next_place_for_a_rider_too(trip, tmp_path):
+    for entity in [trip.bus, trip.riders[1]]:
+        track = exported(trip, tmp_path, "x_m, vx_mps, vy_mps", "--entity", entity)
+        track = [it for it in track if it[0] >= 990]
+        assert {vx for _, vx, _ in track} == {0, 20} and {vy for _, _, vy in track} == {0}
+        assert all(x + vx / 20 == after[0] for (x, vx, _), after in itertools.pairwise(track))
+
+
+def test_each_choice_gives_the_rows_that_a_query_of_the_whole_export_does(trip, tmp_path):
+    def rows(*options: object) -> list[tuple]:
+        return exported(trip, tmp_path, "tick, entity", *options)
+
+    rows()
+    last_second = trip.last_tick // 20
+    for options, where in [
+        (["--entity", f"{trip.riders[0]},{trip.bus}"], f"entity in {trip.riders[0], trip.bus}"),
+        (["--agency", "agency-0,agency-2", "--kind", "vehicle"], "kind = 'vehicle'"),
+        (["--regions", 1], "region = 1"),
+        (["--bbox-m", "987,0,1005,501"], "x_m >= 987 and x_m < 1005"),
+        (["--bbox", "150.1108,-34,151,-33"], "lon > 150.1108"),
+        (["--bbox", "150.1108,-34,-170,-33"], "lon > 150.1108"),
+        (["--bbox", "-180,-90,180,90"], "true"),
+        (
+            ["--from", f"0:{last_second // 60:02}:{last_second % 60:02}"],
+            f"exercise_s >= {last_second}",
+        ),
+    ]:
+        due = duckdb.sql(f"select tick, entity from '{tmp_path}/0.parquet' where {where}")
+        assert rows(*options) == due.fetchall() != [], options
+    assert rows("--agency", "agency-1") == []
+
+
+def test_the_events_of_an_entity_tell_its_story_at_the_ticks_of_its_custody(trip, tmp_path):
+    born, crossed = read("custody", trip.bus, trip.recording)["owners"]
+    options = ["--events=spawned,released,arrived", "--entity", trip.bus]
+    assert exported(trip, tmp_path, "tick, event, region, neighbour, kind", *options) == [
+        (born["since"], "spawned", 0, None, "vehicle"),
+        (crossed["release"]["tick"], "released", 0, 1, "vehicle"),
+        (crossed["since"], "arrived", 1, 0, "vehicle"),
+    ]
+    last = exported(trip, tmp_path, "event, entity, x_m", "--events", "--from", trip.last_tick)
+    assert last == [("applied", trip.riders[0], 1010), ("changed", trip.riders[0], 1010)]
+
+
+def test_an_event_of_a_whole_region_has_no_entity_and_no_place(make_world):
+    world = make_world("--grid", "1x1")
+    tick = json.loads(world.run("send", "close", 0, "vehicle", "--json"))["certificate"]["tick"]
+    world.run("record", "kept", "--until", tick)
+    for name in ["closed.parquet", "closed.geojson"]:
+        world.run("export", "kept", name, "--events=closed")
+    query = f"select tick, detail, entity, geometry from '{world.folder}/closed.parquet'"
+    assert duckdb.sql(query).fetchall() == [(tick, "vehicle", None, None)]
+    (feature,) = json.loads((world.folder / "closed.geojson").read_text())["features"]
+    assert (feature["geometry"], feature["properties"]["detail"]) == (None, "vehicle")
 
 
 def test_an_export_is_geoparquet_with_a_point_for_each_row(trip, tmp_path):

@@ -169,10 +169,11 @@ def direct_twice_at_once(stage, rng):
 
 
 def _files_of_clients(stage):
-    """The file that the second recorder appends to, and the player's."""
+    """A part that the second recorder must finish, and the player's."""
     folder, recorder = stage.world.folder, stage.recorders[1]
+    parts = (folder / recorder.name).glob("crew-*.part")
     return {
-        recorder: folder / recorder.name / "entries.bin",
+        recorder: max(parts, key=lambda it: it.stat().st_mtime_ns),
         stage.player: folder / f"first/injects/{stage.world.agencies[3]}/journal.jsonl",
     }
 

@@ -301,10 +301,11 @@ class Play:
         """The recorder was stopped in good order, so all that is damaged had been synced."""
         rng, copy = self.rng("damage"), self.baton.folder / "damaged-recording"
         shutil.copytree(self.baton.folder / "recording", copy)
-        whole = (copy / "entries.bin").read_bytes()
+        part = max(copy.glob("*.part"), key=lambda it: it.stat().st_size)
+        whole = part.read_bytes()
         at = rng.randrange(len(whole) * 9 // 10)
         for how, middle in [("changed", bytes([whole[at] ^ 0x10])), ("left out", b"")]:
-            (copy / "entries.bin").write_bytes(whole[:at] + middle + whole[at + 1 :])
+            part.write_bytes(whole[:at] + middle + whole[at + 1 :])
             ran = self.baton.run(f"audit {copy.name} --world first --json")
             self.record.add("damaged_audit", how=how, byte=at, code=ran.code)
         shutil.rmtree(copy)

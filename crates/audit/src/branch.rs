@@ -5,6 +5,7 @@
 //! world. Here it is safe, because nothing that the parent certifies later counts in the branch.
 
 use baton_protocol::*;
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 
 use crate::{
     crossings::Frozen,
@@ -27,7 +28,7 @@ impl Branch {
             let Begun { chain, replay, .. } = region.begun.as_ref()?;
             Some(chain.at_tick(replay.now())?.next_edition)
         };
-        let mut genesis = Vec::from_iter(regions.iter().map(|region| region.to_genesis(tick_hz)));
+        let mut genesis: Vec<_> = regions.par_iter().map(|it| it.to_genesis(tick_hz)).collect();
         let entities = genesis.iter().flat_map(|it| &it.residents).map(|it| &it.entity);
         for (keys, home) in
             KeyRecords::at_genesis(regions.len(), entities).into_iter().zip(&mut genesis)

@@ -13,7 +13,7 @@ use std::{
 use baton_protocol::*;
 
 use crate::{
-    Breach,
+    Breach, Span,
     digest::Digest,
     log::{Log, Site},
 };
@@ -68,24 +68,22 @@ pub enum Step {
     Settled(Settlement),
 }
 
+impl Step {
+    /// The destination, and the release's number on that border.
+    pub fn key(&self) -> (RegionId, u64) {
+        match self {
+            Self::Released(release) => (release.to, release.number),
+            Self::Judged(judgement) => (judgement.to, judgement.number),
+            Self::Settled(settlement) => (settlement.to, settlement.number),
+        }
+    }
+}
+
 #[derive(Default)]
 struct Crossing {
     release: Option<Arc<Frozen>>,
     judgement: Option<Judgement>,
     settlement: Option<Settlement>,
-}
-
-/// The ticks that a region's replay covers: those after `start`, through `end`.
-#[derive(Clone, Copy, Default)]
-pub struct Span {
-    pub start: Tick,
-    pub end: Tick,
-}
-
-impl Span {
-    pub fn shared_with(self, other: Self) -> Self {
-        Self { start: self.start.max(other.start), end: self.end.min(other.end) }
-    }
 }
 
 /// The crossings out of one region.
@@ -99,11 +97,7 @@ pub struct Crossings {
 
 impl Crossings {
     pub fn take(&mut self, world: &World, step: Step, log: &mut Log) {
-        let key = match &step {
-            Step::Released(release) => (release.to, release.number),
-            Step::Judged(judgement) => (judgement.to, judgement.number),
-            Step::Settled(settlement) => (settlement.to, settlement.number),
-        };
+        let key = step.key();
         let crossing = self.incomplete.entry(key).or_default();
         let was_judged = crossing.release.is_some() && crossing.judgement.is_some();
         match step {

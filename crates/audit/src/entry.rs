@@ -1,13 +1,13 @@
 //! What clients sent and received: all that the audit knows, apart from the world file.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::{Attestation, Spans};
+use crate::Attestation;
 
 /// Whether the entries hold every command that was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -72,13 +72,18 @@ pub enum Entry {
     Schedule(Arc<format8::SignedSchedule>),
     /// Amendments come in order, each before any block of the edition that it makes.
     Amendment(Arc<Enacted>),
-    /// How far each region has got, so that a recorder can go on without reading all that came
-    /// before. No check rests on it.
-    Bookmark(Spans),
-    /// It follows the entries that it names.
+    /// In format 8, each region's first and last tick so far, so that a recorder can go on without
+    /// reading all that came before. No check rests on it.
+    Bookmark(BTreeMap<RegionId, [Tick; 2]>),
+    /// It ends the chunk whose entries it names.
     Attestation(Attestation),
     /// An entry of the council that put a new schedule in force. The audit verifies it.
     Clock(Arc<CertifiedEntry>),
+    /// The servers no longer had the region's next ticks, so the recorder goes on from a later checkpoint.
+    Gap {
+        region: RegionId,
+        after: Tick,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

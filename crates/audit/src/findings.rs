@@ -6,7 +6,7 @@ use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{Breach, Coverage};
+use crate::{Breach, Coverage, Gap};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Findings {
@@ -21,9 +21,13 @@ pub struct Findings {
     pub cut_short: bool,
     /// See [`Recording::unread_bytes`](crate::Recording::unread_bytes).
     pub unread_bytes: u64,
+    /// Nothing is said of these ticks, or of these regions.
+    pub gaps: Vec<Gap>,
+    pub unrecorded_regions: Vec<RegionId>,
     /// The first tick that every region has: 0, unless some began from a checkpoint.
     pub start_tick: Tick,
-    /// The world ticks after `start_tick` for which every entity's owner was established.
+    /// The world ticks after `start_tick` for which every entity's owner was established. Those of
+    /// `gaps` are not among them.
     pub ticks_checked: u32,
     pub clock: ClockFindings,
     /// How many entities there were at the last of those ticks.

@@ -50,10 +50,9 @@ impl Keys {
         self.ahead.extend(events);
     }
 
-    /// Starts afresh from the entities of the first tick that every region has, as births.
+    /// Starts afresh from the entities of a census, as births.
     pub fn begin(&mut self, census: Vec<KeyEvent>) {
-        let unrecorded = std::mem::take(&mut self.unrecorded);
-        *self = Self { ahead: census.into_iter().collect(), unrecorded, ..Self::default() };
+        (self.holders, self.ahead) = (BTreeMap::new(), census.into_iter().collect());
     }
 
     pub fn excuse(&mut self, agency: AgencyId) {

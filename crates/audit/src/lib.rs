@@ -19,11 +19,14 @@
 //! ```
 
 mod attestation;
+mod audit_recording;
 mod auditor;
+mod batches;
 mod branch;
 mod breach;
 mod chain;
 mod commands;
+mod crews;
 mod crossings;
 mod custody;
 mod digest;
@@ -31,30 +34,39 @@ mod effect;
 mod entry;
 mod evidence;
 mod findings;
+mod happenings;
 mod keys;
 mod log;
+mod owned;
 mod proofs;
 mod recording;
 mod region;
+mod regions;
 mod repeats;
 mod replay;
 mod schedules;
 mod served;
+mod span;
 mod timeline;
 mod vouched;
 mod watchers;
 
 pub use attestation::Attestation;
-pub use auditor::{Auditor, Owned};
+pub use audit_recording::audit_recording;
+pub use auditor::Auditor;
 pub use branch::Branch;
 pub use breach::Breach;
+pub use crews::Crews;
 pub use custody::*;
 pub use entry::*;
 pub use findings::*;
+pub use happenings::Happening;
+pub use owned::Owned;
 pub use recording::*;
 pub use schedules::{Schedules, recorded_schedule};
+pub use span::{Span, Spans};
 pub use timeline::*;
-pub use vouched::{Source, Unvouched, vouched_blocks};
+pub use vouched::{Unvouched, vouched_blocks};
 
 fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
     use rayon::prelude::*;

@@ -64,3 +64,17 @@ fn count_one(counts: &mut BTreeMap<Breach, u64>, kind: Breach) -> bool {
 pub fn name(CommandId { agency, client, number }: CommandId) -> String {
     format!("command {number} of client {client} of agency {agency}")
 }
+
+/// Such as `regions 0 to 7, 12`. They must be in order.
+pub fn region_list(regions: impl IntoIterator<Item = RegionId>) -> String {
+    let regions = Vec::from_iter(regions);
+    let rows = regions.chunk_by(|a, b| a.index() + 1 == b.index()).map(|row| match row {
+        [first, .., last] => format!("{first} to {last}"),
+        _ => row[0].to_string(),
+    });
+    format!(
+        "region{} {}",
+        if regions.len() == 1 { "" } else { "s" },
+        Vec::from_iter(rows).join(", ")
+    )
+}

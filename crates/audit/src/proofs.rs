@@ -1,92 +1,103 @@
-//! Checks certificates and hashes, in lanes. Regions on the same servers are under the same
-//! signatures, so they share a lane, whose verifier then checks each signature once.
+//! Checks the certificates and hashes of many entries at once. Nothing here depends on what came before,
+//! so it can be done on every core, and ahead of the replay.
 
 use std::sync::Arc;
 
-use baton_protocol::*;
+use baton_protocol::{
+    CertifiedBlock, CheckpointId, Commit, ProofError, RegionId, Verifier, World, hash_changes,
+};
 use bytes::Bytes;
 
-use crate::each;
+use crate::{Entry, each};
 
-/// The most lanes. Each verifier's memory is bounded, so this bounds the total.
-const LANES_MAX: usize = 64;
-/// The most regions of one patch that share a lane. With more, hashing outweighs the saving on
-/// signatures.
-const PATCH_REGIONS_MAX: usize = 64;
+/// So many entries in a row share a verifier. A crew's blocks of one tick are under the same signatures,
+/// and if they stand together, each of those is checked once.
+const ENTRIES_AT_ONCE: usize = 256;
+/// Or fewer, if they have this many bytes.
+const BYTES_AT_ONCE: usize = 4 << 20;
 
 /// An entry that needs a proof.
 pub enum Input {
-    Genesis(Bytes),
+    Genesis(RegionId, Bytes),
     Block(CertifiedBlock),
     Checkpoint(Arc<Commit>, Bytes),
 }
 
 impl Input {
-    pub fn verify(&self, region: RegionId, verifier: &mut Verifier) -> Result<(), ProofError> {
+    /// Gives any other entry back.
+    #[expect(clippy::result_large_err, reason = "it is the argument")]
+    pub fn of(entry: Entry) -> Result<Self, Entry> {
+        match entry {
+            Entry::Genesis { region, bytes } => Ok(Self::Genesis(region, bytes)),
+            Entry::Block(block) => Ok(Self::Block(block)),
+            Entry::Checkpoint { proof, bytes } => Ok(Self::Checkpoint(proof, bytes)),
+            other => Err(other),
+        }
+    }
+
+    pub fn region(&self) -> RegionId {
+        match self {
+            Self::Genesis(region, _) => *region,
+            Self::Block(CertifiedBlock { commit, .. }) | Self::Checkpoint(commit, _) => {
+                commit.header.region
+            }
+        }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        let (Self::Genesis(_, bytes)
+        | Self::Block(CertifiedBlock { changes: bytes, .. })
+        | Self::Checkpoint(_, bytes)) = self;
+        bytes
+    }
+
+    fn verify(&self, verifier: &mut Verifier) -> Result<(), ProofError> {
         let named = |id: CheckpointId, bytes: &Bytes| {
             id.names(bytes).then_some(()).ok_or(ProofError::WrongContent)
         };
         match self {
-            Self::Genesis(bytes) => named(verifier.world().region(region).genesis, bytes),
-            Self::Block(block) => verifier.block(block.clone()).map(drop),
+            _ if !verifier.world().has_region(self.region()) => Err(ProofError::Stranger),
+            Self::Genesis(region, bytes) => named(verifier.world().region(*region).genesis, bytes),
+            Self::Block(block) if hash_changes(&block.changes) != block.header().changes => {
+                Err(ProofError::WrongContent)
+            }
+            Self::Block(block) => verifier.certificate(&block.commit),
             Self::Checkpoint(proof, bytes) => {
-                verifier.commit(proof).and_then(|()| named(proof.header.checkpoint, bytes))
+                verifier.certificate(proof).and_then(|()| named(proof.header.checkpoint, bytes))
             }
         }
     }
 }
 
-struct Lane {
-    verifier: Verifier,
-    queued: Vec<(RegionId, Input)>,
-    checked: Vec<(RegionId, Input, Result<(), ProofError>)>,
+/// An input whose certificate and hash have been checked.
+pub struct Checked {
+    pub input: Input,
+    outcome: Result<(), ProofError>,
 }
 
-pub struct Proofs {
-    lanes: Vec<Lane>,
-    lane_of: Vec<usize>,
-}
-
-impl Proofs {
-    pub fn new(world: &Arc<World>) -> Self {
-        let servers = |region: &RegionId| world.edition().group(*region);
-        let mut regions: Vec<_> = world.region_ids().collect();
-        regions.sort_by_key(servers);
-        let groups = regions.chunk_by(|a, b| servers(a) == servers(b));
-        let patches: Vec<_> = groups.flat_map(|group| group.chunks(PATCH_REGIONS_MAX)).collect();
-        let lanes = patches.len().min(LANES_MAX);
-        let mut lane_of = vec![0; regions.len()];
-        for (index, patch) in patches.iter().enumerate() {
-            patch.iter().for_each(|region| lane_of[region.index()] = index * lanes / patches.len());
-        }
-        let lane = |_| Lane {
-            verifier: Verifier::new(world.clone()),
-            queued: Vec::new(),
-            checked: Vec::new(),
-        };
-        Self { lanes: (0..lanes).map(lane).collect(), lane_of }
-    }
-
-    pub fn verifier(&mut self) -> &mut Verifier {
-        &mut self.lanes[0].verifier
-    }
-
-    /// The region must be one of the world's.
-    pub fn queue(&mut self, region: RegionId, input: Input) {
-        self.lanes[self.lane_of[region.index()]].queued.push((region, input));
-    }
-
-    /// All that was queued, each region's in its order, with whether its proof holds.
-    pub fn check(
-        &mut self,
-        parallel: bool,
-    ) -> impl Iterator<Item = (RegionId, Input, Result<(), ProofError>)> {
-        each(&mut self.lanes, parallel, |Lane { verifier, queued, checked }| {
-            for (region, input) in queued.drain(..) {
-                let proof = input.verify(region, verifier);
-                checked.push((region, input, proof));
-            }
+impl Checked {
+    /// They keep their order.
+    pub fn all(world: &Arc<World>, inputs: Vec<Input>, parallel: bool) -> Vec<Self> {
+        let unchecked = |input| Self { input, outcome: Err(ProofError::BadSignature) };
+        let mut all = Vec::from_iter(inputs.into_iter().map(unchecked));
+        let bytes: usize = all.iter().map(|it| it.input.bytes().len()).sum();
+        let at_once = (all.len() / (1 + bytes / BYTES_AT_ONCE)).clamp(1, ENTRIES_AT_ONCE);
+        each(&mut Vec::from_iter(all.chunks_mut(at_once)), parallel, |some| {
+            let mut verifier = Verifier::new(world.clone());
+            some.iter_mut().for_each(|it| it.outcome = it.input.verify(&mut verifier));
         });
-        self.lanes.iter_mut().flat_map(|lane| lane.checked.drain(..))
+        all
+    }
+
+    /// Whether its proof holds. That also depends on whether its roster was closed by then, so give
+    /// each of a region's inputs in turn to the same verifier.
+    pub fn proof(&self, verifier: &mut Verifier) -> Result<(), ProofError> {
+        self.outcome?;
+        match &self.input {
+            Input::Genesis(..) => Ok(()),
+            Input::Block(CertifiedBlock { commit, .. }) | Input::Checkpoint(commit, _) => {
+                verifier.note_commit(commit)
+            }
+        }
     }
 }

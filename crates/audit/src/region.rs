@@ -1,14 +1,15 @@
 //! All that the audit keeps about one region. Regions share nothing, so they are worked on side by
-//! side, and the auditor carries verdicts between them.
+//! side, and [`Regions`](crate::regions::Regions) carries verdicts between them.
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use baton_protocol::*;
 
 use crate::{
-    Breach,
+    Breach, Happening, Span,
     chain::{Chain, report_unproven},
-    crossings::{Crossings, Judgement, Span, Step},
+    crossings::{Crossings, Judgement, Step},
+    happenings::replay_tick,
     log::{Log, Site},
     proofs::Input,
     replay::Replay,
@@ -22,14 +23,25 @@ pub struct Begun {
     pub chain: Chain,
     pub replay: Replay,
     pub history: History,
-    /// Certified and not yet replayed: whole blocks, and the rest of one that has been decoded.
+    /// Certified and not yet replayed to their ends, and the rest of the first once it has been decoded.
     blocks: VecDeque<CertifiedBlock>,
     ticks: VecDeque<(Tick, Vec<Event>)>,
+}
+
+/// What a region has replayed, for a reader who wants more than its state.
+pub struct Trace {
+    pub blocks: Vec<CertifiedBlock>,
+    pub happenings: Option<Vec<Happening>>,
 }
 
 #[derive(Default)]
 pub struct Region {
     pub id: RegionId,
+    /// Whether it is among those that are replayed.
+    pub is_present: bool,
+    /// Its commands and handoffs up to this tick were counted before a gap.
+    pub counted_until: Tick,
+    pub trace: Option<Trace>,
     pub inbox: Vec<(Input, Result<(), ProofError>)>,
     /// The neighbours' verdicts on this region's releases.
     pub verdicts: Vec<Judgement>,
@@ -47,15 +59,21 @@ impl Region {
         self.begun.as_ref().map(|begun| Span { start: begun.start, end: begun.replay.now() })
     }
 
+    /// A rough measure of how long its next step will take.
+    pub fn size(&self) -> usize {
+        let steps = self.begun.as_ref().map_or(0, |begun| begun.replay.facts.steps.len());
+        steps + self.inbox.iter().map(|(input, _)| input.bytes().len()).sum::<usize>()
+    }
+
     pub fn read_inbox(&mut self, world: &Arc<World>) {
         for (input, proof) in mem::take(&mut self.inbox) {
             match (input, proof) {
                 (Input::Block(block), _) => self.take_block(world, block, proof),
-                (Input::Genesis(bytes), Ok(())) => self.take_checkpoint(world, None, &bytes),
+                (Input::Genesis(_, bytes), Ok(())) => self.take_checkpoint(world, None, &bytes),
                 (Input::Checkpoint(commit, bytes), Ok(())) => {
                     self.take_checkpoint(world, Some(commit), &bytes);
                 }
-                (Input::Genesis(_), Err(_)) => {
+                (Input::Genesis(..), Err(_)) => {
                     let message = "the genesis is not the one that the world file names";
                     self.log.report(Breach::FalseCheckpoint, Site::at(self.id, Tick(0)), message);
                 }
@@ -113,15 +131,26 @@ impl Region {
         let Some(Begun { replay, history, blocks, ticks, .. }) = &mut self.begun else { return };
         while replay.now() < last {
             if let Some((tick, events)) = ticks.pop_front() {
+                let ended = blocks.pop_front_if(|_| ticks.is_empty());
                 // Skip the ticks after a block that did not decode, since the state before them is
                 // unknown.
-                if tick == replay.now().next() {
-                    replay.tick(events);
-                    history.push(replay.summary());
+                if tick != replay.now().next() {
+                    continue;
                 }
+                match self.trace.as_mut().and_then(|trace| trace.happenings.as_mut()) {
+                    Some(happenings) => happenings.extend(replay_tick(replay, self.id, events)),
+                    None => replay.tick(events),
+                }
+                if let Some(trace) = &mut self.trace {
+                    trace.blocks.extend(ended);
+                }
+                if tick <= self.counted_until {
+                    replay.drop_counts();
+                }
+                history.push(replay.summary());
                 continue;
             }
-            let Some(block) = blocks.pop_front() else { break };
+            let Some(block) = blocks.front() else { break };
             replay.edition = block.header().edition;
             match block.ticks() {
                 Ok(decoded) => *ticks = decoded.into(),
@@ -131,6 +160,7 @@ impl Region {
                     self.is_spoilt = true;
                 }
             }
+            blocks.pop_front_if(|_| ticks.is_empty());
         }
     }
 
@@ -138,7 +168,8 @@ impl Region {
     pub fn reconcile(&mut self, world: &Arc<World>, spans: &[Span], forget_before: Tick) {
         let Some(Begun { replay, history, chain, .. }) = &mut self.begun else { return };
         let verdicts = self.verdicts.drain(..).map(Step::Judged);
-        for step in replay.facts.steps.drain(..).chain(verdicts) {
+        let steps = replay.facts.steps.drain(..).filter(|it| !spans[it.key().0.index()].is_none());
+        for step in steps.chain(verdicts) {
             self.crossings.take(world, step, &mut self.log);
         }
         let neighbours = world.neighbours(self.id).iter().map(|near| spans[near.index()]);
@@ -150,19 +181,5 @@ impl Region {
         history.forget_before(forget_before);
         chain.forget_before(forget_before);
         self.crossings.forget_before(forget_before);
-    }
-
-    /// H6: each entity that the region owns, and where it is. The neighbours must have been
-    /// replayed to the same tick. A frozen entity goes as far as the border, and waits there.
-    pub fn owned(&self, tick_hz: u32) -> impl Iterator<Item = (&Entity, Point)> {
-        let live = self.begun.iter().flat_map(|Begun { replay, .. }| {
-            replay.live().map(|entity| (entity, replay.place(entity)))
-        });
-        let now = self.begun.as_ref().map_or(Tick(0), |begun| begun.replay.now());
-        let frozen = self.crossings.unaccepted().flat_map(move |release| {
-            let (party, tick) = (&release.party, release.stops.min(now));
-            party.iter().map(move |one| (one, party[0].motion.position(tick, tick_hz)))
-        });
-        live.chain(frozen)
     }
 }

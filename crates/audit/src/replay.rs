@@ -32,12 +32,13 @@ use self::{
     population::Population,
 };
 use crate::{
-    Breach, HandoffCounts,
+    Breach, HandoffCounts, Owned,
     crossings::{Judgement, Step},
     digest::Digest,
     effect::Answer,
     keys::KeyEvent,
     log::{Log, Site},
+    owned::velocity,
 };
 
 /// The rest of a tick's events.
@@ -86,6 +87,8 @@ pub struct Replay {
     budgets: Vec<MotionBudget>,
     claims_max: u32,
     handoffs: HandoffCounts,
+    /// Those that have been taken out in this tick, if anyone wants to know.
+    leavers: Option<Vec<Entity>>,
     pub facts: Facts,
     pub log: Log,
 }
@@ -111,6 +114,7 @@ impl Replay {
             budgets: Vec::new(),
             claims_max: budgets::claims_max(&world, region),
             handoffs: HandoffCounts::default(),
+            leavers: None,
             facts: Facts::default(),
             log: Log::default(),
             world,
@@ -132,6 +136,25 @@ impl Replay {
 
     pub fn live(&self) -> impl Iterator<Item = &Entity> {
         self.live.slots().map(|slot| &slot.entity)
+    }
+
+    pub fn find(&self, id: EntityId) -> Option<&Entity> {
+        self.live.get(id)
+    }
+
+    /// A live entity, with its place.
+    pub fn listed<'a>(&'a self, entity: &'a Entity) -> Owned<'a> {
+        let Entity { motion, status, .. } = *self.carrier(entity);
+        let velocity = velocity(&motion, self.now, status == Status::Free);
+        let position = self.bounds.clamp(self.place(entity));
+        Owned { owner: self.region, entity, position, velocity, is_set_aside: false }
+    }
+
+    /// For ticks that an earlier replay has counted.
+    pub fn drop_counts(&mut self) {
+        self.handoffs = HandoffCounts::default();
+        self.facts.answers.clear();
+        self.facts.reports = 0;
     }
 
     pub fn set_aside(&self) -> &[Entity] {
@@ -159,6 +182,13 @@ impl Replay {
         }
         self.end_tick_at_borders();
         self.end_tick_for_budgets();
+    }
+
+    /// The same, and returns each entity that it has released or retired, as that last was.
+    pub fn tick_with_leavers(&mut self, events: Vec<Event>) -> Vec<Entity> {
+        self.leavers = Some(Vec::new());
+        self.tick(events);
+        self.leavers.take().unwrap_or_default()
     }
 
     /// Ends the replay, and makes the checks that would otherwise wait for each entity's next
@@ -249,7 +279,9 @@ impl Replay {
     }
 
     fn take(&mut self, id: EntityId) -> Option<Entity> {
-        self.live.take(id).inspect(|slot| self.check_stayed(slot)).map(|slot| slot.entity)
+        let entity = self.live.take(id).inspect(|slot| self.check_stayed(slot))?.entity;
+        self.leavers.iter_mut().for_each(|leavers| leavers.push(entity.clone()));
+        Some(entity)
     }
 
     fn report(&mut self, kind: Breach, id: impl Into<Option<EntityId>>, message: impl Display) {

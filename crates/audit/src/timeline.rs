@@ -1,12 +1,19 @@
-//! A recording's world, one tick at a time: each entity once, under its owner, where it is.
+//! A recording's world at any tick: each entity once, under its owner, where it is.
 
-use std::{path::Path, sync::Arc};
+mod cursor;
 
-use baton_protocol::*;
+use std::{collections::BTreeSet, iter, sync::Arc};
+
+use baton_protocol::{CertifiedBlock, EntityId, RegionId, Tick, World};
+use cursor::Cursor;
 
 use crate::{
-    Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError, Source, Unvouched,
-    vouched::{Lineages, Vouched},
+    Branch, Gap, Happening, Owned, Recording, RecordingError, Source, Span, Unvouched,
+    log::region_list,
+    recording::Stretch,
+    region::{Region, Trace},
+    regions::Regions,
+    vouched::Vouched,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -15,124 +22,228 @@ pub enum TimelineError {
     Recording(#[from] RecordingError),
     #[error(transparent)]
     Unvouched(#[from] Unvouched),
+    #[error("the world has no region {0}")]
+    NoSuchRegion(RegionId),
+    #[error(
+        "the recording has no tick of {}. It needs each region that is asked for and its neighbours: \
+         name another recording with --with",
+        region_list(.0.iter().copied())
+    )]
+    Unrecorded(Vec<RegionId>),
+    #[error("the regions of the recording have no tick in common")]
+    NoTick,
     #[error("tick {wanted} is too early: the earliest that is left in every region is {earliest}")]
     TooEarly { wanted: Tick, earliest: Tick },
+    #[error(
+        "tick {wanted} is in a gap of the recording, between ticks {} and {}: fill it with --with",
+        gap.start,
+        gap.end
+    )]
+    InGap { wanted: Tick, gap: Span },
     #[error(
         "the recording does not reach tick {0} in every region, with blocks that can be believed"
     )]
     TooLate(Tick),
-    #[error("a block of region {0} is altered or left out: see `baton audit`")]
-    Spoilt(RegionId),
+    /// With the last tick that could be shown, if the checkpoints were sound.
+    #[error("a block of region {region} is altered or left out: see `baton audit`")]
+    Spoilt { region: RegionId, reached: Option<Tick> },
 }
 
-/// Steps through a recording. It follows only certified blocks that retired keys cannot have forged,
-/// but does not report whether they keep the promises, which is the audit's job.
+/// Shows some regions of a recording at any of its ticks. It replays them from their last checkpoints, or
+/// goes on from the last tick that it showed if that is about as near.
+///
+/// It follows only certified checkpoints and blocks that retired keys cannot have forged. It does not
+/// report whether they keep the promises, which is the audit's job.
 pub struct Timeline {
     recording: Recording,
-    auditor: Auditor,
-    lineages: Lineages,
-    believed_until: Tick,
-    /// The first region to have had a block that does not follow its last.
-    unchained: Option<RegionId>,
+    /// In order.
+    shown: Vec<RegionId>,
+    /// Those and their neighbours, whose verdicts say who owns an entity that is crossing.
+    replayed: Vec<RegionId>,
+    /// Never empty.
+    stretches: Vec<Stretch>,
+    /// With the tick at which it stands.
+    cursor: Option<(Tick, Cursor)>,
+}
+
+/// A timeline's regions at one tick.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    regions: &'a Regions,
+    shown: &'a [RegionId],
+}
+
+impl<'a> Scene<'a> {
+    pub fn regions(self) -> &'a [RegionId] {
+        self.shown
+    }
+
+    /// Every entity, by H6, in order of owner.
+    pub fn owned(self) -> impl Iterator<Item = Owned<'a>> {
+        self.shown.iter().flat_map(move |region| self.owned_by(*region, None))
+    }
+
+    /// Those of one of its regions, or only those with these ids.
+    pub fn owned_by(self, region: RegionId, only: Option<&BTreeSet<EntityId>>) -> Vec<Owned<'a>> {
+        let is_shown = self.shown.binary_search(&region).is_ok();
+        if is_shown { self.regions.owned_by(region, only) } else { Vec::new() }
+    }
 }
 
 impl Timeline {
+    /// Of the whole world.
     pub fn open<'a>(
         world: Arc<World>,
         source: impl Into<Source<'a>>,
     ) -> Result<Self, TimelineError> {
-        let source = source.into();
-        Self::within(&Vouched::of(&world, source)?, world, source.dir)
+        Self::of_regions(Recording::open(&world, source)?, world.region_ids().collect())
     }
 
-    pub(crate) fn within(
-        vouched: &Vouched,
-        world: Arc<World>,
-        dir: &Path,
+    /// It reads only the parts that have these regions or their neighbours.
+    pub fn of_regions(
+        recording: Recording,
+        regions: BTreeSet<RegionId>,
     ) -> Result<Self, TimelineError> {
+        let world = recording.world();
+        if let Some(stranger) = regions.iter().find(|region| !world.has_region(**region)) {
+            return Err(TimelineError::NoSuchRegion(*stranger));
+        }
+        let near = regions.iter().flat_map(|it| iter::once(it).chain(world.neighbours(*it)));
+        let replayed = BTreeSet::from_iter(near.copied());
+        let lacking = &replayed - &recording.regions().into_iter().collect();
+        let replayed = Vec::from_iter(replayed);
+        let stretches = recording.stretches(&replayed);
+        if stretches.is_empty() {
+            recording.require_undamaged()?;
+            return Err(match lacking.is_empty() {
+                true => TimelineError::NoTick,
+                false => TimelineError::Unrecorded(lacking.into_iter().collect()),
+            });
+        }
+        recording.learn_amendments();
         Ok(Self {
-            recording: Recording::open(&world, dir)?,
-            auditor: Auditor::with_coverage(world, Coverage::Passive),
-            lineages: Lineages::default(),
-            believed_until: vouched.until_all()?,
-            unchained: None,
+            recording,
+            shown: regions.into_iter().collect(),
+            replayed,
+            stretches,
+            cursor: None,
         })
     }
 
-    /// No later tick is given, even if the recording has it.
-    pub fn believed_until(&self) -> Tick {
-        self.believed_until
+    pub fn recording(&self) -> &Recording {
+        &self.recording
     }
 
-    /// See [`Recording::is_cut_short`].
-    pub fn is_cut_short(&self) -> bool {
-        self.recording.is_cut_short()
+    /// The ticks that are recorded, in order, with a gap after each but the last.
+    pub fn stretches(&self) -> Vec<Span> {
+        self.stretches.iter().map(|stretch| stretch.ticks).collect()
     }
 
-    /// See [`Recording::unread_bytes`].
-    pub fn unread_bytes(&self) -> u64 {
-        self.recording.unread_bytes()
+    /// Whether these ticks are recorded without a gap.
+    pub fn has(&self, ticks: Span) -> bool {
+        self.stretch_with(ticks.start).is_ok_and(|stretch| stretch.ticks.has(ticks.end))
     }
 
-    /// The first tick that every region has. Call this before `at`.
-    pub fn first_tick(&mut self) -> Result<Tick, TimelineError> {
-        match self.at(Tick(0)) {
-            Err(TimelineError::TooEarly { earliest, .. }) => Ok(earliest),
-            other => other.map(|_| Tick(0)),
+    pub fn require_recorded(&self, tick: Tick) -> Result<(), TimelineError> {
+        self.stretch_with(tick).map(drop)
+    }
+
+    pub fn gaps(&self) -> Vec<Gap> {
+        self.recording.gaps(&self.replayed)
+    }
+
+    pub fn first_tick(&self) -> Tick {
+        self.stretches[0].ticks.start
+    }
+
+    /// The last that is recorded and can be believed.
+    pub fn last_tick(&self) -> Result<Tick, TimelineError> {
+        self.recording.require_undamaged()?;
+        let stretch = &self.stretches[self.stretches.len() - 1];
+        let selection = self.recording.select(stretch, stretch.ticks.end)?;
+        let vouched = Vouched::up_to(&self.recording, &selection, stretch.ticks.end)?;
+        Ok(vouched.until_all()?.min(stretch.ticks.end))
+    }
+
+    pub fn at(&mut self, tick: Tick) -> Result<Scene<'_>, TimelineError> {
+        let cursor = self.take_cursor_at(tick)?;
+        Ok(Scene { regions: &self.cursor.insert((tick, cursor)).1.regions, shown: &self.shown })
+    }
+
+    /// The verified blocks of its regions that end in these ticks, in order of their last tick. Ask for a
+    /// few seconds at a time, and for each span after the one before.
+    pub fn blocks(&mut self, ticks: Span) -> Result<Vec<CertifiedBlock>, TimelineError> {
+        let traces = self.trace(ticks, false)?.into_iter();
+        let mut blocks = Vec::from_iter(traces.flat_map(|trace| trace.blocks));
+        blocks.sort_by_key(|block| block.header().last_tick);
+        Ok(blocks)
+    }
+
+    /// The same for the events of these ticks, in order of tick and region.
+    pub fn happenings(&mut self, ticks: Span) -> Result<Vec<Happening>, TimelineError> {
+        let traces = self.trace(ticks, true)?.into_iter();
+        let mut happenings = Vec::from_iter(traces.flat_map(|trace| trace.happenings).flatten());
+        happenings.sort_by_cached_key(|happening| happening.tick);
+        Ok(happenings)
+    }
+
+    /// What a world that goes on from `tick` begins with. The timeline must be of the whole world.
+    pub fn branch_at(&mut self, tick: Tick) -> Result<Branch, TimelineError> {
+        let tick_hz = self.recording.world().tick_hz();
+        Ok(Branch::of(&self.take_cursor_at(tick)?.regions.all, tick_hz))
+    }
+
+    fn trace(&mut self, ticks: Span, with_happenings: bool) -> Result<Vec<Trace>, TimelineError> {
+        let last_unbroken = self.stretch_with(ticks.start)?.ticks.end;
+        if ticks.end > last_unbroken {
+            let next = self.stretches.iter().find(|it| it.ticks.start > last_unbroken);
+            return Err(self.beyond(last_unbroken, next, ticks.end));
+        }
+        let mut cursor = self.take_cursor_at(ticks.start)?;
+        for region in &self.shown {
+            let trace = Trace { blocks: Vec::new(), happenings: with_happenings.then(Vec::new) };
+            cursor.regions.all[region.index()].trace = Some(trace);
+        }
+        let end = ticks.end.max(ticks.start);
+        cursor.advance(end, |_, _| {})?;
+        let regions = self.cursor.insert((end, cursor)).1.regions.all.iter_mut();
+        Ok(regions.filter_map(|Region { trace, .. }| trace.take()).collect())
+    }
+
+    /// It is taken, so that none is left that an error has stopped half way.
+    fn take_cursor_at(&mut self, tick: Tick) -> Result<Cursor, TimelineError> {
+        let last = self.cursor.take();
+        let stretch = self.stretch_with(tick)?;
+        let is_before = |(at, _): &(Tick, _)| stretch.ticks.has(*at) && *at <= tick;
+        let period = self.recording.world().limits().checkpoint_ticks;
+        let select = || self.recording.select(stretch, tick);
+        if let Some((at, mut cursor)) = last.filter(is_before)
+            && (tick.since(at) <= period || select()?.ticks().start <= at)
+        {
+            return cursor.advance(tick, |_, _| {}).map(|()| cursor);
+        }
+        let mut cursor = Cursor::new(&self.recording, select()?)?;
+        cursor.advance(tick, |tick, of| self.recording.show_progress(tick, of)).map(|()| cursor)
+    }
+
+    fn stretch_with(&self, wanted: Tick) -> Result<&Stretch, TimelineError> {
+        let later = self.stretches.partition_point(|stretch| stretch.ticks.start <= wanted);
+        match self.stretches[..later].last() {
+            None => Err(TimelineError::TooEarly { wanted, earliest: self.first_tick() }),
+            Some(stretch) if stretch.ticks.has(wanted) => Ok(stretch),
+            Some(stretch) => Err(self.beyond(stretch.ticks.end, self.stretches.get(later), wanted)),
         }
     }
 
-    /// Every entity at `tick`, by H6, in order of owner. Ticks must be asked for in rising order.
-    pub fn at(&mut self, tick: Tick) -> Result<impl Iterator<Item = Owned<'_>>, TimelineError> {
-        self.go_to(tick)?;
-        Ok(self.auditor.owned())
-    }
-
-    /// What a world that goes on from `tick` begins with.
-    pub fn branch_at(mut self, tick: Tick) -> Result<Branch, TimelineError> {
-        self.go_to(tick)?;
-        Ok(self.auditor.to_branch())
-    }
-
-    /// Reads what is left. A block that is spoilt makes every later tick [`TimelineError::TooLate`],
-    /// and only this tells that from the recording's true end.
-    pub fn check_end(&mut self) -> Result<(), TimelineError> {
-        self.auditor.pause_at(Tick::NEVER);
-        while self.unchained.is_none() && self.read_entry()? {}
-        self.auditor.pause_at(Tick::NEVER);
-        let spoilt = self.auditor.spoilt_region().or(self.unchained);
-        spoilt.map_or(Ok(()), |region| Err(TimelineError::Spoilt(region)))
-    }
-
-    /// Returns false at the end of the recording.
-    fn read_entry(&mut self) -> Result<bool, RecordingError> {
-        match self.recording.next().transpose()? {
-            Some(entry @ Entry::Amendment(_)) => self.auditor.feed(entry),
-            Some(entry) if self.lineages.take(&entry) => self.auditor.feed(entry),
-            Some(Entry::Block(block)) => _ = self.unchained.get_or_insert(block.header().region),
-            Some(_) => {}
-            None => return Ok(false),
-        }
-        Ok(true)
-    }
-
-    fn go_to(&mut self, tick: Tick) -> Result<(), TimelineError> {
-        if tick > self.believed_until {
-            return Err(TimelineError::TooLate(tick));
-        }
-        self.auditor.pause_at(tick);
-        while self.auditor.reached() < Some(tick) {
-            if !self.read_entry()? {
-                self.auditor.pause_at(tick);
-                break;
+    /// Why a tick cannot be reached from a stretch that ends before it.
+    fn beyond(&self, end: Tick, next: Option<&Stretch>, wanted: Tick) -> TimelineError {
+        match (next, self.recording.require_undamaged()) {
+            (_, Err(damage)) => damage.into(),
+            (None, _) => TimelineError::TooLate(wanted),
+            (Some(next), _) => {
+                let gap = Span { start: end, end: next.ticks.start };
+                TimelineError::InGap { wanted: wanted.min(gap.end), gap }
             }
-        }
-        match self.auditor.reached() {
-            Some(reached) if reached == tick => Ok(()),
-            Some(earliest) if earliest > tick => {
-                Err(TimelineError::TooEarly { wanted: tick, earliest })
-            }
-            _ => Err(TimelineError::TooLate(tick)),
         }
     }
 }

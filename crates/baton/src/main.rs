@@ -10,6 +10,7 @@ mod monitor;
 mod order;
 mod own_server;
 mod parse;
+mod progress;
 mod recording_path;
 mod staging;
 mod view;

@@ -2,7 +2,7 @@
 //! here, without ever waiting for the lock. All else happens on another thread, and only when
 //! someone asks.
 
-mod http;
+pub mod http;
 mod metrics;
 mod reading;
 
@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use baton_protocol::*;
 use baton_server::{Job, Machine, Node, ServerError};
 use baton_transport::now;
@@ -49,12 +49,8 @@ impl Monitor {
 
     /// Returns the address that it got, which matters if the port was 0.
     pub fn listen(&self, address: SocketAddr) -> Result<SocketAddr> {
-        let problem = || format!("cannot serve metrics on {address}");
-        let listener = baton_transport::listen(address).with_context(problem)?;
-        let (address, monitor) = (listener.local_addr()?, self.clone());
-        let serve = move || http::serve(&listener, |path| monitor.page(path));
-        thread::Builder::new().name("metrics".into()).spawn(serve)?;
-        Ok(address)
+        let monitor = self.clone();
+        http::listen(address, move |path| monitor.page(path))
     }
 
     pub fn watch(self, node: Node) -> impl Machine {

@@ -1,5 +1,6 @@
 //! Values as they are typed on the command line.
 
+mod regions;
 mod when;
 
 use std::{
@@ -10,6 +11,7 @@ use std::{
 
 use baton_protocol::{Kind, Point, SPEED_MAX, Velocity};
 use baton_setup::millimetres;
+pub use regions::RegionList;
 pub use when::When;
 
 use crate::output::{listed, word};

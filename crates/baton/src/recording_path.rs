@@ -6,11 +6,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_audit::{ENTRIES_FILE, Source};
+use baton_audit::{Progress, Source, is_recording};
 use baton_protocol::{AgencyId, Party, World};
 use baton_setup::WorldFolder;
 
-use crate::world_path::open_world;
+use crate::{progress::ProgressLine, world_path::open_world};
 
 /// Says that a recording has no end, and how much of it could not be read.
 pub fn cut_short_note(unread_bytes: u64) -> String {
@@ -32,6 +32,9 @@ pub fn cut_short_note(unread_bytes: u64) -> String {
 pub struct RecordingPath {
     /// The recording
     pub folder: PathBuf,
+    /// Another recording of the same world, for the regions and ticks that the first lacks. It can be repeated
+    #[arg(long = "with", value_name = "FOLDER")]
+    others: Vec<PathBuf>,
     /// Your own copy of the world file, or the folder that holds it
     #[arg(long, short, env = "BATON_WORLD", default_value = ".", value_name = "PATH")]
     world: PathBuf,
@@ -47,7 +50,9 @@ pub struct RecordingPath {
 pub struct OpenRecording<'a> {
     pub world: Arc<World>,
     pub home: WorldFolder,
-    dir: &'a Path,
+    pub line: Arc<ProgressLine>,
+    path: &'a RecordingPath,
+    reading: Progress,
     /// The agencies whose keys are in that folder.
     ours: Vec<AgencyId>,
 }
@@ -61,17 +66,19 @@ impl RecordingPath {
             false => open_world(&self.world).context(advice)?,
         };
         let is_inside = self.world == Path::new(".")
-            && self.folder.join(ENTRIES_FILE).exists()
+            && is_recording(&self.folder)
             && self.folder.canonicalize().ok() == self.world.canonicalize().ok();
         ensure!(self.its_own_world || !is_inside, "this folder is the recording: {advice}");
         let mut ours = home.own_agencies(&world);
         ours.retain(|agency| home.read_key(&world, Party::Agency(*agency)).is_ok());
-        Ok(OpenRecording { world, home, dir: &self.folder, ours })
+        let line = ProgressLine::new();
+        Ok(OpenRecording { world, home, reading: line.of("reading"), line, path: self, ours })
     }
 }
 
 impl OpenRecording<'_> {
     pub fn source(&self) -> Source<'_> {
-        Source { dir: self.dir, believed: &self.ours }
+        let RecordingPath { folder, others, .. } = self.path;
+        Source { dir: folder, others, believed: &self.ours, progress: Some(&self.reading) }
     }
 }

@@ -15,8 +15,12 @@ use crate::{
 };
 
 pub fn file(data: &[u8]) {
-    fs::write(SCRATCH.path().join(ENTRIES_FILE), data).unwrap();
-    audit_recording(TOWN.world.clone(), SCRATCH.path()).ok();
+    for name in ["any.part", "entries.bin"] {
+        let path = SCRATCH.path().join(name);
+        fs::write(&path, data).unwrap();
+        audit_recording(TOWN.world.clone(), SCRATCH.path()).ok();
+        fs::remove_file(path).unwrap();
+    }
 }
 
 /// Past the file's checksums, and with a quorum's signatures.
@@ -88,5 +92,6 @@ pub fn file_seeds() -> Seeds {
         .chain(history().into_iter().take(20))
         .for_each(|entry| recorder.append(&entry).unwrap());
     recorder.finish().unwrap();
-    vec![fs::read(folder.path().join(ENTRIES_FILE)).unwrap()]
+    let files = fs::read_dir(folder.path()).unwrap();
+    files.map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
 }

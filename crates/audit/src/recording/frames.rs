@@ -1,11 +1,18 @@
-//! The frames of a recording's file: each is a length, a CRC-32 and bytes.
+//! The layout of a part's file.
+//!
+//! ```text
+//! baton recording 9       the first line
+//! preamble
+//! label, packed entries   for each chunk
+//! no label, contents, index   once the part is finished
+//! ```
+//!
+//! All but the first line are frames: a length, a CRC-32 of the bytes, a CRC-32 of those two, and the
+//! bytes. So damage to a length never passes for a cut.
 
-use std::{
-    fs::File,
-    io::{self, BufReader, Read, Seek, SeekFrom, Take, Write},
-};
+use std::{fs::File, io::Read, os::unix::fs::FileExt};
 
-use baton_protocol::*;
+use baton_protocol::{FORMAT, Format, Hash, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::RecordingProblem;
@@ -13,136 +20,106 @@ use crate::Coverage;
 
 /// The first line is this, the format and a newline, in every format.
 const MAGIC: &[u8] = b"baton recording ";
-// A recorder that goes on with an older recording writes its own first line over the old one.
-const _: () = assert!(OLDEST_FORMAT.0.ilog10() == FORMAT.0.ilog10());
-/// A frame's length and CRC.
-const HEAD_BYTES: u64 = 12;
-pub const BUFFER_BYTES: usize = 1 << 20;
+const HEAD_BYTES: u64 = 16;
 
 /// The first frame. It is written again after each sync, and lies within the file's first sector, so
 /// a power cut leaves it either old or new.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Preamble {
+    /// As in the first line, which has no CRC.
+    pub format: Format,
     pub world: Hash,
     pub coverage: Coverage,
     /// How much of the file has been synced. A power cut may leave anything after that.
     pub synced: u64,
-    /// Where the last synced [`Entry::Bookmark`](crate::Entry::Bookmark) is, or zero.
-    pub bookmark: u64,
+    /// Where the last chunk ends if the part is finished, and zero until then.
+    pub chunks_end: u64,
 }
 
 impl Preamble {
+    /// That of a file that has nothing else.
+    pub fn new(world: Hash, coverage: Coverage) -> Self {
+        let empty = Self { format: FORMAT, world, coverage, synced: 0, chunks_end: 0 };
+        Self { synced: empty.to_bytes().len() as u64, ..empty }
+    }
+
     /// With the first line.
-    pub fn to_bytes(self) -> io::Result<Vec<u8>> {
-        let mut bytes = MAGIC.to_vec();
-        writeln!(bytes, "{FORMAT}")?;
-        write_salted(&mut bytes, &encode(&self), salt(FORMAT))?;
-        Ok(bytes)
+    pub fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = [MAGIC, format!("{}\n", self.format).as_bytes()].concat();
+        push_frame(&mut bytes, &encode(&self));
+        bytes
     }
 }
 
-/// Goes into the preamble's CRC, so that a damaged first line cannot name another format that we read.
-fn salt(format: Format) -> u32 {
-    (format.0 - OLDEST_FORMAT.0).into()
+pub fn push_frame(file: &mut Vec<u8>, bytes: &[u8]) {
+    let head = encode(&(bytes.len() as u64, crc32fast::hash(bytes)));
+    file.extend([&head[..], &crc32fast::hash(&head).to_le_bytes()].concat());
+    file.extend_from_slice(bytes);
 }
 
-/// Returns how many bytes it has written.
-pub fn write_frame(file: &mut impl Write, bytes: &[u8]) -> io::Result<u64> {
-    write_salted(file, bytes, 0)
-}
-
-fn write_salted(file: &mut impl Write, bytes: &[u8], salt: u32) -> io::Result<u64> {
-    borsh::to_writer(&mut *file, &(bytes.len() as u64, crc32fast::hash(bytes) ^ salt))?;
-    file.write_all(bytes)?;
-    Ok(HEAD_BYTES + bytes.len() as u64)
-}
-
-pub struct Frames {
-    /// Limited to the file's size, so that a damaged length cannot ask for more memory than that.
-    file: Take<BufReader<File>>,
-    pub size: u64,
-    pub entries_read: u64,
-}
-
-impl Frames {
-    pub fn new(file: File) -> io::Result<Self> {
-        let size = file.metadata()?.len();
-        let file = BufReader::with_capacity(BUFFER_BYTES, file).take(size);
-        Ok(Self { file, size, entries_read: 0 })
-    }
-
-    /// Where the next frame begins.
-    pub fn offset(&self) -> u64 {
-        self.size - self.file.limit()
-    }
-
-    pub fn skip_to(&mut self, offset: u64) -> io::Result<()> {
-        self.file.get_mut().seek(SeekFrom::Start(offset))?;
-        self.file.set_limit(self.size.saturating_sub(offset));
-        Ok(())
-    }
-
-    /// Reads the file's first line and its first frame.
-    pub fn read_preamble(&mut self) -> Result<Preamble, RecordingProblem> {
-        let format = self.read_format()?;
-        format.require_readable()?;
-        self.read_salted(salt(format))?.ok_or(RecordingProblem::NotARecording)
-    }
-
-    fn read_format(&mut self) -> Result<Format, RecordingProblem> {
-        if self.read_bytes(MAGIC.len() as u64)? != MAGIC {
+/// Reads the first line, and refuses a format that this build does not know.
+pub fn read_format(file: &mut impl Read) -> Result<Format, RecordingProblem> {
+    let mut line = Vec::new();
+    while line.last() != Some(&b'\n') {
+        if file.take(1).read_to_end(&mut line)? == 0 {
+            return Err(RecordingProblem::Truncated(line.len() as u64));
+        }
+        if !(MAGIC.starts_with(&line) || line.starts_with(MAGIC)) || line.len() > MAGIC.len() + 6 {
             return Err(RecordingProblem::NotARecording);
         }
-        let mut digits = String::new();
-        loop {
-            match self.read_bytes(1)?[0] {
-                b'\n' => return digits.parse().map_err(|_| RecordingProblem::NotARecording),
-                digit @ b'0'..=b'9' if digits.len() < 5 => digits.push(digit.into()),
-                _ => return Err(RecordingProblem::NotARecording),
-            }
-        }
+    }
+    let digits = str::from_utf8(&line[MAGIC.len()..line.len() - 1]).unwrap_or_default();
+    let format: Format = digits.parse().map_err(|_| RecordingProblem::NotARecording)?;
+    format.require_readable()?;
+    Ok(format)
+}
+
+/// Reads the frames of a stretch of a file.
+pub struct Frames<'a> {
+    pub file: &'a File,
+    /// Where the next frame begins.
+    pub offset: u64,
+    /// It is at most the file's size, so no length can ask for more memory than that.
+    pub end: u64,
+}
+
+impl Frames<'_> {
+    pub fn read<T: BorshDeserialize>(&mut self) -> Result<T, RecordingProblem> {
+        let damaged = RecordingProblem::Damaged(self.offset);
+        decode(&self.read_bytes()?).map_err(|_| damaged)
     }
 
-    /// `None` for the last frame.
-    pub fn read<T: BorshDeserialize>(&mut self) -> Result<Option<T>, RecordingProblem> {
-        self.read_salted(0)
+    pub fn read_bytes(&mut self) -> Result<Vec<u8>, RecordingProblem> {
+        let damaged = RecordingProblem::Damaged(self.offset);
+        let (length, sum) = self.read_head()?;
+        Some(self.take(length)?).filter(|bytes| crc32fast::hash(bytes) == sum).ok_or(damaged)
     }
 
-    fn read_salted<T: BorshDeserialize>(
-        &mut self,
-        salt: u32,
-    ) -> Result<Option<T>, RecordingProblem> {
-        let head = self.read_bytes(HEAD_BYTES)?;
-        let damaged = RecordingProblem::Damaged(self.entries_read);
-        let Ok((length, sum)) = decode::<(u64, u32)>(&head) else { return Err(damaged) };
-        let sum = sum ^ salt;
-        if length > self.file.limit() && !self.is_part_of::<T>(sum) {
-            return Err(damaged);
-        }
-        let bytes = self.read_bytes(length)?;
-        if crc32fast::hash(&bytes) != sum {
-            return Err(damaged);
-        }
-        if length == 0 && self.file.limit() == 0 {
-            return Ok(None);
-        }
-        decode(&bytes).map(Some).map_err(|_| damaged)
+    pub fn skip(&mut self) -> Result<(), RecordingProblem> {
+        let (length, _) = self.read_head()?;
+        self.pass(length).map(drop)
     }
 
-    /// Tells a cut from a damaged length, for a frame that claims to be longer than the rest of the
-    /// file. The CRC does not cover the length. But after a real cut, the rest of the file is the
-    /// start of one value, so decoding it fails only on reaching the end.
-    fn is_part_of<T: BorshDeserialize>(&mut self, sum: u32) -> bool {
-        let is_last_frame = self.file.limit() == 0 && sum == crc32fast::hash(&[]);
-        !is_last_frame && T::deserialize_reader(&mut self.file).is_err() && self.file.limit() == 0
+    fn read_head(&mut self) -> Result<(u64, u32), RecordingProblem> {
+        let damaged = RecordingProblem::Damaged(self.offset);
+        let head = self.take(HEAD_BYTES)?;
+        let is_sound = |(_, sum): &((u64, u32), u32)| crc32fast::hash(&head[..12]) == *sum;
+        decode(&head).ok().filter(is_sound).map(|(head, _)| head).ok_or(damaged)
     }
 
-    fn read_bytes(&mut self, length: u64) -> Result<Vec<u8>, RecordingProblem> {
-        if length > self.file.limit() {
-            return Err(RecordingProblem::Truncated(self.entries_read));
-        }
+    fn take(&mut self, length: u64) -> Result<Vec<u8>, RecordingProblem> {
+        let offset = self.pass(length)?;
         let mut bytes = vec![0; length as usize];
-        self.file.read_exact(&mut bytes)?;
+        self.file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
+    }
+
+    /// Returns where those bytes begin.
+    fn pass(&mut self, length: u64) -> Result<u64, RecordingProblem> {
+        if self.end.checked_sub(self.offset) < Some(length) {
+            return Err(RecordingProblem::Truncated(self.end));
+        }
+        self.offset += length;
+        Ok(self.offset - length)
     }
 }

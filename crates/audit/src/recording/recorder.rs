@@ -1,162 +1,159 @@
 //! Writing a recording, and going on with one.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::{File, Permissions, TryLockError},
-    io::{self, BufWriter, Read, Seek, SeekFrom, Write},
-    mem,
-    os::unix::fs::{FileExt, PermissionsExt},
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, fs::File, path::Path};
 
-use baton_protocol::*;
+use baton_protocol::{AgencyId, EditionId, RegionId, SecretKey, Tick, World, encoded_len};
 use baton_setup::{Readers, make_folder};
+use rayon::iter::{IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelIterator};
 
 use super::{
-    ENTRIES_FILE, Recording, RecordingError, RecordingProblem, Spans, at, extend_spans,
-    frames::{BUFFER_BYTES, Preamble, write_frame},
+    catalogue::Catalogue,
+    chunk::{Ending, Subject, Window},
+    error::{RecordingError, RecordingProblem, at},
+    folder::{NOTES, is_recording, lock, open_parts},
+    format8::{self, Depth},
+    frames::Preamble,
+    part_writer::PartWriter,
+    series::{Series, Terms},
 };
-use crate::{Attestation, Coverage, Entry};
+use crate::{Coverage, Crews, Entry, Span, Spans};
 
-/// A bookmark follows this many bytes of entries. That is as much as a recorder reads before it goes
-/// on, however long the recording is, and meanwhile the servers drop the ticks that it lacks.
-const BOOKMARK_BYTES: u64 = 16 << 20;
+/// Exercise time.
+const PART_SECONDS: u32 = 3_600;
+/// Entries wait for the next sync, or until they take this much.
+const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
-/// Appends entries to a recording, which is whole only after [`Recorder::finish`].
+/// Appends entries to a recording, which is whole only after [`Recorder::finish`]. After an error,
+/// drop it and use [`Recorder::resume`].
 pub struct Recorder {
-    path: PathBuf,
-    file: BufWriter<File>,
-    scratch: Vec<u8>,
+    terms: Terms,
+    _lock: File,
+    crews: Crews,
+    by_crew: Vec<Series>,
+    notes: Series,
+    unwritten_bytes: usize,
     genesis: Tick,
-    /// As it will be after the next sync.
-    preamble: Preamble,
-    spans: Spans,
+    /// The last tick of each region, and of any.
+    reached: BTreeMap<RegionId, Tick>,
+    newest: Tick,
     /// The edition that the last amendment in it makes.
     edition: EditionId,
-    /// The headers that have yet to be signed: each region's last, and the proofs of checkpoints.
-    unsigned_tips: BTreeMap<RegionId, Hash>,
-    unsigned_proofs: BTreeSet<Hash>,
 }
 
 impl Recorder {
     /// Makes the folder if need be, and keeps other users from reading it. It never overwrites a recording.
     pub fn create(world: &World, dir: &Path, coverage: Coverage) -> Result<Self, RecordingError> {
-        let path = dir.join(ENTRIES_FILE);
-        at(&path, || {
-            make_folder(dir, Readers::Owner)?;
-            // It gets its name once its preamble is on the disk, since nothing less can be resumed.
-            let mut builder = tempfile::Builder::new();
-            builder.prefix(".unfinished-").permissions(Permissions::from_mode(0o600));
-            let (file, unfinished) = builder.tempfile_in(dir)?.into_parts();
-            let mut file = locked(file)?;
-            let preamble = Preamble { world: world.id(), coverage, synced: 0, bookmark: 0 };
-            file.write_all(&preamble.to_bytes()?)?;
-            let preamble = Preamble { synced: file.stream_position()?, ..preamble };
-            let recorder = Self::begin(world, &path, file, preamble, Spans::new())?;
-            unfinished.persist_noclobber(&path).map_err(io::Error::from)?;
-            // The names of the file and of its folder must outlast a power cut too.
-            for folder in [".", ".."] {
-                File::open(dir.join(folder))?.sync_all()?;
-            }
-            Ok(recorder)
-        })
+        at(dir, || Ok(make_folder(dir, Readers::Owner)?))?;
+        let lock = lock(dir)?;
+        at(dir, || if is_recording(dir) { Err(RecordingProblem::Exists) } else { Ok(()) })?;
+        Self::begin(world, dir, lock, coverage, world.first_tick())
     }
 
-    /// Opens a passive recording to add to it, whether it was finished or cut short. Whatever
-    /// follows its last whole entry is dropped.
-    ///
-    /// The entries of an older format stay as they are. The first line names our format before any
-    /// is added, so that an older Baton refuses the file, and does not take new entries for damage.
+    /// Opens a passive recording to add new parts to it, and returns each region's first and last tick.
+    /// It finishes the parts that are cut short. A file of format 8 is left as it is.
     pub fn resume(world: &World, dir: &Path) -> Result<(Self, Spans), RecordingError> {
-        let path = dir.join(ENTRIES_FILE);
-        let mut file = at(&path, || locked(File::options().read(true).write(true).open(&path)?))?;
-        let mut recording = Recording::open(world, dir)?;
-        if recording.coverage() != Coverage::Passive {
-            return Err(RecordingError { path, problem: RecordingProblem::NotPassive });
+        let lock = lock(dir)?;
+        let catalogue = Catalogue::of(vec![open_parts(world, dir, Depth::End)?])?;
+        catalogue.require_undamaged()?;
+        if catalogue.coverage() != Coverage::Passive {
+            return at(dir, || Err(RecordingProblem::NotPassive));
         }
-        let spans = recording.spans()?;
-        let (Preamble { synced, bookmark, .. }, end) = (recording.preamble, recording.read_up_to);
-        let bookmark = if bookmark < end { bookmark } else { 0 };
-        let preamble = Preamble { synced: end, bookmark, ..recording.preamble };
-        at(&path, || {
-            file.set_len(end)?;
-            // If the last recorder's sync failed, the rest is only in the cache, which takes it for
-            // written. So it is written again. That also brings us to the file's end.
-            let mut unsynced = File::open(&path)?;
-            for file in [&mut unsynced, &mut file] {
-                file.seek(SeekFrom::Start(synced.min(end)))?;
-            }
-            let mut rest = unsynced.take(end.saturating_sub(synced));
-            let mut page = vec![0; BUFFER_BYTES];
-            while let read @ 1.. = rest.read(&mut page)? {
-                file.write_all(&page[..read])?;
-            }
-            Ok((Self::begin(world, &path, file, preamble, spans.clone())?, spans))
-        })
+        (catalogue.parts().par_iter())
+            .filter(|part| {
+                part.ending != Ending::Finished && !part.path.ends_with(format8::FILE_NAME)
+            })
+            .try_for_each(|part| PartWriter::finish_cut(world, &part.path))?;
+        let span = |region| {
+            let runs = catalogue.runs(region).iter().copied().filter(|run| run.ticks() > 0);
+            Some((region, runs.reduce(Span::joined_with)?))
+        };
+        let spans = Spans::from_iter(world.region_ids().filter_map(span));
+        let newest = spans.values().map(|span| span.end).fold(world.first_tick(), Tick::max);
+        Ok((Self::begin(world, dir, lock, Coverage::Passive, newest)?, spans))
     }
 
     fn begin(
         world: &World,
-        path: &Path,
-        file: File,
-        preamble: Preamble,
-        spans: Spans,
-    ) -> io::Result<Self> {
-        let mut recorder = Self {
-            path: path.into(),
-            file: BufWriter::with_capacity(BUFFER_BYTES, file),
-            scratch: Vec::new(),
-            genesis: world.first_tick(),
-            preamble,
-            spans,
-            edition: EditionId::FIRST,
-            unsigned_tips: BTreeMap::new(),
-            unsigned_proofs: BTreeSet::new(),
+        dir: &Path,
+        lock: File,
+        coverage: Coverage,
+        newest: Tick,
+    ) -> Result<Self, RecordingError> {
+        let terms = Terms {
+            dir: dir.into(),
+            preamble: Preamble::new(world.id(), coverage),
+            part_ticks: PART_SECONDS.saturating_mul(world.tick_hz()),
+            signer: None,
         };
-        recorder.sync_file()?;
-        Ok(recorder)
+        // The notes have an open part until all else is finished, which shows that more may come.
+        let (mut notes, crews) = (Series::named(NOTES.into()), Crews::of(world));
+        notes.part_for(&terms, newest)?;
+        Ok(Self {
+            terms,
+            _lock: lock,
+            by_crew: (0..crews.count()).map(|n| Series::named(format!("crew-{n:03}"))).collect(),
+            crews,
+            notes,
+            unwritten_bytes: 0,
+            genesis: world.first_tick(),
+            reached: BTreeMap::new(),
+            newest,
+            edition: EditionId::FIRST,
+        })
+    }
+
+    /// From now on it signs all that it writes. A client must have verified that.
+    pub fn sign_as(&mut self, agency: AgencyId, key: SecretKey) {
+        self.terms.signer = Some((agency, key));
     }
 
     pub fn append(&mut self, entry: &Entry) -> Result<(), RecordingError> {
-        if self.preamble.synced - self.preamble.bookmark >= BOOKMARK_BYTES {
-            self.preamble.bookmark = self.preamble.synced;
-            self.write(&Entry::Bookmark(self.spans.clone()))?;
-        }
-        extend_spans(&mut self.spans, self.genesis, entry);
-        match entry {
-            Entry::Block(block) => {
-                self.unsigned_tips.insert(block.header().region, block.header().hash());
+        let (region, tick, subject) = match *entry {
+            Entry::Genesis { region, .. } => {
+                (Some(region), self.genesis, Subject::State(region, self.genesis))
             }
-            Entry::Checkpoint { proof, .. } => _ = self.unsigned_proofs.insert(proof.header.hash()),
-            _ => {}
-        }
-        self.write(entry)
+            Entry::Checkpoint { ref proof, .. } => {
+                let (region, tick) = (proof.header.region, proof.header.checkpoint.tick);
+                (Some(region), tick, Subject::State(region, tick))
+            }
+            Entry::Block(ref block) => {
+                // A block that comes out of order stays so, for the audit to find.
+                let reached = self.reached.entry(block.header().region).or_default();
+                *reached = Span::of(block.header()).end.max(*reached);
+                (Some(block.header().region), *reached, Subject::Blocks(Window::of(*reached)))
+            }
+            Entry::Snapshot { .. }
+            | Entry::Offered { .. }
+            | Entry::Told { .. }
+            | Entry::Delivered { .. }
+            | Entry::Trimmed { .. } => {
+                (None, self.newest, Subject::Clients(Window::of(self.newest)))
+            }
+            Entry::Gap { region, .. } => {
+                self.leave_gap(region)?;
+                (None, self.newest, Subject::Notes)
+            }
+            _ => (None, self.newest, Subject::Notes),
+        };
+        self.newest = self.newest.max(tick);
+        let series = region.map_or(&mut self.notes, |it| &mut self.by_crew[self.crews.crew_of(it)]);
+        series.add(subject, tick, entry.clone());
+        self.unwritten_bytes += size_of::<Entry>() + encoded_len(entry);
+        if self.unwritten_bytes >= UNWRITTEN_BYTES_MAX { self.flush() } else { Ok(()) }
     }
 
-    /// Signs what has been appended since the last time. A client must have verified all of it.
-    pub fn sign(&mut self, agency: AgencyId, key: &SecretKey) -> Result<(), RecordingError> {
-        let mut headers = mem::take(&mut self.unsigned_proofs);
-        headers.extend(mem::take(&mut self.unsigned_tips).into_values());
-        if headers.is_empty() {
+    /// No region has a gap within a part.
+    fn leave_gap(&mut self, region: RegionId) -> Result<(), RecordingError> {
+        if self.reached.remove(&region).is_none() {
             return Ok(());
         }
-        self.append(&Entry::Attestation(Attestation::sign(
-            self.preamble.world,
-            agency,
-            key,
-            headers,
-        )))
+        self.flush()?;
+        let series = &mut self.by_crew[self.crews.crew_of(region)];
+        if series.has_written(region) { series.finish_part() } else { Ok(()) }
     }
 
-    fn write(&mut self, entry: &Entry) -> Result<(), RecordingError> {
-        self.scratch.clear();
-        encode_into(entry, &mut self.scratch);
-        self.preamble.synced += at(&self.path, || Ok(write_frame(&mut self.file, &self.scratch)?))?;
-        Ok(())
-    }
-
-    /// Appends the world's amendments that the recording lacks. Call it before appending anything that
-    /// was verified with them.
+    /// Appends the world's amendments that this recorder has not written. Call it before appending
+    /// anything that was verified with them.
     pub fn append_amendments(&mut self, world: &World) -> Result<(), RecordingError> {
         for enacted in world.amendments_after(self.edition) {
             self.append(&Entry::Amendment(enacted.clone()))?;
@@ -165,31 +162,30 @@ impl Recorder {
         Ok(())
     }
 
-    /// Makes what has been appended so far outlast a crash.
-    pub fn sync(&mut self) -> Result<(), RecordingError> {
-        let synced = self.sync_file();
-        at(&self.path, || Ok(synced?))
+    /// Packs and writes what has been appended, so that it can be read.
+    pub fn flush(&mut self) -> Result<(), RecordingError> {
+        self.write_and(|_| Ok(()))
     }
 
-    /// The entries come first, so that the preamble never claims more than the disk has.
-    fn sync_file(&mut self) -> io::Result<()> {
-        self.file.flush()?;
-        let file = self.file.get_ref();
-        file.sync_all()?;
-        file.write_all_at(&self.preamble.to_bytes()?, 0)?;
-        file.sync_data()
+    /// Also makes it outlast a power cut.
+    pub fn sync(&mut self) -> Result<(), RecordingError> {
+        self.write_and(Series::sync)
     }
 
     pub fn finish(mut self) -> Result<(), RecordingError> {
-        self.preamble.synced += at(&self.path, || Ok(write_frame(&mut self.file, &[])?))?;
-        self.sync()
+        self.write_and(Series::finish_part)?;
+        self.notes.finish_part()
     }
-}
 
-fn locked(file: File) -> Result<File, RecordingProblem> {
-    match file.try_lock() {
-        Err(TryLockError::WouldBlock) => Err(RecordingProblem::InUse),
-        // A file system with no locks can still hold a recording.
-        _ => Ok(file),
+    /// The notes are synced first, so that no block outlasts the amendment that it needs.
+    fn write_and(
+        &mut self,
+        then: fn(&mut Series) -> Result<(), RecordingError>,
+    ) -> Result<(), RecordingError> {
+        self.unwritten_bytes = 0;
+        self.notes.write(&self.terms)?;
+        self.notes.sync()?;
+        let terms = &self.terms;
+        self.by_crew.par_iter_mut().try_for_each(|crew| crew.write(terms).and_then(|()| then(crew)))
     }
 }

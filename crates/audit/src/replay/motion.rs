@@ -11,12 +11,17 @@ use crate::{
 };
 
 impl Replay {
-    /// Where a live entity is now.
-    pub fn place(&self, entity: &Entity) -> Point {
-        let carrier = match entity.status {
+    /// The vehicle that an entity rides in, or else itself.
+    pub(super) fn carrier<'a>(&'a self, entity: &'a Entity) -> &'a Entity {
+        match entity.status {
             Status::Aboard(vehicle) => self.live.get(vehicle).unwrap_or(entity),
             _ => entity,
-        };
+        }
+    }
+
+    /// Where a live entity is now.
+    pub fn place(&self, entity: &Entity) -> Point {
+        let carrier = self.carrier(entity);
         match carrier.status {
             Status::Held { .. } | Status::Refused { .. } => self.bounds.clamp(carrier.motion.from),
             Status::Free | Status::Aboard(_) => self.position(&carrier.motion),

@@ -363,7 +363,7 @@ fn a_region_that_sets_an_entity_aside_and_restores_it_is_not_blamed() {
 fn a_branch_keeps_an_entity_that_is_set_aside() {
     let (story, entity) = forged_and_refused();
     let dir = story.record(&story.entries());
-    let timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
+    let mut timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
     let west = timeline.branch_at(Tick(13)).unwrap().genesis.remove(WEST.index());
     assert_eq!(west.set_aside, [Resident { entity, dedup_counters: Vec::new() }]);
 }
@@ -374,12 +374,12 @@ fn an_export_lists_an_entity_that_is_set_aside() {
     let dir = story.record(&story.entries());
     let mut timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
     let mut lists_it = |tick| {
-        let mut all = timeline.at(Tick(tick)).unwrap();
-        all.any(|it| (it.entity.id, it.entity.hops) == (real.id, real.hops))
+        let all = timeline.at(Tick(tick)).unwrap();
+        all.owned().any(|it| (it.entity.id, it.entity.hops) == (real.id, real.hops))
     };
     assert!(lists_it(11), "it is frozen, beside the forgery");
     assert!(lists_it(13), "only the forgery is listed");
-    let aside = timeline.at(Tick(14)).unwrap().filter(|it| it.is_set_aside);
+    let aside = timeline.at(Tick(14)).unwrap().owned().filter(|it| it.is_set_aside);
     let at_border = Point { x: 99_999, y: 50_000 };
     assert_eq!(Vec::from_iter(aside.map(|it| (it.entity, it.position))), [(&real, at_border)]);
 }

@@ -8,6 +8,7 @@ mod chains;
 mod commands;
 mod custody;
 mod effects;
+mod format8;
 mod handoffs;
 mod motion;
 mod quotas;

@@ -103,7 +103,8 @@ fn a_checkpoint_that_an_outlived_roster_vouches_for_must_be_named_by_the_true_ch
 
 /// How many entities a branch at this tick has.
 fn branched(story: &Story, entries: &[Entry], tick: u32) -> Result<usize, TimelineError> {
-    let timeline = Timeline::open(story.fixture.world.detached(), story.record(entries).path())?;
+    let dir = story.record(entries);
+    let mut timeline = Timeline::open(story.fixture.world.detached(), dir.path())?;
     Ok(timeline.branch_at(Tick(tick))?.genesis.iter().map(|it| it.residents.len()).sum())
 }
 
@@ -136,18 +137,31 @@ fn a_true_block_vouches_for_no_forged_chain_that_is_recorded_after_it() {
     let Some(Entry::Block(newest)) = west.last().cloned() else { panic!() };
     entries.push(Entry::Block(CertifiedBlock { changes: vec![0].into(), ..newest }));
     entries.extend(forged.blocks(WEST).into_iter().map(Entry::Block));
-    assert!(matches!(branched(&truth, &entries, 30), Err(TimelineError::TooLate(_))));
+    assert!(matches!(branched(&truth, &entries, 30), Err(TimelineError::Spoilt { .. })));
 }
 
-/// The decoy is a genesis, which needs nobody to vouch for it, and which the replay skips as false.
+/// The decoy needs no chain to vouch for it, and the replay skips it as false. It is a genesis, or a
+/// checkpoint whose proof is of the present roster.
 #[test]
-fn a_forged_checkpoint_cannot_hide_behind_a_false_genesis() {
+fn a_forged_checkpoint_cannot_hide_behind_a_false_state() {
     let (_, truth) = forged_and_true();
-    let emptied = changed(&truth.state(WEST, 10), |it| it.residents.clear());
-    let mut entries = truth.entries_from(WEST, 10, truth.served(&emptied));
-    entries.insert(0, Entry::Genesis { region: WEST, bytes: vec![0].into() });
-    let entries = followed_on(&truth, entries, CheckpointId::default());
-    assert!(matches!(branched(&truth, &entries, 30), Err(TimelineError::TooLate(_))));
+    let state = truth.state(WEST, 10);
+    let behind = |decoy| {
+        let emptied = changed(&state, |it| it.residents.clear());
+        let mut entries = truth.entries_from(WEST, 10, truth.served(&emptied));
+        entries.insert(0, decoy);
+        branched(&truth, &followed_on(&truth, entries, CheckpointId::default()), 30)
+    };
+    let genesis = Entry::Genesis { region: WEST, bytes: vec![0].into() };
+    assert!(matches!(behind(genesis), Err(TimelineError::Unvouched(_))));
+    let Entry::Checkpoint { proof, .. } = truth.served(&state) else { panic!() };
+    let (height, first_tick, last_tick) = (Height(2_000), Tick(2_000), Tick(2_000));
+    let present = Header { edition: EditionId(2), height, first_tick, last_tick, ..*proof.header };
+    let (proof, bytes) = (truth.fixture.certify(present).into(), vec![0].into());
+    assert!(matches!(
+        behind(Entry::Checkpoint { proof, bytes }),
+        Err(TimelineError::Spoilt { .. })
+    ));
 }
 
 #[test]
@@ -169,13 +183,16 @@ fn a_fork_that_retired_keys_could_have_forged_is_counted_as_lapsed_and_convicts_
 #[test]
 fn the_vouched_blocks_are_those_of_the_recordings_own_chain_as_far_as_it_is_believed() {
     let story = retiring(20, 1);
-    let decoy = retiring(END, 1).block(WEST, 20);
-    let entries = [&[Entry::Block(decoy)], &story.entries()[..]].concat();
-    let dir = story.record(&entries);
-    let blocks = vouched_blocks(&story.fixture.world, dir.path().into()).unwrap();
+    let decoy = [Entry::Block(retiring(END, 1).block(WEST, 20))];
+    let vouched = |entries: [&[Entry]; 2]| {
+        let dir = story.record(&entries.concat());
+        let recording = Recording::open(&story.fixture.world, dir.path()).unwrap();
+        Vec::from_iter(vouched_blocks(&recording).unwrap().filter(|it| it.header().region == WEST))
+    };
     let mut due = story.blocks(WEST);
     due.pop();
-    assert_eq!(Vec::from_iter(blocks.filter(|it| it.header().region == WEST)), due);
+    assert_eq!(vouched([&story.entries(), &decoy]), due);
+    assert_eq!(vouched([&decoy, &story.entries()]), [], "it is the chain, and has no child");
 }
 
 #[test]
@@ -185,15 +202,15 @@ fn an_outlived_roster_is_believed_as_far_as_the_readers_own_recorder_has_signed(
     // It is signed in this agency's name, with that one's key, as far as this tick.
     let read = |(name, key): (u16, usize), tick| {
         let mut entries = story.entries();
-        let headers = world.region_ids().map(|region| story.block(region, tick).header().hash());
-        let key = &story.fixture.agency_keys[key];
-        let signed = Attestation::sign(world.id(), AgencyId(name), key, headers.collect());
         let is_later =
             |it: &mut Entry| matches!(it, Entry::Block(it) if it.header().last_tick.0 > tick);
         let later = Vec::from_iter(entries.extract_if(.., is_later));
-        entries.extend([Entry::Attestation(signed)].into_iter().chain(later));
-        let folder = story.record(&entries);
-        let source = Source { dir: folder.path(), believed: &[us] };
+        let folder = story.record(&later);
+        let (mut recorder, _) = Recorder::resume(world, folder.path()).unwrap();
+        recorder.sign_as(AgencyId(name), story.fixture.agency_keys[key].clone());
+        entries.iter().for_each(|entry| recorder.append(entry).unwrap());
+        recorder.finish().unwrap();
+        let source = Source { believed: &[us], ..folder.path().into() };
         let until = custody(world.detached(), source, FIRST).ok().map(|found| found.until.0);
         (until, audit_recording(world.detached(), source).unwrap().ok)
     };

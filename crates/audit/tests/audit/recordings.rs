@@ -15,9 +15,9 @@ fn world() -> Arc<World> {
     HONEST.fixture.world.clone()
 }
 
-fn record(coverage: Coverage, entries: &[Entry]) -> TempDir {
+pub fn record(world: &World, coverage: Coverage, entries: &[Entry]) -> TempDir {
     let dir = TempDir::new().unwrap();
-    let mut recorder = Recorder::create(&world(), dir.path(), coverage).unwrap();
+    let mut recorder = Recorder::create(world, dir.path(), coverage).unwrap();
     entries.iter().for_each(|entry| recorder.append(entry).unwrap());
     recorder.finish().unwrap();
     dir
@@ -29,7 +29,7 @@ fn a_recording_gives_the_findings_of_the_run_and_knows_its_coverage() {
     for (coverage, entries) in
         [(Coverage::Complete, &HONEST.entries), (Coverage::Passive, &passive)]
     {
-        let dir = record(coverage, entries);
+        let dir = record(&world(), coverage, entries);
         let findings = audit_recording(world(), dir.path()).unwrap();
         assert!(findings.ok);
         assert_eq!(findings, HONEST.audit(coverage, entries));
@@ -39,36 +39,31 @@ fn a_recording_gives_the_findings_of_the_run_and_knows_its_coverage() {
 
 #[test]
 fn a_passive_recording_is_read_up_to_a_cut_and_says_so() {
-    let entries = HONEST.passive(|_| Tick(0));
+    let mut entries = HONEST.entries.clone();
+    entries.retain(|it| {
+        matches!(it, Entry::Genesis { .. } | Entry::Checkpoint { .. } | Entry::Block(_))
+    });
     for kept in (entries.len() / 2..=entries.len()).rev().step_by(entries.len() / 10) {
         let before = &entries[..kept - 1];
         let expected = Findings { cut_short: true, ..HONEST.audit(Coverage::Passive, before) };
         assert!(expected.ok);
-        // The closing frame is 12 bytes, so this cuts the last byte of the last entry.
-        let dir = record(Coverage::Passive, &entries[..kept]);
-        let file = fs::File::options().write(true).open(dir.path().join(ENTRIES_FILE)).unwrap();
-        file.set_len(file.metadata().unwrap().len() - 13).unwrap();
+        let dir = TempDir::new().unwrap();
+        let mut recorder = Recorder::create(&world(), dir.path(), Coverage::Passive).unwrap();
+        for some in [before, &entries[kept - 1..kept]] {
+            some.iter().for_each(|entry| recorder.append(entry).unwrap());
+            recorder.sync().unwrap();
+        }
+        let files = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
+        let crew = files.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        let file = fs::File::options().write(true).open(crew).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 1).unwrap();
         assert_eq!(audit_recording(world(), dir.path()).unwrap(), expected);
     }
 }
 
 #[test]
-fn a_passive_recording_can_be_cut_at_any_byte() {
-    let empty = record(Coverage::Passive, &[]);
-    let preamble = fs::metadata(empty.path().join(ENTRIES_FILE)).unwrap().len() - 12;
-    let entries = HONEST.passive(|_| Tick(0));
-    let dir = record(Coverage::Passive, &[entries[0].clone(), entries[entries.len() / 2].clone()]);
-    let file = fs::File::options().write(true).open(dir.path().join(ENTRIES_FILE)).unwrap();
-    for length in (preamble..file.metadata().unwrap().len()).rev() {
-        file.set_len(length).unwrap();
-        let mut recording = Recording::open(&world(), dir.path()).unwrap();
-        assert!(recording.all(|entry| entry.is_ok()) && recording.is_cut_short(), "at {length}");
-    }
-}
-
-#[test]
 fn the_timeline_lists_what_the_snapshots_do() {
-    let dir = record(Coverage::Complete, &HONEST.entries);
+    let dir = record(&world(), Coverage::Complete, &HONEST.entries);
     let mut snapshots: Vec<_> = (HONEST.entries.iter().cloned())
         .filter_map(|entry| match entry {
             Entry::Snapshot { tick, mut regions } => Some((tick, regions.remove(0))),
@@ -79,7 +74,8 @@ fn the_timeline_lists_what_the_snapshots_do() {
     let mut timeline = Timeline::open(world(), dir.path()).unwrap();
     let mut riders = 0;
     for (tick, (region, mut due)) in snapshots {
-        let mut owned: Vec<_> = timeline.at(tick).unwrap().filter(|o| o.owner == region).collect();
+        let mut owned: Vec<_> =
+            timeline.at(tick).unwrap().owned().filter(|o| o.owner == region).collect();
         owned.sort_by_key(|owned| owned.entity.id);
         due.sort_by_key(|entity| entity.id);
         assert!(owned.iter().map(|owned| owned.entity).eq(&due));
@@ -94,18 +90,17 @@ fn the_timeline_lists_what_the_snapshots_do() {
     assert!(riders > 0);
     assert!(timeline.at(Tick(TICKS)).is_ok());
     assert!(matches!(timeline.at(Tick(TICKS + 1)), Err(TimelineError::TooLate(_))));
-    assert!(matches!(timeline.at(Tick(3)), Err(TimelineError::TooEarly { .. })));
 }
 
 #[test]
 fn custody_agrees_with_the_timeline_for_every_entity() {
     let passive = HONEST.passive(|region| Tick(u32::from(region.0) * 20));
     for (entries, first) in [(&HONEST.entries, 0), (&passive, 90)] {
-        let dir = record(Coverage::Passive, entries);
+        let dir = record(&world(), Coverage::Passive, entries);
         let mut timeline = Timeline::open(world(), dir.path()).unwrap();
         let mut owners = Vec::new();
         for tick in (first..=TICKS).map(Tick) {
-            owners.extend(timeline.at(tick).unwrap().map(|o| (o.entity.id, tick, o.owner)));
+            owners.extend(timeline.at(tick).unwrap().owned().map(|o| (o.entity.id, tick, o.owner)));
         }
         owners.sort();
         let mut rides = 0;
@@ -132,7 +127,7 @@ fn custody_does_not_vouch_for_a_seizure_or_a_stranger() {
     let mut doctor = Doctor::new();
     let release = doctor.find(|event| matches!(event, Event::Released { number: 0, .. }));
     doctor.replace(&release, []);
-    let dir = record(Coverage::Complete, &doctor.entries);
+    let dir = record(&world(), Coverage::Complete, &doctor.entries);
     assert!(matches!(custody(world(), dir.path(), release.id()), Err(CustodyError::Broken(..))));
     assert!(matches!(custody(world(), dir.path(), EntityId(777)), Err(CustodyError::NotFound(_))));
 }

@@ -21,7 +21,8 @@ Examples:
   baton record kept --world town --until 2400 && baton audit kept --world town
 
 Exits with 0 if all that it checked has held, 1 if a promise broke, 2 if the recording cannot be
-read or is of another world, and 3 if no breach is shown but something could not be checked.")]
+read or is of another world, and 3 if no breach is shown but something could not be checked, such as
+a gap or a region that is not recorded.")]
 pub struct Audit {
     #[command(flatten)]
     recording: RecordingPath,
@@ -40,6 +41,7 @@ impl Audit {
     pub fn run(self) -> Result<ExitCode> {
         let recording = self.recording.open()?;
         let findings = audit_recording(recording.world.clone(), recording.source())?;
+        recording.line.erase();
         let audited = Audited { world: recording.world.id(), findings };
         self.output.show(&audited)?;
         let is_open = !audited.findings.ok && !audited.findings.shows_a_breach();

@@ -1,7 +1,6 @@
 //! `baton branch`.
 
 use std::{
-    collections::BTreeMap,
     fmt, fs,
     os::unix::fs::{PermissionsExt, symlink},
     path::PathBuf,
@@ -9,9 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_audit::{Recording, Timeline, learn_amendments};
+use baton_audit::Timeline;
 use baton_protocol::*;
 use baton_setup::{Card, WorldFolder, make_private_folder};
+use rayon::{
+    iter::{IntoParallelRefIterator, ParallelIterator},
+    slice::ParallelSliceMut,
+};
 use serde::Serialize;
 
 use crate::{
@@ -79,15 +82,15 @@ impl Branch {
             "{} came with the recording, which has no keys of its own: name ours with --world",
             sent_keys.display()
         );
-        let timeline = Timeline::open(parent.clone(), recording.source())?;
+        let mut timeline = Timeline::open(parent.clone(), recording.source())?;
         let tick = match self.at {
             Some(when) => when.tick_in(&parent)?,
-            None => self.last_tick(&parent)?.min(timeline.believed_until()),
+            None => timeline.last_tick()?,
         };
         let baton_audit::Branch { edition, genesis } = timeline.branch_at(tick)?;
+        recording.line.erase();
         let entities = count_once(&genesis)?;
 
-        learn_amendments(&parent, &self.recording.folder)?;
         let members = unretired_members(&parent, edition)?;
         if members.id() > edition {
             remark(format!(
@@ -127,17 +130,11 @@ impl Branch {
                  the parent was made, make the branch anew with --keys-lost"
             ),
         }
-        injects::inherit((&parent, &parent_folder), (&world, &folder), recording.source())?;
+        injects::inherit((&parent, &parent_folder), (&world, &folder), timeline.recording())?;
         // It goes last, so that a branch that was cut short cannot be taken for a whole one.
         folder.write_world(&world)?;
         self.output.show(&Branched { world: WorldView::new(&world), entities })?;
         Ok(ExitCode::SUCCESS)
-    }
-
-    fn last_tick(&self, world: &World) -> Result<Tick> {
-        let spans = Recording::open(world, &self.recording.folder)?.spans()?;
-        let last = world.region_ids().map(|region| Some(spans.get(&region)?[1])).min();
-        last.flatten().context("the recording has no tick of some region")
     }
 }
 
@@ -177,21 +174,23 @@ fn check_parent(parent: &World, folder: &WorldFolder) -> Result<()> {
 
 /// The number of entities. A region that more than f servers have forged may have copied one.
 fn count_once(genesis: &[Checkpoint]) -> Result<usize> {
-    let mut owners = BTreeMap::new();
-    for Checkpoint { region, residents, .. } in genesis {
-        for Resident { entity: Entity { id, .. }, .. } in residents {
-            if let Some(other) = owners.insert(id, region) {
-                bail!(
-                    "entity {id} is in regions {other} and {region}: branch before the first \
-                     breach that `baton audit` finds"
-                );
-            }
-            let birth = id.birth().and_then(|birth| genesis.get(birth.index()));
-            ensure!(
-                birth.is_some_and(|birth| id.serial() < birth.next_serial),
-                "no region has issued the id of entity {id}: see `baton audit`"
-            );
-        }
+    let ids = |state: &Checkpoint| {
+        Vec::from_iter(state.residents.iter().map(|it| (it.entity.id, state.region)))
+    };
+    let mut owners: Vec<_> = genesis.par_iter().flat_map_iter(ids).collect();
+    owners.par_sort_unstable();
+    if let Some([(id, other), (_, region)]) = owners.array_windows().find(|[a, b]| a.0 == b.0) {
+        bail!(
+            "entity {id} is in regions {other} and {region}: branch before the first breach that \
+             `baton audit` finds"
+        );
+    }
+    for (id, _) in &owners {
+        let birth = id.birth().and_then(|birth| genesis.get(birth.index()));
+        ensure!(
+            birth.is_some_and(|birth| id.serial() < birth.next_serial),
+            "no region has issued the id of entity {id}: see `baton audit`"
+        );
     }
     Ok(owners.len())
 }

@@ -1,53 +1,67 @@
 //! `baton export`.
 
+mod columns;
+mod exporter;
+mod filter;
 mod geojson;
 mod parquet;
 mod row;
 
-use std::{fmt, fs::File, path::PathBuf, process::ExitCode};
+use std::{fmt, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use baton_audit::{Timeline, TimelineError, recorded_schedule};
-use baton_protocol::{Kind, Tick, World};
+use baton_audit::{Gap, Progress, Recording, Span, Timeline, TimelineError, recorded_schedule};
+use baton_protocol::Tick;
 use baton_setup::{NewFile, Readers};
 use clap::value_parser;
-use row::{Rows, Sink};
+use columns::columns;
+use exporter::Exporter;
+use filter::Choice;
+use row::{Rows, Told};
 use serde::Serialize;
 
 use crate::{
     output::Output,
-    parse,
+    parse::When,
     recording_path::{RecordingPath, cut_short_note},
 };
 
-/// From a recording, write where every entity was and who owned it, as Parquet or GeoJSON
+/// The events of so many ticks are in memory at once.
+const EVENT_TICKS_AT_ONCE: u32 = 16;
+
+/// From a recording, write where entities were or what happened to them, as GeoParquet or GeoJSON
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   baton export kept tracks.parquet --world town --every 20
-  baton export kept moment.geojson --world town --from 1200 --to 1200 --kind vehicle
+  baton export kept moment.geojson --world town --from 01:30:00 --to 01:30:00 --kind vehicle
+  baton export kept crossings.parquet --world town --events=arrived,refused --agency fire
 
-There is one row, or feature, for each entity at each tick; docs/recordings.md has the columns.
-Only certified ticks are written. Whether they keep the promises is for `baton audit` to say.")]
+There is one row, or feature, for each entity at each tick, or for each event; docs/recordings.md has
+the columns. Only certified ticks are written, and the gaps between them are listed. Whether they keep
+the promises is for `baton audit` to say.")]
 pub struct Export {
     #[command(flatten)]
     recording: RecordingPath,
     /// A new file, whose name ends in .parquet or .geojson
     file: PathBuf,
-    /// The first tick [default: the recording's first]
-    #[arg(long, value_name = "TICK")]
-    from: Option<Tick>,
-    /// The last tick [default: the recording's last]
-    #[arg(long, value_name = "TICK")]
-    to: Option<Tick>,
+    /// The first tick, or its exercise time [default: the recording's first]
+    #[arg(long, value_name = "WHEN")]
+    from: Option<When>,
+    /// The last tick, or its exercise time [default: the recording's last]
+    #[arg(long, value_name = "WHEN")]
+    to: Option<When>,
     /// Write one tick in this many
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     every: u32,
-    /// Write only this kind: person, vehicle, aircraft or fire
-    #[arg(long, value_parser = parse::kind)]
-    kind: Option<Kind>,
+    /// Write events in place of entities: all, or those that are named
+    #[arg(long, value_name = "EVENT", value_parser = Told::NAMES, conflicts_with = "every")]
+    #[arg(num_args = 0.., require_equals = true, value_delimiter = ',')]
+    events: Option<Vec<String>>,
     #[command(flatten)]
     output: Output,
+    #[command(flatten)]
+    choice: Choice,
 }
 
 #[derive(Serialize)]
@@ -55,72 +69,109 @@ struct Exported {
     first_tick: Tick,
     last_tick: Tick,
     rows: u64,
-    /// The export came to a cut in the recording.
+    /// Those that lie among the ticks that were asked for.
+    gaps: Vec<Gap>,
     cut_short: bool,
     unread_bytes: u64,
 }
 
 impl Export {
     pub fn run(self) -> Result<ExitCode> {
-        ensure!(self.to.is_none() || self.from <= self.to, "--to must not be before --from");
-        let recording = self.recording.open()?;
-        let (world, name) = (recording.world.clone(), self.file.display());
-        let timeline = Timeline::open(world.clone(), recording.source())?;
-        let open: fn(&World, File) -> Result<Box<dyn Sink>> =
-            match self.file.extension().and_then(|extension| extension.to_str()) {
-                Some("parquet") => parquet::open,
-                Some("geojson") => geojson::open,
-                _ => bail!("{name} must end in .parquet or .geojson"),
-            };
+        let opened = self.recording.open()?;
+        let (world, name) = (&opened.world, self.file.display());
+        let [from, to] = [self.from, self.to].map(|it| it.map(|it| it.tick_in(world)).transpose());
+        let (from, to, filter) = (from?, to?, self.choice.filter(world)?);
+        ensure!(to.is_none() || from <= to, "--to must not be before --from");
+        let open = match self.file.extension().and_then(|extension| extension.to_str()) {
+            Some("parquet") => parquet::open,
+            Some("geojson") => geojson::open,
+            _ => bail!("{name} must end in .parquet or .geojson"),
+        };
         ensure!(!self.file.exists(), "{name} exists already, and is left as it is");
+
+        let recording = Recording::open(world, opened.source())?;
+        let mut timeline = Timeline::of_regions(recording.clone(), filter.regions.clone())?;
+        let start = from.unwrap_or(timeline.first_tick());
+        ensure!(
+            to.is_none_or(|to| start <= to),
+            "the recording begins at tick {start}, after --to"
+        );
+        let ticks = Span { start, end: to.map_or_else(|| timeline.last_tick(), Ok)?.max(start) };
+        [ticks.start, ticks.end]
+            .into_iter()
+            .try_for_each(|tick| timeline.require_recorded(tick))?;
+
         let new = NewFile::begin(&self.file, Readers::Owner)?;
-        let exported = self.write(&world, timeline, open(&world, new.file().try_clone()?)?)?;
+        let sink = open(world, new.file().try_clone()?, columns(self.events.is_some()))?;
+        let maker = Rows::new(world, recorded_schedule(&recording));
+        let mut exporter = Exporter::new(&filter, &maker, sink);
+        let written = self.write(&mut timeline, ticks, &mut exporter, &opened.line.of("writing"));
+        let (last_tick, rows) = (written.map_err(|why| advise(why, start))?, exporter.finish()?);
         new.create()?;
-        self.output.show(&exported)?;
+
+        let mut gaps = timeline.gaps();
+        gaps.retain(|gap| start < gap.until && to.is_none_or(|to| gap.after < to));
+        let (cut_short, unread_bytes) = (recording.is_cut_short(), recording.unread_bytes());
+        opened.line.erase();
+        self.output.show(&Exported {
+            first_tick: start,
+            last_tick,
+            rows,
+            gaps,
+            cut_short,
+            unread_bytes,
+        })?;
         Ok(ExitCode::SUCCESS)
     }
 
+    /// Returns the last tick that it has written.
     fn write(
         &self,
-        world: &World,
-        mut timeline: Timeline,
-        mut sink: Box<dyn Sink>,
-    ) -> Result<Exported> {
-        let first_tick = match self.from {
-            Some(from) => from,
-            None => timeline.first_tick()?,
-        };
-        let to = self.to.unwrap_or(Tick::NEVER);
-        ensure!(first_tick <= to, "the recording begins at tick {first_tick}, after --to");
-        let schedules = recorded_schedule(world, &self.recording.folder)?;
-        let (maker, mut last_tick, mut rows) = (Rows::new(world, schedules), first_tick, 0);
-        for tick in (first_tick.0..=to.0).step_by(self.every as usize).map(Tick) {
-            let owned = match timeline.at(tick) {
-                Err(TimelineError::TooLate(_)) if self.to.is_none() && tick > first_tick => break,
-                owned => owned?,
-            };
-            let wanted = owned.filter(|it| self.kind.is_none_or(|kind| kind == it.entity.kind));
-            let mut wanted = Vec::from_iter(wanted);
-            // In this order the columns compress well, and one recording always gives one file.
-            wanted.sort_unstable_by_key(|owned| owned.entity.id);
-            rows += wanted.len() as u64;
-            wanted.iter().try_for_each(|owned| sink.add(maker.row(tick, owned)))?;
-            last_tick = tick;
+        timeline: &mut Timeline,
+        ticks: Span,
+        exporter: &mut Exporter,
+        progress: &Progress,
+    ) -> Result<Tick> {
+        let mut last = ticks.start;
+        for Span { start, end } in timeline.stretches().into_iter().map(|it| it.shared_with(ticks))
+        {
+            if let Some(names) = &self.events {
+                // A tick's events lead from the tick before.
+                let start = Some(start.minus(1))
+                    .filter(|it| timeline.has(Span { start: *it, end }))
+                    .unwrap_or(start);
+                for start in (start.0..end.0).step_by(EVENT_TICKS_AT_ONCE as usize).map(Tick) {
+                    last = start.plus(EVENT_TICKS_AT_ONCE).min(end);
+                    exporter.add_events(timeline, Span { start, end: last }, names)?;
+                    progress(last, ticks);
+                }
+                continue;
+            }
+            let is_due = |tick: &Tick| tick.since(ticks.start).is_multiple_of(self.every);
+            for tick in (start.0..=end.0).map(Tick).filter(is_due) {
+                exporter.add_entities(timeline, tick)?;
+                last = tick;
+                progress(last, ticks);
+            }
         }
-        if self.to.is_none() {
-            let advise = |why| anyhow!("{why}. To export what comes before, give --to {last_tick}");
-            timeline.check_end().map_err(advise)?;
+        Ok(last)
+    }
+}
+
+fn advise(why: anyhow::Error, first: Tick) -> anyhow::Error {
+    match why.downcast_ref() {
+        Some(TimelineError::Spoilt { reached: Some(tick), .. }) if *tick >= first => {
+            anyhow!("{why}. To export what comes before, give --to {tick}")
         }
-        sink.finish()?;
-        let (cut_short, unread_bytes) = (timeline.is_cut_short(), timeline.unread_bytes());
-        Ok(Exported { first_tick, last_tick, rows, cut_short, unread_bytes })
+        _ => why,
     }
 }
 
 impl fmt::Display for Exported {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first_tick, last_tick, rows, cut_short, unread_bytes } = self;
+        let Self { first_tick, last_tick, rows, gaps, cut_short, unread_bytes } = self;
         writeln!(f, "{rows} rows, for ticks {first_tick} to {last_tick}")?;
+        gaps.iter().try_for_each(|gap| writeln!(f, "GAP: {gap}"))?;
         if *cut_short { writeln!(f, "{}", cut_short_note(*unread_bytes)) } else { Ok(()) }
     }
 }

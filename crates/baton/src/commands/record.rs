@@ -1,35 +1,43 @@
 //! `baton record`.
 
+mod metrics;
 mod recording_client;
+mod share;
+mod track;
 
-use std::{fmt, path::PathBuf, process::ExitCode, sync::atomic::Ordering};
+use std::{fmt, net::SocketAddr, path::PathBuf, process::ExitCode, sync::atomic::Ordering};
 
 use anyhow::{Result, ensure};
-use baton_audit::{Coverage, ENTRIES_FILE, Recorder, Spans};
+use baton_audit::{Coverage, Recorder, Spans, is_recording};
+use baton_console::OutcomeUnknown;
 use baton_protocol::{Domain, Hash, Tick};
 use baton_setup::WorldFolder;
-use recording_client::RecordingClient;
+use metrics::Metrics;
+use recording_client::{RecordingClient, Task};
 use serde::Serialize;
+use share::Share;
 
 use crate::{
     connection::Connection,
-    output::{Output, exit_code},
+    output::{Output, exit_code, remark},
+    parse::RegionList,
     stop,
 };
 
 /// Keep a running world's certified history, for audit, custody and export
 #[derive(clap::Args)]
 #[command(after_help = "\
-Example:
+Examples:
   baton record kept --world town
+  baton record kept-2 --world state --share 2/4 --metrics 127.0.0.1:9402
 
 It begins as far back as the servers keep ticks, which is genesis for a world's first minutes, and
 runs until SIGTERM or Ctrl-C. It waits for regions that are down, and warns of those that are
 silent for --timeout. A recording can be read while it grows, and after a crash. Run the same
-command again to go on with it, while the servers still have the ticks that it lacks. `baton status`
-warns before they drop those, unless the recording has reached its --until.
+command again to go on with it. If the servers have dropped ticks that it lacks, it marks a gap and
+goes on. `baton status` warns before they do, unless the recording has reached its --until.
 
-Exits with 1 if no tick was recorded in every region.")]
+Exits with 1 if no tick was recorded in every region, and with 3 if it has had to leave a gap.")]
 pub struct RecordCommand {
     /// A new folder for the recording, or one to go on with
     folder: PathBuf,
@@ -39,6 +47,18 @@ pub struct RecordCommand {
     /// Stop once every region has reached this tick
     #[arg(long, value_name = "TICK")]
     until: Option<Tick>,
+    /// Record only these regions, such as 0-7,12 [default: all]
+    #[arg(long, value_name = "LIST")]
+    regions: Option<RegionList>,
+    /// Be one of several recorders that divide the world between them, such as 2/4
+    #[arg(long, value_name = "K/N", conflicts_with = "regions")]
+    share: Option<Share>,
+    // With this an alert can tell that a recorder is down long before the servers drop its ticks. It is off
+    // because the page needs no token. Turn it on for an exercise, on a private address, as
+    // deploy/baton-recorder.service does. See journal/recordings-in-parts.md.
+    /// Serve Prometheus metrics at /metrics, to anyone who can reach this
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -50,6 +70,8 @@ struct Recorded {
     /// The first and the last tick that every region has.
     ticks: Option<[Tick; 2]>,
     evidence: usize,
+    /// Those that this run has left, counted by region.
+    gaps: u64,
 }
 
 impl RecordCommand {
@@ -57,10 +79,15 @@ impl RecordCommand {
         let until = self.until.unwrap_or(Tick::NEVER);
         ensure!(self.from < until, "--until must be later than --from");
         let (world, key) = self.connection.credentials()?;
+        let regions = match (&self.regions, self.share) {
+            (Some(list), _) => list.of(&world)?,
+            (_, Some(share)) => share.regions(&world)?,
+            _ => world.region_ids().collect(),
+        };
         let stopping = stop::flag()?;
 
         let folder = WorldFolder::new(&self.folder);
-        let (recorder, spans) = if self.folder.join(ENTRIES_FILE).exists() {
+        let (recorder, spans) = if is_recording(&self.folder) {
             Recorder::resume(&world, &self.folder)?
         } else {
             let is_new = !folder.world_file().exists();
@@ -71,24 +98,38 @@ impl RecordCommand {
             folder.write_world(&world)?;
         }
 
-        let mut recording_client = RecordingClient::new(
-            world,
-            &key,
-            (self.id()?, recorder, spans),
-            self.from,
-            self.connection.timeout,
-        )?;
+        let metrics = Metrics::new();
+        if let Some(address) = self.metrics {
+            let address = metrics.listen(address, self.folder.clone())?;
+            remark(format!("its metrics are at http://{address}/metrics"));
+        }
+        let task = Task {
+            id: self.id()?,
+            regions,
+            spans,
+            from: self.from,
+            patience: self.connection.timeout,
+        };
+        let mut recording_client =
+            RecordingClient::new(world, &key, recorder, task, metrics.clone())?;
         while !stopping.load(Ordering::Relaxed) && !recording_client.is_over() {
             recording_client.turn()?;
-            if recording_client.ticks().is_some_and(|[_, to]| to >= until) {
+            if recording_client.ticks().is_some_and(|ticks| ticks.end >= until) {
                 recording_client.end_for_good();
             }
         }
         recording_client.take_leave()?;
-        let recorded =
-            Recorded { ticks: recording_client.ticks(), evidence: recording_client.evidence() };
+        let recorded = Recorded {
+            ticks: recording_client.ticks().map(|ticks| [ticks.start, ticks.end]),
+            evidence: recording_client.evidence(),
+            gaps: metrics.gaps.get(),
+        };
         recording_client.finish()?;
         self.output.show(&recorded)?;
+        ensure!(
+            recorded.gaps == 0,
+            OutcomeUnknown("it has left gaps, which `baton audit` lists".into())
+        );
         Ok(exit_code(recorded.ticks.is_some()))
     }
 

@@ -1,13 +1,9 @@
 //! What a branch keeps of its parent's journals.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::UNIX_EPOCH,
-};
+use std::{path::PathBuf, sync::Arc, time::UNIX_EPOCH};
 
 use anyhow::Result;
-use baton_audit::{Source, recorded_schedule};
+use baton_audit::{Recording, recorded_schedule};
 use baton_client::Issued;
 use baton_protocol::*;
 use baton_setup::{WorldFolder, wall_time};
@@ -21,13 +17,13 @@ use super::{
 pub fn inherit(
     (parent, old): (&Arc<World>, &WorldFolder),
     (branch, new): (&World, &WorldFolder),
-    recording: Source,
+    recording: &Recording,
 ) -> Result<()> {
     let first = branch.first_tick();
     for (Agency { name, .. }, agency) in branch.edition().agencies().iter().zip(0..) {
         let folders = [old, new].map(|folder| folder.injects_folder(name));
         let mut history = History::read(parent, &folders[0])?;
-        inherit_cues(&history, &folders, (parent, recording.dir), first)?;
+        inherit_cues(&history, &folders, recording, first)?;
         let Some(client) = history.client else { continue };
         settle(&mut history, (AgencyId(agency), client), (parent, recording), first)?;
         let History { sent, mut fates, syntax, .. } = history;
@@ -55,14 +51,14 @@ pub fn inherit(
 fn inherit_cues(
     history: &History,
     [old, new]: &[PathBuf; 2],
-    (world, recording): (&World, &Path),
+    recording: &Recording,
     first: Tick,
 ) -> Result<()> {
     let cues = cues::all(old)?;
     if cues.is_empty() {
         return Ok(());
     }
-    let due_us = recorded_schedule(world, recording)?.due(first);
+    let due_us = recorded_schedule(recording).due(first);
     for (row, at) in cues {
         let given_us = at.duration_since(UNIX_EPOCH)?.as_micros() as i64 - history.clock_ahead_us;
         let was_sent = history.sent.get(&row).is_some_and(|(_, sent)| sent.valid_from <= first);
@@ -83,7 +79,7 @@ fn inherit_cues(
 fn settle(
     History { sent, sent_to, fates, .. }: &mut History,
     (agency, client): (AgencyId, ClientId),
-    (world, recording): (&Arc<World>, Source),
+    (world, recording): (&Arc<World>, &Recording),
     until: Tick,
 ) -> Result<()> {
     let (mut rows, mut inquiries) = (Vec::new(), Vec::new());
@@ -99,8 +95,8 @@ fn settle(
     if rows.is_empty() {
         return Ok(());
     }
-    consult(world, recording, &mut inquiries)?;
-    let schedules = recorded_schedule(world, recording.dir)?;
+    consult(recording, &mut inquiries)?;
+    let schedules = recorded_schedule(recording);
     for (row, inquiry) in rows.into_iter().zip(inquiries) {
         let fate = match inquiry.showing() {
             Showing::Answered((tick, Ok(entity))) => {

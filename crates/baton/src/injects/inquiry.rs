@@ -1,9 +1,9 @@
 //! Finding what came of a command that an earlier run had sent, in the certified blocks.
 
-use std::{collections::BTreeMap, path::Path, slice, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::Path, slice, time::Duration};
 
 use anyhow::Result;
-use baton_audit::{Source, vouched_blocks};
+use baton_audit::{Recording, vouched_blocks};
 use baton_client::{Client, Error, Issued};
 use baton_protocol::*;
 
@@ -81,9 +81,9 @@ impl Inquiry {
 }
 
 /// Reads a recording once for all of them, and no further than they need.
-pub fn consult(world: &Arc<World>, recording: Source, inquiries: &mut [Inquiry]) -> Result<()> {
-    let mut verifier = Verifier::new(world.clone());
-    for block in vouched_blocks(world, recording)? {
+pub fn consult(recording: &Recording, inquiries: &mut [Inquiry]) -> Result<()> {
+    let mut verifier = Verifier::new(recording.world().clone());
+    for block in vouched_blocks(recording)? {
         if !inquiries.iter().any(|it| matches!(it.showing(), Showing::Gap)) {
             break;
         }
@@ -109,7 +109,7 @@ pub fn find_answer(
     recording: Option<&Path>,
 ) -> Result<Option<Finding>> {
     if let Some(recording) = recording {
-        consult(client.world(), recording.into(), slice::from_mut(&mut inquiry))?;
+        consult(&Recording::open(client.world(), recording)?, slice::from_mut(&mut inquiry))?;
     }
     if inquiry.found.is_some() {
         return Ok(inquiry.found);

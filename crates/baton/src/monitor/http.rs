@@ -4,10 +4,13 @@
 
 use std::{
     io::{self, Read, Write},
-    net::{TcpListener, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream},
     thread,
     time::{Duration, Instant},
 };
+
+use anyhow::{Context, Result};
+use prometheus::{Registry, TEXT_FORMAT, TextEncoder};
 
 const REQUEST_BYTES_MAX: usize = 8 << 10;
 const HEADERS_MAX: usize = 64;
@@ -25,9 +28,30 @@ impl Page {
     pub fn plain(status: &'static str, text: &str) -> Self {
         Self { status, content_type: "text/plain; charset=utf-8", body: format!("{text}\n") }
     }
+
+    pub fn of_metrics(registry: &Registry) -> Self {
+        let body = TextEncoder::new().encode_to_string(&registry.gather());
+        Self {
+            status: "200 OK",
+            content_type: TEXT_FORMAT,
+            body: body.expect("the names are our own"),
+        }
+    }
 }
 
-pub fn serve(listener: &TcpListener, page: impl Fn(&str) -> Page) {
+/// Serves pages on a thread of its own. Returns the address that it got, which matters if the port was 0.
+pub fn listen(
+    address: SocketAddr,
+    page: impl Fn(&str) -> Page + Send + 'static,
+) -> Result<SocketAddr> {
+    let problem = || format!("cannot serve metrics on {address}");
+    let listener = baton_transport::listen(address).with_context(problem)?;
+    let address = listener.local_addr()?;
+    thread::Builder::new().name("metrics".into()).spawn(move || serve(&listener, page))?;
+    Ok(address)
+}
+
+fn serve(listener: &TcpListener, page: impl Fn(&str) -> Page) {
     for stream in listener.incoming() {
         if let Err(error) = stream.and_then(|stream| answer(stream, &page)) {
             tracing::debug!(%error, "a request for metrics failed");

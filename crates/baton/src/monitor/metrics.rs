@@ -5,9 +5,7 @@ use std::sync::Arc;
 use baton_group::Path;
 use baton_protocol::*;
 use baton_transport::now;
-use prometheus::{
-    GaugeVec, IntCounterVec, Opts, Registry, TEXT_FORMAT, TextEncoder, core::Collector,
-};
+use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, core::Collector};
 use strum::IntoEnumIterator;
 
 use super::{http::Page, reading::Reading};
@@ -41,8 +39,7 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
         metrics.full_links(&reading.status);
         metrics.incidents(reading);
     }
-    let body = TextEncoder::new().encode_to_string(&metrics.registry.gather()).expect(VALID);
-    Page { status: "200 OK", content_type: TEXT_FORMAT, body }
+    Page::of_metrics(&metrics.registry)
 }
 
 impl Metrics<'_> {

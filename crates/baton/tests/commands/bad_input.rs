@@ -66,7 +66,7 @@ fn a_client_says_what_is_wrong_or_missing() {
     shell.fails("send spawn dragon --at 1,1", "person, vehicle, aircraft, fire");
     shell.fails("snapshot 2 --timeout 0.2", "waiting for region 2");
     shell.fails("send spawn fire --at 1,1 --timeout 0.2", "nothing was sent");
-    shell.fails("audit .", "entries.bin");
+    shell.fails("audit .", "this is not a recording");
     assert!(shell.ends_with(1, "status").out.contains("unreachable: server 0 (agency-0)"));
 }
 

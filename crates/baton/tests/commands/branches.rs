@@ -64,8 +64,9 @@ fn genesis_of(shell: &Shell, folder: &str) -> Vec<(RegionId, Entity)> {
 /// the source has not settled.
 fn open_handoffs(shell: &Shell, world: &World, until: u32) -> Vec<[i64; 2]> {
     let mut open = vec![[0; 2]; until as usize + 1];
-    for entry in Recording::open(world, &shell.path("kept")).unwrap() {
-        let Entry::Block(block) = entry.unwrap() else { continue };
+    for entry in Recording::open(&world.detached(), &shell.path("kept")).unwrap().entries().unwrap()
+    {
+        let Entry::Block(block) = entry else { continue };
         for (tick, events) in block.ticks().unwrap() {
             for event in events {
                 let change = match event {

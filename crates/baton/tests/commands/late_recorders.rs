@@ -4,12 +4,15 @@ use serde_json::json;
 
 use crate::{
     exercise::await_recorded,
-    shell::{Background, Shell, eventually},
+    shell::{Background, Shell, eventually, list},
     world::with_waiting_world,
 };
 
 /// A fast world that owes clients only a few ticks, and whose recorder has been stopped.
-fn without_its_recorder(history_mib: Option<u32>) -> (Shell, Background) {
+fn without_its_recorder(
+    history_mib: Option<u32>,
+    beside: Option<&str>,
+) -> (Shell, Vec<Background>) {
     let mut shell = with_waiting_world("--grid 1x1 --population 10");
     shell.edit("world.toml", "keep_ticks = 2400", "keep_ticks = 40");
     shell.edit("world.toml", "checkpoint_ticks = 1200", "checkpoint_ticks = 200");
@@ -18,15 +21,16 @@ fn without_its_recorder(history_mib: Option<u32>) -> (Shell, Background) {
     shell.variables.extend(history_mib.map(|mib| ("BATON_HISTORY_MIB", mib.to_string())));
     let (up, _) = shell.up(".");
     let recorder = shell.start("record kept");
+    let beside = beside.map(|line| shell.start(line));
     shell.ok("clock start --speed 10");
     await_recorded(&shell, "kept", 20);
     assert!(recorder.end("TERM").success());
-    (shell, up)
+    (shell, beside.into_iter().chain([up]).collect())
 }
 
 #[test]
 fn a_recorder_goes_on_after_many_times_keep_ticks() {
-    let (shell, _up) = without_its_recorder(None);
+    let (shell, _up) = without_its_recorder(None, None);
     let tick = || shell.json("clock")["tick"].as_u64().unwrap();
     let later = tick() + 3_000;
     eventually(|| (tick() > later).then_some(()));
@@ -36,8 +40,17 @@ fn a_recorder_goes_on_after_many_times_keep_ticks() {
 }
 
 #[test]
+fn a_recorder_that_has_gone_on_keeps_checkpoints_which_the_audit_compares_with_its_replay() {
+    let (shell, _up) = without_its_recorder(None, None);
+    let _recorder = shell.start("record kept");
+    eventually(|| {
+        (shell.json("audit kept")["checkpoints"]["checked"].as_u64()? >= 2).then_some(())
+    });
+}
+
+#[test]
 fn status_says_that_a_recorder_is_losing_its_place_until_its_agency_records_again() {
-    let (shell, _up) = without_its_recorder(Some(0));
+    let (shell, _up) = without_its_recorder(Some(0), None);
     let says = |words| {
         eventually(|| Some(shell.run("status")).filter(|it| it.out.contains(words))).code.unwrap()
     };
@@ -46,6 +59,32 @@ fn status_says_that_a_recorder_is_losing_its_place_until_its_agency_records_agai
     let last = &shell.json("clock pause")["tick"];
     eventually(|| (shell.run("status --agency agency-1").code == Some(0)).then_some(()));
     shell.ends_with(3, "status");
-    shell.fails(&format!("record kept --until {last}"), "this one ends here");
+    shell.ends_with(3, &format!("record kept --until {last}"));
     eventually(|| (shell.run("status").code == Some(0)).then_some(()));
+}
+
+#[test]
+fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_in() {
+    let (shell, _up) = without_its_recorder(Some(0), Some("record theirs --agency agency-1"));
+    eventually(|| shell.run("status").out.contains("RECORDING LOST: agency-0").then_some(()));
+    let last = shell.json("clock pause")["tick"].as_u64().unwrap();
+    shell.ends_with(3, &format!("record kept --until {last}"));
+
+    let audit = shell.run("audit kept --json");
+    let findings = audit.json();
+    let [gap] = list(&findings["gaps"]) else { panic!("{findings}") };
+    assert_eq!((audit.code, &gap["marked"], &gap["regions"]), (Some(3), &json!(true), &json!([0])));
+    let [after, until] = ["after", "until"].map(|key| gap[key].as_u64().unwrap());
+    assert_eq!(findings["ticks_checked"], last - (until - after));
+    let exported = shell.json("export kept ours.parquet");
+    assert_eq!(exported["gaps"], findings["gaps"]);
+    assert_eq!(exported["rows"], 10 * (last + 2 - (until - after)));
+    shell.fails(&format!("branch kept again --at {}", after + 1), "is in a gap");
+    shell.ends_with(3, "custody 0 kept");
+
+    await_recorded(&shell, "kept --with theirs", last - 1);
+    assert_eq!(shell.json("audit kept --with theirs")["gaps"], json!([]));
+    assert_eq!(shell.json("export kept both.parquet --with theirs")["rows"], 10 * (last + 1));
+    shell.ok("custody 0 kept --with theirs");
+    shell.ok(&format!("branch kept again --with theirs --at {}", after + 1));
 }

@@ -62,7 +62,9 @@ fn a_recording_is_resumed_after_a_stop_a_crash_or_a_torn_write() {
         await_recorded(&shell, "kept", reached + 10);
         shell.fails("record kept", "another recorder is writing it");
         recorder.end(end);
-        let file = fs::File::options().write(true).open(shell.path("kept/entries.bin")).unwrap();
+        let parts = fs::read_dir(shell.path("kept")).unwrap().map(|file| file.unwrap().path());
+        let last = parts.filter(|path| path.file_prefix().unwrap() == "crew-000").max().unwrap();
+        let file = fs::File::options().write(true).open(last).unwrap();
         file.set_len(file.metadata().unwrap().len() - torn_bytes).unwrap();
         let findings = shell.json("audit kept");
         assert_eq!((&findings["start_tick"], &findings["entities"]), (&json!(0), &json!(500)));
@@ -119,7 +121,9 @@ fn an_export_does_not_take_a_spoilt_block_for_the_end_of_its_recording() {
     for name in ["left-out", "altered"] {
         let mut copy = Recorder::create(&world, &shell.path(name), Coverage::Passive).unwrap();
         let (mut blocks, mut sound_until) = (0, Tick(0));
-        for mut entry in Recording::open(&world, &shell.path("kept")).unwrap().map(Result::unwrap) {
+        for mut entry in
+            Recording::open(&world.detached(), &shell.path("kept")).unwrap().entries().unwrap()
+        {
             blocks += usize::from(matches!(entry, Entry::Block(_)));
             if let (Entry::Block(block), 2) = (&mut entry, blocks) {
                 (sound_until, block.changes) = (block.header().first_tick.minus(1), vec![].into());
@@ -169,4 +173,29 @@ fn a_recording_is_read_against_the_readers_own_world_and_the_audit_says_what_it_
     shell.variables.push(("BATON_WORLD", "ours".into()));
     lines.iter().for_each(|line| shell.fails(line, "recorded in another world"));
     lines.iter().for_each(|line| _ = shell.ok(&format!("{line} --its-own-world")));
+}
+
+#[test]
+fn recorders_share_a_world_and_their_folders_are_read_together_or_as_one() {
+    let shell = with_world("--grid 4x1 --size 200x50 --population 400");
+    let _up = shell.up(".");
+    shell.ok("record west --regions 0-1 --until 40");
+    shell.ok("record east --regions 3,2 --until 40");
+    shell.fails("record other --regions 4", "there is no region 4");
+    shell.fails("record other --share 2/2", "by 1 at most");
+
+    let alone = shell.run("audit west");
+    assert_eq!(alone.code, Some(3));
+    assert!(alone.out.contains("no tick of regions 2 to 3") && !alone.out.contains("held"));
+    shell.fails("custody 0 west", "no tick of regions 2 to 3");
+    shell.fails("export west a.parquet --regions 1", "no tick of region 2.");
+    let rows = &shell.json("export west a.parquet --regions 0 --from 40 --to 40")["rows"];
+    assert_eq!(rows, list(&shell.json("snapshot 0 --tick 40")["entities"]).len());
+
+    let together = shell.json("audit west --with east");
+    assert_eq!(together["entities"], 400);
+    for file in fs::read_dir(shell.path("east")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), shell.path("west").join(file.file_name())).unwrap();
+    }
+    assert_eq!(shell.json("audit west"), together);
 }

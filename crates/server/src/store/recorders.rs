@@ -48,11 +48,12 @@ impl Store {
         if places.contains(&place) {
             return;
         }
-        // An agency that records again has no more need to be told of a recording that is over.
+        // An agency that records a region again has no more need to be told of a recording that is over.
         let is_over = |other: &RecorderPlace| {
             let mut ticks = other.ticks.iter();
             ticks.any(|(region, tick)| {
-                self.risk(agency, *region, *tick).is_some_and(|it| it.is_lost)
+                place.ticks.contains_key(region)
+                    && self.risk(agency, *region, *tick).is_some_and(|it| it.is_lost)
             })
         };
         places.retain(|other| other.recording != place.recording && !is_over(other));

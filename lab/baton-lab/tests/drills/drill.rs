@@ -149,8 +149,9 @@ impl Drill {
 
     pub fn blocks(&self) -> impl Iterator<Item = CertifiedBlock> {
         let world = WorldFolder::new(self.path("kept")).read_world().unwrap();
-        let entries = Recording::open(&world, &self.path("kept")).unwrap();
-        entries.filter_map(|entry| match entry.unwrap() {
+        let entries =
+            Recording::open(&world.detached(), &self.path("kept")).unwrap().entries().unwrap();
+        entries.into_iter().filter_map(|entry| match entry {
             Entry::Block(block) => Some(block),
             _ => None,
         })

@@ -1,41 +1,121 @@
-//! One entity at one tick, in the same columns for every format.
+//! One entity at one tick, or one event.
 
-use anyhow::Result;
-use baton_audit::{Owned, Schedules};
-use baton_protocol::*;
-use baton_setup::{ExerciseTime, Projection, metres, wall_time};
-use serde::{Serialize, Serializer};
+use baton_audit::{Happening, Owned, Schedules};
+use baton_protocol::{
+    AgencyId, Entity, EntityId, Event, Kind, Outcome, Point, Refusal, RegionId, Status, Tick,
+    Velocity, Verdict, World,
+};
+use baton_setup::{ExerciseTime, Projection};
 
-use crate::{output::word, view::agency_name};
+use crate::{
+    output::{listed, word},
+    view::agency_name,
+};
 
-pub trait Sink {
-    fn add(&mut self, row: Row) -> Result<()>;
-    fn finish(self: Box<Self>) -> Result<()>;
+pub struct Row<'a> {
+    pub moment: Moment,
+    pub region: RegionId,
+    /// The entity's, or else the one that the event names.
+    pub agency: Option<&'a str>,
+    pub subject: Option<Subject<'a>>,
+    pub event: Option<Box<Told>>,
 }
 
-#[derive(Serialize)]
-pub struct Row {
+#[derive(Clone, Copy)]
+pub struct Moment {
     pub tick: Tick,
     /// When the tick was due. A group that was cut off may have played ticks that never were.
-    #[serde(rename = "time", serialize_with = "as_date")]
     pub unix_us: Option<i64>,
     pub exercise_s: f64,
-    /// This is not called `id`, because GDAL takes a property of that name for the feature's own
-    /// id, which must not repeat.
-    pub entity: EntityId,
-    pub kind: String,
-    pub agency: String,
-    pub region: RegionId,
-    #[serde(skip)]
+}
+
+pub struct Subject<'a> {
+    pub entity: Entity,
+    pub kind: &'a str,
+    pub position: Point,
     pub lon_lat: [f64; 2],
-    pub x_m: f64,
-    pub y_m: f64,
-    pub hops: u32,
+    pub velocity: Velocity,
     pub status: &'static str,
     /// The vehicle that it rides in.
     pub aboard: Option<EntityId>,
-    #[serde(serialize_with = "as_hex")]
-    pub attributes: Attributes,
+}
+
+/// An event, in a user's words.
+#[derive(Clone, Default)]
+pub struct Told {
+    pub name: &'static str,
+    pub neighbour: Option<RegionId>,
+    pub detail: Option<String>,
+    pub agency: Option<AgencyId>,
+}
+
+impl Told {
+    pub const NAMES: [&str; 16] = [
+        "spawned",
+        "retired",
+        "moved",
+        "reported",
+        "changed",
+        "waiting",
+        "released",
+        "arrived",
+        "refused",
+        "restored",
+        "applied",
+        "deferred",
+        "rejected",
+        "closed",
+        "severed",
+        "throttled",
+    ];
+
+    /// `None` for those that are only a region's bookkeeping. A refusal is told where the entity is.
+    pub fn of(event: &Event) -> Option<Self> {
+        let named = |name| Self { name, ..Self::default() };
+        let at_border = |name, neighbour| Self { neighbour: Some(neighbour), ..named(name) };
+        Some(match *event {
+            Event::Spawned(_) => named("spawned"),
+            Event::Retired(_) => named("retired"),
+            Event::Moved { .. } => named("moved"),
+            Event::Reported(_) => named("reported"),
+            Event::Changed(_) => named("changed"),
+            Event::Waiting {
+                status: Status::Held { to, .. } | Status::Refused { to, .. }, ..
+            } => at_border("waiting", to),
+            Event::Waiting { .. } => named("waiting"),
+            Event::Released { to, .. } => at_border("released", to),
+            Event::Arrived { from, .. } => at_border("arrived", from),
+            Event::Settled { to, verdict: Verdict::Refuse(why), .. } => {
+                let why = match why {
+                    Refusal::GuestsFull(_) => "guests_full".into(),
+                    Refusal::TooManyRecords(_) => "too_many_records".into(),
+                    _ => word(why),
+                };
+                Self { detail: Some(why), ..at_border("refused", to) }
+            }
+            Event::Restored(_) => named("restored"),
+            Event::Answered { command, outcome } => {
+                let (name, detail) = match outcome {
+                    Outcome::Applied(_) => ("applied", None),
+                    Outcome::TryAgain(why) => ("deferred", Some(word(why))),
+                    Outcome::Rejected(why) => ("rejected", Some(word(why))),
+                };
+                Self { detail, agency: Some(command.agency), ..named(name) }
+            }
+            Event::Closed(kinds) => {
+                Self { detail: Some(listed(kinds.iter().map(word))), ..named("closed") }
+            }
+            Event::BorderSevered(neighbour) => at_border("severed", neighbour),
+            Event::Throttled { agency, budget } => {
+                Self { detail: Some(word(budget)), agency: Some(agency), ..named("throttled") }
+            }
+            Event::Settled { .. }
+            | Event::Refused { .. }
+            | Event::Lent { .. }
+            | Event::Replied { .. }
+            | Event::Carried { .. } => return None,
+        })
+    }
 }
 
 pub struct Rows<'a> {
@@ -43,6 +123,7 @@ pub struct Rows<'a> {
     schedules: Schedules,
     projection: Projection,
     kinds: [String; Kind::ALL.len()],
+    agencies: Vec<String>,
 }
 
 impl<'a> Rows<'a> {
@@ -52,10 +133,17 @@ impl<'a> Rows<'a> {
             schedules,
             projection: Projection::new(world.origin()),
             kinds: Kind::ALL.map(word),
+            agencies: world.edition().agency_ids().map(|id| agency_name(world, id)).collect(),
         }
     }
 
-    pub fn row(&self, tick: Tick, &Owned { owner, entity, position, is_set_aside }: &Owned) -> Row {
+    pub fn moment(&self, tick: Tick) -> Moment {
+        let exercise_s = ExerciseTime::of(self.world, tick).seconds();
+        Moment { tick, unix_us: self.schedules.due(tick), exercise_s }
+    }
+
+    pub fn of_entity(&self, moment: Moment, owned: &Owned) -> Row<'_> {
+        let &Owned { owner, entity, position, velocity, is_set_aside } = owned;
         let (status, aboard) = match entity.status {
             _ if is_set_aside => ("set_aside", None),
             Status::Free => ("free", None),
@@ -63,29 +151,25 @@ impl<'a> Rows<'a> {
             Status::Refused { .. } => ("refused", None),
             Status::Aboard(vehicle) => ("aboard", Some(vehicle)),
         };
-        Row {
-            tick,
-            unix_us: self.schedules.due(tick),
-            exercise_s: ExerciseTime::of(self.world, tick).seconds(),
-            entity: entity.id,
-            kind: self.kinds[entity.kind as usize].clone(),
-            agency: agency_name(self.world, entity.agency),
-            region: owner,
-            lon_lat: self.projection.lon_lat(position),
-            x_m: metres(position.x),
-            y_m: metres(position.y),
-            hops: entity.hops,
-            status,
-            aboard,
-            attributes: entity.attributes.clone(),
+        let (kind, lon_lat) =
+            (&*self.kinds[entity.kind as usize], self.projection.lon_lat(position));
+        let agency = Some(self.agency(entity.agency));
+        let subject =
+            Subject { entity: entity.clone(), kind, position, lon_lat, velocity, status, aboard };
+        Row { moment, region: owner, agency, subject: Some(subject), event: None }
+    }
+
+    pub fn of_event(&self, happening: &Happening, told: Told) -> Row<'_> {
+        let (moment, region) = (self.moment(happening.tick), happening.region);
+        let (agency, event) = (told.agency.map(|it| self.agency(it)), Some(Box::new(told)));
+        match happening.subject() {
+            Some(owned) => Row { event, ..self.of_entity(moment, &owned) },
+            None => Row { moment, region, agency, subject: None, event },
         }
     }
-}
 
-fn as_date<S: Serializer>(unix_us: &Option<i64>, to: S) -> Result<S::Ok, S::Error> {
-    unix_us.map(wall_time).serialize(to)
-}
-
-fn as_hex<S: Serializer>(bytes: &Attributes, to: S) -> Result<S::Ok, S::Error> {
-    to.serialize_str(&hex::encode(&**bytes))
+    /// Empty for an agency that the world lacks, which only a group that colludes could certify.
+    fn agency(&self, agency: AgencyId) -> &str {
+        self.agencies.get(agency.index()).map_or("", String::as_str)
+    }
 }

@@ -1,4 +1,4 @@
-//! Subscribes to every region from a checkpoint, and writes down what the client has verified.
+//! Subscribes to some regions, each from a checkpoint, and writes down what the client has verified.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,11 +7,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use baton_audit::{Entry, Recorder, Spans};
+use baton_audit::{Entry, Recorder, Span, Spans};
 use baton_client::{Error, News, Options, Session, Ticket, VerifiedBlock, VerifiedCheckpoint};
 use baton_protocol::*;
 use baton_transport::{Endpoint, now};
 
+use super::{
+    metrics::Metrics,
+    track::{Stage, Track},
+};
 use crate::{connection::agency_with, output::listed};
 
 const GLANCE: Duration = Duration::from_millis(50);
@@ -23,27 +27,28 @@ const SURVEY_TIME: Duration = Duration::from_secs(2);
 /// next by itself. When it expires we only ask again.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(600);
 
-/// How far one region has got.
-struct Track {
-    /// The tick at or before which its checkpoint is sought.
-    at_most: Tick,
-    /// The checkpoint, held back until the block after it has come. If the servers trim that block
-    /// first, we must start from a later checkpoint.
-    checkpoint: Option<(Tick, Entry)>,
-    /// The first and the last tick that are written.
-    ticks: Option<[Tick; 2]>,
-    /// When it last gave a block, or was warned of.
-    noted: Moment,
+/// What is to be recorded.
+pub struct Task {
+    /// What the servers know the recording by.
+    pub id: u64,
+    pub regions: BTreeSet<RegionId>,
+    /// What the recording has already.
+    pub spans: Spans,
+    /// Where the other regions begin.
+    pub from: Tick,
+    /// How long a region may be silent before it is warned of.
+    pub patience: Duration,
 }
 
 pub struct RecordingClient {
     session: Session,
     endpoint: Endpoint,
     recorder: Recorder,
-    signer: (AgencyId, SecretKey),
-    /// What the servers know the recording by.
+    metrics: Metrics,
     id: u64,
-    tracks: Vec<Track>,
+    tracks: BTreeMap<RegionId, Track>,
+    /// The subscriptions, and the searches for a checkpoint to begin from. Any other checkpoint is only
+    /// wanted along the way.
     requests: BTreeMap<Ticket, RegionId>,
     /// The offences that are recorded. Every server repeats its evidence, and one proof of each is
     /// enough.
@@ -61,25 +66,21 @@ impl RecordingClient {
     pub fn new(
         world: Arc<World>,
         key: &SecretKey,
-        (id, recorder, spans): (u64, Recorder, Spans),
-        from: Tick,
-        patience: Duration,
+        mut recorder: Recorder,
+        Task { id, regions, spans, from, patience }: Task,
+        metrics: Metrics,
     ) -> Result<Self> {
-        let start = now().steady;
-        let at_most = from.max(world.first_tick());
-        let track = |region| Track {
-            at_most,
-            checkpoint: None,
-            ticks: spans.get(&region).copied(),
-            noted: start,
-        };
+        let (start, from) = (now().steady, from.max(world.first_tick()));
+        let track = |region: &_| (*region, Track::new(spans.get(region).copied(), from, start));
+        recorder.sign_as(agency_with(&world, key)?, key.clone());
+        metrics.regions.set(regions.len() as f64);
         let mut recording_client = Self {
             session: Session::new(world.clone(), &[], Options::new(ClientId(rand::random())))?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
             recorder,
-            signer: (agency_with(&world, key)?, key.clone()),
+            metrics,
             id,
-            tracks: world.region_ids().map(track).collect(),
+            tracks: regions.iter().map(track).collect(),
             requests: BTreeMap::new(),
             offences: BTreeSet::new(),
             is_over: false,
@@ -89,20 +90,14 @@ impl RecordingClient {
             next_sync: start,
             patience,
         };
-        world.region_ids().try_for_each(|region| match spans.get(&region) {
-            Some([_, last]) => recording_client.follow(region, *last),
-            None => recording_client.seek_checkpoint(region),
-        })?;
+        regions.into_iter().try_for_each(|region| recording_client.request(region))?;
         Ok(recording_client)
     }
 
-    /// The first and the last tick that every region has.
-    pub fn ticks(&self) -> Option<[Tick; 2]> {
-        let share = |[first, last]: [Tick; 2], track: &Track| {
-            track.ticks.map(|[from, to]| [first.max(from), last.min(to)])
-        };
-        let shared = self.tracks.iter().try_fold([Tick(0), Tick::NEVER], share);
-        shared.filter(|[first, last]| first < last)
+    /// The first and the last tick that all of our regions have.
+    pub fn ticks(&self) -> Option<Span> {
+        let share = |shared: Span, track: &Track| Some(shared.shared_with(track.ticks?));
+        self.tracks.values().try_fold(Span::ALL, share).filter(|shared| shared.ticks() > 0)
     }
 
     pub fn evidence(&self) -> usize {
@@ -128,14 +123,18 @@ impl RecordingClient {
         Ok(())
     }
 
-    /// Signs and saves what has been written, and tells the servers how far that goes.
+    /// Saves what has come, and tells the servers how far that goes.
     fn sync(&mut self) -> Result<()> {
-        self.recorder.sign(self.signer.0, &self.signer.1)?;
         self.recorder.sync()?;
-        let tracks = self.session.world().region_ids().zip(&self.tracks);
-        let ticks = tracks.filter_map(|(region, track)| Some((region, track.ticks?[1])));
-        let ticks = ticks.filter(|_| !self.is_over).collect();
-        self.session.tell_recorded(&RecorderPlace { recording: self.id, ticks });
+        let ticks = self.tracks.iter().filter_map(|(region, it)| Some((*region, it.ticks?.end)));
+        self.session.tell_recorded(&RecorderPlace { recording: self.id, ticks: ticks.collect() });
+
+        let (due, world) = (self.session.time(now()).tick, self.session.world());
+        let saved = self.tracks.values().map(|track| track.ticks.map(|it| it.end)).min();
+        let saved = saved.flatten().unwrap_or(world.first_tick());
+        self.metrics.tick.set(saved.0.into());
+        self.metrics.lag_seconds.set(f64::from(due.since(saved)) / f64::from(world.tick_hz()));
+        self.metrics.syncs.inc();
         Ok(())
     }
 
@@ -151,6 +150,11 @@ impl RecordingClient {
     /// Tells the servers where we stop, and asks once more for what they have proven.
     pub fn take_leave(&mut self) -> Result<()> {
         self.sync()?;
+        self.next_sync = Moment::NEVER;
+        if self.is_over {
+            self.session
+                .tell_recorded(&RecorderPlace { recording: self.id, ticks: BTreeMap::new() });
+        }
         self.survey()?;
         while self.surveys_open > 0 {
             self.turn()?;
@@ -158,23 +162,16 @@ impl RecordingClient {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<()> {
-        self.recorder.sign(self.signer.0, &self.signer.1)?;
+    pub fn finish(self) -> Result<()> {
         self.recorder.finish()?;
-        self.failure.map_or(Ok(()), Err).context("a recording has no gaps, so this one ends here")
+        self.failure.map_or(Ok(()), Err).context("the recording ends here")
     }
 
     fn on_news(&mut self, news: News) -> Result<()> {
         match news {
-            News::Checkpoint(ticket, checkpoint) => {
-                self.requests.remove(&ticket);
-                self.on_checkpoint(&checkpoint)
-            }
+            News::Checkpoint(ticket, checkpoint) => self.on_checkpoint(ticket, &checkpoint),
             News::Block(_, block) => self.on_block(&block),
-            News::Failed(ticket, error) => match self.requests.remove(&ticket) {
-                Some(region) => self.on_failure(region, error),
-                None => Err(error.into()),
-            },
+            News::Failed(ticket, error) => self.on_failure(ticket, error),
             News::Status(_, reports) => {
                 self.surveys_open -= 1;
                 let reports = reports.into_iter().filter_map(|(_, report)| report);
@@ -192,58 +189,71 @@ impl RecordingClient {
         }
     }
 
-    fn seek_checkpoint(&mut self, region: RegionId) -> Result<()> {
-        let at_most = self.tracks[region.index()].at_most;
-        let ticket = self.session.checkpoint(now(), region, at_most, CHECKPOINT_TIME)?;
-        self.requests.insert(ticket, region);
+    fn track(&mut self, region: RegionId) -> &mut Track {
+        self.tracks.get_mut(&region).expect("we hear only of the regions that we ask for")
+    }
+
+    /// Asks for what the region's track needs next.
+    fn request(&mut self, region: RegionId) -> Result<()> {
+        let track = &self.tracks[&region];
+        let ticket = match track.stage {
+            Stage::Seeking => {
+                self.session.checkpoint(now(), region, track.at_most, CHECKPOINT_TIME)
+            }
+            _ => self.session.subscribe(region, track.reached().map(Tick::next)),
+        };
+        self.requests.insert(ticket?, region);
         Ok(())
     }
 
-    fn on_checkpoint(&mut self, checkpoint: &VerifiedCheckpoint) -> Result<()> {
+    fn on_checkpoint(&mut self, ticket: Ticket, checkpoint: &VerifiedCheckpoint) -> Result<()> {
         let (region, tick) = (checkpoint.region, checkpoint.id().tick);
         let bytes = checkpoint.bytes().to_vec().into();
         let entry = match checkpoint.proof().filter(|_| checkpoint.id().height > Height(0)) {
             Some(proof) => Entry::Checkpoint { proof: proof.clone(), bytes },
             None => Entry::Genesis { region, bytes },
         };
-        self.tracks[region.index()].checkpoint = Some((tick, entry));
-        self.follow(region, tick)
-    }
-
-    fn follow(&mut self, region: RegionId, after: Tick) -> Result<()> {
-        self.requests.insert(self.session.subscribe(region, Some(after.next()))?, region);
-        Ok(())
+        if self.requests.remove(&ticket).is_none() {
+            self.metrics.checkpoints.inc();
+            return Ok(self.recorder.append(&entry)?);
+        }
+        self.track(region).on_checkpoint(tick, entry);
+        self.request(region)
     }
 
     fn on_block(&mut self, block: &VerifiedBlock) -> Result<()> {
-        let track = &mut self.tracks[block.region().index()];
-        if let Some((tick, checkpoint)) = track.checkpoint.take() {
-            self.recorder.append(&checkpoint)?;
-            track.ticks = Some([tick; 2]);
+        let Header { region, first_tick, checkpoint, .. } = **block.header();
+        for entry in
+            self.track(region).on_block(CertifiedBlock::clone(&block.certified), now().steady)
+        {
+            if let Entry::Gap { after, .. } = entry {
+                tracing::warn!(%region, %after, before = %first_tick, "the servers have dropped ticks");
+                self.metrics.gaps.inc();
+            }
+            self.recorder.append(&entry)?;
         }
-        self.recorder.append(&Entry::Block(CertifiedBlock::clone(&block.certified)))?;
-        track.ticks = track.ticks.map(|[first, _]| [first, block.header().last_tick]);
-        track.noted = now().steady;
+        if self.track(region).wants(checkpoint) {
+            self.session.checkpoint(now(), region, checkpoint.tick, CHECKPOINT_TIME)?;
+        }
         Ok(())
     }
 
-    fn on_failure(&mut self, region: RegionId, error: Error) -> Result<()> {
-        let track = &mut self.tracks[region.index()];
-        match (error, track.ticks) {
-            (Error::TimedOut(_), None) => {}
-            (Error::Trimmed { oldest, .. }, None) => {
-                // Move on by at least one checkpoint interval. `oldest` may come from a liar, who
-                // could otherwise make us advance a tick at a time.
-                let stride = self.session.world().limits().checkpoint_ticks;
-                track.at_most = oldest.max(track.at_most.plus(stride));
-            }
-            (error, _) => {
+    fn on_failure(&mut self, ticket: Ticket, error: Error) -> Result<()> {
+        let Some(region) = self.requests.remove(&ticket) else {
+            tracing::info!(%error, "a checkpoint is left out");
+            return Ok(());
+        };
+        let stride = self.session.world().limits().checkpoint_ticks;
+        match error {
+            Error::TimedOut(_) => {}
+            Error::Trimmed { oldest, .. } => self.track(region).on_trimmed(oldest, stride),
+            error => {
                 self.failure.get_or_insert(error);
                 self.end_for_good();
                 return Ok(());
             }
         }
-        self.seek_checkpoint(region)
+        self.request(region)
     }
 
     fn survey(&mut self) -> Result<()> {
@@ -263,10 +273,9 @@ impl RecordingClient {
 
     fn warn_of_silence(&mut self, moment: Moment) {
         let (mut silent, due) = (Vec::new(), self.session.time(now()).tick);
-        for (region, track) in self.tracks.iter_mut().enumerate() {
+        for (region, track) in &mut self.tracks {
             // A region that has every tick that is due is paused, and not silent.
-            let reached = track.ticks.map(|[_, last]| last);
-            if reached.or(track.checkpoint.as_ref().map(|(tick, _)| *tick)) >= Some(due) {
+            if track.reached() >= Some(due) {
                 track.noted = moment;
             }
             if moment - track.noted >= self.patience {

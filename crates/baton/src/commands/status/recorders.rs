@@ -37,7 +37,7 @@ impl fmt::Display for RecorderRow {
         let Self { agency, tick, lost, .. } = self;
         if *lost {
             writeln!(f, "RECORDING LOST: {agency}'s stops at tick {tick}, and the next are gone")?;
-            write!(f, "  Run `baton record` with a new folder, to keep what is left.")
+            write!(f, "  Run its `baton record` again, which marks the gap and keeps what is left.")
         } else {
             writeln!(
                 f,

@@ -74,6 +74,8 @@ fn a_recorder_is_warned_of_for_half_of_the_time_that_its_ticks_are_kept_whatever
     assert!(calm > 8 * KEEP_STEPS && warned > 8 * KEEP_STEPS, "{calm} and {warned} steps");
     let lost = RecorderRisk { agency: FIRE, tick: Tick(18 * STEP_TICKS), is_lost: true };
     assert_eq!(rig.store.recorders_at_risk(WEST), [lost]);
+    rig.record(9, None);
+    assert_eq!(rig.is_lost(), Some(true), "a recorder of other regions changes nothing");
     rig.record(8, Some(rig.heights[0]));
     assert_eq!(rig.is_lost(), None, "the agency records again");
 }

@@ -1,0 +1,61 @@
+//! A region's events, each with the entity that it is about.
+
+use baton_protocol::{Entity, EntityId, Event, Outcome, Point, RegionId, Tick, Velocity};
+use rustc_hash::FxHashMap;
+
+use crate::{Owned, replay::Replay};
+
+#[derive(Clone, Debug)]
+pub struct Happening {
+    pub tick: Tick,
+    pub region: RegionId,
+    pub event: Event,
+    subject: Option<(Entity, Point, Velocity)>,
+}
+
+impl Happening {
+    /// The entity at the end of that tick, or as it left the region in that tick. `None` if the event is
+    /// about none that the region had live.
+    pub fn subject(&self) -> Option<Owned<'_>> {
+        let &(ref entity, position, velocity) = self.subject.as_ref()?;
+        Some(Owned { owner: self.region, entity, position, velocity, is_set_aside: false })
+    }
+}
+
+/// Replays one tick, and returns what happened in it.
+pub fn replay_tick(replay: &mut Replay, region: RegionId, events: Vec<Event>) -> Vec<Happening> {
+    let leavers = replay.tick_with_leavers(events.clone()).into_iter();
+    let leavers = FxHashMap::from_iter(leavers.map(|entity| (entity.id, entity)));
+    let happening = |event| {
+        let entity = subject(&event).and_then(|id| replay.find(id).or(leavers.get(&id)));
+        let subject = entity
+            .map(|it| replay.listed(it))
+            .map(|it| (it.entity.clone(), it.position, it.velocity));
+        Happening { tick: replay.now(), region, event, subject }
+    };
+    events.into_iter().map(happening).collect()
+}
+
+fn subject(event: &Event) -> Option<EntityId> {
+    match event {
+        Event::Moved { id, .. }
+        | Event::Waiting { id, .. }
+        | Event::Retired(id)
+        | Event::Released { id, .. }
+        | Event::Settled { id, .. } => Some(*id),
+        Event::Changed(entity)
+        | Event::Spawned(entity)
+        | Event::Restored(entity)
+        | Event::Arrived { entity, .. } => Some(entity.id),
+        Event::Reported(reported) => Some(reported.id),
+        Event::Answered { outcome: Outcome::Applied(target), .. } => *target,
+        Event::Answered { .. }
+        | Event::Refused { .. }
+        | Event::Closed(_)
+        | Event::BorderSevered(_)
+        | Event::Throttled { .. }
+        | Event::Lent { .. }
+        | Event::Replied { .. }
+        | Event::Carried { .. } => None,
+    }
+}

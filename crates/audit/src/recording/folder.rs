@@ -1,0 +1,78 @@
+//! The files in a recording's folder.
+
+use std::{
+    fs::{self, File, TryLockError},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use baton_protocol::{Tick, World};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use super::{
+    error::{RecordingError, RecordingProblem, at},
+    format8::{self, Depth},
+    part::Part,
+};
+
+const EXTENSION: &str = "part";
+const LOCK_FILE: &str = "recorder.lock";
+/// The series that holds all that is not of one region.
+pub const NOTES: &str = "notes";
+
+/// The last field keeps the parts of different recorders apart, so they can be copied into one folder.
+pub fn part_name(series: &str, first_tick: Tick) -> String {
+    format!("{series}.{first_tick:010}.{:08x}.{EXTENSION}", rand::random::<u32>())
+}
+
+/// Whether this is a folder with a recording in it.
+pub fn is_recording(dir: &Path) -> bool {
+    files(dir).is_ok_and(|files| !files.is_empty())
+}
+
+/// In order of name. Hidden files are left out, since file managers and copying tools make those.
+fn files(dir: &Path) -> Result<Vec<PathBuf>, RecordingError> {
+    at(dir, || {
+        let mut files = Vec::new();
+        for file in fs::read_dir(dir)? {
+            let name = file?.file_name();
+            let extension = Path::new(&name).extension();
+            let is_part = extension.is_some_and(|it| it.eq_ignore_ascii_case(EXTENSION));
+            let is_hidden = name.as_encoded_bytes().starts_with(b".");
+            files.extend(
+                ((is_part && !is_hidden) || name == format8::FILE_NAME).then(|| dir.join(name)),
+            );
+        }
+        files.sort();
+        Ok(files)
+    })
+}
+
+pub fn open_parts(world: &World, dir: &Path, depth: Depth) -> Result<Vec<Part>, RecordingError> {
+    let open = |path: PathBuf| match path.ends_with(format8::FILE_NAME) {
+        true => Part::open_format8(world, &path, depth),
+        false => Part::open(world, &path),
+    };
+    let has_notes = |path: &PathBuf| path.file_prefix().is_some_and(|series| series == NOTES);
+    // The notes come last, so that in a recording that grows they have all that its blocks need.
+    let mut parts = Vec::new();
+    for are_notes in [false, true] {
+        let files = files(dir)?.into_par_iter().filter(|path| has_notes(path) == are_notes);
+        parts.extend(files.map(open).collect::<Vec<_>>());
+    }
+    at(dir, || if parts.is_empty() { Err(RecordingProblem::NotARecording) } else { Ok(()) })?;
+    parts.into_iter().collect()
+}
+
+/// Keeps other recorders out for as long as the file is open.
+pub fn lock(dir: &Path) -> Result<File, RecordingError> {
+    at(dir, || {
+        let file =
+            File::options().create(true).append(true).mode(0o600).open(dir.join(LOCK_FILE))?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => Err(RecordingProblem::InUse),
+            // A file system with no locks can still hold a recording.
+            _ => Ok(file),
+        }
+    })
+}

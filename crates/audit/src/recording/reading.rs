@@ -1,0 +1,206 @@
+//! Reads some regions of a recording in order of time, a window at once, on every core.
+
+use std::{cmp::Reverse, collections::BTreeMap, mem, sync::Arc};
+
+use baton_protocol::{BLOCK_TICKS_MAX, Header, RegionId, Tick};
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
+
+use super::{
+    RecordingError,
+    catalogue::{Catalogue, PartId, State},
+    chunk::{Chunk, Subject, Window},
+};
+use crate::{Entry, Span, Spans};
+
+/// What is to be read: a state of each of some regions, and the blocks after it.
+#[derive(Clone)]
+pub struct Selection {
+    pub(super) states: Vec<State>,
+    /// From each of those states to the end of its run.
+    pub(super) runs: Spans,
+    /// No block is read that begins after this.
+    pub(super) until: Tick,
+    /// If this is set, all else in those ticks is read too: later checkpoints, what clients did, and the
+    /// blocks of regions from this number on, which the world does not have.
+    pub(super) strangers_from: Option<usize>,
+}
+
+impl Selection {
+    pub fn regions(&self) -> impl Iterator<Item = RegionId> {
+        self.runs.keys().copied()
+    }
+
+    /// From the first state to the last block.
+    pub fn ticks(&self) -> Span {
+        let all = self.runs.values().copied().fold(Span::NONE, Span::joined_with);
+        Span { end: all.end.min(self.until), ..all }
+    }
+
+    /// Only the states and blocks of some of its regions, to the ends of their runs.
+    pub fn whole_runs_of(&self, is_wanted: impl Fn(RegionId) -> bool) -> Self {
+        let mut narrowed = Self { until: Tick::NEVER, strangers_from: None, ..self.clone() };
+        narrowed.states.retain(|state| is_wanted(state.region));
+        narrowed.runs.retain(|region, _| is_wanted(*region));
+        narrowed
+    }
+
+    /// Only those of one region's blocks that hold any of these ticks.
+    pub fn blocks_of(&self, region: RegionId, ticks: Span) -> Self {
+        let runs = self.runs.get(&region).map(|run| (region, run.shared_with(ticks)));
+        Self {
+            states: Vec::new(),
+            runs: runs.into_iter().collect(),
+            until: self.until,
+            strangers_from: None,
+        }
+    }
+
+    fn is_stranger(&self, region: RegionId) -> bool {
+        self.strangers_from.is_some_and(|first| region.index() >= first)
+    }
+
+    fn has_block(&self, header: &Header) -> bool {
+        let (block, run) = (Span::of(header), self.runs.get(&header.region));
+        let is_in_run = run.is_some_and(|run| run.start < block.end && block.start < run.end);
+        (is_in_run && block.start < self.until) || self.is_stranger(header.region)
+    }
+
+    fn has_later_state(&self, region: RegionId, tick: Tick) -> bool {
+        let is_in_run =
+            self.runs.get(&region).is_some_and(|run| run.has(tick) && tick <= self.until);
+        (is_in_run && self.strangers_from.is_some()) || self.is_stranger(region)
+    }
+}
+
+/// The first holds the states. Each of the others holds a window, with each region's blocks in order.
+pub struct Round {
+    /// The window's last tick, or for the states, the earliest of theirs.
+    pub tick: Tick,
+    pub entries: Vec<Entry>,
+}
+
+/// It ends after the first error.
+pub struct Reading {
+    catalogue: Arc<Catalogue>,
+    selection: Selection,
+    has_begun: bool,
+    /// The parts whose indexes have yet to be read, with the windows that are wanted of each. The
+    /// earliest is last.
+    unopened: Vec<(PartId, [Window; 2])>,
+    due: BTreeMap<Window, Vec<(PartId, Chunk)>>,
+}
+
+impl Reading {
+    pub fn new(catalogue: Arc<Catalogue>, selection: Selection) -> Self {
+        let mut wanted = BTreeMap::new();
+        if selection.strangers_from.is_some() {
+            wanted.extend((0..catalogue.parts().len()).map(|part| (part, selection.ticks())));
+        }
+        for (region, run) in &selection.runs {
+            let run = Span { end: run.end.min(selection.until), ..*run };
+            for (held, part) in catalogue.sources(*region) {
+                // The last block that is wanted may end later, and is filed under its end.
+                let shared = run.shared_with(*held);
+                if shared.ticks() > 0 {
+                    let ticks = wanted.entry(*part).or_insert(Span::NONE);
+                    let end = shared.end.plus(BLOCK_TICKS_MAX);
+                    *ticks = ticks.joined_with(Span { end, ..shared });
+                }
+            }
+        }
+        let windows = |(part, ticks): (PartId, Span)| {
+            let [first, last] = catalogue.parts()[part].contents.windows?;
+            let windows = [first.max(Window::of(ticks.start)), last.min(Window::of(ticks.end))];
+            windows.is_sorted().then_some((part, windows))
+        };
+        let mut unopened = Vec::from_iter(wanted.into_iter().filter_map(windows));
+        unopened.sort_by_key(|(part, [first, _])| Reverse((*first, *part)));
+        Self { catalogue, selection, has_begun: false, unopened, due: BTreeMap::new() }
+    }
+
+    fn next_round(&mut self) -> Result<Option<Round>, RecordingError> {
+        if !mem::replace(&mut self.has_begun, true) {
+            let states = Vec::from_iter(self.selection.states.iter().map(|it| (it.part, it.chunk)));
+            let entries = self.read(&states)?;
+            return Ok(Some(Round { tick: self.selection.ticks().start, entries }));
+        }
+        loop {
+            let next = self.due.first_key_value().map(|(window, _)| *window);
+            let is_due =
+                |(_, [first, _]): &mut (_, [Window; 2])| next.is_none_or(|it| *first <= it);
+            let Some((part, windows)) = self.unopened.pop_if(is_due) else { break };
+            self.open(part, windows)?;
+        }
+        let Some((window, chunks)) = self.due.pop_first() else { return Ok(None) };
+        Ok(Some(Round { tick: window.last_tick(), entries: self.read(&chunks)? }))
+    }
+
+    fn open(&mut self, part: PartId, [first, last]: [Window; 2]) -> Result<(), RecordingError> {
+        let states = self.selection.states.iter().filter(|state| state.part == part);
+        let read = Vec::from_iter(states.map(|state| state.chunk));
+        for chunk in self.catalogue.parts()[part].chunks()?.iter() {
+            let is_wanted = match chunk.subject {
+                Subject::Blocks(_) => true,
+                Subject::State(region, tick) => {
+                    self.selection.has_later_state(region, tick) && !read.contains(chunk)
+                }
+                Subject::Clients(_) => self.selection.strangers_from.is_some(),
+                Subject::Notes => false,
+            };
+            let window = chunk.subject.window().filter(|it| (first..=last).contains(it));
+            if let Some(window) = window.filter(|_| is_wanted) {
+                self.due.entry(window).or_default().push((part, *chunk));
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&self, chunks: &[(PartId, Chunk)]) -> Result<Vec<Entry>, RecordingError> {
+        let read = |&(part, chunk): &(PartId, Chunk)| {
+            let entries = self.catalogue.parts()[part].read(chunk)?.into_iter();
+            let placed = |entry| Some((self.place(&entry, part, chunk.subject)?, entry));
+            Ok(Vec::from_iter(entries.filter_map(placed)))
+        };
+        let mut placed = Vec::new();
+        for entries in chunks.par_iter().map(read).collect::<Vec<Result<_, RecordingError>>>() {
+            placed.append(&mut entries?);
+        }
+        placed.sort_by_key(|(place, _)| *place);
+        Ok(placed.into_iter().map(|(_, entry)| entry).collect())
+    }
+
+    /// What an entry is sorted by within its round, or `None` if it is to be left out. A region's blocks
+    /// may come from several parts in one window.
+    ///
+    /// A state or a block is left out unless it is where the index says. So a region's entries are the
+    /// same whatever else is selected, and a forger cannot show one reader what another does not see.
+    fn place(&self, entry: &Entry, part: PartId, subject: Subject) -> Option<Tick> {
+        let header = match entry {
+            Entry::Genesis { region, .. } => {
+                return matches!(subject, Subject::State(it, _) if it == *region)
+                    .then_some(Tick(0));
+            }
+            Entry::Checkpoint { proof, .. } => {
+                let Header { region, checkpoint, .. } = *proof.header;
+                return (subject == Subject::State(region, checkpoint.tick)).then_some(Tick(0));
+            }
+            Entry::Block(block) => block.header(),
+            _ => return Some(Tick(0)),
+        };
+        let end = Span::of(header).end;
+        let (source, chosen) = self.catalogue.source(header.region, end)?;
+        let [first, last] = [end, source.end].map(|tick| Subject::Blocks(Window::of(tick)));
+        let is_in_place = chosen == part && (first..=last).contains(&subject);
+        (is_in_place && self.selection.has_block(header)).then_some(source.start)
+    }
+}
+
+impl Iterator for Reading {
+    type Item = Result<Round, RecordingError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_round()
+            .inspect_err(|_| (self.unopened, self.due) = Default::default())
+            .transpose()
+    }
+}

@@ -1,0 +1,114 @@
+//! Which entities an export is about.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use baton_audit::Owned;
+use baton_protocol::{AgencyId, EntityId, Kind, Point, Rect, RegionId, World};
+use baton_setup::Projection;
+
+use crate::{
+    connection::agency_named,
+    parse::{self, RegionList},
+};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Choosing (a row must pass all that are given)")]
+pub struct Choice {
+    /// Only these kinds: person, vehicle, aircraft or fire
+    #[arg(long = "kind", value_name = "KIND", value_delimiter = ',', value_parser = parse::kind)]
+    kinds: Vec<Kind>,
+    /// Only these entities
+    #[arg(long = "entity", value_name = "ID", value_delimiter = ',')]
+    entities: Vec<EntityId>,
+    /// Only what these agencies command
+    #[arg(long = "agency", value_name = "NAME", value_delimiter = ',')]
+    agencies: Vec<String>,
+    /// Only what these regions own, such as 0-7,12
+    #[arg(long, value_name = "LIST")]
+    regions: Option<RegionList>,
+    /// Only what is in this box, in degrees
+    #[arg(long, value_name = "WEST,SOUTH,EAST,NORTH", allow_hyphen_values = true, value_parser = sides)]
+    bbox: Option<[f64; 4]>,
+    /// The same, in metres from the world's south-west corner
+    #[arg(long, value_name = "X0,Y0,X1,Y1", allow_hyphen_values = true, value_parser = sides)]
+    #[arg(conflicts_with = "bbox")]
+    bbox_m: Option<[f64; 4]>,
+}
+
+/// An empty list passes everything.
+pub struct Filter {
+    kinds: Vec<Kind>,
+    entities: BTreeSet<EntityId>,
+    agencies: Vec<AgencyId>,
+    area: Option<Rect>,
+    /// Those that can own an entity that passes.
+    pub regions: BTreeSet<RegionId>,
+}
+
+fn sides(text: &str) -> Result<[f64; 4], &'static str> {
+    let number = |text: &str| text.trim().parse().ok().filter(|it: &f64| it.is_finite());
+    let sides = text.split(',').map(number).collect::<Option<Vec<_>>>();
+    sides.and_then(|it| it.try_into().ok()).ok_or("expected four numbers: west,south,east,north")
+}
+
+impl Choice {
+    pub fn filter(&self, world: &World) -> Result<Filter> {
+        let in_degrees = self.bbox.map(|sides| to_metres(world, sides)).transpose()?;
+        let area = in_degrees.or(self.bbox_m).map(to_rect).transpose()?;
+        let regions = self.regions.as_ref().map(|list| list.of(world)).transpose()?;
+        let mut regions = regions.unwrap_or_else(|| world.region_ids().collect());
+        regions.retain(|it| area.is_none_or(|area| area.overlaps(&world.region(*it).bounds)));
+        ensure!(!regions.is_empty(), "the box is outside the regions that are exported");
+        let agencies = self.agencies.iter().map(|name| agency_named(world, name.trim()));
+        Ok(Filter {
+            kinds: self.kinds.clone(),
+            entities: self.entities.iter().copied().collect(),
+            agencies: agencies.collect::<Result<_>>()?,
+            area,
+            regions,
+        })
+    }
+}
+
+/// It goes by the box's middle and its width, since it may lie across the date line.
+fn to_metres(world: &World, [west, south, east, north]: [f64; 4]) -> Result<[f64; 4]> {
+    let is_on_earth = west.abs().max(east.abs()) <= 180.0 && south.abs().max(north.abs()) <= 90.0;
+    ensure!(is_on_earth, "--bbox takes longitude before latitude, in degrees");
+    let width = if west > 0.0 && east < 0.0 { east + 360.0 - west } else { east - west };
+    let (projection, [origin, _]) = (Projection::new(world.origin()), world.origin());
+    let [middle, y0] = projection.east_north([west + width / 2.0, south]);
+    let [degree, y1] = projection.east_north([origin + 1.0, north]);
+    Ok([middle - degree * width / 2.0, y0, middle + degree * width / 2.0, y1])
+}
+
+fn to_rect(metres @ [west, south, east, north]: [f64; 4]) -> Result<Rect> {
+    ensure!(
+        west < east && south < north,
+        "a box goes from its south-west corner to its north-east"
+    );
+    let [x0, y0, x1, y1] = metres.map(|metres| (metres * 1e3).round() as i32);
+    Ok(Rect { min: Point { x: x0, y: y0 }, max: Point { x: x1, y: y1 } })
+}
+
+impl Filter {
+    pub fn entities(&self) -> Option<&BTreeSet<EntityId>> {
+        Some(&self.entities).filter(|ids| !ids.is_empty())
+    }
+
+    pub fn passes(&self, Owned { entity, position, .. }: &Owned) -> bool {
+        (self.kinds.is_empty() || self.kinds.contains(&entity.kind))
+            && self.entities().is_none_or(|ids| ids.contains(&entity.id))
+            && self.passes_agency(Some(entity.agency))
+            && self.area.is_none_or(|area| area.contains(*position))
+    }
+
+    /// For an event that is about a whole region, or about an agency there.
+    pub fn passes_without_entity(&self, agency: Option<AgencyId>) -> bool {
+        self.kinds.is_empty() && self.entities.is_empty() && self.passes_agency(agency)
+    }
+
+    fn passes_agency(&self, agency: Option<AgencyId>) -> bool {
+        self.agencies.is_empty() || agency.is_some_and(|it| self.agencies.contains(&it))
+    }
+}

@@ -1,0 +1,83 @@
+//! How far the recording of one region has got, and which of its checkpoints are worth keeping.
+
+use std::mem;
+
+use baton_audit::{Entry, Span};
+use baton_protocol::{CertifiedBlock, CheckpointId, Moment, Tick, encoded_len};
+
+pub struct Track {
+    /// The first and the last tick that are written, whatever gaps lie between.
+    pub ticks: Option<Span>,
+    pub stage: Stage,
+    /// The tick at or before which that checkpoint is sought, or last was.
+    pub at_most: Tick,
+    /// When it last gave a block, or was warned of.
+    pub noted: Moment,
+    /// The tick of the newest checkpoint that its headers have named.
+    named: Option<Tick>,
+    /// The bytes of blocks since the last checkpoint that was kept.
+    replay_bytes: u64,
+}
+
+pub enum Stage {
+    /// It needs a checkpoint to begin from.
+    Seeking,
+    /// The checkpoint of this tick is held back until the block after it has come. If the servers trim
+    /// that block first, we must begin from a later one.
+    Holding(Tick, Box<Entry>),
+    Following,
+}
+
+impl Track {
+    pub fn new(ticks: Option<Span>, from: Tick, now: Moment) -> Self {
+        let stage = if ticks.is_some() { Stage::Following } else { Stage::Seeking };
+        Self { ticks, stage, at_most: from, noted: now, named: None, replay_bytes: u64::MAX }
+    }
+
+    pub fn reached(&self) -> Option<Tick> {
+        match self.stage {
+            Stage::Holding(tick, _) => Some(tick),
+            _ => self.ticks.map(|ticks| ticks.end),
+        }
+    }
+
+    /// The servers have nothing before `oldest`. This moves on by at least `stride` each time, so that a
+    /// liar cannot make it advance a tick at a time.
+    pub fn on_trimmed(&mut self, oldest: Tick, stride: u32) {
+        (self.stage, self.at_most) = (Stage::Seeking, oldest.max(self.at_most.plus(stride)));
+    }
+
+    /// Takes the one that it sought. One that is older than our last tick is of no use.
+    pub fn on_checkpoint(&mut self, tick: Tick, entry: Entry) {
+        let is_later = self.ticks.is_none_or(|ticks| ticks.end < tick);
+        self.stage = if is_later { Stage::Holding(tick, entry.into()) } else { Stage::Following };
+    }
+
+    /// Returns what is to be written for this block.
+    pub fn on_block(&mut self, block: CertifiedBlock, now: Moment) -> Vec<Entry> {
+        let (region, span) = (block.header().region, Span::of(block.header()));
+        let mut entries = Vec::new();
+        if let Stage::Holding(_, state) = mem::replace(&mut self.stage, Stage::Following) {
+            entries.extend(self.ticks.map(|ticks| Entry::Gap { region, after: ticks.end }));
+            entries.push(*state);
+            (self.named, self.replay_bytes) = (Some(span.start), 0);
+        }
+        self.ticks = Some(Span { end: span.end, ..self.ticks.unwrap_or(span) });
+        self.noted = now;
+        self.replay_bytes = self.replay_bytes.saturating_add(encoded_len(&block) as u64);
+        entries.push(Entry::Block(block));
+        entries
+    }
+
+    /// Takes the checkpoint that a block names. It is kept if reading it is quicker than replaying the
+    /// blocks since the last, so checkpoints never take more room than blocks do.
+    pub fn wants(&mut self, checkpoint: CheckpointId) -> bool {
+        let is_new = self.named.is_some_and(|named| named < checkpoint.tick);
+        self.named = self.named.max(Some(checkpoint.tick));
+        let is_wanted = is_new && checkpoint.size <= self.replay_bytes;
+        if is_wanted {
+            self.replay_bytes = 0;
+        }
+        is_wanted
+    }
+}
