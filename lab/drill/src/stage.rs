@@ -38,7 +38,9 @@ pub struct Stage {
     pub cast: Cast,
     pub world: Arc<World>,
     pub clock: ClockPlan,
+    /// These two are by server, and take in those that amendments will add.
     pub server_keys: Vec<SecretKey>,
+    pub addresses: Vec<String>,
     pub agency_keys: Vec<SecretKey>,
     /// Whether clients other than the drill's own command this world.
     pub has_guests: bool,
@@ -83,7 +85,7 @@ impl Draft {
         Ok(Self { scenario, map, census, cast, regions: world.to_charter().regions })
     }
 
-    /// `addresses` has each server's.
+    /// `addresses` has each server's, newcomers included.
     pub fn open(self, start_unix_ms: u64, addresses: Vec<String>) -> Result<Stage> {
         let Self { scenario, map, census, cast, regions } = self;
         let setting = &scenario.world;
@@ -92,7 +94,7 @@ impl Draft {
                 .map(|n| SecretKey::from_seed(purpose.bytes(scenario.seed, n)))
                 .collect()
         };
-        let server_keys = keys(Purpose::ServerKey, setting.servers);
+        let server_keys = keys(Purpose::ServerKey, addresses.len() as u16);
         let agency_keys = keys(Purpose::AgencyKey, setting.agencies);
         let agency = |(n, key): (usize, &SecretKey)| Agency {
             name: setting
@@ -121,7 +123,12 @@ impl Draft {
             parent: None,
             limits: Limits { outage_s, lease_s, ..setting.limits },
             agencies: agency_keys.iter().enumerate().map(agency).collect(),
-            servers: server_keys.iter().zip(addresses).zip(0..).map(server).collect(),
+            servers: server_keys
+                .iter()
+                .zip(addresses.clone())
+                .zip(0..setting.servers)
+                .map(server)
+                .collect(),
             regions,
         })?);
         Ok(Stage {
@@ -133,6 +140,7 @@ impl Draft {
             world,
             server_keys,
             agency_keys,
+            addresses,
             has_guests: false,
         })
     }
@@ -180,6 +188,7 @@ impl Stage {
         let agency_keys = keys(|n| Party::Agency(AgencyId(n)), scenario.world.agencies)?;
         let census = Census::of(&scenario, &map);
         let clock = ClockPlan::new(&scenario, &world);
+        let addresses = world.edition().servers().iter().map(|it| it.address.clone()).collect();
         Ok(Self {
             scenario,
             map,
@@ -189,8 +198,21 @@ impl Stage {
             clock,
             server_keys,
             agency_keys,
+            addresses,
             has_guests: true,
         })
+    }
+
+    /// A copy of the world for one client. Each amendment that it learns of is added to ours too.
+    pub fn world_for_client(&self) -> Arc<World> {
+        let (ours, copy) = (self.world.clone(), self.world.detached());
+        copy.on_amendment(move |copy| {
+            for enacted in copy.amendments_after(ours.edition().id()) {
+                // It fails only if another client has just added it.
+                let _ = Verifier::new(ours.clone()).learn(enacted.clone());
+            }
+        });
+        copy
     }
 
     /// The drill does not see what guests send.
@@ -201,7 +223,7 @@ impl Stage {
     /// The `n`th agency, counting round, of those that lay no siege. The drill's own clients connect
     /// as these: they stand for all agencies, and must not share a hostile one's rate limits.
     pub fn peaceful_agency(&self, n: usize) -> AgencyId {
-        let world = &self.world;
+        let (world, owners) = (&self.world, self.scenario.agencies_of_servers());
         let mut peaceful = Vec::from_iter(world.edition().agency_ids());
         let sieges = self.scenario.faults.iter().zip(&self.cast).filter(|(f, _)| f.is_siege());
         for (fault, cast) in sieges {
@@ -209,7 +231,7 @@ impl Stage {
             let region = fault.who.region().map(|cell| self.map.region(cell));
             let leader = || region.map(|it| world.edition().first_led_by(it)).into_iter().collect();
             for server in cast.clone().unwrap_or_else(leader) {
-                peaceful.retain(|agency| *agency != world.edition().agency_of(server));
+                peaceful.retain(|agency| *agency != owners[server.index()]);
             }
         }
         peaceful.into_iter().cycle().nth(n).unwrap_or_default()
@@ -219,8 +241,10 @@ impl Stage {
     pub fn candidates(&self, number: usize) -> BTreeSet<ServerId> {
         self.cast[number].clone().unwrap_or_else(|| {
             let cell = self.scenario.faults[number].who.region();
-            let group = cell.map(|cell| self.world.edition().group(self.map.region(cell)));
-            group.into_iter().flatten().copied().collect()
+            let group = cell.map(|cell| self.world.first_edition().group(self.map.region(cell)));
+            let mut servers = group.into_iter().flatten().copied().collect();
+            self.scenario.add_successors(&mut servers, self.scenario.faults[number].at_s);
+            servers
         })
     }
 

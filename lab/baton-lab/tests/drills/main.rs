@@ -1,6 +1,7 @@
 //! `baton-lab run` on real processes, in worlds small enough for a laptop. Faults last for seconds,
 //! so that what is asserted is that something happens, and never how fast.
 
+mod amendments;
 mod bad_days;
 mod borders;
 mod clock;

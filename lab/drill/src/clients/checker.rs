@@ -4,6 +4,7 @@ use std::sync::{atomic::Ordering::Relaxed, mpsc::Receiver};
 
 use anyhow::Result;
 use baton_audit::{Auditor, Entry, Findings, Recorder};
+use baton_protocol::EditionId;
 
 use super::Shared;
 
@@ -12,13 +13,21 @@ pub(super) fn run(
     entries: Receiver<Entry>,
     mut recorder: Option<Recorder>,
 ) -> Result<Findings> {
-    let mut auditor = Auditor::with_coverage(shared.stage.world.clone(), shared.stage.coverage());
+    let (world, mut edition) = (&shared.stage.world, EditionId::FIRST);
+    let mut auditor = Auditor::with_coverage(world.detached(), shared.stage.coverage());
     for entry in entries {
         shared.backlog.fetch_sub(1, Relaxed);
-        if let Some(recorder) = &mut recorder {
-            recorder.append(&entry)?;
+        // Whoever sent the entry had learnt of the amendments that it rests on.
+        let amendments = world.amendments_after(edition).map(|enacted| {
+            edition = edition.next();
+            Entry::Amendment(enacted.clone())
+        });
+        for entry in amendments.chain([entry]) {
+            if let Some(recorder) = &mut recorder {
+                recorder.append(&entry)?;
+            }
+            auditor.feed(entry);
         }
-        auditor.feed(entry);
     }
     recorder.map(Recorder::finish).transpose()?;
     Ok(auditor.finish())

@@ -4,6 +4,7 @@
 //! nothing else, and hand what they get to the ledger and the audit on two further threads, which
 //! may be on another machine (`remote`).
 
+mod amender;
 mod checker;
 mod commander;
 mod context;
@@ -44,7 +45,7 @@ use roll_call::Recoveries;
 use crate::{
     Stage,
     faults::Episode,
-    measure::{Ledger, Sieges},
+    measure::{Amended, Ledger, Sieges},
     scenario::Fault,
     traffic::Offer,
 };
@@ -57,6 +58,7 @@ pub struct Clients {
     closer: Closer,
     checker: JoinHandle<Result<Findings>>,
     sampler: JoinHandle<Result<()>>,
+    amender: JoinHandle<Result<Vec<Amended>>>,
     driver: Driver,
     /// To the drivers on other machines.
     lines: Vec<TcpStream>,
@@ -68,6 +70,7 @@ pub struct Harvest {
     pub ledger: Ledger,
     pub findings: Findings,
     pub commands: Tally,
+    pub amendments: Vec<Amended>,
     /// By fault, when every seat voted again.
     pub whole_us: BTreeMap<usize, i64>,
     /// When they stopped listening.
@@ -110,6 +113,7 @@ impl Clients {
         let shared = context.shared.clone();
         Ok(Self {
             checker: spawn("audit", move || checker::run(&shared, to_check, recorder))?,
+            amender: context.spawn("amender", amender::run)?,
             sampler: context.spawn("sampler", sampler::run)?,
             watchers: stage.scenario.watchers.map_or(0, |watchers| watchers.count),
             driver,
@@ -144,9 +148,9 @@ impl Clients {
         self.context.shared.recoveries().await_after(episode.number, newest_ticks);
     }
 
-    /// Whether every seat has voted since the last undoing.
+    /// Whether every seat has voted since the last undoing, and every amendment is done.
     pub fn is_world_whole(&self) -> bool {
-        self.context.shared.recoveries().are_over()
+        self.context.shared.recoveries().are_over() && self.amender.is_finished()
     }
 
     pub fn are_elsewhere(&self) -> bool {
@@ -173,7 +177,7 @@ impl Clients {
     /// Takes the last samples and stops every client. The servers are not needed after this.
     pub fn close(self) -> Closed {
         let tick = self.ledger().common_tick();
-        let Self { context, closer, checker, sampler, driver, lines, .. } = self;
+        let Self { context, closer, checker, sampler, amender, driver, lines, .. } = self;
         context.shared.finale.get_or_init(|| tick);
         let failure = join(sampler).err();
         drop(closer);
@@ -182,7 +186,7 @@ impl Clients {
             let _ = line.shutdown(Shutdown::Write);
         }
         let closed_us = baton_transport::now().unix_us;
-        Closed { shared: context.shared, checker, driver, closed_us, failure }
+        Closed { shared: context.shared, checker, amender, driver, closed_us, failure }
     }
 }
 
@@ -199,6 +203,7 @@ fn sieges_among(genesis: &[Bytes]) -> Result<Sieges> {
 pub struct Closed {
     shared: Arc<Shared>,
     checker: JoinHandle<Result<Findings>>,
+    amender: JoinHandle<Result<Vec<Amended>>>,
     driver: Driver,
     closed_us: i64,
     /// Why the sampler gave up.
@@ -207,16 +212,25 @@ pub struct Closed {
 
 impl Closed {
     pub fn harvest(self, stop: &AtomicBool) -> Result<Harvest> {
-        let Self { shared, checker, driver, closed_us, failure } = self;
+        let Self { shared, checker, amender, driver, closed_us, failure } = self;
         while !checker.is_finished() {
             ensure!(!stop.load(Relaxed), "interrupted");
             thread::sleep(station::GLANCE);
         }
         let (commands, mut failures) = driver.join();
         failures.extend(failure);
+        let amendments = join(amender).map_err(|it| failures.push(it)).unwrap_or_default();
         let blank = Ledger::new(shared.stage.world.clone());
         let ledger = std::mem::replace(&mut *shared.ledger(), blank);
         let whole_us = shared.recoveries().whole_us.clone();
-        Ok(Harvest { ledger, whole_us, findings: join(checker)?, commands, closed_us, failures })
+        Ok(Harvest {
+            ledger,
+            amendments,
+            whole_us,
+            findings: join(checker)?,
+            commands,
+            closed_us,
+            failures,
+        })
     }
 }

@@ -97,12 +97,16 @@ fn call_roll(
     mut servers: Vec<ServerId>,
     needed: &[Tick],
 ) -> Result<Vec<ServerId>> {
-    let edition = context.stage().world.edition();
+    let world = station.session.world().clone();
+    let edition = world.edition();
     servers.retain(|server| edition.hosted_by(*server).next().is_some());
     let ticket = station.session.status(now(), &servers, PATIENCE)?;
     let Some(News::Status(_, reports)) = station.outcome(ticket, context) else {
         return Ok(servers);
     };
+    if world.edition().id() != edition.id() {
+        return Ok(world.edition().server_ids().collect());
+    }
     let is_present = |server: ServerId, report: &Report| {
         edition.hosted_by(server).all(|region| {
             let votes = |it: &ReplicaStatus| {

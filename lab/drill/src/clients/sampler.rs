@@ -97,7 +97,7 @@ impl Sampler<'_> {
     }
 
     fn evidence(&mut self) -> Result<()> {
-        let servers: Vec<_> = self.context.stage().world.edition().server_ids().collect();
+        let servers: Vec<_> = self.station.session.world().edition().active_servers().collect();
         let ticket = self.station.session.status(now(), &servers, EVIDENCE_GAP)?;
         self.collect(ticket);
         Ok(())

@@ -40,9 +40,10 @@ impl Station {
     }
 
     fn new(stage: &Stage, agency: AgencyId, keys: &[SecretKey], options: Options) -> Result<Self> {
+        let world = stage.world_for_client();
         Ok(Self {
-            session: Session::new(stage.world.clone(), keys, options)?,
-            endpoint: Endpoint::new(stage.world.clone(), &stage.agency_keys[agency.index()], None)?,
+            session: Session::new(world.clone(), keys, options)?,
+            endpoint: Endpoint::new(world, &stage.agency_keys[agency.index()], None)?,
         })
     }
 

@@ -39,11 +39,6 @@ impl Episode {
         (self.window.start_us..self.window.end_us).contains(&at_us)
     }
 
-    /// Whether any of the region's servers is among `who`.
-    pub fn touches(&self, world: &World, region: RegionId) -> bool {
-        world.edition().group(region).iter().any(|server| self.who.contains(server))
-    }
-
     fn takes_seat_of(&self, server: ServerId) -> bool {
         let harm = self.fault.harm;
         !matches!(harm, Harm::Split | Harm::Skew) && !harm.degrades() && self.who.contains(&server)
@@ -70,11 +65,11 @@ pub(crate) fn sync_ms(server: ServerId, on: &[&Episode]) -> f64 {
 /// The members of a group that are up, honest and in touch with each other, if they are a quorum.
 pub fn quorum_side<'a>(
     world: &World,
-    region: RegionId,
+    group: &[ServerId],
     on: impl Iterator<Item = &'a Episode> + Clone,
 ) -> Option<Vec<ServerId>> {
     let mut sides = BTreeMap::<Vec<bool>, Vec<ServerId>>::new();
-    for &server in world.edition().group(region) {
+    for &server in group {
         if !on.clone().any(|episode| episode.takes_seat_of(server)) {
             let splits = on.clone().filter(|episode| episode.fault.harm == Harm::Split);
             let side = splits.map(|split| split.who.contains(&server)).collect();

@@ -67,7 +67,11 @@ impl<'a> Schedule<'a> {
                     let fault = self.faults[number].clone();
                     let target = fault.who.region().map(|cell| self.stage.map.region(cell));
                     let leader = || target.map(&leader_of).into_iter().collect();
-                    let who = self.cast[number].clone().unwrap_or_else(leader);
+                    let mut who = self.cast[number].clone().unwrap_or_else(leader);
+                    // A newcomer's amendment may be late, or have been refused.
+                    who.retain(|server| {
+                        server.index() < self.stage.world.edition().servers().len()
+                    });
                     let window = Window { start_us: now_us, end_us: i64::MAX };
                     self.episodes.push(Episode { number, fault, who, target, window });
                     self.episodes.sort_by_key(|episode| episode.number);

@@ -64,8 +64,13 @@ fn splits_overlap_and_a_one_way_split_still_hears() {
 fn liars_know_each_other_and_together_can_take_a_quorum() {
     let first = fault(1, "do = 'lie'\nhow = 'slow'\nwho = { leader_of = [1, 0] }");
     let stage = stage(&(first + &fault(2, "do = 'lie'\nhow = 'forge'\nwho = { agency = 3 }")), &[]);
-    let quorum =
-        |at_s| quorum_side(&stage.world, RegionId(0), played(&stage, at_s).on().into_iter());
+    let quorum = |at_s| {
+        quorum_side(
+            &stage.world,
+            stage.world.edition().group(RegionId(0)),
+            played(&stage, at_s).on().into_iter(),
+        )
+    };
     assert_eq!(quorum(1.5), Some([0, 1, 3].map(ServerId).into()));
     assert_eq!(quorum(2.5), None);
     let orders =
@@ -93,4 +98,14 @@ fn a_share_of_regions_is_met_within_five_points_or_refused() {
     }
     let one_group = Draft::new(scenario(&split(0.3), &[]).unwrap(), |_| false);
     assert!(one_group.is_err_and(|error| error.to_string().starts_with("fault.0.who")));
+}
+
+#[test]
+fn a_later_fault_is_meant_for_a_servers_successor_too_once_that_is_a_member() {
+    let kill = |at_s, who| fault(at_s, &format!("do = 'kill'\nwho = {{ {who} }}"));
+    let faults = kill(1, "agency = 1") + &kill(5, "agency = 1") + &kill(5, "servers = [1]");
+    let stage = stage(&(faults + "[[amend]]\nat_s = 2\ndo = 'replace'\nwho = { agency = 1 }"), &[]);
+    let ids = |servers: &BTreeSet<ServerId>| Vec::from_iter(servers.iter().map(|it| it.0));
+    assert_eq!([0, 1, 2].map(|n| ids(&stage.candidates(n))), [vec![1], vec![1, 4], vec![1]]);
+    assert_eq!(ids(&played(&stage, 6.0).episodes()[1].who), [1], "it was never enacted");
 }

@@ -49,5 +49,12 @@ pub fn cast(scenario: &Scenario, map: &Map, groups: &[Group]) -> Result<Cast> {
             }
         }))
     };
-    scenario.faults.iter().map(|fault| &fault.who).enumerate().map(resolve).collect()
+    let whos = scenario.faults.iter().map(|fault| &fault.who);
+    let mut cast: Cast = whos.enumerate().map(resolve).collect::<Result<_>>()?;
+    for (fault, servers) in scenario.faults.iter().zip(&mut cast) {
+        if let Some(servers) = servers.as_mut().filter(|_| !matches!(fault.who, Who::Servers(_))) {
+            scenario.add_successors(servers, fault.at_s);
+        }
+    }
+    Ok(cast)
 }

@@ -22,7 +22,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use baton::Baton;
-use baton_protocol::{Party, ServerId};
+use baton_protocol::{EditionId, Party, ServerId};
 use baton_setup::WorldFolder;
 use bytes::Bytes;
 use cost::Meter;
@@ -61,6 +61,9 @@ pub fn provision(
         let disk = Arc::new(baton_server::Folder::open(folder.data_folder(server))?);
         Ok(baton_server::init(world, key, disk, |region| Ok(genesis[region.index()].to_vec()))?)
     })?;
+    for newcomer in stage.scenario.newcomers() {
+        fs::create_dir_all(folder.data_folder(newcomer.id))?;
+    }
     // A server that lies has its whole agency behind it.
     for (key, agency) in stage.agency_keys.iter().zip(0..) {
         folder.write_key(world, Party::Agency(baton_protocol::AgencyId(agency)), key)?;
@@ -77,6 +80,8 @@ pub struct Fleet<'a> {
     links: Option<&'a Links>,
     slow_disk: Option<SlowDisk>,
     rations: Rations,
+    /// The newest edition whose servers have their keys.
+    edition: EditionId,
     running: BTreeMap<ServerId, Process>,
     /// Servers that ended by themselves, with how. They stay down.
     crashed: BTreeMap<ServerId, String>,
@@ -104,6 +109,7 @@ impl<'a> Fleet<'a> {
             links,
             slow_disk,
             rations: Rations::default(),
+            edition: stage.world.edition().id(),
             running,
             crashed,
             copying,
@@ -118,6 +124,32 @@ impl<'a> Fleet<'a> {
         let namespace = self.links.map(|links| links.namespace(site));
         let (listen, slow_disk) = (self.listeners[&server], self.slow_disk.as_ref());
         Launch { root: &self.root, server, listen, plain, namespace, slow_disk }
+    }
+
+    /// Those that have been members so far.
+    fn members(&self) -> Vec<ServerId> {
+        let edition =
+            self.stage.world.edition_named(self.edition).expect("it came from this world");
+        edition.server_ids().filter(|server| self.listeners.contains_key(server)).collect()
+    }
+
+    /// Starts any servers that an amendment has just added, on empty disks.
+    pub fn start_newcomers(&mut self, on: &[&Episode]) -> Result<()> {
+        let (world, folder) = (&self.stage.world, WorldFolder::new(&self.root));
+        if self.edition == world.edition().id() {
+            return Ok(());
+        }
+        let known = self.members().len();
+        self.edition = world.edition().id();
+        folder.write_amendments(world)?;
+        for &server in &self.members()[known..] {
+            folder.write_key(
+                world,
+                Party::Server(server),
+                &self.stage.server_keys[server.index()],
+            )?;
+        }
+        self.obey(on, &[])
     }
 
     /// Makes every process what these faults call for: gone, paused, under orders, or well.
@@ -138,7 +170,7 @@ impl<'a> Fleet<'a> {
         let mut dying: Vec<_> =
             down.iter().filter_map(|server| self.running.remove(server)).collect();
         dying.iter_mut().for_each(Process::kill);
-        for server in Vec::from_iter(self.listeners.keys().copied()) {
+        for server in self.members() {
             if down.contains(&server) || self.crashed.contains_key(&server) {
                 continue;
             }
@@ -214,7 +246,7 @@ impl<'a> Fleet<'a> {
             Some(links) => links.namespaces().iter().map(|it| it.run(SocketTable::open)?).collect(),
             None => SocketTable::open().map(|table| vec![table]),
         };
-        let (directory, pids) = (Directory::new(&self.stage.world, &self.listeners), self.pids());
+        let (directory, pids) = (Directory::new(self.stage, &self.listeners), self.pids());
         let net = tables.and_then(|tables| NetMeter::start(directory, tables, &pids));
         self.meter = Some(Meter::start(net.ok(), &pids, now_us));
         self.links.map(Links::take_report);
@@ -274,14 +306,14 @@ impl<'a> Fleet<'a> {
     }
 
     pub fn is_wrecked(&self) -> bool {
-        self.crashed.len() == self.listeners.len()
+        self.crashed.len() == self.members().len()
     }
 
     /// What the liars have logged, by fault.
     pub fn acts(&self, schedule: &Schedule) -> Vec<u64> {
         let mut acts = vec![0; schedule.fault_count()];
-        for server in self.listeners.keys() {
-            let log = fs::read_to_string(self.launch(*server).acts_file()).unwrap_or_default();
+        for server in self.members() {
+            let log = fs::read_to_string(self.launch(server).acts_file()).unwrap_or_default();
             // A liar may be killed in the middle of a line.
             for act in log.lines().filter_map(|line| serde_json::from_str::<Act>(line).ok()) {
                 acts.get_mut(act.fault).into_iter().for_each(|count| *count += act.count);

@@ -9,14 +9,17 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
 };
 
-use baton_protocol::{AgencyId, ServerId, World};
+use baton_protocol::{AgencyId, ServerId};
 use procfs::process::{FDTarget, Process};
 
 use super::{
     Pids,
     sockets::{End, SocketTable},
 };
-use crate::report::{Cost, NetCost};
+use crate::{
+    Stage,
+    report::{Cost, NetCost},
+};
 
 /// Where every server of the world is, and where those on this machine listen.
 pub(super) struct Directory {
@@ -26,18 +29,16 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    pub fn new(world: &World, listeners: &BTreeMap<ServerId, SocketAddr>) -> Self {
-        let servers = world.edition().servers();
-        let addresses = servers.iter().flat_map(|server| {
-            let resolved = server.address.to_socket_addrs().into_iter().flatten();
-            resolved.map(|address| (address, server.agency))
+    pub fn new(stage: &Stage, listeners: &BTreeMap<ServerId, SocketAddr>) -> Self {
+        let agencies = stage.scenario.agencies_of_servers();
+        let addresses = stage.addresses.iter().zip(&agencies).flat_map(|(name, agency)| {
+            name.to_socket_addrs().into_iter().flatten().map(|address| (address, *agency))
         });
-        let listener =
-            |(server, at): (&ServerId, &SocketAddr)| (*at, servers[server.index()].agency);
+        let listener = |(server, at): (&ServerId, &SocketAddr)| (*at, agencies[server.index()]);
         Self {
-            agencies: servers.iter().map(|server| server.agency).collect(),
             addresses: addresses.collect(),
             listeners: listeners.iter().map(listener).collect(),
+            agencies,
         }
     }
 

@@ -6,7 +6,7 @@ use baton_protocol::{Commit, Height, RegionId, Round, ServerId};
 
 use super::Window;
 
-/// Each region is a chain of its own.
+/// A crew's anchor, or a region that has a chain of its own.
 type ChainId = RegionId;
 
 /// The vote that committed a region's block.
@@ -22,7 +22,9 @@ impl ChainVote {
     /// Nothing else in the figures knows which regions share a chain.
     pub fn of(commit: &Commit) -> Self {
         let Commit { header, certificate } = commit;
-        Self { chain: header.region, height: header.height, round: certificate.round }
+        let shared = certificate.crew.as_ref().map(|crew| (crew.anchor, crew.height));
+        let (chain, height) = shared.unwrap_or((header.region, header.height));
+        Self { chain, height, round: certificate.round }
     }
 }
 

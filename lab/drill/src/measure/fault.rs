@@ -24,7 +24,7 @@ impl Measure<'_> {
             world.region_ids().filter(|r| self.is_hit(*r, episode, all)).collect();
         let healed_us = self.healed_us(during.end_us, &hit);
         let until_healed = Window { end_us: healed_us.unwrap_or(self.closed_us), ..during };
-        let touched = |region| episode.touches(world, region);
+        let touched = |region| self.touches(episode, region);
         let bystanders = world.region_ids().filter(|region| {
             !hit.contains(region) && world.neighbours(*region).iter().any(|n| hit.contains(n))
         });
@@ -56,19 +56,26 @@ impl Measure<'_> {
         at_us: i64,
         all: &[Episode],
     ) -> Option<Vec<ServerId>> {
-        quorum_side(&self.ledger.world, region, all.iter().filter(|other| other.is_on(at_us)))
+        let group = self.ledger.group_at(region, at_us);
+        quorum_side(&self.ledger.world, group, all.iter().filter(|other| other.is_on(at_us)))
+    }
+
+    /// Whether any of the region's servers was among `who`.
+    fn touches(&self, episode: &Episode, region: RegionId) -> bool {
+        let group = self.ledger.group_at(region, episode.window.start_us);
+        group.iter().any(|server| episode.who.contains(server))
     }
 
     fn is_hit(&self, region: RegionId, episode: &Episode, all: &[Episode]) -> bool {
         if episode.fault.harm.degrades() {
-            return episode.touches(&self.ledger.world, region);
+            return self.touches(episode, region);
         }
         let start_us = episode.window.start_us;
         let takes_leader = episode.who.contains(&self.ledger.leader_at(region, start_us));
         let takes_seats = episode.fault.harm != Harm::Skew;
         takes_leader
             || match self.quorum_at(region, start_us, all) {
-                None => takes_seats && episode.touches(&self.ledger.world, region),
+                None => takes_seats && self.touches(episode, region),
                 Some(side) => episode.fault.harm == Harm::Split && episode.who.contains(&side[0]),
             }
     }
@@ -102,7 +109,7 @@ impl Measure<'_> {
 
     /// The longest gap between ticks that overlaps the window. A gap that began before the window
     /// is counted from one tick before it, since this fault did not cause the earlier part.
-    fn stall_us(&self, region: RegionId, window: Window) -> i64 {
+    pub(super) fn stall_us(&self, region: RegionId, window: Window) -> i64 {
         let mut previous_us = window.start_us - self.tick_us();
         let mut longest_us = 0;
         let arrivals = self.ledger.receipts(region).iter().map(|receipt| receipt.at_us);

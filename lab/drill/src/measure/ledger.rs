@@ -18,6 +18,8 @@ pub(super) struct Receipt {
     pub first_tick: Tick,
     pub last_tick: Tick,
     pub leader: ServerId,
+    /// That of the next block.
+    pub edition: EditionId,
     pub at_us: i64,
 }
 
@@ -160,7 +162,10 @@ impl Ledger {
         at_us: i64,
     ) {
         let &Header { region, first_tick, last_tick, .. } = header;
-        let Some(leader) = self.world.edition().server_at(region, header.leader) else { return };
+        let edition = header.next_edition();
+        let Some(&leader) = self.group_in(edition, region).get(header.leader.index()) else {
+            return;
+        };
         let before = self.receipts(region).last().map(|receipt| receipt.leader);
         let before = before.unwrap_or_else(|| self.leader_at(region, i64::MIN));
         self.chains.enter(region, by, [before, leader], at_us);
@@ -168,6 +173,7 @@ impl Ledger {
             first_tick,
             last_tick,
             leader,
+            edition,
             at_us,
         });
         for (tick, events) in ticks {
@@ -239,9 +245,27 @@ impl Ledger {
 
     /// Who led the region, as far as clients knew at that time.
     pub fn leader_at(&self, region: RegionId, at_us: i64) -> ServerId {
+        let first = self.world.first_edition().first_led_by(region);
+        self.newest_at(region, at_us).map_or(first, |receipt| receipt.leader)
+    }
+
+    /// The edition that the region had adopted, as far as clients knew at that time.
+    pub fn edition_at(&self, region: RegionId, at_us: i64) -> EditionId {
+        self.newest_at(region, at_us).map_or(EditionId::FIRST, |receipt| receipt.edition)
+    }
+
+    pub(super) fn group_at(&self, region: RegionId, at_us: i64) -> &[ServerId] {
+        self.group_in(self.edition_at(region, at_us), region)
+    }
+
+    /// A block that adopts an amendment may come before the amendment itself.
+    fn group_in(&self, edition: EditionId, region: RegionId) -> &[ServerId] {
+        self.world.edition_named(edition).unwrap_or(self.world.edition()).group(region)
+    }
+
+    fn newest_at(&self, region: RegionId, at_us: i64) -> Option<&Receipt> {
         let receipts = self.receipts(region);
-        let known = &receipts[..receipts.partition_point(|receipt| receipt.at_us <= at_us)];
-        known.last().map_or(self.world.edition().first_led_by(region), |receipt| receipt.leader)
+        receipts[..receipts.partition_point(|receipt| receipt.at_us <= at_us)].last()
     }
 
     /// How many crossings that were due by this tick have yet to end.

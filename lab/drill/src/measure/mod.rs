@@ -3,6 +3,7 @@
 //! Every wait counts from when the thing was due. What never came counts as having waited until
 //! the clients stopped listening, so that a stall cannot hide by lasting.
 
+mod amendment;
 mod chains;
 mod clock;
 mod closures;
@@ -15,6 +16,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+pub use amendment::Amended;
 use baton_protocol::{EntityId, RegionId};
 pub use chains::ChainVote;
 pub use clock::{AFTERMATH_US, wait_us};

@@ -32,6 +32,7 @@ pub struct Report {
     /// By agency: how often a region ended a tick with one of its budgets used up.
     pub throttled: std::collections::BTreeMap<baton_protocol::AgencyId, u64>,
     pub faults: Vec<FaultReport>,
+    pub amendments: Vec<AmendmentReport>,
     pub clock: Vec<ClockReport>,
     pub cost: Cost,
     /// Absent unless links were imitated.
@@ -82,6 +83,14 @@ pub struct FaultReport {
     pub heal_ms: Option<f64>,
     pub whole_ms: Option<f64>,
     pub worst_honest_server: ServerCost,
+}
+
+/// One `[[amend]]`, until it is done, in the regions that it changes.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct AmendmentReport {
+    pub done_ms: Option<f64>,
+    pub longest_stall_ms: Option<f64>,
+    pub handoff_ms: Latency,
 }
 
 /// One `[[clock]]`, from its start until 2 s after its end.
@@ -182,7 +191,8 @@ impl Report {
         let clock = vec![ClockReport::default(); scenario.clock.len()];
         let (faults, links) =
             (vec![FaultReport::default(); scenario.faults.len()], Some(LinksReport::default()));
-        let blank = Self { faults, clock, links, ..Self::default() };
+        let amendments = vec![AmendmentReport::default(); scenario.amendments.len()];
+        let blank = Self { faults, amendments, clock, links, ..Self::default() };
         let is_figure = |v: &Value| v.is_number() || v.is_null() || v.is_boolean() || v.is_array();
         at(&blank.json(), key).is_some_and(is_figure)
     }

@@ -2,7 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{ClockReport, Expectation, FaultReport, Latency, LinksReport, NetCost, Report};
+use super::{
+    AmendmentReport, ClockReport, Expectation, FaultReport, Latency, LinksReport, NetCost, Report,
+};
 
 /// Links that were later than this at the 99th percentile have spoilt the run's latencies.
 const LINKS_LATE_MS_MAX: f64 = 2.0;
@@ -15,6 +17,9 @@ impl Display for Report {
         self.counts(f)?;
         for (number, fault) in self.faults.iter().enumerate() {
             write!(f, "\nfault {number}, {fault}")?;
+        }
+        for (number, amendment) in self.amendments.iter().enumerate() {
+            write!(f, "\namendment {number}, {amendment}")?;
         }
         for (number, entry) in self.clock.iter().enumerate() {
             write!(f, "\nclock {number}, {entry}")?;
@@ -147,6 +152,14 @@ impl Display for FaultReport {
         cores.map_or(Ok(()), |cores| {
             writeln!(f, "  worst honest server: {cores:.2} cores, {rss} MB, disk {disk} MB/s")
         })
+    }
+}
+
+impl Display for AmendmentReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let [done, stall, handoff] =
+            [self.done_ms, self.longest_stall_ms, self.handoff_ms.p99].map(figure);
+        writeln!(f, "ms: done {done}, longest stall {stall}, p99 handoff {handoff}")
     }
 }
 

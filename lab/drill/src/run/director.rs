@@ -75,6 +75,9 @@ impl<'a> Director<'a> {
             }
             self.cost.client_cores = self.client_meter.take().map(|meter| meter.cores(now_us()));
         }
+        if let Some(fleet) = &mut self.fleet {
+            fleet.start_newcomers(&self.schedule.on())?;
+        }
         let cues = self.take_cues(due_by_us, leader_of)?;
         // Only now, or a busy machine would meter the time before a fault that is on from the start.
         if let Some(fleet) = self.fleet.as_mut().filter(|_| is_metered) {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use baton_protocol::ServerId;
 use baton_setup::FileError;
 
-use crate::scenario::Setting;
+use crate::scenario::{Scenario, Setting};
 
 const FIRST_PORT_DEFAULT: u16 = 7_400;
 
@@ -72,9 +72,10 @@ impl Machines {
         (0..setting.servers).map(seat).collect()
     }
 
-    pub(super) fn addresses(&self, setting: &Setting) -> Result<Vec<String>> {
+    pub(super) fn addresses(&self, scenario: &Scenario) -> Result<Vec<String>> {
+        ensure!(scenario.amendments.is_empty(), "[[amend]] can be played only on one machine");
         let address = |(machine, port): (usize, u16)| format!("{}:{port}", self.hosts[machine].0);
-        Ok(self.seats(setting)?.into_iter().map(address).collect())
+        Ok(self.seats(&scenario.world)?.into_iter().map(address).collect())
     }
 
     /// One machine's servers, with their ports.
@@ -100,14 +101,14 @@ mod tests {
 
     #[test]
     fn each_server_is_on_one_machine_and_each_machine_is_one_agencys() {
-        let setting = scenario("", &["world.agencies=12", "world.servers=160"]).unwrap().world;
+        let scenario = scenario("", &["world.agencies=12", "world.servers=160"]).unwrap();
         for count in [12, 40, 160] {
             let hosts = (0..count).map(|n| (format!("host-{n}"), 7_400)).collect();
             let machines = Machines { hosts, start_unix_ms: 0 };
-            let addresses = machines.addresses(&setting).unwrap();
+            let addresses = machines.addresses(&scenario).unwrap();
             let mut placed = 0;
             for machine in 0..count {
-                for (server, port) in machines.share(machine, &setting).unwrap() {
+                for (server, port) in machines.share(machine, &scenario.world).unwrap() {
                     assert_eq!(server.index() % 12, machine % 12);
                     assert_eq!(addresses[server.index()], format!("host-{machine}:{port}"));
                     placed += 1;

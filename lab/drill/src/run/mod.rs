@@ -97,7 +97,7 @@ fn stage_on(
     scenario: Scenario,
     keep_genesis: bool,
 ) -> Result<(Arc<Stage>, Vec<Bytes>)> {
-    let addresses = machines.addresses(&scenario.world)?;
+    let addresses = machines.addresses(&scenario)?;
     let (draft, genesis) = Draft::new(scenario, |_| keep_genesis)?;
     let stage = Arc::new(draft.open(machines.start_unix_ms, addresses)?);
     ensure!(now_us() < stage.timed().start_us, "the warm-up is over already: start later");

@@ -23,7 +23,8 @@ pub(super) fn report(
     mut problems: Vec<String>,
     inside: Option<(Vec<u64>, Vec<ServerCost>)>,
 ) -> Report {
-    let Harvest { ledger, mut findings, commands, whole_us, closed_us, failures } = harvest;
+    let Harvest { ledger, mut findings, commands, amendments, whole_us, closed_us, failures } =
+        harvest;
     let measure = Measure { ledger: &ledger, closed_us };
     let fault = |episode: &Episode| FaultReport {
         acts: inside.as_ref().map(|(acts, _)| acts[episode.number]),
@@ -40,6 +41,9 @@ pub(super) fn report(
             problems.push(format!("fault {number} ({what}) had no acts, so it tested nothing"));
         }
     }
+    for (number, _) in amendments.iter().enumerate().filter(|(_, it)| it.done_us.is_none()) {
+        problems.push(format!("amendment {number} was not done when the drain ended"));
+    }
     // That the audit had nothing to go on is no broken promise, but it is no pass either.
     let unchecked = findings.violations.extract_if(.., |v| v.kind == Breach::Uncheckable);
     problems.extend(unchecked.map(|violation| violation.message));
@@ -54,7 +58,7 @@ pub(super) fn report(
         problems,
         entities: if stage.has_guests { findings.entities } else { stage.census.total() },
         regions: stage.world.regions().len(),
-        servers: stage.world.edition().servers().len(),
+        servers: stage.world.first_edition().servers().len(),
         ticks_checked: findings.ticks_checked.into(),
         flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
         stampede_bystander_tick_lag_ms: measure.stampede_bystander_tick_lag_ms(stage),
@@ -66,6 +70,7 @@ pub(super) fn report(
         command_ms: commands.latency(&ledger.sieges, &ledger.schedule),
         throttled: ledger.throttled.clone(),
         faults,
+        amendments: amendments.iter().map(|amended| measure.amendment(amended)).collect(),
         clock: entries
             .map(|(entry, window)| measure.clock(entry.speed, *window, episodes))
             .collect(),

@@ -112,7 +112,7 @@ pub fn run_share(
 }
 
 fn set_up(scenario: Scenario, share: &Share, servers: &[ServerId]) -> Result<Stage> {
-    let addresses = share.machines.addresses(&scenario.world)?;
+    let addresses = share.machines.addresses(&scenario)?;
     let folder = WorldFolder::new(&share.folder);
     if !folder.world_file().exists() {
         let (draft, genesis) =

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use baton_protocol::AgencyId;
+use baton_protocol::{AgencyId, ServerId};
 use baton_setup::Ports;
 use bytes::Bytes;
 
@@ -38,15 +38,18 @@ pub(super) struct Venue {
 
 impl Venue {
     pub fn for_scenario(scenario: &Scenario) -> Result<Self> {
-        let (servers, agencies) = (scenario.world.servers, scenario.world.agencies);
+        let agencies = scenario.agencies_of_servers();
         if !scenario.has_links() {
             let ports =
-                Ports::reserve(servers.into()).context("cannot find ports for the servers")?;
+                Ports::reserve(agencies.len()).context("cannot find ports for the servers")?;
             let addresses = ports.addresses().to_vec();
             return Ok(Self { addresses, links: None, _ports: Some(ports) });
         }
-        let address = |n| (Site::of(AgencyId(n % agencies)).address(), FIRST_PORT + n / agencies);
-        let addresses = (0..servers).map(address).map(SocketAddr::from).collect();
+        let address = |(n, agency): (usize, &AgencyId)| {
+            let place = agencies[..n].iter().filter(|earlier| *earlier == agency).count();
+            (Site::of(*agency).address(), FIRST_PORT + place as u16)
+        };
+        let addresses = agencies.iter().enumerate().map(address).map(SocketAddr::from).collect();
         Ok(Self { addresses, links: Some(Links::open(scenario)?), _ports: None })
     }
 
@@ -76,7 +79,7 @@ impl Venue {
         baton: &'a Baton,
         root: &Path,
     ) -> Result<Fleet<'a>> {
-        let listeners = stage.world.edition().server_ids().zip(self.addresses.iter().copied());
+        let listeners = (0..).map(ServerId).zip(self.addresses.iter().copied());
         Fleet::new(stage, baton, root, listeners.collect(), self.links.as_ref())
     }
 

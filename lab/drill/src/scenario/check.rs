@@ -69,6 +69,15 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
     for (n, amend) in scenario.amendments.iter().enumerate() {
         nth("amend", n).amend(amend)?;
     }
+    let newcomers = scenario.newcomers();
+    for (n, amend) in scenario.amendments.iter().enumerate() {
+        if let Some(Subject::Servers(named)) = &amend.who {
+            let leaves =
+                |id: &u16| newcomers.iter().any(|it| it.amendment == n && it.leaver.0 == *id);
+            let problem = "names a server that has been replaced by then";
+            nth("amend", n).require(named.iter().all(leaves), "who.servers", problem)?;
+        }
+    }
     for (n, entry) in scenario.clock.iter().enumerate() {
         nth("clock", n).clock(entry, &scenario.clock[..n])?;
     }
@@ -310,13 +319,22 @@ impl Table<'_> {
     fn amend(&self, amend: &Amend) -> Checked {
         self.span(amend.at_s, None)?;
         let lacking = match amend.change {
-            Change::Replace => "a scenario cannot yet replace a server",
+            Change::Replace => return self.replacement(amend),
             Change::Expel => "Baton cannot yet expel an agency",
             Change::Rekey => "Baton cannot yet change an agency's key",
             Change::Move => "Baton cannot yet move a region in one step",
             Change::Admit => "Baton cannot yet admit an agency",
         };
         self.require(false, "do", format!("{lacking}, so this cannot be played"))
+    }
+
+    fn replacement(&self, amend: &Amend) -> Checked {
+        self.require(amend.servers.is_none(), "servers", r#"goes only with do = "admit""#)?;
+        match &amend.who {
+            Some(Subject::Agency(agency)) => self.who(&Who::Agency(*agency)),
+            Some(Subject::Servers(servers)) => self.who(&Who::Servers(servers.clone())),
+            _ => self.require(false, "who", r#"must name an agency or servers for do = "replace""#),
+        }
     }
 
     fn who(&self, who: &Who) -> Checked {

@@ -77,7 +77,7 @@ impl Scenario {
         let given = |key: &&str| {
             tables.contains_key(*key) || overrides.iter().any(|change| change.path[0] == *key)
         };
-        if let Some(key) = ["world", "crowd", "stampede"].into_iter().find(given) {
+        if let Some(key) = ["world", "crowd", "stampede", "amend"].into_iter().find(given) {
             return Err(file.error_at(key, "cannot go with --world, which has its own"));
         }
         // It goes last, so that errors keep their lines. Nothing is placed by the regions' size.

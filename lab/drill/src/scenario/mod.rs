@@ -12,7 +12,7 @@ pub(crate) mod tests;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-pub use amend::{Amend, Change, Subject};
+pub use amend::{Amend, Change, Newcomer, Subject};
 use baton_protocol::{Kind, Limits, Tick};
 use baton_setup::AgencyName;
 pub use fault::{Fault, Harm, Lie, Who};

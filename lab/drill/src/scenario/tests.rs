@@ -52,7 +52,7 @@ fn every_scenario_in_the_project_is_sound() {
     assert!(scenarios.len() >= 8);
     let errors = Vec::from_iter(scenarios.into_iter().filter_map(|it| Some(it.err()?.to_string())));
     let [relief] = &errors[..] else { panic!("{errors:?}") };
-    assert!(relief.contains("relief.toml:") && relief.contains("cannot yet"), "{relief}");
+    assert!(relief.contains("relief.toml:") && relief.contains("cannot yet expel"), "{relief}");
 }
 
 #[test]
@@ -94,6 +94,11 @@ fn an_error_names_the_file_the_line_and_the_key() {
         (
             "[[amend]]\nat_s = 1\ndo = 'admit'\nservers = 3".to_owned(),
             "t.toml:14: amend.0.do: Baton cannot yet admit",
+        ),
+        ("[[amend]]\nat_s = 1\ndo = 'replace'".to_owned(), "t.toml:12: amend.0.who: must name"),
+        (
+            "[[amend]]\nat_s = 1\ndo = 'replace'\nwho = { servers = [1] }\n".repeat(2),
+            "t.toml:19: amend.1.who.servers: names a server that has been replaced",
         ),
         ("[network]\nagency_mbit_s = 0".to_owned(), "t.toml:13: network.agency_mbit_s: must be"),
         ("[disk]\nsync_ms = -1".to_owned(), "t.toml:13: disk.sync_ms: must be"),
