@@ -79,6 +79,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [audit](audit.md): the audit takes one census and then checks each event, and lets each region run at its own pace.
 - [drill](drill.md): a scenario's clients keep small records, and its figures are worked out afterwards.
 - [imitated-links](imitated-links.md): links of finite size carry real packets between network namespaces, and time themselves.
+- [bad-days](bad-days.md): the lab starves a server with signals, and slows its disk or its link while it runs.
 - [simulator](simulator.md): the real servers and clients run on one thread, and one seed decides everything else.
 - [simulator-council](simulator-council.md): the judge rebuilds the clock's log, seats of the council lie, and splits outlast the lease.
 - [liars](liars.md): a liar is the real server inside a wrapper that rewrites its frames.
