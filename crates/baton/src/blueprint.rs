@@ -159,7 +159,7 @@ impl Draft<'_> {
             let here = population.iter().filter(|s| site.bounds.contains(s.at));
             let entities = people::residents(region, here, agencies.len(), blueprint.tick_hz);
             let genesis = folder.write_genesis(&Checkpoint::genesis(region, entities), Tick(0))?;
-            let steward = servers[group.servers[group.first_leader.index()].index()].agency;
+            let steward = servers[group.servers[group.steward.index()].index()].agency;
             plans.push(group.into_plan(site.bounds, steward, genesis));
         }
         let unix_ms =

@@ -7,7 +7,7 @@ use baton_setup::*;
 
 fn main() {
     println!(
-        "regions servers patches/server heaviest/mean inner borders most peers shared leaders"
+        "regions servers patches/server heaviest/mean inner borders most peers shared stewards"
     );
     for (columns, rows, servers) in [(16, 13, 40), (16, 13, 41), (32, 26, 160), (64, 64, 800)] {
         let size = Point { x: i32::from(columns) * 1_000_000, y: i32::from(rows) * 1_000_000 };
@@ -40,8 +40,7 @@ fn report(sites: &[Site], servers: u16, patches_per_server: Option<u16>) {
         let [a, b] = [&groups[a], &groups[b]];
         borders += 1;
         inner += usize::from(a.servers == b.servers);
-        shared +=
-            usize::from(a.servers[a.first_leader.index()] == b.servers[b.first_leader.index()]);
+        shared += usize::from(a.servers[a.steward.index()] == b.servers[b.steward.index()]);
         let both = a.servers.iter().chain(&b.servers);
         both.clone().for_each(|server| peers[server.index()].extend(both.clone()));
     }

@@ -5,8 +5,10 @@
 //! same servers, and its peers are its own crews and those next door, however large the world.
 
 mod crews;
-mod leaders;
 mod patches;
+mod stewards;
+
+use std::collections::BTreeMap;
 
 use baton_protocol::{AgencyId, CheckpointId, Rect, RegionPlan, Seat, ServerId};
 use crews::{Crew, Teaming};
@@ -33,11 +35,13 @@ impl Site {
 pub struct Group {
     pub servers: Vec<ServerId>,
     pub first_leader: Seat,
+    /// The seat whose agency is to be the steward.
+    pub steward: Seat,
 }
 
 impl Group {
     pub fn into_plan(self, bounds: Rect, steward: AgencyId, genesis: CheckpointId) -> RegionPlan {
-        let Self { servers, first_leader } = self;
+        let Self { servers, first_leader, .. } = self;
         RegionPlan { bounds, servers, first_leader, steward, genesis }
     }
 }
@@ -64,7 +68,7 @@ pub fn place(
     patches_per_server: Option<u16>,
 ) -> Result<Vec<Group>, TooFewAgencies> {
     let crews = crews::for_patches(agencies, f, patches_per_server, sites.len(), Teaming::Steady)?;
-    Ok(seat(sites, &crews))
+    Ok(seat(sites, agencies, &crews))
 }
 
 /// Like `place`, but a server has different mates in each of its patches. That shares less work,
@@ -76,15 +80,35 @@ pub fn place_mingled(
     patches_per_server: u16,
 ) -> Result<Vec<Group>, TooFewAgencies> {
     let each = Some(patches_per_server);
-    Ok(seat(sites, &crews::for_patches(agencies, f, each, sites.len(), Teaming::Mingled)?))
+    Ok(seat(
+        sites,
+        agencies,
+        &crews::for_patches(agencies, f, each, sites.len(), Teaming::Mingled)?,
+    ))
 }
 
-fn seat(sites: &[Site], crews: &[Crew]) -> Vec<Group> {
+fn seat(sites: &[Site], agencies: &[AgencyId], crews: &[Crew]) -> Vec<Group> {
     let patch_of = patches::divide(sites, crews.len());
-    let leaders = leaders::choose(sites, &patch_of, crews);
-    let group = |(patch, first_leader): (usize, Seat)| Group {
+    let (leaders, stewards) = (leaders(agencies, crews), stewards::choose(sites, &patch_of, crews));
+    let group = |(patch, steward): (usize, Seat)| Group {
         servers: crews[patch].clone(),
-        first_leader,
+        first_leader: leaders[patch],
+        steward,
     };
-    patch_of.into_iter().zip(leaders).map(group).collect()
+    patch_of.into_iter().zip(stewards).map(group).collect()
+}
+
+/// Each crew's first leader, spread evenly over the servers and their agencies.
+fn leaders(agencies: &[AgencyId], crews: &[Crew]) -> Vec<Seat> {
+    let (mut by_server, mut by_agency) =
+        (vec![0; agencies.len()], BTreeMap::<AgencyId, u32>::new());
+    let choose = |crew: &Crew| {
+        let led = |it: ServerId| (by_server[it.index()], by_agency.get(&agencies[it.index()]));
+        let (server, seat) =
+            crew.iter().zip(0..).min_by_key(|(it, _)| led(**it)).expect("a crew has seats");
+        by_server[server.index()] += 1;
+        *by_agency.entry(agencies[server.index()]).or_default() += 1;
+        Seat(seat)
+    };
+    crews.iter().map(choose).collect()
 }

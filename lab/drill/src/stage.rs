@@ -179,6 +179,7 @@ impl Stage {
         let group = |region| Group {
             servers: world.edition().group(region).to_vec(),
             first_leader: world.edition().first_leader(region),
+            steward: world.edition().first_leader(region),
         };
         let cast = faults::cast(&scenario, &map, &Vec::from_iter(world.region_ids().map(group)))?;
         let keys = |party: fn(u16) -> Party, count: u16| {

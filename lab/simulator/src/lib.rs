@@ -28,7 +28,7 @@ pub use faults::{FIRST_LONG_SEED, FIRST_STALLED_SEED, Plot};
 pub use judge::Failure;
 pub use links::LinkSizes;
 pub use operators::FIRST_AMENDED_SEED;
-pub use simulation::{Passed, plot_of, retake, simulate};
+pub use simulation::{Passed, SOLO_SEEDS, plot_of, retake, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;
 pub use town::FIRST_TOWN_SEED;

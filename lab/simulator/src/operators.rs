@@ -186,7 +186,7 @@ impl Operators {
         })
     }
 
-    /// Fails unless the last bill is enacted, and every region has adopted all that it can. A region
+    /// Fails unless the last bill is enacted, and every region has adopted all that it can. A chain
     /// may be waiting for a newcomer that is dead or lies.
     pub fn check_adopted(&self, servers: &[Server], judge: &Judge) -> Result<(), Failure> {
         let world = &self.stage.world;
@@ -206,9 +206,11 @@ impl Operators {
     fn may_wait(&self, region: RegionId, adopted: EditionId, servers: &[Server]) -> bool {
         let next = self.stage.world.amendments_after(adopted).take(1);
         let mut clauses = next.flat_map(|enacted| &enacted.bill.amendment.clauses);
+        let edition = self.stage.world.edition_named(adopted);
+        let siblings = edition.map(|it| it.siblings(region)).unwrap_or_default();
         !self.stage.is_impatient
             && clauses.any(|clause| match *clause {
-                Clause::Reseat { region: of, server, .. } if of == region => {
+                Clause::Reseat { region: of, server, .. } if siblings.contains(&of) => {
                     let server = &servers[server.index()];
                     server.repute.has_lied || server.resumes == Moment::NEVER
                 }

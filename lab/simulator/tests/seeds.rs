@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, thread};
 use baton_simulator::{
     FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDemanded, AsDrawn},
-    Plot, Summary, plot_of, retake, simulate, sweep,
+    Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
@@ -361,8 +361,10 @@ fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
 fn no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_need() {
     for take in 0..TAKES {
         for seed in [40_021_530, 7_007_673, 40_165_286, 88_000_290] {
-            let why =
-                retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
+            let why = retake(SOLO_SEEDS + seed, AsDrawn, take)
+                .err()
+                .map(|it| it.to_string())
+                .unwrap_or_default();
             assert!(!why.contains("was deposed"), "known issue R30: take {take} of {seed}: {why}");
         }
     }
@@ -376,7 +378,7 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
 #[test]
 #[should_panic(expected = "known issue G303")]
 fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
-    for seed in [3_000_503_100_461, 3_000_503_100_317] {
+    for seed in [3_000_503_100_461, 3_000_503_100_317].map(|it| SOLO_SEEDS + it) {
         let why = simulate(seed, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
         assert!(!why.contains("unanswered"), "known issue G303: in seed {seed}, {why}");
     }
@@ -385,7 +387,10 @@ fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
 #[test]
 #[should_panic(expected = "known issue G305")]
 fn a_pause_costs_no_honest_leader_its_lead() {
-    let why = simulate(10_503_120_789, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
+    let why = simulate(SOLO_SEEDS + 10_503_120_789, AsDrawn)
+        .err()
+        .map(|it| it.to_string())
+        .unwrap_or_default();
     assert!(!why.contains("was deposed"), "known issue G305: {why}");
 }
 

@@ -195,11 +195,11 @@ impl Crew {
         self.state.on_evidence(turn, index, evidence).ok();
     }
 
-    /// Stops voting and asks to rejoin, because the server's disk has been shown to be old. `nonce`
-    /// must be fresh.
-    pub fn forget_votes(&mut self, context: Context, nonce: Hash) {
+    /// Stops voting and asks to rejoin, because the server's disk has been shown to be old.
+    pub fn forget_votes(&mut self, context: Context, mut fresh_nonce: impl FnMut() -> Hash) {
         let turn = &mut Turn::new(&self.me, self.timing, context);
         for replica in &mut self.state.patch.replicas {
+            let nonce = fresh_nonce();
             replica.with(turn, |state, turn| state.admission.forget(turn, nonce));
         }
     }

@@ -15,7 +15,7 @@ fn is_asking(story: &Story, server: ServerId) -> Option<Rejoin> {
 fn rejoining() -> (Story, Rejoin) {
     let mut story = Story::solo(D);
     let now = story.now;
-    story[D].call(now, |replica, context| replica.forget_votes(context, Hash([7; 32])));
+    story[D].call(now, |replica, context| replica.forget_votes(context, || Hash([7; 32])));
     assert_eq!(story[D].replica.standing(), Standing::CatchingUp);
     story.admit(D);
     story.run_until(|story| is_asking(story, D).is_some());
@@ -160,7 +160,7 @@ fn a_nonce_is_good_once_so_forgetting_again_takes_a_new_one() {
     assert_eq!(story[D].replica.fence(), Fence::Above(Height(2)));
 
     let now = story.now;
-    story[D].call(now, |replica, context| replica.forget_votes(context, Hash([8; 32])));
+    story[D].call(now, |replica, context| replica.forget_votes(context, || Hash([8; 32])));
     story.decide(&[A, B, C], &with_rejoin(&mut chain, first));
     story.decide(&[A, B, C], &with_rejoin(&mut chain, first));
     assert_eq!(story[D].replica.fence(), Fence::Forgotten);

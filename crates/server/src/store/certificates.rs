@@ -4,8 +4,12 @@
 //! logged together share their signatures and nearly all of their Merkle paths. Stored as one
 //! multiproof they take a tenth of the room.
 
+use std::collections::VecDeque;
+
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::log::Place;
 
 /// Reading one certificate means unpacking all that it was packed with, so there are never many.
 const SHARED_MAX: usize = 64;
@@ -49,6 +53,26 @@ impl Certificates {
 
     pub fn unpack(world: &World, bytes: &[u8]) -> Option<Self> {
         unpack_alone(world, bytes).map(Self)
+    }
+}
+
+/// The certificates of the flushes that were read lately. A mate that catches up asks for the same
+/// heights of all the siblings, and each height's certificates are in one flush.
+#[derive(Default)]
+pub(super) struct RecentlyRead(VecDeque<(Place, Certificates)>);
+
+impl RecentlyRead {
+    const FLUSHES_MAX: usize = 64;
+
+    pub fn of(&self, flush: Place) -> Option<&Certificates> {
+        self.0.iter().find(|(place, _)| *place == flush).map(|(_, certificates)| certificates)
+    }
+
+    pub fn keep(&mut self, flush: Place, certificates: Certificates) {
+        if certificates.0.iter().any(|Certified(_, it)| it.crew.is_some()) {
+            self.0.truncate(Self::FLUSHES_MAX - 1);
+            self.0.push_front((flush, certificates));
+        }
     }
 }
 

@@ -76,6 +76,7 @@ impl Store {
     /// After an outage a region commits that many ticks in a moment, and its clients must have time
     /// to read them.
     pub fn age(&mut self, now: Moment) {
+        self.recently_read.take();
         self.count_uptime(now);
         self.advance_horizons();
         self.index.recorders.log_changes(&mut self.log);

@@ -95,7 +95,7 @@ fn long_list(group: &Group, region: RegionId, number: u64) -> SignedCommands {
 
 /// The regions that the leader leads, in a world that has many.
 fn many_regions() -> (Group, Vec<RegionId>) {
-    let group = Group::new(Fixture::grid(6, 6, 1));
+    let group = Group::new(Fixture::grid(6, 6, 1).solo());
     let replicas = group.node(LEADER.0).status().replicas.into_iter();
     let world = &group.fixture.world;
     let led = replicas.filter(|it| world.edition().server_at(it.region, it.leader) == Some(LEADER));

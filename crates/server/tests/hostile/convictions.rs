@@ -167,7 +167,7 @@ fn a_failed_leaders_regions_go_to_all_its_mates() {
     let first_seat_leads = |charter: &mut Charter| {
         charter.regions.iter_mut().for_each(|region| region.first_leader = Seat(0));
     };
-    let mut group = Group::new(Fixture::with(6, 1, 1, |_, _| Vec::new(), first_seat_leads));
+    let mut group = Group::new(Fixture::with(6, 1, 1, |_, _| Vec::new(), first_seat_leads).solo());
     group.switch(0, false);
     group.run(5);
     let leaders = group.node(1).status().replicas.into_iter().map(|replica| replica.leader.0);

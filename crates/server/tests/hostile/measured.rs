@@ -136,7 +136,7 @@ fn censor_lasts(f: u8, flooders: u16) -> Option<u32> {
     let lifted = |charter: &mut Charter| {
         charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::LIFTED)
     };
-    let mut group = Group::new(Fixture::with(2, 1, f, |_, _| Vec::new(), lifted));
+    let mut group = Group::new(Fixture::with(2, 1, f, |_, _| Vec::new(), lifted).solo());
     let (censored, censor) = (RegionId(1), 1);
     group.testnet.machines[censor].node.build_blocks_with(Arc::new(|region, seat, inputs| {
         for tick in &mut inputs.ticks {

@@ -69,6 +69,15 @@ pub struct Cluster {
 impl Cluster {
     /// It has committed the first eight ticks, and has nothing to do just now.
     pub fn new() -> Self {
+        Self::on(|fixture| fixture)
+    }
+
+    /// The same, with a chain for each region.
+    pub fn solo() -> Self {
+        Self::on(Fixture::solo)
+    }
+
+    fn on(adjust: fn(Fixture) -> Fixture) -> Self {
         let keys = Vec::from_iter((0..8).map(|n| SecretKey::from_seed([n; 32])));
         let person = |_, bounds: Rect| vec![Entity::still(Kind::Person, AgencyId(0), bounds.min)];
         let mut fixture = Fixture::with(3, 1, 1, person, |charter| {
@@ -85,7 +94,7 @@ impl Cluster {
         let mut world = World::new(fixture.world.to_charter()).unwrap();
         let keys = fixture.server_keys.iter_mut().chain(&mut fixture.agency_keys);
         baton_protocol::testing::use_stand_in_signatures(&mut world, keys);
-        fixture.world = Arc::new(world);
+        let fixture = adjust(Fixture { world: Arc::new(world), ..fixture });
 
         let watched = Arc::new(MemoryDisk::default());
         let testnet = TestNet::new(fixture.world.clone(), |server| {

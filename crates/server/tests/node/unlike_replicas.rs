@@ -42,7 +42,7 @@ fn standing(cluster: &mut Cluster, region: RegionId) -> Standing {
 
 /// The watched server has lost its disk, and since then has rejoined all but this region.
 fn rejoined_but_for(barred: RegionId) -> Cluster {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::solo();
     cluster.disk = Default::default();
     let since = restart(&mut cluster);
     run_barring(&mut cluster, since, &[barred], 3_000);
@@ -80,7 +80,7 @@ fn an_old_disk_is_found_out_though_one_of_its_replicas_had_forgotten_its_votes_a
 #[test]
 fn a_replica_without_its_checkpoints_catches_up_and_does_not_hold_up_the_other() {
     for [whole, bereft] in PAIRS {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::solo();
         cluster.run_ms(3_000);
         let lost = format!("checkpoint-{bereft}-");
         cluster.disk.files().retain(|name, _| !name.starts_with(&lost));

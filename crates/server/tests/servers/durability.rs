@@ -22,7 +22,7 @@ impl Servers {
             (limits.checkpoint_ticks, limits.checkpoint_delay_ticks) = (10, 2);
             limits.keep_ticks = 20;
         };
-        let fixture = Fixture::with(regions, 1, 1, |_, _| Vec::new(), short);
+        let fixture = Fixture::with(regions, 1, 1, |_, _| Vec::new(), short).solo();
         Self::start(fixture)
     }
 

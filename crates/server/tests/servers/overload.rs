@@ -116,7 +116,7 @@ fn a_leader_cannot_excuse_itself_by_being_slow_with_its_heartbeats_too() {
     let mut patch = Patch::calm();
     patch.run([100, 0, 0, 0], 10 * SECOND);
     assert_eq!(patch.regions_led_by(Seat(0)), 0);
-    assert_eq!(patch.leader_changes(), 2, "and no other leader is deposed");
+    assert_eq!(patch.leader_changes(), REGIONS.into(), "and no other leader is deposed");
 }
 
 #[test]

@@ -34,7 +34,8 @@ fn world(sites: &[Site], agencies: &[AgencyId], f: u8, patches_per_server: Optio
     charter.servers = agencies.iter().copied().enumerate().map(server).collect();
     let groups = place(sites, agencies, f, patches_per_server).unwrap();
     let plan = |(group, site): (Group, &Site)| {
-        group.into_plan(site.bounds, AgencyId(0), CheckpointId::default())
+        let steward = agencies[group.servers[group.steward.index()].index()];
+        group.into_plan(site.bounds, steward, CheckpointId::default())
     };
     charter.regions = groups.into_iter().zip(sites).map(plan).collect();
     World::new(charter).unwrap()
@@ -67,9 +68,15 @@ fn borders(world: &World) -> impl Iterator<Item = [RegionId; 2]> {
     pairs.filter(|[a, b]| a < b)
 }
 
-fn shared_leaders(world: &World) -> usize {
-    let leader = |region: &RegionId| world.edition().first_led_by(*region);
-    borders(world).filter(|[a, b]| leader(a) == leader(b)).count()
+fn shared_stewards(world: &World) -> usize {
+    borders(world).filter(|[a, b]| steward(world, *a) == steward(world, *b)).count()
+}
+
+/// The steward's server in the region's group.
+fn steward(world: &World, region: RegionId) -> ServerId {
+    let edition = world.edition();
+    let mut group = edition.group(region).iter().copied();
+    group.find(|it| edition.agency_of(*it) == edition.steward(region)).unwrap()
 }
 
 fn is_connected(world: &World, regions: &[RegionId]) -> bool {
@@ -90,14 +97,16 @@ fn forty_servers_make_ten_disjoint_compact_even_patches() {
     assert_eq!(crews.len(), 10);
     assert_eq!(BTreeSet::from_iter(crews.keys().copied().flatten()).len(), 40);
     assert!(heaviest_over_mean(&world, &sites) < 1.1);
-    assert_eq!(shared_leaders(&world), 0);
-    for regions in crews.values() {
+    assert_eq!(shared_stewards(&world), 0);
+    for (crew, regions) in &crews {
         assert!(is_connected(&world, regions));
-        let leads =
-            |seat| regions.iter().filter(|r| world.edition().first_leader(**r).0 == seat).count();
-        let counts = [0, 1, 2, 3].map(leads);
+        let has =
+            |seat: usize| regions.iter().filter(|it| steward(&world, **it) == crew[seat]).count();
+        let counts = [0, 1, 2, 3].map(has);
         assert!(counts.iter().all(|count| count.abs_diff(regions.len() / 4) <= 2), "{counts:?}");
     }
+    let leads = |it: &Vec<RegionId>| world.edition().agency_of(world.edition().first_led_by(it[0]));
+    assert!(BTreeSet::from_iter(crews.values().map(leads)).len() >= 9);
     let inner = borders(&world)
         .filter(|[a, b]| world.edition().group(*a) == world.edition().group(*b))
         .count();
@@ -116,7 +125,7 @@ fn any_numbers_of_servers_and_agencies_can_be_placed() {
                 world.edition().server_ids().all(|s| world.edition().hosted_by(s).next().is_some()),
                 "{case}"
             );
-            assert!(shared_leaders(&world) <= 8, "{case}");
+            assert!(shared_stewards(&world) <= 8, "{case}");
             if agencies == servers {
                 assert!(heaviest_over_mean(&world, &sites) < 1.25, "{case}");
             }
@@ -125,9 +134,9 @@ fn any_numbers_of_servers_and_agencies_can_be_placed() {
 }
 
 #[test]
-fn one_crew_leads_any_grid_with_no_leader_on_both_sides_of_a_border() {
+fn one_crew_has_any_grid_with_no_steward_on_both_sides_of_a_border() {
     for (columns, rows) in (1..12).flat_map(|columns| (1..12).map(move |rows| (columns, rows))) {
-        assert_eq!(shared_leaders(&world(&squares(columns, rows), &in_turn(4, 4), 1, None)), 0);
+        assert_eq!(shared_stewards(&world(&squares(columns, rows), &in_turn(4, 4), 1, None)), 0);
     }
 }
 
@@ -159,7 +168,7 @@ fn a_server_has_no_more_peers_in_a_larger_world() {
     let world = world(&sites, &in_turn(800, 12), 1, None);
     // Its own crew and those of the patches around it.
     assert!(most_peers(&world) < 4 * 12);
-    assert_eq!(shared_leaders(&world), 0);
+    assert_eq!(shared_stewards(&world), 0);
 }
 
 #[test]

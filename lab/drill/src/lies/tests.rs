@@ -46,7 +46,7 @@ fn boot(fixture: &Fixture, server: ServerId, disk: Arc<MemoryDisk>, now: Moment)
 
 impl Town {
     fn new() -> Self {
-        let mut town = Self::on(Fixture::with(3, 1, 1, cars, |_| {}));
+        let mut town = Self::on(Fixture::with(3, 1, 1, cars, |_| {}).solo());
         town.run(10);
         town
     }

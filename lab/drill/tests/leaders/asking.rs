@@ -32,7 +32,7 @@ fn ask(net: &mut Net, region: RegionId, commands: Vec<Hash>) {
 /// those that are unanswered. Returns how many in a hundred are answered, and the ticks that the median one waited.
 fn pester(list_bytes: usize, newest: usize, votes: bool) -> (usize, u32) {
     let lifted = |charter: &mut Charter| charter.agencies[1].quotas = Quotas::LIFTED;
-    let mut net = Net::new(Fixture::with(4, 1, 1, |_, _| Vec::new(), lifted), 30);
+    let mut net = Net::new(Fixture::with(4, 1, 1, |_, _| Vec::new(), lifted).solo(), 30);
     net.run(40 * TICK);
     let says: Filter = Box::new(move |_, _, envelope| match envelope.message {
         Message::Vote(_) if !votes && REGIONS.contains(&envelope.region) => None,

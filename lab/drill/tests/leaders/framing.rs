@@ -34,7 +34,7 @@ fn led_by(net: &Net, seat: u8) -> Vec<RegionId> {
 
 fn regions_led_by_the_liar(round_trip_ms: u64, strikes: bool) -> usize {
     let mut net =
-        Net::new(Fixture::with(4, 4, 1, |_, _| Vec::new(), default_quotas), round_trip_ms);
+        Net::new(Fixture::with(4, 4, 1, |_, _| Vec::new(), default_quotas).solo(), round_trip_ms);
     run(&mut net, 100 * TICK + TICK / 25);
     let send = |net: &mut Net, lists: &[List]| {
         let Fixture { world, agency_keys, .. } = &net.fixture;

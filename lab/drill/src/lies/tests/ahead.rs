@@ -7,7 +7,7 @@ use super::*;
 impl Town {
     /// Its servers are so far apart that a leader proposes before it has precommitted the last block.
     fn far_apart() -> Self {
-        let mut town = Self::on(Fixture::with(3, 1, 1, cars, |_| {}));
+        let mut town = Self::on(Fixture::with(3, 1, 1, cars, |_| {}).solo());
         town.testnet.one_way = Duration::from_millis(20);
         town.run(30);
         let before = town.proposed_ahead(1);

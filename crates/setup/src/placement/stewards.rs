@@ -1,8 +1,8 @@
-//! First leaders: different in regions that touch, so that one bad leader does not sit on both
-//! sides of a border, and spread evenly over each patch's seats.
+//! Stewards: different in regions that touch, so that no agency can close both sides of a
+//! border, and spread evenly over each patch's seats.
 //!
 //! This is graph colouring, by Brélaz's rule: the region with the fewest choices left goes next.
-//! Some maps need more colours than a group has seats; there, a few neighbours share a leader.
+//! Some maps need more colours than a group has seats; there, a few neighbours share one.
 
 use std::collections::BTreeSet;
 
@@ -18,20 +18,20 @@ pub fn choose(sites: &[Site], patch_of: &[usize], crews: &[Crew]) -> Vec<Seat> {
     }
     let size = crews.first().map_or(0, Vec::len);
     let seat_of = |server: ServerId, site: usize| crews[patch_of[site]].binary_search(&server).ok();
-    // `clashes[site][seat]` counts the site's neighbours that the seat's server leads, and
-    // `led[patch][seat]` the patch's regions that it leads.
+    // `clashes[site][seat]` counts the site's neighbours that the seat's server has, and
+    // `given[patch][seat]` the patch's regions that it has.
     let mut clashes = vec![vec![0; size]; sites.len()];
-    let mut led = vec![vec![0; size]; crews.len()];
+    let mut given = vec![vec![0; size]; crews.len()];
     let choices = |clashes: &[u32]| clashes.iter().filter(|count| **count == 0).count();
 
-    let mut leaders = vec![Seat(0); sites.len()];
+    let mut stewards = vec![Seat(0); sites.len()];
     let mut undecided = BTreeSet::from_iter((0..sites.len()).map(|site| (size, site)));
     while let Some((_, site)) = undecided.pop_first() {
         let patch = patch_of[site];
-        let seat = (0..size).min_by_key(|&seat| (clashes[site][seat], led[patch][seat]));
+        let seat = (0..size).min_by_key(|&seat| (clashes[site][seat], given[patch][seat]));
         let seat = seat.expect("a crew has seats");
-        leaders[site] = Seat(seat as u8);
-        led[patch][seat] += 1;
+        stewards[site] = Seat(seat as u8);
+        given[patch][seat] += 1;
         for &neighbour in &neighbours[site] {
             if let Some(seat) = seat_of(crews[patch][seat], neighbour)
                 && undecided.remove(&(choices(&clashes[neighbour]), neighbour))
@@ -41,5 +41,5 @@ pub fn choose(sites: &[Site], patch_of: &[usize], crews: &[Crew]) -> Vec<Seat> {
             }
         }
     }
-    leaders
+    stewards
 }
