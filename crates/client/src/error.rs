@@ -20,6 +20,12 @@ pub enum Error {
         "only a command of this client that has been answered, or is of an earlier session, can be sent again"
     )]
     NotAnswered,
+    #[error("a retirement that is sent again could take a second entity with its id: recall it")]
+    NotRepeatable,
+    #[error("only a retirement of an earlier session can be recalled")]
+    NotRecallable,
+    #[error("the retirement has had no effect in region {0}, and can have none")]
+    Recalled(RegionId),
     #[error("only the client itself sends that: give it an `Order::Entity`")]
     NotAnOrder,
     #[error("region {region} keeps nothing from before tick {oldest}")]

@@ -118,6 +118,7 @@ impl From<baton_client::Error> for Error {
             NoSuchRegion(_) | NoSuchServer(_) | NotAnswered | NotAnOrder | TooLarge { .. } => {
                 Code::Invalid
             }
+            NotRepeatable | NotRecallable => Code::Invalid,
             NotAnAgency | NoKey(_) => Code::Forbidden,
             Backlog => Code::Exhausted,
             Trimmed { .. } => Code::OutOfRange,
@@ -128,7 +129,7 @@ impl From<baton_client::Error> for Error {
             NotRunning(Phase::Interrupted) => Code::Interrupted,
             NotRunning(_) => Code::Paused,
             Schedule(_) => Code::Impossible,
-            Overtaken(_) => Code::Expired,
+            Overtaken(_) | Recalled(_) => Code::Expired,
             ScheduleUnconfirmed { .. } => Code::Unknown,
             NoCouncil { .. } | PauseOverrun { .. } | MayBeRunning(_) => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,

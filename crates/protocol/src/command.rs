@@ -49,6 +49,18 @@ pub struct Command {
     pub order: Order,
 }
 
+impl Command {
+    /// Whether it retires whichever entity has an id, in whichever stay.
+    pub fn is_unpinned_retirement(&self) -> bool {
+        matches!(self.order, Order::Entity(_, Action::Retire))
+    }
+
+    /// Such a retirement that is to come after itself asks the region never to carry it out.
+    pub fn is_recall(&self) -> bool {
+        self.after == Some(self.number) && self.is_unpinned_retirement()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
     Spawn(Box<Spawn>),
@@ -191,7 +203,7 @@ pub enum Obstacle {
     /// Too many other clients have commanded the entity lately, or the agency's commands have
     /// caused more events, dedup counters or tombstones than its quotas allow for now.
     Busy,
-    /// Only the clients of format 8 got this, when they had taken back a retirement.
+    /// A retirement of format 8 has been taken back. It has had no effect here, and can have none.
     Recalled,
     /// The entity's stay is another than the one that the copy was for, or the wait for it is over.
     Missed,

@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use baton_client::{Answer, Client, Error, Issued, Reply};
-use baton_protocol::{Action, CommandId, Order, RegionId, Rejection, Tick};
+use baton_protocol::{CommandId, RegionId, Rejection, Tick};
 
 use super::inquiry::{Finding, Inquiry, find_answer, is_only_copy, may_hide_success};
 
@@ -55,13 +55,44 @@ impl Waiter {
         if is_only_copy(&issued.command) {
             return self.look_up(issued, sent_to);
         }
-        // Nothing is left of a retired entity to keep a repeat from a second one with its id.
-        if let Order::Entity(_, Action::Retire) = issued.command.order
-            && let Ok(Some(found)) = self.inquire(issued, sent_to, self.present()?)
-        {
-            return Ok(Ending::Answered(found));
+        if issued.command.is_unpinned_retirement() {
+            return self.recall(issued, sent_to);
         }
         let ending = self.await_answer(issued.id, &self.client.send_again(issued.clone())?)?;
+        self.look_behind(ending, issued, sent_to)
+    }
+
+    /// A retirement of format 8 is not sent again, since nothing is left of a retired entity to keep
+    /// another copy from a second one with its id. Each region that may have a copy must give that up.
+    fn recall(&self, issued: &Issued, sent_to: Option<&[RegionId]>) -> Result<Ending> {
+        // So a halted region hides no answer in another.
+        if let Ok(Some(found)) = self.inquire(issued, sent_to, self.present()?) {
+            return Ok(Ending::Answered(found));
+        }
+        let everywhere = Vec::from_iter(self.client.world().region_ids());
+        let mut last_word = Ending::NoEffect;
+        for region in sent_to.unwrap_or(&everywhere) {
+            let reply = self.client.recall(issued.clone(), *region)?;
+            let ending = match self.await_answer(issued.id, &reply) {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Recalled(_))) => continue,
+                ending => self.look_behind(ending?, issued, Some(&[*region]))?,
+            };
+            match ending {
+                Ending::Answered((_, Ok(_))) => return Ok(ending),
+                Ending::Answered(_) => last_word = ending,
+                Ending::NoEffect | Ending::Unread => {}
+            }
+        }
+        Ok(last_word)
+    }
+
+    /// The answer to an earlier run's copy, if there was one that this ending of ours hides.
+    fn look_behind(
+        &self,
+        ending: Ending,
+        issued: &Issued,
+        sent_to: Option<&[RegionId]>,
+    ) -> Result<Ending> {
         let until = match ending {
             Ending::Answered((tick, Err(why))) if may_hide_success(why) => tick,
             Ending::Answered(_) => return Ok(ending),

@@ -190,6 +190,13 @@ impl Errands {
                 queue.on_awaited(id.number).inspect(|pin| pursuit.on_awaited(*pin, tick));
                 return;
             }
+            Outcome::TryAgain(Obstacle::Recalled)
+                if queue.head().is_some_and(Command::is_recall)
+                    && key.target == Target::Region(region) =>
+            {
+                queue.on_answer(id.number, region, true);
+                return self.withdraw(id, News::Unsent(id, Error::Recalled(region)));
+            }
             Outcome::TryAgain(why) => {
                 let is_named = queue.head().is_some_and(|it| named_region(it).is_some());
                 if let Some((copy, route, true)) = queue.on_answer(id.number, region, false) {

@@ -94,6 +94,35 @@ fn a_retirement_of_the_forgery_may_be_sent_again_after_a_restart() {
     assert_eq!(retirements_across_a_restart(RETIRE_FORGERY), 1);
 }
 
+/// A liar has kept the old copy, and has it played in the east long after the recall.
+#[test]
+fn a_retirement_of_an_earlier_session_is_recalled_and_never_sent_again() {
+    let mut bench = two_trucks_with(|options| options.first_number = 2);
+    let (valid_from, valid_until, client) = (bench.tick(), Tick(999), ClientId(4));
+    let command = Command { number: 1, after: None, valid_from, valid_until, order: RETIRE };
+    let list = vec![command.clone()];
+    let kept = Commands { region: EAST, agency: US, client, tick: Tick(400), list };
+    let old = Issued { id: kept.id_of(&command), command };
+    bench.group(EAST).offer(Hashed::new(kept), 0);
+    let again = bench.ask(|session, now| session.send_again(now, old.clone()));
+    assert_eq!(again, Err(Error::NotRepeatable));
+
+    bench.group(EAST).drops_commands = true;
+    bench.ask(|session, now| session.recall(now, old.clone(), EAST)).unwrap();
+    bench.run_ticks(150);
+    assert_eq!(bench.ask(|session, _| session.unresolved()), 1, "the east has not agreed");
+    bench.group(EAST).drops_commands = false;
+    bench.finish();
+    let last_word = &bench.updates.last().unwrap().news;
+    assert!(matches!(last_word, News::Unsent(id, Error::Recalled(EAST)) if *id == old.id));
+
+    let new = bench.send(RETIRE).id;
+    assert_eq!(bench.answer_to(new), Ok(Some(TRUCK)));
+    bench.run_ticks(400);
+    assert_eq!(bench.history().last(), Some(&(Tick(400), old.id, Outcome::TryAgain(Obstacle::Busy))));
+    assert_eq!(retirements(&bench), 1);
+}
+
 #[test]
 fn a_search_does_not_pass_off_one_of_two_entities_as_the_only_one() {
     let mut bench = with_two_trucks();

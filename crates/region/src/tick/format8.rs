@@ -2,8 +2,8 @@
 //! once. Their blocks must still execute as they did, and a `RetireSeen` shares the last checks.
 
 use baton_protocol::{
-    Action, COMMAND_LIFETIME_TICKS_MAX, COMMANDS_LIFETIME_TICKS, Command, CommandId, EntityId,
-    Obstacle, Order, Outcome, Rejection, Tick,
+    COMMAND_LIFETIME_TICKS_MAX, COMMANDS_LIFETIME_TICKS, Command, CommandId, EntityId,
+    Obstacle, Outcome, Rejection, Tick,
 };
 
 use super::{
@@ -11,15 +11,6 @@ use super::{
     commands::{Attempt, defer_if, reject_if},
 };
 use crate::population::Slot;
-
-fn is_retirement(command: &Command) -> bool {
-    matches!(command.order, Order::Entity(_, Action::Retire))
-}
-
-/// A retirement that is to come after itself asks the region never to carry it out.
-pub(super) fn is_recall(command: &Command) -> bool {
-    command.after == Some(command.number) && is_retirement(command)
-}
 
 impl Execution<'_> {
     /// `last_tick` is the last that may hold this copy of the command.
@@ -30,19 +21,19 @@ impl Execution<'_> {
         command: &Command,
         last_tick: Tick,
     ) -> Attempt<Slot> {
-        if is_recall(command) {
+        if command.is_recall() {
             reject_if(self.may_have_retired(target, command), Rejection::Retired)?;
             self.void_copies(id, command.valid_until)?;
             return Err(Outcome::TryAgain(Obstacle::Recalled));
         }
         let found = self.find_target(target, id, command);
-        if is_retirement(command) && matches!(found, Err(Outcome::TryAgain(_))) {
+        if command.is_unpinned_retirement() && matches!(found, Err(Outcome::TryAgain(_))) {
             // The client will now send it to another region. So no list that is valid by now may
             // carry it out here later, on a second entity with that id.
             self.void_copies(id, self.now)?;
         }
         let slot = found?;
-        let is_void = is_retirement(command) && self.state.answered.remembers(id, last_tick);
+        let is_void = command.is_unpinned_retirement() && self.state.answered.remembers(id, last_tick);
         defer_if(is_void, Obstacle::Busy).map(|()| slot)
     }
 
