@@ -20,6 +20,12 @@ fn world() -> Shell {
     shell
 }
 
+fn move_counter(shell: &mut Shell) -> tempfile::TempDir {
+    let other_volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    shell.variables.push(("BATON_COUNTER", other_volume.path().display().to_string()));
+    other_volume
+}
+
 fn start(shell: &Shell) -> Servers<'_> {
     let mut servers = Servers::start(shell, 4);
     servers.stop(3);
@@ -62,12 +68,25 @@ fn a_kill_needs_no_operator_and_no_run_folder() {
 }
 
 #[test]
-fn a_clean_stop_and_a_reboot_need_no_operator() {
-    let shell = world();
+fn with_a_counter_on_another_volume_a_clean_stop_and_a_reboot_need_no_operator() {
+    let mut shell = world();
+    let _other_volume = move_counter(&mut shell);
     let mut servers = start(&shell);
     ALIVE.into_iter().for_each(|server| servers.stop(server));
     reboot(&shell, &mut servers);
     await_progress(&shell);
+}
+
+/// A volume that is put back from a snapshot of the stopped server looks just the same.
+#[test]
+fn a_counter_on_the_datas_own_volume_leaves_the_disk_in_doubt_after_any_reboot() {
+    let shell = world();
+    let mut servers = start(&shell);
+    ALIVE.into_iter().for_each(|server| servers.stop(server));
+    reboot(&shell, &mut servers);
+    ALIVE.into_iter().for_each(|server| await_standing(&shell, server, "doubtful"));
+    servers.serve(3);
+    all_voting(&shell);
 }
 
 #[test]
@@ -99,8 +118,7 @@ fn after_a_power_cut_with_a_dead_mate_the_status_names_the_command_that_ends_the
 fn with_a_second_store_a_power_cut_needs_no_operator() {
     let mut shell = world();
     shell.fails(&format!("serve {} --second-store", key(0)), "on the data's own volume");
-    let other_volume = tempfile::tempdir_in("/dev/shm").unwrap();
-    shell.variables.push(("BATON_COUNTER", other_volume.path().display().to_string()));
+    let _other_volume = move_counter(&mut shell);
     shell.variables.push(("BATON_SECOND_STORE", "true".into()));
     let mut servers = start(&shell);
     kill(&mut servers);

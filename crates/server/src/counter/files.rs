@@ -2,8 +2,8 @@
 //!
 //! The *volatile* one is in memory, and is written at each flush. It outlasts the process and not the
 //! machine. The *lasting* one is synced when a run first flushes, and again when the server stops. So a
-//! flush costs no sync, and only a power cut leaves the disk in doubt. A *second store* is a lasting
-//! file that is synced at each flush.
+//! flush costs no sync, and only a power cut leaves the disk in doubt. So does any reboot if the lasting
+//! file is on the data's own volume. A *second store* is a lasting file that is read and synced at each flush.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -15,7 +15,10 @@ use std::{
 
 use baton_protocol::{ServerId, World, decode, encode};
 use baton_setup::{Readers, make_folder};
-use rustix::process::geteuid;
+use rustix::{
+    fs::{Advice, fadvise},
+    process::geteuid,
+};
 
 use super::{Counter, LogEnd, Reading, Verdict};
 
@@ -77,6 +80,17 @@ impl FileCounter {
         self.lasting.iter().try_for_each(|cell| cell.save(Reading { sequence, is_last: true }))
     }
 
+    /// A machine that is put back with its memory runs on with no start, and only the store can tell.
+    fn check_not_rolled_back(&self, store: &Cell) -> io::Result<()> {
+        let stored = store.read_from_device()?.sequence;
+        if self.run().counted.is_some_and(|counted| counted < stored) {
+            let problem = "it is ahead of this process, as when a machine is put back from a \
+                           snapshot: start the server again, and it will rejoin its groups";
+            return Err(naming(&store.path, io::Error::other(problem)));
+        }
+        Ok(())
+    }
+
     fn run(&self) -> MutexGuard<'_, Run> {
         self.run.lock().expect("nothing panics while holding the lock")
     }
@@ -98,6 +112,9 @@ impl Counter for FileCounter {
     }
 
     fn advance(&self, sequence: u64) -> io::Result<()> {
+        if self.is_second_store {
+            self.lasting.iter().try_for_each(|cell| self.check_not_rolled_back(cell))?;
+        }
         self.catch_up(sequence)?;
         // This takes back what the last stop said, before anything is signed that would belie it.
         if !self.is_second_store && !self.run().has_flushed {
@@ -138,12 +155,15 @@ fn open_lasting(folders: &CounterFolders, name: &str) -> io::Result<Cell> {
     let folder = &folders.lasting;
     let open = || {
         make_folder(folder, Readers::Owner)?;
-        if folders.is_second_store && folder.metadata()?.dev() == folders.data.metadata()?.dev() {
+        let is_beside_data = folder.metadata()?.dev() == folders.data.metadata()?.dev();
+        if folders.is_second_store && is_beside_data {
             return Err(io::Error::other(
                 "it is on the data's own volume, and a second store must not be rolled back with that",
             ));
         }
-        let cell = Cell::open(folder.join(name))?;
+        let mut cell = Cell::open(folder.join(name))?;
+        // A snapshot of the volume brings it back too. So it can expose a disk, but not vouch for one.
+        cell.at_start.is_last &= !is_beside_data;
         File::open(folder)?.sync_all().map(|()| cell)
     };
     open().map_err(|error| naming(folder, error))
@@ -165,13 +185,23 @@ impl Cell {
         let mut options = File::options();
         let file =
             options.read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
-        let mut bytes = Self::bytes_of(Reading::default());
-        let length = file.read_at(&mut bytes, 0)?;
-        let read = decode::<(Reading, u32)>(&bytes[..length]).ok().map(|(reading, _)| reading);
-        let at_start = read.filter(|it| Self::bytes_of(*it) == bytes).unwrap_or_default();
+        let at_start = Self::read(&file)?;
         let cell = Self { path, file, at_start };
         // This takes the file's room now, when a full volume can still be done without.
         cell.file.write_all_at(&Self::bytes_of(at_start), 0).map(|()| cell)
+    }
+
+    fn read(file: &File) -> io::Result<Reading> {
+        let mut bytes = Self::bytes_of(Reading::default());
+        let length = file.read_at(&mut bytes, 0)?;
+        let read = decode::<(Reading, u32)>(&bytes[..length]).ok().map(|(reading, _)| reading);
+        Ok(read.filter(|it| Self::bytes_of(*it) == bytes).unwrap_or_default())
+    }
+
+    /// Goes past the kernel's cache, which is part of a snapshot of the memory.
+    fn read_from_device(&self) -> io::Result<Reading> {
+        let dropped = fadvise(&self.file, 0, None, Advice::DontNeed).map_err(io::Error::from);
+        dropped.and_then(|()| Self::read(&self.file)).map_err(|error| naming(&self.path, error))
     }
 
     fn bytes_of(reading: Reading) -> Vec<u8> {

@@ -17,7 +17,8 @@ struct Machine {
 impl Machine {
     fn new() -> Self {
         let root = tempdir().unwrap();
-        let folders = CounterFolders::new(root.path(), root.path().join("keys"));
+        // The data folder is only looked at, and this one is sure to be on another volume.
+        let folders = CounterFolders::new("/proc", root.path().join("keys"));
         let folders = CounterFolders { volatile: Some(root.path().join("run")), ..folders };
         Self { fixture: Fixture::grid(1, 1, 1), folders, root }
     }
@@ -67,6 +68,7 @@ fn a_clean_stop_outlasts_reboots_until_the_server_next_flushes() {
 fn a_second_store_outlasts_a_power_cut_and_must_be_on_another_volume() {
     let mut machine = Machine::new();
     machine.folders.is_second_store = true;
+    machine.folders.data = machine.root.path().into();
     let refusal = FileCounter::open(&machine.fixture.world, ServerId(0), &machine.folders).err();
     assert!(refusal.unwrap().to_string().contains("on the data's own volume"));
 
@@ -75,6 +77,26 @@ fn a_second_store_outlasts_a_power_cut_and_must_be_on_another_volume() {
     machine.run(&[5, 6, 7]);
     machine.reboot();
     assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Whole]);
+}
+
+#[test]
+fn a_counter_on_the_datas_own_volume_exposes_an_old_disk_and_vouches_for_none() {
+    let mut machine = Machine::new();
+    machine.folders.data = machine.root.path().into();
+    machine.run(&[5, 6, 7]).close().unwrap();
+    assert_eq!(machine.judge(7), Verdict::Whole, "the one in memory still does");
+    machine.reboot();
+    assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Unknown]);
+}
+
+#[test]
+fn a_process_that_is_put_back_with_its_memory_is_stopped_by_its_second_store() {
+    let mut machine = Machine::new();
+    machine.folders.is_second_store = true;
+    let snapshot = machine.run(&[5, 6]);
+    machine.run(&[7]);
+    assert!(snapshot.advance(7).unwrap_err().to_string().contains("ahead of this process"));
+    assert_eq!(machine.judge(6), Verdict::Old(7));
 }
 
 #[test]
