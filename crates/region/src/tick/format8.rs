@@ -2,8 +2,8 @@
 //! once. Their blocks must still execute as they did, and a `RetireSeen` shares the last checks.
 
 use baton_protocol::{
-    COMMAND_LIFETIME_TICKS_MAX, COMMANDS_LIFETIME_TICKS, Command, CommandId, EntityId,
-    Obstacle, Outcome, Rejection, Tick,
+    COMMAND_LIFETIME_TICKS_MAX, COMMANDS_LIFETIME_TICKS, Command, CommandId, EntityId, Obstacle,
+    Outcome, Rejection, Tick,
 };
 
 use super::{
@@ -33,7 +33,8 @@ impl Execution<'_> {
             self.void_copies(id, self.now)?;
         }
         let slot = found?;
-        let is_void = command.is_unpinned_retirement() && self.state.answered.remembers(id, last_tick);
+        let is_void =
+            command.is_unpinned_retirement() && self.state.answered.remembers(id, last_tick);
         defer_if(is_void, Obstacle::Busy).map(|()| slot)
     }
 
