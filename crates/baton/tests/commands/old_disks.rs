@@ -134,7 +134,8 @@ fn files(shell: &Shell) -> Vec<PathBuf> {
 /// The mates that have seen its last votes are stopped, and its anchor stays, as in a snapshot.
 #[test]
 fn a_snapshot_is_found_out_with_no_mate_to_tell() {
-    let shell = world();
+    let mut shell = world();
+    let _other_volume = move_counter(&mut shell);
     let mut servers = start(&shell);
     servers.stop(0);
     let logs = || files(&shell).into_iter().filter(|it| it.to_string_lossy().contains("/log-"));
