@@ -74,7 +74,7 @@ A power cut found a mate dead 13 times: under load, in a pause, after an outage,
 Each time `baton status` named the right servers, and its command ended the halt. Power cuts and old disks were also among [the faults of the commands' runs](one-copy.md#attacked).
 
 Reading found two more ways to the limit, which now names them. And by default the lasting counter is beside the key, often on the data's own volume.
-So a snapshot of a *stopped* machine brings it back too. Distrusting it there would make every clean reboot as costly as a power cut. No real volume was rolled back.
+So a snapshot of a *stopped* machine brings it back too. Distrusting it there makes every clean reboot as costly as a power cut, and [has since been done](bugs/C2-an-old-disk-goes-unnoticed.md#a-second-readers-verdict-on-what-was-left). No real volume was rolled back.
 
 ## Tests that changed
 

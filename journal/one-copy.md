@@ -24,7 +24,7 @@ by an answer, by a tick past its list's life, or by the release that ends the st
 - **Closures needed no rule of their own.** Nothing is given up any more, so a later closure waits for the earlier or names it in `after`.
 
 The new rules switch in by the kind of order: `Pinned`, `Awaiting` and `StopWaiting` are new variants, and `Order::Entity` executes as before (`region/src/tick/format8.rs`).
-So no tick or edition marks the change, and old blocks keep their hashes. A row that was under way in format 8 is sent again under its old number and validity, so that its old counters guard it.
+So no tick or edition marks the change, and old blocks keep their hashes. A row that was under way in format 8 is sent again under its old number and validity, so that its old counters guard it. A retirement is [recalled](bugs/G400-a-retirement-across-the-upgrade.md) instead.
 
 ## The model
 
@@ -33,6 +33,8 @@ A command applies twice in 6 to 8 steps if copies are not pinned, if silence or 
 It has no ticks, and no copies that wait. It was written after the code, and shares none with it.
 
 ## Catching an entity that keeps crossing
+
+[One rule](chase.md) has since replaced all of this section.
 
 A pinned copy cannot catch an entity whose stays are shorter than a round trip. After two crossings that no copy has come between, copies therefore *wait* in a region for the entity to come in from one neighbour.
 Naming the neighbour is what lets such a copy end when its region halts: the neighbour's blocks show that the entity has stayed away. These steps were needed, in this order:
@@ -97,7 +99,7 @@ No server lied in these runs, and no entity was forged.
 | `a_clients_first_command_is_obeyed_however_many_others_have_overtaken_it` (expected to fail) and `a_gateway_sends_no_command_that_a_merged_dedup_counter_can_put_off` | `a_first_command_is_obeyed_however_many_other_clients_have_overtaken_it` |
 | `a_rejection_that_may_hide_a_success_waits_for_the_region_that_knows`, `of_two_rejections_the_earlier_is_reported_though_its_block_comes_last`, `each_rejection_that_may_hide_a_success_gives_way_to_it` | `the_answer_of_the_region_that_had_the_copy_is_told_however_late_it_comes`: the same faults, and no second copy at all |
 | `a_retirement_goes_only_where_it_is_permitted_and_still_catches_its_entity`, `a_retirement_asks_for_no_permit_to_a_halted_region_that_its_entity_has_left` | `only_the_copy_that_was_written_last_takes_effect`, `no_copy_is_written_down_for_a_halted_region_that_its_entity_has_left` |
-| `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`, `a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards`, `a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, and five whose names begin `a_recall_` in `colluders.rs` | recalls are gone. The same crashes are played on the event list's player, unchanged: `a_player_that_was_killed_retires_no_second_entity_with_the_same_id` and the three after it. Also the model, and `a_repeat_keeps_out_the_copies_of_an_earlier_session_for_as_long_as_they_are_valid`. **Weaker** in one case: a liar that has kept a format-8 retirement across the upgrade could still play it on a forgery |
+| `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`, `a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards`, `a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, and five whose names begin `a_recall_` in `colluders.rs` | recalls are gone. The same crashes are played on the event list's player, unchanged: `a_player_that_was_killed_retires_no_second_entity_with_the_same_id` and the three after it. Also the model, and `a_repeat_keeps_out_the_copies_of_an_earlier_session_for_as_long_as_they_are_valid`. **Weaker** in one case: a liar that has kept a format-8 retirement across the upgrade could still play it on a forgery, until [G400](bugs/G400-a-retirement-across-the-upgrade.md) |
 | `a_command_that_was_dated_in_time_that_is_given_up_does_not_wait_for_it`, `…_and_not_yet_sent_holds_up_no_other` | `an_order_from_an_outage_neither_undoes_nor_long_holds_up_a_later_one`, `a_command_from_a_long_outage_lives_for_five_minutes_from_the_resume` |
 | `a_command_from_a_long_outage_cannot_undo_a_later_one` | no longer waits for the first to be given up |
 | `a_row_for_an_entity_whose_retirement_is_forgotten_ends` | the G188 test beside it, which allows 200 ticks where this allowed 12,000 |

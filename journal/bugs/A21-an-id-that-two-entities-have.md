@@ -2,7 +2,7 @@
 
 **State:** fixed in part
 
-**Since format 9.** With [one copy outstanding](../one-copy.md), a client follows an entity that it has seen by certified releases, and asks its last region before any other. What is left is [a limit](../../docs/limits.md#what-more-than-f-colluders-can-do-to-their-neighbours): a bare id, a last region that is silent, and the live picture. The rest of this file is of format 8.
+**Since format 9.** With [one copy outstanding](../one-copy.md), a client follows an entity that it has seen by certified releases, and asks its last region before any other. What is left is [a limit](../../docs/limits.md#what-more-than-f-colluders-can-do-to-their-neighbours): a bare id, a last region that is silent, and the live picture. The rest of this file is of format 8, up to the verdict at its end.
 
 **Found by.** Not recorded.
 
@@ -42,3 +42,16 @@ and a branch starts it at its first tick. The audit now checks the tick and hops
 The recall broke honest use twice: [A62](A62-a-numbered-retirement-never-applies.md) and [A63](A63-a-halted-region-holds-up-a-recall.md). By reading, `Recalled` is never false: a region's note outlasts every list that could hold a valid copy,
 its tombstone outlasts the command, checkpoints keep both, and a recall costs only its own agency's records. In 200 searches for an entity that circled a corner, with far and lying servers, no snapshot listed it twice, so none could be ambiguous.
 `a_search_does_not_pass_off_one_of_two_entities_as_the_only_one` once forbade any sighting, and now requires that both regions are named, which is as strict. It and the test of `baton where` fail without their fix.
+
+## A second reader's verdict, in format 9
+
+| claim | verdict |
+| --- | --- |
+| A bare id cannot be tied to one entity | **Stands.** Colluders who held it can release it twice, and the two histories are alike. A client could refuse where its search happens to see both, but never where one region is silent. That refusal is not built |
+| So it is if the entity's last region is silent | **Stands, for another reason.** The colluders need never have held it. But if that region and the next are silent, the third has the same blocks whether the entity came through them or was made up, and a command must not wait for regions that it has left. Where only the first is silent, the second could show its certified release. Servers do not keep those |
+| A picture cannot tell a forgery's exit from the real one's | **Stands.** Only the unheard destination knows, and to show the release meanwhile brings [G130](G130-a-retired-entity-comes-back.md) back in honest worlds |
+| A client that has followed the entity is safe | **Refuted.** A search took the forgery in the destination for it: [G401](G401-the-forgery-that-keeps-an-entity-out.md), which is fixed |
+
+Reading shows two more ways past the last claim, which are not fixed and have no test. Both need the forgery in a region for which the real entity is bound.
+A block's summary does not say from where an entity has arrived, so a forgery that comes in just then is taken for it. And a copy of [a chase](../chase.md) takes whichever entity it finds there.
+If that region then cannot be read, the client may also conclude that the copy has ended, and send another. Only waiting for a halted region would close that.

@@ -44,3 +44,15 @@ All of `crates/server/tests/servers/rollbacks.rs`, `a_replica_waits_a_moment_for
 
 **Attacked,** before there was a counter. The fences and the anchor were read against a power cut at each step, and no honest start looks like a copy, though a rotten anchor does, which costs one rejoining.
 `trust-disk --moved` took a backup without a word, and now warns while the server is still stopped.
+
+## A second reader's verdict on what was left
+
+The argument stands where a snapshot includes every store that the server has: its machine is then exactly one that was only stopped. But two cases were counted under it that are not such.
+
+- **The default put the lasting counter on the data's own volume,** and so did the service on most machines. To stop, snapshot and later put that volume back is the usual restore, and the counter vouched for it.
+  A server can see that the two share a device. Such a counter now exposes an old disk, and vouches for none. The price is that a clean reboot then costs what a power cut does.
+- **A machine that was put back with its memory never read its second store again,** and overwrote it, though that was outside the snapshot. Each flush now reads it first, past the kernel's cache, and the server stops if it is ahead.
+  The cost of that read was not measured, and no real machine was rolled back.
+
+The new tests are `a_counter_on_the_datas_own_volume_…` (two) and `a_process_that_is_put_back_with_its_memory_is_stopped_by_its_second_store`.
+The test of a clean reboot, `a_snapshot_is_found_out_with_no_mate_to_tell` and the counter's unit tests keep their faults and assertions, with the counter on another volume.
