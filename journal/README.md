@@ -7,7 +7,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 
 - [commit-protocol](commit-protocol.md): a crossing is a two-party commit on certified streams, and the destination's verdict decides it.
 - [one-copy](one-copy.md): a command has one copy outstanding, pinned to one stay of its entity, which replaced recalls, permits and set-backs.
-- [chase](chase.md): one rule says how long a copy waits for an entity that keeps crossing.
+- [chase](chase.md): one rule for catching an entity that keeps crossing was built, and failed the simulator.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
 - [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.
 - [polka](polka.md): a leader proposes the next height before the last is committed, and where the rest of a distant handoff's time went.

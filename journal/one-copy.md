@@ -34,7 +34,7 @@ It has no ticks, and no copies that wait. It was written after the code, and sha
 
 ## Catching an entity that keeps crossing
 
-[One rule](chase.md) has since replaced all of this section.
+[One rule](chase.md) in place of all this has been tried.
 
 A pinned copy cannot catch an entity whose stays are shorter than a round trip. After two crossings that no copy has come between, copies therefore *wait* in a region for the entity to come in from one neighbour.
 Naming the neighbour is what lets such a copy end when its region halts: the neighbour's blocks show that the entity has stayed away. These steps were needed, in this order:

@@ -40,8 +40,7 @@ In a world older than five minutes a first command is sent only after the wait. 
 
 **A second reader's verdict, in format 9.** The proof stands for a reader that can reach no honest server. Two things round it did not.
 
-- *"Until it reaches one honest server" hid that it never tried.* A client dialled only its own regions' groups. If a whole group had left and still answered at its old addresses, it was misled with the rest of the world in reach.
-  Now it also dials and awaits the council, unless it is shown an entry that is younger than `outage_s` by its machine's own clock. So a running world costs no more links. A first read waits a round trip for the entry,
-  and in a long pause up to half a second more for a silent seat. The tests are `a_whole_group_of_retired_keys_cannot_mislead_a_new_reader_that_can_reach_the_council` and the one after it.
+- *"Until it reaches one honest server" hid that it never tries.* A client dials only its own regions' groups. If a whole group had left and still answered at its old addresses, it was misled with the rest of the world in reach.
+  The commit "Have a new client ask the council when its group shows no fresh entry" mends that, and was reverted: it delayed a reader that reaches only one server, and had not passed the simulator.
 - *World A no longer runs for ever on a group's quorum alone,* since its lease ends. A client that refused every tick beyond the lease that it knows would make a thief need a quorum of an old council too, even if he controls the network.
   That is not built: it gains nothing where the council is one group, and would make every reader depend on the newest entry. So the limit could be narrower than it is.

@@ -16,8 +16,6 @@ pub const COMMANDS_BYTES_MAX: usize = 256 << 10;
 
 /// The most of one agency's commands that may wait in a region for their entities.
 pub const WAITING_COMMANDS_MAX: usize = 1_024;
-/// From how many regions a command may await its entity. So many can meet at a corner.
-pub const WAYS_IN: usize = 4;
 
 /// A command's identity. However often it is sent, it takes effect at most once.
 #[derive(
@@ -77,14 +75,16 @@ pub enum Order {
     /// A copy for one stay: that of the entity which has been live in the region without a break
     /// since before `valid_from`. The region's release of that entity ends the copy too.
     Pinned(EntityId, Action),
-    /// As `Pinned`, but up to tick `until` it also takes the stay that it finds, or else waits in the
-    /// region for the entity to come in from one of these neighbours.
+    /// As `Pinned`, but if there is no such stay it waits in the region for the entity to come in
+    /// from this neighbour. It has no effect after tick `until`.
     Awaiting {
         id: EntityId,
-        from: [RegionId; WAYS_IN],
+        from: RegionId,
         until: Tick,
         action: Action,
     },
+    /// Ends the waits of its client's copies for this entity. It has no answer but theirs.
+    StopWaiting(EntityId),
     /// Position reports and steps for keys, all for this region. It is `Applied` as a whole, and the
     /// events of its rows follow. It is in no order with other commands.
     Bulletin(RegionId, Arc<Bulletin>),
@@ -97,7 +97,7 @@ impl Order {
             Self::Entity(id, action)
             | Self::Pinned(id, action)
             | Self::Awaiting { id, action, .. } => Some((*id, action)),
-            Self::Spawn(_) | Self::Close { .. } | Self::Bulletin(..) => None,
+            Self::Spawn(_) | Self::Close { .. } | Self::StopWaiting(_) | Self::Bulletin(..) => None,
         }
     }
 }

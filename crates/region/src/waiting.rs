@@ -54,6 +54,16 @@ impl Waiting {
         self.by_agency.get(&id.agency).is_some_and(|it| it.range(keys).next().is_some())
     }
 
+    pub fn take_of_client(&mut self, entity: EntityId, id: CommandId) -> Vec<CommandId> {
+        let has_any = self.has_of_client(entity, id);
+        let Some(commands) = self.by_agency.get_mut(&id.agency).filter(|_| has_any) else {
+            return Vec::new();
+        };
+        let taken =
+            Arc::make_mut(commands).extract_if(keys_of_client(entity, id.client), |_, _| true);
+        taken.map(|((.., number), _)| CommandId { number, ..id }).collect()
+    }
+
     /// Says whether there was room, and the command did not wait already.
     pub fn add(&mut self, entity: EntityId, id: CommandId, command: Command) -> bool {
         let (commands, key) =
@@ -68,7 +78,8 @@ impl Waiting {
     /// Notes that an entity has arrived from this neighbour, or is back from its refusal. Other agencies'
     /// commands fall due too, or they would never learn that it is not theirs.
     pub fn on_entry(&mut self, entity: EntityId, neighbour: RegionId) {
-        let awaits_it = |it: &Command| matches!(it.order, Order::Awaiting { from, .. } if from.contains(&neighbour));
+        let awaits_it =
+            |it: &Command| matches!(it.order, Order::Awaiting { from, .. } if from == neighbour);
         for (&agency, commands) in &mut self.by_agency {
             if commands.range(keys_of(entity)).next().is_some() {
                 let due =
@@ -85,18 +96,14 @@ impl Waiting {
         mem::take(&mut self.due)
     }
 
-    /// Removes those whose wait ends with this tick, and their clients' later ones for the same entity.
+    /// Removes those whose wait ends with this tick.
     pub fn take_ended(&mut self, now: Tick) -> Vec<CommandId> {
         let has_ended =
             |it: &Command| matches!(it.order, Order::Awaiting { until, .. } if until <= now);
         let mut ended = Vec::new();
         self.by_agency.retain(|&agency, commands| {
             if commands.values().any(|it| has_ended(it)) {
-                let mut broken = None;
-                let taken = Arc::make_mut(commands).extract_if(.., |&(entity, client, _), it| {
-                    broken = has_ended(it).then_some((entity, client)).or(broken);
-                    broken == Some((entity, client))
-                });
+                let taken = Arc::make_mut(commands).extract_if(.., |_, it| has_ended(it));
                 ended.extend(taken.map(|((_, client, number), _)| CommandId {
                     agency,
                     client,

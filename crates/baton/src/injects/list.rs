@@ -199,7 +199,10 @@ impl List<'_> {
                 ensure!(is_possible, "no entity of this world can have the id {id}");
                 baton_region::can_act(world, edition, action)
             }
-            Order::Pinned(..) | Order::Awaiting { .. } | Order::Bulletin(..) => false,
+            Order::Pinned(..)
+            | Order::Awaiting { .. }
+            | Order::StopWaiting(_)
+            | Order::Bulletin(..) => false,
             Order::Close { region, .. } => {
                 ensure!(world.has_region(*region), "the world has no region {region}");
                 let steward = edition.steward(*region);

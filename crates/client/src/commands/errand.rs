@@ -47,9 +47,17 @@ impl Errand {
             && watches.read(region) >= released
             && watches.has_followed(place.region, place.tick)
         {
-            unread.extend(self.queue.end_waits(watches.played(place.region)));
+            unread.extend(self.queue.end_ambush(watches.played(place.region)));
         }
         unread
+    }
+
+    fn waits_in_vain(&self, watches: &RegionWatches) -> bool {
+        let (ambush, played) = (
+            self.queue.route().filter(|it| it.awaits.is_some()),
+            watches.played(self.pursuit.place.region),
+        );
+        ambush.is_some_and(|route| !self.pursuit.may_come_by(route, played))
     }
 
     /// The route by which a command may go now, and that command's number.
@@ -57,15 +65,16 @@ impl Errand {
         let (head, place) = (self.queue.head()?, self.pursuit.place);
         let played = watches.played(place.region);
         let route = match (self.queue.route(), named_region(head)) {
-            (Some(route @ Route { waits: true, .. }), _) => {
-                self.pursuit.chase.region.and(Some(route))
+            (Some(route), _) if self.waits_in_vain(watches) => {
+                return self.queue.first_waiting().map(|first| (route, first.number));
             }
+            (Some(route @ Route { awaits: Some(_), .. }), _) => Some(route),
             (Some(_), _) if self.pursuit.is_probing() => None,
             (None, Some(region)) => (!self.pursuit.is_probing() || send >= self.pursuit.not_before)
                 .then_some(Route::to(region)),
             // Any region will say that it has expired.
             _ if head.valid_until <= played => Some(Route::to(place.region)),
-            _ => self.pursuit.route(send),
+            _ => self.pursuit.route(send, played),
         }?;
         let number = self.queue.next(route, watches.read(route.region))?.number;
         self.given_up.as_ref().is_none_or(|(last, _)| number > *last).then_some((route, number))
@@ -79,11 +88,17 @@ impl Errand {
         send: u64,
         watches: &RegionWatches,
     ) {
+        if self.waits_in_vain(watches) {
+            self.pursuit.has_given_up = true;
+            return self.queue.call_off(dates, |stop| load.offer(stop));
+        }
         while let Some((route, number)) = self.next(send, watches) {
             let may_go =
                 route.region == region && self.queue.command(number).valid_from <= dates.list;
             if !may_go
-                || !self.queue.send_next(route, dates, &self.pursuit.chase, |copy| load.offer(copy))
+                || !self
+                    .queue
+                    .send_next(route, dates, self.pursuit.ambush_ends(), |copy| load.offer(copy))
             {
                 return;
             }

@@ -94,11 +94,7 @@ impl Errands {
             let is_fresh = place.is_live()
                 && self.watches.has_followed(place.region, place.tick)
                 && self.watches.is_current(place.region, present);
-            let pursuit = Pursuit::new(
-                place,
-                is_fresh || matches!(key.target, Target::Region(_)),
-                command.valid_from,
-            );
+            let pursuit = Pursuit::new(place, is_fresh || matches!(key.target, Target::Region(_)));
             Errand::new(Queue::new(key.apart.is_some()), pursuit)
         });
         errand.queue.push(command, not_before);
@@ -190,7 +186,10 @@ impl Errands {
         let Some(&key) = self.queued.get(&id) else { return };
         let Errand { queue, pursuit, .. } = self.stir(key).expect("a command has its queue");
         let result = match outcome {
-            Outcome::TryAgain(Obstacle::Awaited) => return queue.on_awaited(id.number, tick),
+            Outcome::TryAgain(Obstacle::Awaited) => {
+                queue.on_awaited(id.number).inspect(|pin| pursuit.on_awaited(*pin, tick));
+                return;
+            }
             Outcome::TryAgain(Obstacle::Recalled)
                 if queue.head().is_some_and(Command::is_recall)
                     && key.target == Target::Region(region) =>
@@ -203,7 +202,7 @@ impl Errands {
                 if let Some((copy, route, true)) = queue.on_answer(id.number, region, false) {
                     let is_of_entity = matches!(key.target, Target::Entity(_)) && !is_named;
                     let why = if is_of_entity { why } else { Obstacle::Busy };
-                    pursuit.on_obstacle(why, (route, copy), tick, send);
+                    pursuit.on_obstacle(why, (route, copy.pin), tick, send);
                     let place = pursuit.place;
                     self.remember(key.target, place);
                 }
@@ -212,7 +211,7 @@ impl Errands {
             Outcome::Applied(entity) => Ok(entity),
             Outcome::Rejected(why) => Err(why),
         };
-        let Some((copy, ..)) = queue.on_answer(id.number, region, true) else {
+        let Some((copy, route, _)) = queue.on_answer(id.number, region, true) else {
             let last = queue.command(id.number).valid_until;
             if result == Err(Rejection::Expired) && last < tick {
                 let (remembered_until, block) = (last, block.clone());
@@ -226,9 +225,9 @@ impl Errands {
             Ok(_) if is_named => pursuit.on_gone_from(region),
             _ if is_named => {}
             Err(Rejection::Expired | Rejection::Retired | Rejection::UnknownEntity) => {}
-            _ => pursuit.on_caught(region, tick),
+            _ => pursuit.on_caught((route, copy.pin), tick),
         }
-        pursuit.on_answer(copy, tick);
+        pursuit.on_answer(tick);
         match (key.target, pursuit.place, result) {
             (Target::Region(_), _, Ok(Some(born))) => {
                 self.remember(Target::Entity(born), Place::live(region, tick));
@@ -294,9 +293,9 @@ impl Errands {
             let (send, has_outstanding) = (self.agenda.send, errand.queue.route().is_some());
             let next = errand.next(send, &self.watches);
             let head_is_named = errand.queue.head().is_some_and(|it| named_region(it).is_some());
-            let waits = errand.queue.route().is_some_and(|it| it.waits);
+            let is_ambush = errand.queue.route().is_some_and(|it| it.awaits.is_some());
             let needs_entity =
-                if head_is_named { errand.queue.len() > 1 } else { !has_outstanding || waits };
+                if head_is_named { errand.queue.len() > 1 } else { !has_outstanding || is_ambush };
             if needs_entity {
                 ask(locator, key, errand.pursuit.search(send));
             }
@@ -305,7 +304,7 @@ impl Errands {
             }
             if next.is_none() || has_outstanding || head_is_named {
                 let soonest = Some(errand.pursuit.not_before).filter(|it| *it > send);
-                let latest = send + if waits { 1 } else { REVIEW_SENDS };
+                let latest = send + if is_ambush { 1 } else { REVIEW_SENDS };
                 self.agenda.remind(key, &mut errand.entry, soonest.unwrap_or(latest).min(latest));
             }
             let turn = next.map(|(route, number)| Turn {
@@ -331,7 +330,7 @@ impl Errands {
         } else if errand.must_give_way(present, &self.watches) {
             let mut front = Errand::new(
                 errand.queue.split_front(),
-                Pursuit::new(Place::live(region, Tick(0)), true, present.due),
+                Pursuit::new(Place::live(region, Tick(0)), true),
             );
             let numbers = Vec::from_iter(front.queue.numbers());
             // Sent again, they might now take effect after a later command.

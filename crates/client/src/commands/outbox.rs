@@ -6,8 +6,8 @@ use std::{
 };
 
 use baton_protocol::{
-    AgencyId, CLIENT_FRAME_BYTES_MAX, COMMANDS_BYTES_MAX, Command, Commands, Hashed, Now, Request,
-    Seal, SecretKey, ServerId, SignedCommands, Tick, World, encoded_len,
+    AgencyId, CLIENT_FRAME_BYTES_MAX, COMMANDS_BYTES_MAX, Command, Commands, Hashed, Now, Order,
+    Request, Seal, SecretKey, ServerId, SignedCommands, Tick, World, encoded_len,
 };
 
 use super::watch::RegionWatches;
@@ -63,18 +63,21 @@ impl Outbox {
         Self { keys, lists: Vec::new(), aim: Tick(0), is_held: false, has_signed: false }
     }
 
-    /// The copies for which the lists are held.
+    /// The copies for which the lists are held. The end of a wait is no copy.
     pub fn unwritten(&self) -> impl Iterator<Item = Unwritten> {
         self.lists.iter().filter(|_| self.is_held).flat_map(|list| {
             let (region, last_tick) = (list.region, list.last_tick());
-            list.list.iter().map(move |copy| Unwritten { region, last_tick, copy: copy.clone() })
+            let copies = list.list.iter().filter(|it| !matches!(it.order, Order::StopWaiting(_)));
+            copies.map(move |copy| Unwritten { region, last_tick, copy: copy.clone() })
         })
     }
 
     pub fn put(&mut self, aim: Tick, lists: Vec<Hashed<Commands>>, must_hold: bool) {
         assert!(self.lists.is_empty(), "a list would be lost");
+        (self.is_held, self.lists, self.aim) = (must_hold, lists, aim);
         // A caller with nothing to write confirms nothing.
-        (self.is_held, self.lists, self.aim) = (must_hold && !lists.is_empty(), lists, aim);
+        let has_unwritten = self.unwritten().next().is_some();
+        self.is_held = has_unwritten;
     }
 
     /// Sends the lists unless they are held, and with them any that seem lost in the send for `aim`.

@@ -1,16 +1,18 @@
 //! Deciding where one queue's commands go next: whether to search for their entity first, and
-//! when to try again. Its [`Chase`] says whether they wait there.
+//! whether to lie in wait for it.
 
 use baton_protocol::{Obstacle, RegionId, Tick};
 
 use super::{
-    chase::Chase,
     places::{Basis, Place},
-    queue::{Outstanding, Route},
+    queue::Route,
 };
 use crate::{
     locate::{Lead, Reach},
-    tuning::{PROBE_SENDS, PROMPT_TRIES},
+    tuning::{
+        AMBUSH_TICKS, CHASE_MOVES, PROBE_SENDS, PROMPT_TRIES, RESTLESS_TICKS, ROUND_TRIPS_PER_STAY,
+        STAYS_PER_LAP,
+    },
 };
 
 pub(super) struct Pursuit {
@@ -23,7 +25,25 @@ pub(super) struct Pursuit {
     misses: u32,
     /// The number of the first send in which to try or search again.
     pub not_before: u64,
-    pub chase: Chase,
+    /// The crossings since a pinned copy last caught the entity, and the tick of the latest.
+    moves: u32,
+    moved_at: Tick,
+    /// About the longest of its recent stays.
+    stay_ticks: u32,
+    /// How long the last copy that waits took to be played, from the newest tick that we had seen.
+    trip_ticks: Option<u32>,
+    /// Whether a wait has been called off since the last crossing or catch.
+    pub has_given_up: bool,
+    /// How often it has crossed after that, since it was last caught. Each time doubles our patience, or
+    /// every wait might come just after the entity, and be called off just before it leaves.
+    escapes: u32,
+    /// The way by which it last came back from a refusal, unless it has crossed since. That is a guess:
+    /// a lap through regions that we have not read looks the same.
+    refusal: Option<Route>,
+    /// The last such guess that has proved wrong, unless the entity has come that way since.
+    disproved: Option<Route>,
+    /// Whether a block has shown its last release, so that we know when that was.
+    is_release_dated: bool,
     /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
     pub progress: Tick,
 }
@@ -38,10 +58,26 @@ enum Search {
 }
 
 impl Pursuit {
-    pub fn new(place: Place, is_located: bool, began: Tick) -> Self {
-        let (search, misses, not_before, progress) = Default::default();
-        let chase = Chase::new(place.region, began);
-        Self { place, is_located, search, misses, not_before, chase, progress }
+    pub fn new(place: Place, is_located: bool) -> Self {
+        let (search, misses, not_before, moves, moved_at, refusal, progress) = Default::default();
+        let (stay_ticks, trip_ticks) = (0, None);
+        Self {
+            place,
+            is_located,
+            search,
+            misses,
+            not_before,
+            moves,
+            moved_at,
+            stay_ticks,
+            trip_ticks,
+            has_given_up: false,
+            escapes: 0,
+            refusal,
+            disproved: None,
+            is_release_dated: false,
+            progress,
+        }
     }
 
     /// Whether only the first command should go, to see whether it gets through.
@@ -64,11 +100,38 @@ impl Pursuit {
         (self.is_located && self.place.is_live()).then_some(self.place.region)
     }
 
+    /// Whether the entity keeps crossing before a copy can reach it. `played` is a recent tick.
+    fn is_chasing(&self, played: Tick) -> bool {
+        let enough = |trip: u32| (trip + 1).saturating_mul(ROUND_TRIPS_PER_STAY);
+        let usual = self.trip_ticks.map_or(RESTLESS_TICKS, enough);
+        let grown = usual.min(RESTLESS_TICKS).saturating_mul(2_u32.saturating_pow(self.escapes));
+        let patience = if self.place.is_live() { grown.min(AMBUSH_TICKS) } else { AMBUSH_TICKS };
+        self.moves >= CHASE_MOVES && played.since(self.moved_at) < patience
+    }
+
+    /// Whether copies that wait by this route still have a prospect.
+    pub fn may_come_by(&self, route: Route, played: Tick) -> bool {
+        let is_its_way =
+            self.refusal.map_or(self.disproved != Some(route), |way_back| way_back == route);
+        self.is_chasing(played) && is_its_way
+    }
+
+    /// The last tick for which a copy should wait, unless the entity crosses again meanwhile.
+    pub fn ambush_ends(&self) -> Tick {
+        let lap = self.stay_ticks.min(RESTLESS_TICKS) * STAYS_PER_LAP;
+        self.moved_at.plus(lap.max(AMBUSH_TICKS))
+    }
+
     /// Where a new run of copies may go in this send.
-    pub fn route(&self, send: u64) -> Option<Route> {
-        let may_go = self.is_located && send >= self.not_before;
-        let waiting = self.chase.region.map(|region| Route { region, waits: true });
-        waiting.or(may_go.then_some(Route::to(self.place.region)))
+    pub fn route(&self, send: u64, played: Tick) -> Option<Route> {
+        let Place { region, basis, .. } = self.place;
+        let way_in = match basis {
+            Basis::Followed { source, .. } => Some(source),
+            _ => self.place.source(),
+        };
+        let ambush = self.refusal.or(way_in.map(|_| Route { region, awaits: way_in }));
+        let pinned = (self.is_located && send >= self.not_before).then_some(Route::to(region));
+        ambush.filter(|_| self.is_chasing(played)).or(pinned)
     }
 
     /// Starts a search, if one is needed and its time has come.
@@ -99,7 +162,6 @@ impl Pursuit {
     pub fn on_lead(&mut self, lead: Lead, send: u64, is_followed: bool) -> Option<Reach> {
         let search = self.search.take()?;
         let is_near = search != Search::Everywhere;
-        let is_frozen = is_followed && matches!(self.place.basis, Basis::Released { .. });
         match lead {
             // The replicas that were asked have yet to play the release that we have read.
             Lead::Live(region, tick)
@@ -109,23 +171,23 @@ impl Pursuit {
             {
                 self.back_off(send);
             }
-            // The blocks will show its arrival. Until then this may be a forgery, which keeps it out.
-            Lead::Live(region, _) if is_frozen && region == self.place.region => {
-                self.back_off(send)
-            }
             Lead::Live(region, _) if self.holder() == Some(region) => {}
             Lead::Live(region, tick) => {
                 self.is_located = true;
-                self.move_to(Place::live(region, tick));
+                self.on_entry(Place::live(region, tick));
             }
             Lead::Released { source, to, tick } => {
                 self.is_located = false;
+                let is_frozen = is_followed && self.place.basis == Basis::Released { source };
                 if (self.place.source(), self.place.region) != (Some(source), to) {
                     // The further steps of an old trail are no sign that the entity is restless now.
-                    if self.misses == 0 && self.place.source().is_some() {
-                        self.chase.forget_crossings();
-                    }
+                    let moves = if self.misses > 0 {
+                        self.moves.saturating_add(1)
+                    } else {
+                        self.moves.max(1)
+                    };
                     self.on_move(self.place.crossing(source, to), tick);
+                    self.moves = moves;
                 } else if is_near && !is_frozen && self.misses % PROMPT_TRIES == 1 {
                     // The destination may have passed it on, and forgotten that.
                     return self.search_everywhere();
@@ -151,10 +213,11 @@ impl Pursuit {
     pub fn on_news(&mut self, place: Place, send: u64) {
         (self.is_located, self.search) = (place.is_live(), None);
         if place.is_live() {
-            self.move_to(place);
-            (self.misses, self.not_before) = (0, 0);
+            self.on_entry(place);
+            (self.misses, self.not_before, self.moved_at) = (0, 0, place.tick);
         } else {
             self.on_move(place, place.tick);
+            self.is_release_dated = true;
             // A handoff takes a tick, and the blocks that are being read will show its end.
             if let Basis::Released { .. } = place.basis {
                 self.not_before = send + u64::from(PROMPT_TRIES);
@@ -163,22 +226,32 @@ impl Pursuit {
     }
 
     /// Notes a final answer that only the entity's owner can give.
-    pub fn on_caught(&mut self, region: RegionId, tick: Tick) {
+    pub fn on_caught(&mut self, (route, pin): (Route, Tick), tick: Tick) {
+        self.on_answer(tick);
+        (self.has_given_up, self.escapes) = (false, 0);
+        // Each crossing wastes a round trip's copies, so a catch late in a short stay ends no chase.
+        let is_early = tick.since(pin).saturating_mul(ROUND_TRIPS_PER_STAY) <= self.stay_ticks;
+        if route.awaits.is_none() && is_early {
+            self.moves = 0;
+        }
         if !self.place.is_live() && self.place.tick < tick {
-            (self.place, self.is_located) = (Place::live(region, tick), true);
+            (self.place, self.is_located) = (Place::live(route.region, tick), true);
         }
     }
 
-    pub fn on_answer(&mut self, copy: Outstanding, tick: Tick) {
-        self.chase.on_answer(true, copy.trip_ticks(tick), tick);
+    pub fn on_awaited(&mut self, pin: Tick, tick: Tick) {
+        self.trip_ticks = Some(tick.since(pin).min(RESTLESS_TICKS));
+    }
+
+    pub fn on_answer(&mut self, tick: Tick) {
         (self.misses, self.progress) = (0, self.progress.max(tick));
     }
 
-    /// Notes that a run was turned away.
+    /// Notes that a run was turned away. Its first copy was for the stay that began before `pin`.
     pub fn on_obstacle(
         &mut self,
         why: Obstacle,
-        (route, copy): (Route, Outstanding),
+        (route, pin): (Route, Tick),
         tick: Tick,
         send: u64,
     ) {
@@ -186,10 +259,12 @@ impl Pursuit {
             self.progress = self.progress.max(tick);
         }
         let is_news = self.place.region == route.region
-            && (self.place.tick < copy.pin || self.misses >= PROMPT_TRIES);
-        self.chase.on_answer(false, copy.trip_ticks(tick), tick);
+            && (self.place.tick < pin || self.misses >= PROMPT_TRIES);
         match why {
-            Obstacle::Missed if route.waits => return,
+            Obstacle::Missed if route.awaits.is_some() => {
+                self.moves = 0;
+                return;
+            }
             Obstacle::Crossing(to) if is_news => {
                 self.is_located = false;
                 return self.on_move(self.place.crossing(route.region, to), tick);
@@ -210,12 +285,37 @@ impl Pursuit {
     }
 
     fn on_move(&mut self, place: Place, tick: Tick) {
-        // A search, an answer and a block may each tell of the same crossing.
-        if let Some(source) = place.source().filter(|it| self.place.source() != Some(*it)) {
-            self.chase.on_crossing(source, place.region, tick);
+        if std::mem::take(&mut self.has_given_up) {
+            // It may never come that way again, so a pinned copy is tried before the next wait.
+            (self.escapes, self.moves) = (self.escapes.saturating_add(1), 0);
         }
-        (self.misses, self.not_before) = (0, 0);
+        if self.moved_at > Tick(0) {
+            self.stay_ticks = tick.since(self.moved_at).max(self.stay_ticks - self.stay_ticks / 8);
+        }
+        (self.moves, self.moved_at) = (self.moves.saturating_add(1), tick);
+        (self.misses, self.not_before, self.is_release_dated) = (0, 0, false);
+        let way_in = Route { region: place.region, awaits: place.source() };
+        let way_back = place.source().map(|region| Route { region, awaits: Some(place.region) });
+        if self.refusal != way_back {
+            self.forget_refusal();
+        }
+        self.disproved.take_if(|route| *route == way_in);
         self.move_to(place);
+    }
+
+    fn on_entry(&mut self, place: Place) {
+        // The mere word of a release may be of the last lap, or have outrun the notice of this arrival.
+        let is_after_release = self.is_release_dated && place.tick > self.moved_at;
+        if self.place.source() == Some(place.region) && is_after_release {
+            self.refusal = Some(Route { region: place.region, awaits: Some(self.place.region) });
+        } else if self.place.region != place.region || self.place.source().is_some() {
+            self.forget_refusal();
+        }
+        self.move_to(place);
+    }
+
+    fn forget_refusal(&mut self) {
+        self.disproved = self.refusal.take().or(self.disproved);
     }
 
     fn move_to(&mut self, place: Place) {
@@ -236,5 +336,66 @@ impl Pursuit {
             Some(late) => 2_u64.saturating_pow(late).min(PROBE_SENDS),
         };
         self.not_before = send + pause;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: RegionId = RegionId(0);
+    const B: RegionId = RegionId(1);
+    const C: RegionId = RegionId(2);
+    const FROM_A: Route = Route { region: B, awaits: Some(A) };
+    const BACK_FROM_C: Route = Route { region: B, awaits: Some(C) };
+
+    #[test]
+    fn an_entity_that_escapes_a_wait_is_sent_a_pinned_copy_before_it_is_awaited_again() {
+        let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), true);
+        let cross = |pursuit: &mut Pursuit, from, to, tick| {
+            pursuit.on_news(pursuit.place.after_release(from, to, Tick(tick)).unwrap(), 0);
+            pursuit.on_news(pursuit.place.after_entry(to, Tick(tick + 1)).unwrap(), 0);
+            pursuit.route(0, Tick(tick + 1))
+        };
+        cross(&mut pursuit, A, C, 10);
+        assert_eq!(cross(&mut pursuit, C, B, 20), Some(BACK_FROM_C));
+        pursuit.has_given_up = true;
+        assert_eq!(cross(&mut pursuit, B, A, 30), Some(Route::to(A)));
+        assert_eq!(cross(&mut pursuit, A, B, 32), Some(FROM_A));
+    }
+
+    /// A block has shown the release from A to B at tick 10. At tick 20, B says that it has sent it on to C.
+    fn ahead_of_the_blocks() -> Pursuit {
+        let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), true);
+        pursuit.on_news(pursuit.place.after_release(A, B, Tick(10)).unwrap(), 0);
+        assert!(pursuit.search(10).is_some());
+        pursuit.on_lead(Lead::Released { source: B, to: C, tick: Tick(20) }, 10, true);
+        pursuit
+    }
+
+    fn stays_in_b(pursuit: &mut Pursuit, entered: u32, released: u32) {
+        pursuit.on_news(pursuit.place.after_entry(B, Tick(entered)).unwrap(), 11);
+        pursuit.on_news(pursuit.place.after_release(B, C, Tick(released)).unwrap(), 11);
+    }
+
+    /// B had released it already, or else remembered that from the last lap.
+    #[test]
+    fn an_arrival_that_is_read_after_the_word_of_a_release_is_no_refusal() {
+        for entered in [16, 21] {
+            let (mut pursuit, released) = (ahead_of_the_blocks(), entered + 3);
+            stays_in_b(&mut pursuit, entered, released);
+            assert!(pursuit.may_come_by(FROM_A, Tick(released)));
+            let onwards = Route { region: C, awaits: Some(B) };
+            assert_eq!(pursuit.route(12, Tick(released)), Some(onwards));
+        }
+    }
+
+    #[test]
+    fn an_entry_after_the_block_of_its_release_is_a_refusal() {
+        let mut pursuit = ahead_of_the_blocks();
+        stays_in_b(&mut pursuit, 16, 19);
+        stays_in_b(&mut pursuit, 21, 22);
+        assert!(!pursuit.may_come_by(FROM_A, Tick(22)));
+        assert_eq!(pursuit.route(12, Tick(22)), Some(BACK_FROM_C));
     }
 }

@@ -188,19 +188,3 @@ fn an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_i
         assert!(is_answered, "every try has found it frozen or gone");
     }
 }
-
-/// A near client's copy can come in the very tick of each arrival, and so be too late for every stay.
-#[test]
-fn the_waits_grow_until_they_outlast_a_lap() {
-    for (ticks, uplink_ms) in [1, 2, 3, 5, 8, 13].into_iter().flat_map(|n| [(n, 1), (n, 160)]) {
-        for start in [30, 33, 37, 41, 48] {
-            let patrol = Plan::Patrol(beside_border(-250 * ticks), beside_border(250 * ticks));
-            let mut bench = Bench::new(row(2, vec![vehicle(99, 10, patrol)], |_| {}));
-            bench.uplink_ms = uplink_ms;
-            bench.run_ticks(start);
-            let ids = bench.pester(1, 40);
-            assert!(bench.finish() < 50, "stays of {ticks} ticks, {uplink_ms} ms, from {start}");
-            bench.assert_applied(&ids);
-        }
-    }
-}

@@ -282,10 +282,11 @@ fn write_ahead(bench: &mut Bench) -> Vec<Unwritten> {
         assert!(bench.tick().since(start) < COMMANDS_LIFETIME_TICKS, "it is still unanswered");
         let unwritten = bench.ask(|session, _| session.unwritten());
         bench.run_ms(70);
+        // Calling a wait off is no copy, and cannot take effect.
         let is_written = |list: &&Commands| {
-            list.list
-                .iter()
-                .all(|copy| written.iter().any(|it| (it.region, &it.copy) == (list.region, copy)))
+            let mut copies =
+                list.list.iter().filter(|it| !matches!(it.order, Order::StopWaiting(_)));
+            copies.all(|copy| written.iter().any(|it| (it.region, &it.copy) == (list.region, copy)))
         };
         assert!(lists(bench).iter().all(is_written), "a copy has left unwritten");
         if !unwritten.is_empty() {
@@ -316,10 +317,10 @@ fn only_the_copy_that_was_written_last_takes_effect() {
     }
 }
 
-/// The truck zigzags along the border, and parks.
+/// The truck zigzags along the border, and parks. A list that only calls a wait off has nothing to write.
 #[test]
-fn a_wait_in_vain_does_not_stop_a_client_that_writes_ahead() {
-    let mut in_vain = 0;
+fn a_wait_that_is_called_off_does_not_stop_a_client_that_writes_ahead() {
+    let mut calls = 0;
     for crossings in 9..20 {
         let beside_border = |n: usize| Point { x: 100_000 + [1_000, -1_000][n % 2], ..at(0) };
         let zigzag = Plan::Route(Vec::from_iter((0..crossings).map(beside_border)).into());
@@ -338,11 +339,10 @@ fn a_wait_in_vain_does_not_stop_a_client_that_writes_ahead() {
         }
         assert_eq!(bench.answers().count(), 20, "{crossings} crossings");
         bench.assert_applied(&ids);
-        let outcomes = Vec::from_iter(bench.history().into_iter().map(|(.., outcome)| outcome));
-        let vain_wait = [Obstacle::Awaited, Obstacle::Missed].map(Outcome::TryAgain);
-        in_vain += outcomes.windows(2).filter(|it| *it == vain_wait).count();
+        let sent = lists(&bench).into_iter().flat_map(|it| &it.list);
+        calls += sent.filter(|it| matches!(it.order, Order::StopWaiting(_))).count();
     }
-    assert!(in_vain > 0, "no wait was in vain");
+    assert!(calls > 0, "no wait was called off");
 }
 
 #[test]

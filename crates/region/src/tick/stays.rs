@@ -3,9 +3,7 @@
 //! A *stay* lasts from the tick in which an entity becomes live in a region until it is released or
 //! retired. A copy that is pinned to a stay cannot follow the entity, nor meet another with its id.
 
-use baton_protocol::{
-    Action, Command, CommandId, EntityId, Event, Obstacle, Outcome, Rejection, Tick,
-};
+use baton_protocol::{Action, Command, CommandId, EntityId, Event, Obstacle, Outcome, Rejection};
 
 use super::{
     Execution,
@@ -23,18 +21,15 @@ impl Execution<'_> {
     /// A command also waits behind its client's others.
     pub(super) fn find_stay_or_wait(
         &mut self,
-        (target, action, until): (EntityId, &Action, Tick),
+        (target, action): (EntityId, &Action),
         id: CommandId,
         command: &Command,
     ) -> Attempt<Slot> {
-        // Otherwise a copy that comes just after its entity would wait beside it for a whole lap.
-        let present = self.state.population.find(target).filter(|_| self.now <= until);
-        let found = present.map_or_else(|| self.find_stay(target, command), Ok);
+        let found = self.find_stay(target, command);
         let is_behind = self.state.registry.waiting.has_of_client(target, id);
         if matches!(found, Err(Outcome::Rejected(_))) || (found.is_ok() && !is_behind) {
             return found;
         }
-        defer_if(self.now > until, Obstacle::Missed)?;
         reject_if(!ranges::action(self.world, self.edition, action), Rejection::Malformed)?;
         defer_if(!self.state.registry.waiting.add(target, id, command.clone()), Obstacle::Busy)?;
         Err(Outcome::TryAgain(Obstacle::Awaited))
@@ -52,9 +47,19 @@ impl Execution<'_> {
     }
 
     pub(super) fn end_waits(&mut self) {
-        for command in self.state.registry.waiting.take_ended(self.now) {
-            let outcome = Outcome::TryAgain(Obstacle::Missed);
-            self.events.push(&Event::Answered { command, outcome });
-        }
+        let ended = self.state.registry.waiting.take_ended(self.now);
+        self.answer_missed(ended);
+    }
+
+    pub(super) fn stop_waiting(&mut self, target: EntityId, id: CommandId) {
+        let stopped = self.state.registry.waiting.take_of_client(target, id);
+        self.answer_missed(stopped);
+    }
+
+    fn answer_missed(&mut self, commands: Vec<CommandId>) {
+        let outcome = Outcome::TryAgain(Obstacle::Missed);
+        commands
+            .into_iter()
+            .for_each(|command| self.events.push(&Event::Answered { command, outcome }));
     }
 }

@@ -9,12 +9,7 @@ fn set(byte: u8) -> Action {
 }
 
 fn awaiting(land: &mut Land, from: RegionId, ticks: u32, action: Action) -> Command {
-    land.command(Order::Awaiting {
-        id: FIRST,
-        from: [D, D, from, D],
-        until: land.now.plus(ticks),
-        action,
-    })
+    land.command(Order::Awaiting { id: FIRST, from, until: land.now.plus(ticks), action })
 }
 
 /// Each answer of the region so far, with its tick and its command's number.
@@ -102,33 +97,18 @@ fn a_copy_waits_only_for_the_neighbour_that_it_names_and_only_until_its_tick() {
 }
 
 #[test]
-fn a_wait_that_ends_takes_its_clients_later_ones_with_it_and_no_others() {
+fn a_client_can_stop_its_own_waits_and_no_others() {
     let mut land = Land::new(&[eastbound(Vehicle, 10)]);
-    for (client, ticks) in [(1, 4), (1, 50), (2, 50)] {
-        let copy = awaiting(&mut land, A, ticks, set(client));
+    for client in [1, 1, 2] {
+        let copy = awaiting(&mut land, A, 50, set(client));
         land.send_as(B, 0, client.into(), &copy);
     }
+    let stop = land.command(Order::StopWaiting(FIRST));
+    land.queue(B, 1, 2, &stop);
+    land.send(B, &stop);
     land.run(10);
     let missed = |number| (4, (number, TryAgain(Missed)));
     assert_eq!(answers(&land, B)[3..], [missed(1), missed(2), (10, (3, Applied(Some(FIRST))))]);
-}
-
-#[test]
-fn a_copy_that_comes_just_after_its_entity_applies_unless_its_wait_has_ended() {
-    for (ticks, outcome) in [(50, Applied(Some(FIRST))), (8, TryAgain(Missed))] {
-        let mut land = Land::new(&[eastbound(Vehicle, 5)]);
-        let copy = awaiting(&mut land, A, ticks, set(1));
-        land.run(10);
-        assert_eq!(land.send(B, &copy), outcome);
-    }
-}
-
-#[test]
-fn a_copy_whose_wait_has_ended_still_finds_the_stay_that_it_is_pinned_to() {
-    let mut land = Land::new(&[entity(Vehicle, metres(10, 10), Plan::Stop)]);
-    let copy = awaiting(&mut land, B, 2, set(1));
-    land.run(10);
-    assert_eq!([B, A].map(|it| land.send(it, &copy)), [TryAgain(Missed), Applied(Some(FIRST))]);
 }
 
 #[test]
