@@ -164,6 +164,9 @@ Side by side ran `siege`, `backlog` and `two-days`; and `field-siege`, `blackout
 The release did not run these here, so it is not known whether those misses are new. The stall was not traced.
 At `4e4a958`, `evacuation` took as many cores, but only 2.3 to 2.4 GB.
 
+The release and `269953dc` later ran both once each, on a machine with two to five times as much work as cores. Under `hoard` they stalled for 267 and 982, and under `bloat` for 637 and 216.
+Under `grind` they took 0.39 and 0.27 cores, and `evacuation` took 3,161 and 3,063 MB. Both were starved, so that says nothing of whether the misses are new.
+
 For the rest the host was very busy: the CPUs waited 5,363 s during the first seven, and 1,609 s during the last four. They show that the world stays right when it is short of CPU, and say little of its speed.
 
 | on a busy host | p99 handoff | p99 transfer | p99 command | links ran late by | bounds missed |

@@ -17,3 +17,6 @@ answered it otherwise. That shows that nothing was found lost. It does not show 
 **Tests.** `crates/audit/tests/audit/doctored_commands.rs` demanded `lost == 1` of such a command. It now demands `lost == 0` and `unchecked == 1`.
 
 **Attacked.** The changed test is as strict: the audit must still fail, and both counts are exact.
+
+**Run again.** The same stampede ran twice at `269953dc`, on 0.90 and 0.65 cores, and once on the release, on 0.97. None had a command lost or unchecked, so the case itself did not recur.
+A starved `evacuation` on the release did report 137 as lost, with exit code 2, and complained of commands "acknowledged after the recording ends". Its history was not kept.
