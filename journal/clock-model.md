@@ -21,7 +21,7 @@ A wrong guess: raising the mark whenever a lease shrinks also closes the first. 
 ## The rules
 
 Consensus is taken as given, and one crew stands for all. `outage_s` is just under one step. A change is a pause, a resume, double speed or a catch-up.
-All seven invariants hold in each search, but the one about outages is not checked with wrong clocks.
+All eight invariants hold in each search, but the one about outages is not checked with wrong clocks.
 
 | search | steps | lease | motions | states |
 | --- | --- | --- | --- | --- |
@@ -29,12 +29,14 @@ All seven invariants hold in each search, but the one about outages is not check
 | the same | 4 | 2 | 3 | 3,553,363 |
 | changes planned up to two steps ahead | 4 | 2 | 2 | 2,209,125 |
 | entries that come late | 4 | 2 | 2 | 1,553,651 |
+| a crew that falls behind | 6 | 4 | 1 | 1,639,774 |
+| the same | 4 | 2 | 2 | 1,464,982 |
 | colluders | 3 | 2 | 2 | 2,424,677 |
 | the same | 7 | 2 | 1 | 7,081,662 |
 | a crew's clock a step fast, or slow | 4 | 2 | 2 | 427,919 and 226,597 |
 | the council's clock a step slow, or fast, for any entry | 3 | 2 | 2 | 1,498,045 and 2,143,675 |
 
-Each of 21 flaws breaks an invariant.
+Each of 24 flaws breaks an invariant.
 
 The first invariants were too strong in three ways. Each was a counter-example, and is a limit of the design:
 
@@ -42,8 +44,8 @@ The first invariants were too strong in three ways. Each was a counter-example, 
 - A crew that has not heard that a catch-up was called off plays it, as far as its lease.
 - A change that is carried while the council wrongly takes the world for interrupted gives no new lease until the next entry. At a higher speed the old one ends sooner.
 
-Two more limits follow from the rules. Colluders can have an outage played that is as long as a lease and two `outage_s` together.
-And a crew that is over `outage_s` behind when the council falls silent stops, whatever its lease.
+One more limit follows from the rules. Colluders can have an outage played that is as long as a lease and two `outage_s` together.
+A second was that a crew which is over `outage_s` behind stopped when the council fell silent. [Sightings](council.md#sightings) have ended that.
 
 **Left out:** the faults are searched one kind at a time. There are no steps of a paused world, no two seconds of tolerance, no refusal for lateness and no founding.
 A later change replaces all that was planned after it. Progress is checked only one entry ahead.

@@ -27,6 +27,21 @@ That closed M60, M94, M22, M136, M137 and C41.
 - A seat that started on an old disk voted before a colleague could show it its own later stamp. It now hears a quorum's heartbeats first, as a replica does.
 - A disk can rejoin its regions a moment before the council. Replacing the next one then halted the council alone, and `trust-disk` had no word for that. `baton status` and `/healthz` wait for both, and `--council` is the word.
 
+## Sightings
+
+A group that was over `outage_s` behind stopped within its lease when the council fell silent ([M242](bugs/M242-a-slow-group-stops-within-its-lease.md)).
+Its frontier looks just like that of a group which played fast and then lost its power. Only a time can tell the two apart.
+
+| option | why not |
+| --- | --- |
+| Each server goes by when it last saw a new frontier, as in format 8. | A liar can dole out old commits to a server that is behind. And the council, when it is back, would still find the world interrupted, and renew no lease. |
+| Servers tell their contacts that time, and believe f+1 of one group. | A seat has a link to only one server of a distant group. With the groups between them down, it would never believe. |
+| The sequence numbers in a certificate's seals follow the time. | A lock that is committed after an outage has fresh seals too. |
+| **Servers sign the time, and f+1 of one group are a proof that anyone can pass on.** | Built. |
+
+A server signs only if its own region has moved, it hears a quorum of that group, and its clock is not interrupted. The model breaks without the last condition: the ticks up to an interruption are played, and would end it.
+Servers round the time down alike, or the 800 of a large world would each make a newer proof. The proof is logged, so a short power cut is still short. The rounding makes it count as up to a sixth of `outage_s` longer.
+
 ## Attacked
 
 A tester who wrote none of it made 49 runs on real processes, with links cut by nftables. Most had commands under way throughout, and ended with a count of the entities and an audit.

@@ -1,6 +1,6 @@
 # M242. A group that is far behind the clock stops within its lease if the council is silent
 
-**State:** open
+**State:** fixed
 
 **Found by.** [The clock's model](../clock-model.md) as a limit, and a reader as a case of promise 29.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Without the council, the only sign that the world moves is a frontier whose tick fell due less than `outage_s` ago. A group that is further behind has none, and so looks like one that is back from an outage.
 
-**Fix.** None was tried. A server could go by when it last saw a new frontier, as format 8 did. But a liar can then dole out old commits through an outage, and that rule bred M22 and M137. Nothing is lost, and the world waits as interrupted.
+**Fix.** Such a group's servers sign the time, and f+1 of their signatures prove that it was committing. [The council's entry](../council.md#sightings) has the options.
 
-**Cost.** None.
+**Cost.** None while the council sits or the regions keep up. Otherwise one signature for each server, and one small message for each contact, six times in `outage_s`.
 
-**Tests.** Expected to fail: `a_world_that_is_far_behind_plays_on_under_its_lease`.
+**Tests.** `a_world_that_is_far_behind_plays_on_under_its_lease` and the four after it, and `each_rule_of_a_sighting_is_needed` in the model.

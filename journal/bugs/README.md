@@ -365,7 +365,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
 - [M240](M240-a-dead-group-cut-off-the-lease.md): A dead group kept the lease and every pause from the groups beyond it
 - [M241](M241-a-backdated-entry-made-a-leap.md): One lying seat could make the clock leap by backdating its entry
-- [M242](M242-a-slow-group-stops-within-its-lease.md): A group that is far behind the clock stops within its lease if the council is silent (**open**)
+- [M242](M242-a-slow-group-stops-within-its-lease.md): A group that is far behind the clock stops within its lease if the council is silent
 - [M260](M260-advice-that-needs-the-council.md): With the council down, `baton clock` advised commands that need it
 - [M261](M261-a-council-that-sat-through-an-outage.md): An outage of every region was played if the council had sat through it
 - [M262](M262-honest-servers-logged-as-liars.md): After a power cut, each server's log said that its mates had equivocated

@@ -10,6 +10,7 @@ mod entry;
 mod founding;
 mod frontier;
 mod motion;
+mod sightings;
 mod signatures;
 mod state;
 
@@ -20,6 +21,7 @@ pub use self::{
     founding::{Founding, SignedFounding},
     frontier::Frontier,
     motion::{ClockMotion, SignedMotion},
+    sightings::Sightings,
     signatures::Signatures,
     state::ClockState,
 };

@@ -39,7 +39,7 @@ pub fn run(data: &[u8]) {
             next_edition: entry.next_edition,
             frontier: frontier.map(frontier_at),
             motion: motion.map(|motion| TOWN.agree(motion)),
-            rejoins: Vec::new(),
+            ..Agenda::default()
         };
         let next = entry.next(world, &agenda);
         check_step(&entry, motion, &next);

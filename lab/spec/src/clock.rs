@@ -10,6 +10,8 @@ mod entry;
 mod history;
 mod schedule;
 
+use std::ops::RangeInclusive;
+
 use stateright::{Model, Property};
 
 pub use self::entry::{Agenda, Change, Motion};
@@ -27,6 +29,7 @@ pub const OUTAGE: &str = "a total outage is not played unasked, or by colluders 
 pub const RACE: &str =
     "the clock leaps only for a missed change, or for colluders a lease for each";
 pub const PLAYS: &str = "a crew with a lease that has kept playing is never stopped";
+pub const RENEWS: &str = "a crew that has kept playing can have its lease renewed";
 
 pub const LEVELLED: &str = "a crew runs past a pause, and the clock leaps to it";
 pub const PLAYED_ON: &str = "a crew plays on while the council takes the world for interrupted";
@@ -69,6 +72,10 @@ pub enum Flaw {
     ServersIgnoreLapse,
     ServersIgnoreFrontiers,
     ServersTakeOlderEntries,
+    ServersIgnoreSightings,
+    CouncilIgnoresSightings,
+    /// A crew that plays up to an interruption says that the world moves.
+    SightingsWhileInterrupted,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +88,8 @@ pub struct Clock {
     pub plans: Time,
     /// Whether the crew may hear of an entry that is no longer the newest.
     pub delays: bool,
+    /// Whether the crew may be slower than the clock, and so fall behind while it plays.
+    pub slow: bool,
     /// Whether some other crew has over f liars, and so a frontier for every tick.
     pub colluders: bool,
     /// What the crew's clock adds to the time, and what the council's may add for any entry.
@@ -104,6 +113,8 @@ struct Crew {
     tick: Tick,
     /// The last tick at which it has found itself ahead, and asked to be levelled.
     asked: Tick,
+    /// When a slow crew last played in a world that was not interrupted.
+    sighted: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +127,8 @@ pub enum Step {
     HearDelayed,
     /// The crew plays as far as it may, knowing of this frontier.
     Play(Tick),
+    /// The same, but only one tick.
+    Crawl(Tick),
 }
 
 impl Clock {
@@ -151,7 +164,13 @@ impl Clock {
 
     /// The stop that signers see, who ask the servers and so know how far the crew has got.
     fn seen_stop(&self, state: &State) -> Option<Tick> {
-        state.newest.lapse(&Self { flaw: None, ..*self }, state.crew.tick, state.now)
+        let entry = state.newest.having_seen(state.crew.sighted);
+        entry.lapse(&Self { flaw: None, ..*self }, state.crew.tick, state.now)
+    }
+
+    /// The times at which a proposer could prove that some crew was playing.
+    fn sightings(&self, state: &State) -> RangeInclusive<Time> {
+        0..=if self.slow && self.colluders { state.now } else { state.crew.sighted }
     }
 
     fn motions(&self, state: &State) -> Vec<Option<Motion>> {
@@ -220,18 +239,36 @@ impl Clock {
         self.hear(&mut state, newest);
         let frontier =
             self.frontiers(&state, &newest, state.now).filter(|it| *it <= state.crew.tick).last();
-        let next = newest.next(self, Agenda { time: state.now, frontier, motion: None }).entry;
+        let agenda = Agenda { time: state.now, frontier, sighted: 0, motion: None };
+        let next = newest.next(self, agenda).entry;
         let due = next.schedule.tick_at(state.now + self.skew());
         let stop = next.lapse(self, 0, state.now).filter(|_| self.skew() == 0);
         state.crew.tick <= stop.unwrap_or(due)
     }
 
     fn plays_on(&self, state: &State) -> bool {
-        let (Crew { entry, tick, .. }, time) = (state.crew, self.crew_time(state));
+        let (Crew { entry, tick, sighted, .. }, time) = (state.crew, self.crew_time(state));
         let has_kept_up = tick >= entry.schedule.tick_at(time.saturating_sub(1));
+        let has_kept_playing = has_kept_up || sighted + 1 >= time;
         let has_lease = entry.renewed.is_some_and(|renewed| time <= renewed + self.lease);
-        let may_reach = entry.playable(self, tick, time).max(tick);
-        !(has_kept_up && has_lease) || may_reach >= entry.schedule.tick_at(time)
+        let may_reach = self.held(state.crew).playable(self, tick, time).max(tick);
+        !(has_kept_playing && has_lease) || may_reach >= entry.schedule.tick_at(time)
+    }
+
+    fn can_renew(&self, State { now, newest, crew, .. }: &State) -> bool {
+        let has_lease = newest.renewed.is_some_and(|renewed| *now <= renewed + self.lease);
+        let (frontier, sighted) = (Some(crew.tick), crew.sighted);
+        let next = newest.next(self, Agenda { time: *now, frontier, sighted, motion: None }).entry;
+        !(has_lease && sighted + 1 >= *now) || next.renewed == Some(*now)
+    }
+
+    /// The entry as the crew's servers read it.
+    fn held(&self, crew: Crew) -> Entry {
+        crew.entry.having_seen(if self.has(Flaw::ServersIgnoreSightings) {
+            0
+        } else {
+            crew.sighted
+        })
     }
 }
 
@@ -241,7 +278,7 @@ impl Model for Clock {
 
     fn init_states(&self) -> Vec<State> {
         let entry = Entry::first(self);
-        let (crew, history) = (Crew { entry, tick: 0, asked: 0 }, History::default());
+        let (crew, history) = (Crew { entry, tick: 0, asked: 0, sighted: 0 }, History::default());
         vec![State { now: 0, newest: entry, on_its_way: None, crew, history }]
     }
 
@@ -253,11 +290,14 @@ impl Model for Clock {
         steps.extend(
             self.frontiers(state, &state.crew.entry, self.crew_time(state)).map(Step::Play),
         );
+        steps.extend(self.slow.then_some(Step::Crawl(state.crew.tick)));
         let motions = self.motions(state);
         for time in self.council_errors.iter().map(|it| state.now.saturating_add_signed(*it)) {
             for frontier in self.frontiers(state, &state.newest, time).map(Some).chain([None]) {
-                let commit = |motion: &_| Step::Commit(Agenda { time, frontier, motion: *motion });
-                steps.extend(motions.iter().map(commit));
+                for sighted in self.sightings(state) {
+                    let agenda = |motion: &_| Agenda { time, frontier, sighted, motion: *motion };
+                    steps.extend(motions.iter().map(agenda).map(Step::Commit));
+                }
             }
         }
     }
@@ -280,9 +320,15 @@ impl Model for Clock {
                 let entry = state.on_its_way.take()?;
                 self.hear(&mut state, entry);
             }
-            Step::Play(frontier) => {
-                let tick = crew.entry.playable(self, frontier, self.crew_time(before));
+            Step::Play(frontier) | Step::Crawl(frontier) => {
+                let (held, time) = (self.held(crew), self.crew_time(before));
+                let most = if step == Step::Crawl(frontier) { crew.tick + 1 } else { Tick::MAX };
+                let tick = held.playable(self, frontier, time).min(most);
                 state.crew.tick = Some(tick).filter(|tick| *tick > crew.tick)?;
+                let is_running = held.lapse(self, crew.tick, time).is_none();
+                if self.slow && (is_running || self.has(Flaw::SightingsWhileInterrupted)) {
+                    state.crew.sighted = time;
+                }
                 state.history.on_play(now, tick, crew.entry.motions < newest.motions);
             }
         }
@@ -311,6 +357,7 @@ impl Model for Clock {
                     <= if model.colluders { changes * model.lease_ticks() } else { 0 }
             }),
             Property::always(PLAYS, Self::plays_on),
+            Property::always(RENEWS, Self::can_renew),
             Property::<Self>::sometimes(LEVELLED, |_, State { now, newest, crew, .. }| {
                 crew.asked > 0
                     && crew.asked == newest.reached

@@ -65,8 +65,10 @@ impl Docket {
         let furthest = chamber.frontier.map(|it| it.tick()).filter(|it| entry.allows(*it, unix_us));
         let moves_clock =
             |tick| entry.is_behind(tick, unix_us) || (is_interrupted && tick > entry.reached);
+        let (moved_us, _) = chamber.sightings.proof(chamber.world);
         let is_urgent = self.motion.is_some()
             || furthest.is_some_and(moves_clock)
+            || (is_interrupted && entry.reached_by(moved_us) > entry.reached)
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
             || self.next_edition(chamber) != entry.next_edition;
         // A liar can ask to rejoin for ever, and each entry goes to every server.
@@ -79,6 +81,7 @@ impl Docket {
             time_us: chamber.unix_us,
             next_edition: self.next_edition(chamber),
             frontier: chamber.frontier.cloned(),
+            sightings: chamber.sightings.clone(),
             motion: self.motion.clone(),
             rejoins: self.rejoins().collect(),
         }
@@ -104,6 +107,7 @@ impl Docket {
             && (agenda.next_edition == chamber.entry.next_edition
                 || self.may_hand_over(chamber, agenda.next_edition))
             && agenda.frontier.iter().all(|it| it.verify(chamber.verifier).is_ok())
+            && chamber.verifier.sightings(&agenda.sightings).is_ok()
             && agenda.motion.iter().all(|it| chamber.verifier.motion(it).is_ok());
         is_sound.then(|| chamber.entry.next(chamber.world, agenda))
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_protocol::{
     Agenda, Certificate, CertifiedEntry, ClockEntry, EditionId, Frontier, Hash, Hashed, Height,
-    SignedMotion, SignedVote, Tick,
+    Sightings, SignedMotion, SignedVote, Tick,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -21,6 +21,10 @@ pub struct ClockNews {
     pub frontier: Option<Frontier>,
     /// Whether that tick is not yet due by the sender's own clock.
     pub is_ahead: bool,
+    /// When a region was last proven to the sender to be committing, or 0.
+    pub moved_us: i64,
+    /// The proof of that and the sender's own word, if the receiver could use them.
+    pub sightings: Sightings,
     /// Whether the receiver is to reply with its own news.
     pub ask: bool,
 }

@@ -17,7 +17,8 @@ use std::{
 
 use baton_protocol::{
     CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height, Moment,
-    ProofError, Seal, ServerId, SignedMotion, SignedVote, Standing, Verifier, Vote, World,
+    ProofError, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing, Verifier, Vote,
+    World,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
@@ -38,6 +39,7 @@ pub struct Chamber<'a> {
     /// The newest entry that the server has, and the furthest that it knows any region to have got.
     pub entry: &'a Hashed<ClockEntry>,
     pub frontier: Option<&'a Frontier>,
+    pub sightings: &'a Sightings,
     pub verifier: &'a mut Verifier,
     pub effects: &'a mut Vec<CouncilEffect>,
 }

@@ -4,7 +4,7 @@
 //! - **K2, order.** One motion of each number is carried or refused, for good.
 //! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
 //! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`, and one that
-//!   shows a region to have moved counts the tick that is due as reached.
+//!   shows a region to have moved counts the tick that was due then as reached.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AgencyId, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain, EditionId, Frontier,
-    Hash, Hashable, Height, Phase, Round, SPANS_MAX, Schedule, ScheduleError, ServerId,
+    Hash, Hashable, Height, Phase, Round, SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings,
     SignedMotion, Tick, Vote, VoteKind, World,
 };
 
@@ -61,11 +61,12 @@ pub struct Decision {
 }
 
 /// What a proposer puts before the council. The next entry follows from it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Agenda {
     pub time_us: i64,
     pub next_edition: EditionId,
     pub frontier: Option<Frontier>,
+    pub sightings: Sightings,
     pub motion: Option<Arc<SignedMotion>>,
     pub rejoins: Vec<(ServerId, Hash)>,
 }
@@ -123,6 +124,7 @@ impl ClockEntry {
             next_edition,
             height: self.height.next(),
             time_us,
+            reached: self.reached_by(agenda.sightings.proof(world).0.min(time_us)),
             rejoins: agenda.rejoins.clone(),
             ..self.clone()
         };
@@ -131,7 +133,7 @@ impl ClockEntry {
             if self.is_behind(tick, time_us) {
                 next.schedule = self.schedule.levelled(tick, time_us);
             }
-            (next.furthest, next.reached) = (self.furthest.max(tick), self.reached.max(tick));
+            (next.furthest, next.reached) = (self.furthest.max(tick), next.reached.max(tick));
         }
         // Before the motion, which would otherwise call off a catch-up that has begun.
         if next.lapse(world, next.reached, time_us).is_none() {
@@ -149,6 +151,11 @@ impl ClockEntry {
     /// Whether an honest region could have reached this tick by now.
     pub fn allows(&self, tick: Tick, unix_us: i64) -> bool {
         tick <= self.level_max || (tick <= self.leased && !self.is_behind(tick, unix_us))
+    }
+
+    /// K4: the tick that counts as reached, if a region was seen to commit at this time.
+    pub fn reached_by(&self, sighted_us: i64) -> Tick {
+        self.reached.max(self.schedule.tick_at(sighted_us.max(0)).min(self.leased))
     }
 
     /// K1: whether the clock must leap if a region has reached this tick.

@@ -3,13 +3,21 @@
 use super::{Verifier, known};
 use crate::{
     COUNCIL, Certificate, CertifiedEntry, ClockEntry, EntryProof, Hashable, Hashed, Party,
-    ProofError, ScheduleError, Seal, Seat, SignedMotion, SignedVote, Vote, VoteKind,
+    ProofError, ScheduleError, Seal, Seat, Sightings, SignedMotion, SignedVote, Vote, VoteKind,
 };
 
 impl Verifier {
     pub fn motion(&mut self, signed: &SignedMotion) -> Result<(), ScheduleError> {
         self.charge_for_agencies(signed.signatures.count());
         signed.check(&self.world)
+    }
+
+    /// They may be one proof, and the sender's own word.
+    pub fn sightings(&mut self, sightings: &Sightings) -> Result<(), ProofError> {
+        let most = self.world.f() + 2;
+        self.checks += sightings.0.len().min(most) as u64;
+        let are_true = sightings.0.len() <= most && sightings.are_true(&self.world);
+        are_true.then_some(()).ok_or(ProofError::BadSignature)
     }
 
     pub fn council_vote(&mut self, signed: &SignedVote) -> Result<(), ProofError> {

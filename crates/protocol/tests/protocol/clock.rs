@@ -35,7 +35,7 @@ impl Log {
             frontier: frontier
                 .map(|it| Frontier::Committed(self.fixture.certify(header(it)).into())),
             motion: motion.map(|it| self.fixture.agree(it)),
-            rejoins: Vec::new(),
+            ..Agenda::default()
         };
         self.entry = self.entry.next(&self.fixture.world, &agenda);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_group::{CouncilVotes, Fence, LogRecord};
-use baton_protocol::{COUNCIL, CertifiedEntry, Height, format8};
+use baton_protocol::{COUNCIL, CertifiedEntry, Height, Sightings, format8};
 
 use super::{Store, entry::Entry, log::Log};
 
@@ -12,14 +12,15 @@ pub(super) struct StoredClock {
     /// Every server has one, since any may be given a seat.
     pub fence: Fence,
     pub votes: CouncilVotes,
+    pub sightings: Sightings,
     /// The last that format 8 logged, from which the council is founded.
     pub format8_schedule: Option<Arc<format8::SignedSchedule>>,
 }
 
 impl Default for StoredClock {
     fn default() -> Self {
-        let (entry, votes, format8_schedule) = Default::default();
-        Self { entry, fence: Fence::Forgotten, votes, format8_schedule }
+        let (entry, votes, sightings, format8_schedule) = Default::default();
+        Self { entry, fence: Fence::Forgotten, votes, sightings, format8_schedule }
     }
 }
 
@@ -30,6 +31,7 @@ impl StoredClock {
             log.append(&Entry::Clock(certified.clone()));
         }
         log.append(&Entry::CouncilVotes(self.votes.clone()));
+        log.append(&Entry::Sightings(self.sightings.clone()));
     }
 }
 
@@ -55,6 +57,15 @@ impl Store {
     pub fn keep_council_votes(&mut self, votes: CouncilVotes) {
         self.log.append(&Entry::CouncilVotes(votes.clone()));
         self.index.clock.votes = votes;
+    }
+
+    pub fn sightings(&self) -> &Sightings {
+        &self.index.clock.sightings
+    }
+
+    pub fn keep_sightings(&mut self, proof: Sightings) {
+        self.log.append(&Entry::Sightings(proof.clone()));
+        self.index.clock.sightings = proof;
     }
 
     /// Takes it that the server has cast no vote in the council that this disk lacks.

@@ -279,12 +279,16 @@ fn a_catch_up_that_a_resume_or_a_pause_has_overtaken_does_not_play_the_next_outa
 /// A world that is more than `outage_s` behind the clock, and still committing.
 fn far_behind() -> Crews {
     let mut crews = Crews::new();
+    fall_behind(&mut crews);
+    crews
+}
+
+fn fall_behind(crews: &mut Crews) {
     crews.change(Speed(baton_protocol::Speed::FASTEST));
     crews.run_ms(1_000);
     crews.testnet.one_way = Duration::from_millis(200);
     crews.run_ms(200_000);
     assert_eq!(crews.node(0).clock().interrupted_at, None);
-    crews
 }
 
 #[test]
@@ -327,16 +331,93 @@ fn only_a_long_power_cut_interrupts_a_world_that_is_behind() {
     }
 }
 
+/// No message of the council's gets through. Returns the ticks that the region abroad has played meanwhile.
+fn run_without_council(crews: &mut Crews, ms: u64) -> u32 {
+    let before = crews.replica(4, ABROAD).tick;
+    crews.run_screening(ms, |_, _, message| !matches!(message, Message::Council(_)));
+    crews.replica(4, ABROAD).tick.since(before)
+}
+
 #[test]
-#[should_panic(expected = "known issue M242")]
 fn a_world_that_is_far_behind_plays_on_under_its_lease() {
     let mut crews = far_behind();
-    let mut tick_after = |ms| {
-        crews.run_screening(ms, |_, _, message| !matches!(message, Message::Council(_)));
-        crews.replica(4, ABROAD).tick
-    };
-    let (before, after) = (tick_after(580_000), tick_after(10_000));
-    assert!(after > before, "known issue M242: it has stopped at tick {after}");
+    run_without_council(&mut crews, 580_000);
+    assert!(run_without_council(&mut crews, 10_000) > 0, "it has stopped");
+    // The council comes back, and must not take its own silence for an outage.
+    crews.run_ms(90_000);
+    assert_eq!(
+        (interrupted(&crews), crews.entry(0).interrupted_at(&crews.fixture.world)),
+        (0, None)
+    );
+}
+
+/// Each seat hears only one server of the group that has played on.
+#[test]
+fn a_council_that_was_off_believes_a_distant_group_that_is_far_behind() {
+    let mut crews = Crews::with_a_dead_group_between();
+    fall_behind(&mut crews);
+    crews.switch_off_for(150_000, 0..4);
+    crews.run_ms(20_000);
+    assert_eq!(
+        (interrupted(&crews), crews.entry(0).interrupted_at(&crews.fixture.world)),
+        (0, None)
+    );
+}
+
+#[test]
+fn only_a_long_power_cut_interrupts_a_world_that_is_behind_and_has_no_council() {
+    let mut crews = far_behind();
+    run_without_council(&mut crews, 100_000);
+    for (off_ms, stopped) in [(5_000, 0), (45_000, 0), (61_000, 8)] {
+        crews.switch_off_for(off_ms, 0..8);
+        run_without_council(&mut crews, 30_000);
+        assert_eq!(interrupted(&crews), stopped, "after {off_ms} ms");
+    }
+    crews.run_ms(30_000);
+    assert_eq!(interrupted(&crews), 8);
+}
+
+/// Server 1 and server 6 are of different groups.
+#[test]
+fn it_takes_the_true_word_of_two_mates_to_end_an_interruption() {
+    let cases =
+        [([5, 6], 6, 0, 0), ([1, 6], 6, 0, 8), ([5, 6], 5, 0, 8), ([5, 6], 6, 9_000_000, 8)];
+    for (servers, second_key, ahead_us, stopped) in cases {
+        let mut crews = Crews::new();
+        outage(&mut crews);
+        let sign = |(server, key): (u16, u16)| {
+            let key = &crews.fixture.server_keys[usize::from(key)];
+            Sightings::signed(
+                &crews.fixture.world,
+                ServerId(server),
+                key,
+                crews.unix_us() + ahead_us,
+            )
+            .0
+        };
+        let signed = servers.into_iter().zip([servers[0], second_key]).flat_map(sign);
+        let news = ClockNews { sightings: Sightings(signed.collect()), ..Default::default() };
+        crews.tell(5, 0, HOME, Message::Clock(news));
+        crews.run_ms(20_000);
+        assert_eq!(interrupted(&crews), stopped, "{servers:?}, {second_key}, {ahead_us}");
+    }
+}
+
+/// Server 3 has missed a second. Only the liar is on with it, and has kept those blocks back.
+#[test]
+fn a_liar_that_brings_out_old_blocks_in_an_outage_gets_no_honest_word_for_them() {
+    let mut crews = Crews::new();
+    crews.switch_off(3);
+    crews.run_ms(1_000);
+    (0..8).filter(|it| *it != LIAR).for_each(|server| crews.switch_off(server));
+    crews.run_ms(40_000);
+    crews.switch_on(3);
+    let before = crews.replica(3, HOME).tick;
+    crews.run_screening(20_000, |from, _, message| {
+        assert!(from != 3 || !matches!(message, Message::Clock(it) if !it.sightings.0.is_empty()));
+        !matches!(message, Message::Clock(_))
+    });
+    assert!(crews.replica(3, HOME).tick.since(before) > 10);
 }
 
 #[test]

@@ -200,7 +200,7 @@ mod tests {
             next_edition: first.next_edition,
             frontier: None,
             motion: Some(fixture.agree(motion)),
-            rejoins: Vec::new(),
+            ..Agenda::default()
         };
         let mut ledger = Ledger::new(fixture.world.clone());
         ledger.note_signed(motion);

@@ -40,6 +40,7 @@ pub struct Motion {
 pub struct Agenda {
     pub time: Time,
     pub frontier: Option<Tick>,
+    pub sighted: Time,
     pub motion: Option<Motion>,
 }
 
@@ -86,8 +87,18 @@ impl Entry {
         Self { furthest: self.reached, ..self }
     }
 
+    /// K4. The tick that was due when a crew was seen to play counts as reached, if it was leased.
+    pub fn having_seen(self, sighted: Time) -> Self {
+        Self { reached: self.reached.max(self.schedule.tick_at(sighted).min(self.leased)), ..self }
+    }
+
     pub fn next(mut self, model: &Clock, agenda: Agenda) -> Outcome {
-        let Agenda { time, frontier, motion } = agenda;
+        let Agenda { time, frontier, sighted, motion } = agenda;
+        let seen = self.having_seen(sighted.min(time));
+        let is_sighted = seen != self && !model.has(Flaw::CouncilIgnoresSightings);
+        if is_sighted {
+            self = seen;
+        }
         let before = self.furthest;
         let leap = frontier.map_or(0, |tick| self.level(model, tick, time));
         let has_moved = self.furthest > before;
@@ -102,6 +113,7 @@ impl Entry {
             }
             Some(_) => {}
         }
+        let has_moved = has_moved || is_sighted;
         Outcome { entry: self, leap, frontier: frontier.unwrap_or(0), is_carried, has_moved }
     }
 

@@ -2,7 +2,7 @@
 
 use baton_spec::clock::{
     Clock, Flaw, INTERRUPTED, KEPT, LEVEL, LEVELLED, NEAR, OUTAGE, OVERRULED, PLAYED_ON, PLAYS,
-    RACE, REFUSED,
+    RACE, REFUSED, RENEWS,
 };
 use stateright::{Checker, Model};
 
@@ -14,6 +14,7 @@ const PLAIN: Clock = Clock {
     motions: 2,
     plans: 0,
     delays: false,
+    slow: false,
     colluders: false,
     crew_error: 0,
     council_errors: &[0],
@@ -22,13 +23,14 @@ const PLAIN: Clock = Clock {
 const LONG: Clock = Clock { steps: 6, lease: 3, ..PLAIN };
 const PLANNED: Clock = Clock { plans: 2, ..PLAIN };
 const DELAYED: Clock = Clock { delays: true, ..PLAIN };
+const SLOW: Clock = Clock { slow: true, steps: 5, lease: 4, motions: 1, ..PLAIN };
 const COLLUDERS: Clock = Clock { colluders: true, steps: 3, ..PLAIN };
 const FAST_CREW: Clock = Clock { crew_error: 1, ..PLAIN };
 const UNSTEADY_COUNCIL: Clock = Clock { council_errors: &[-1, 0], steps: 3, ..PLAIN };
 
 fn assert_sound(model: Clock) {
     let checker = model.checker().threads(2).spawn_dfs().join();
-    let invariants = [KEPT, REFUSED, NEAR, LEVEL, OUTAGE, RACE, PLAYS];
+    let invariants = [KEPT, REFUSED, NEAR, LEVEL, OUTAGE, RACE, PLAYS, RENEWS];
     search::assert_sound(&checker, &invariants, &[LEVELLED, PLAYED_ON, INTERRUPTED, OVERRULED]);
 }
 
@@ -50,6 +52,13 @@ fn the_rules_hold_for_changes_that_are_planned() {
 #[test]
 fn the_rules_hold_when_entries_come_late() {
     assert_sound(DELAYED);
+}
+
+#[test]
+fn the_rules_hold_when_a_crew_falls_behind() {
+    assert_sound(Clock { steps: 6, ..SLOW });
+    assert_sound(Clock { slow: true, ..PLAIN });
+    assert_sound(Clock { colluders: true, steps: 4, lease: 2, ..SLOW });
 }
 
 #[test]
@@ -105,4 +114,11 @@ fn each_rule_of_a_lease_is_needed() {
     assert_breaks(Flaw::NoLease, LONG, NEAR);
     assert_breaks(Flaw::RenewalsCountAsMovement, PLAIN, OUTAGE);
     assert_breaks(Flaw::LeaseMayFall, UNSTEADY_COUNCIL, LEVEL);
+}
+
+#[test]
+fn each_rule_of_a_sighting_is_needed() {
+    assert_breaks(Flaw::ServersIgnoreSightings, SLOW, PLAYS);
+    assert_breaks(Flaw::CouncilIgnoresSightings, SLOW, RENEWS);
+    assert_breaks(Flaw::SightingsWhileInterrupted, SLOW, OUTAGE);
 }
