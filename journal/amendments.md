@@ -8,6 +8,7 @@ never be put out of use. [`docs/members.md`](../docs/members.md) states the whol
 1. An **amendment** is a numbered list of clauses that names the hash of the one before. It changes at most f seats of a group.
 2. An agency changes its own servers with f other agencies' signatures. Over two thirds of the agencies can change anything.
 3. Region 0, the **clerk**, commits one signed amendment for each number. Everyone else believes it with that block's certificate, and passes it on.
+   Since format 9 [the council does that](council-amendments.md).
 4. A **newcomer** starts as if it had lost its disk. It follows the group as a learner, has its nonce committed, and signs that it is ready.
 5. The region then **adopts** the amendment in a block. The old roster certifies that block, and the new one the next.
 6. Every header and vote names its edition, and is checked against that edition's roster. The new roster's first commit **closes** the old one.

@@ -18,7 +18,6 @@ That closed M60, M94, M22, M136, M137 and C41.
 | Agencies sign a schedule. | They sign an intent, and the council works out the schedule. | A signed schedule goes stale with every leap or outage. An intent that comes late takes effect now, and so harms no tick. |
 | An entry records an interruption. | Each reader derives it from the entry, its own time and the furthest frontier. | A council that was cut off cannot know that regions have played on under their lease. A stored interruption would need a rule to undo it. |
 | Part consensus from the region, behind build, execute and commit. | Only the driver is shared (`agreement/driver.rs`). | The council has no ticks, inputs, leader to judge or chain. The rest of the parting is left for crews, which need it. |
-| The council orders amendments too. | The clerk still does. | Not done. So M148 is open, and no seat of a region changes hands in a pause. |
 
 [Modelling the rules](clock-model.md) found four holes before they landed. The tests found three more:
 

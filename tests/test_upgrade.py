@@ -161,6 +161,19 @@ def test_the_founding_takes_an_amendment_from_the_disks(tmp_path):
         assert (folders[1] / "amendments/1.bin").exists()
 
 
+def test_the_founding_enacts_an_amendment_that_the_disks_hold_only_as_a_lock(tmp_path):
+    with unpacked("format-8/split/enacting", tmp_path) as world:
+        assert not list(world.folder.rglob("amendment*"))
+        assert "1 amendments" in world.run("upgrade", world.folder)
+        assert "It has been enacted" in world.run("amend", "show", world.folder / "change.toml")
+        switch_on(world, world.expected)
+        until(lambda: world.clock()["state"] == "running" or world.run("clock", "resume"))
+        world.start("serve", "--key", world.folder / "keys/agency-3.server-1.key")
+        status = until(lambda: world.json("amend", "status"))
+        assert (status["edition"], status["is_whole"]) == (1, True)
+        assert len(until(world.snapshot)[1]) == world.expected["population"]
+
+
 def test_a_region_far_past_a_pause_is_levelled_only_if_asked(tmp_path):
     with unpacked("format-8/split/past-a-pause", tmp_path) as world:
         expected, before = world.expected, contents(world.folder)

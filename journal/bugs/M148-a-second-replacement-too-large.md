@@ -1,6 +1,6 @@
 # M148. A server with very many regions cannot be replaced if its group has changed before
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the core, on real processes.
 
@@ -8,9 +8,8 @@
 
 **Cause.** A bill that changes a region's seats again carries a commit of that region, to show that the last change is over. A bill travels whole in a block's outline, and so may take 192 KiB (`protocol/src/amendment/rules.rs`).
 
-**Fix.** None was tried. The proofs would have to travel apart from the bill, which changes the protocol, and a larger limit only moves the line. The wildfire exercise has about 21 regions on a server.
-The refusal and the operator's guide now give the way round, which worked in 3 of 3 runs with the old server alive: add a server, and move fifty regions at a time.
+**Fix.** [The council orders amendments.](../council-amendments.md) A bill reaches its seats in parts, and each checks the commits. The entry keeps 12 bytes of each, and not its certificate.
 
-**Cost.** None.
+**Cost.** Readers take the council's word for a closing. One amendment still has a limit, of about ten thousand seats.
 
-**Tests.** Expected to fail: `a_second_server_can_be_replaced_however_many_regions_its_group_has`. `a_second_server_of_a_group_with_a_hundred_regions_can_be_replaced` shows that the size is the cause.
+**Tests.** `a_second_server_can_be_replaced_however_many_regions_its_group_has`, and `a_bill_in_parts_is_enacted_only_once_it_is_whole_and_true`.

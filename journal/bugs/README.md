@@ -362,7 +362,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M135](M135-a-catch-up-for-later.md): A catch-up took no notice of its time
 - [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs
 - [M137](M137-two-outages-count-as-one.md): Two short outages with one block between them count as one
-- [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before (**open**)
+- [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before
 - [M240](M240-a-dead-group-cut-off-the-lease.md): A dead group kept the lease and every pause from the groups beyond it
 - [M241](M241-a-backdated-entry-made-a-leap.md): One lying seat could make the clock leap by backdating its entry
 - [M242](M242-a-slow-group-stops-within-its-lease.md): A group that is far behind the clock stops within its lease if the council is silent

@@ -1,24 +1,23 @@
 //! Changing a world's members while it runs. `docs/members.md` has the whole design.
 //!
 //! An [`Amendment`] becomes a [`Bill`] when enough agencies have signed it. It is [`Enacted`] when
-//! one region, the [`CLERK`], has committed it, so that no two amendments share a number. Every
-//! region then adopts it in a block of its own.
+//! the council has put it in an entry, so that no two amendments share a number. Every region then
+//! adopts it in a block of its own.
 
+mod bill;
+mod enacted;
 mod exchange;
 mod rules;
 
 use std::sync::Arc;
 
+pub use bill::{Act, BILL_BYTES_MAX, Bill, Closing};
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use enacted::Enacted;
 pub use exchange::{Editions, Offers};
 pub use rules::AmendmentError;
 
 use crate::*;
-
-/// The region that puts amendments in order. If it halts, only amendments wait for it.
-pub const CLERK: RegionId = RegionId(0);
-/// The longest bill, encoded. It travels whole in a block's outline.
-pub const BILL_BYTES_MAX: usize = 192 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Clause {
@@ -75,31 +74,10 @@ impl Amendment {
     }
 }
 
-/// An amendment with all that the clerk needs to enact it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Bill {
-    pub amendment: Hashed<Amendment>,
-    /// In rising order of agency.
-    pub seals: Vec<(AgencyId, Seal)>,
-    /// For each region whose seats it changes, if they have been changed before: a commit by its
-    /// present roster, which proves that the last change is over. In rising order of region.
-    pub closings: Vec<Arc<Commit>>,
-}
-
-impl Hashable for Bill {
-    const DOMAIN: Domain = Domain::Bill;
-}
-
-/// A bill, and the clerk's block that enacts it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Enacted {
-    pub bill: Arc<Bill>,
-    pub commit: Arc<Commit>,
-}
-
 /// The input by which a block moves an amendment on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AmendingStep {
+    /// Only the [clerk](format8::CLERK) of format 8 proposed this.
     Enact(Arc<Bill>),
     /// Names the amendment that makes the next edition.
     Adopt(Hash),
@@ -110,8 +88,7 @@ pub enum AmendingStep {
 pub enum Amending {
     #[default]
     No,
-    /// The clerk enacts the bill with this hash. No agency signs a bill's closings, so only this keeps
-    /// whoever passes it on from swapping them.
+    /// The [clerk](format8::CLERK) enacts the bill with this hash.
     Enacts(Hash),
     /// The clerk has enacted one and has yet to adopt it, so it may enact no other.
     Pending,

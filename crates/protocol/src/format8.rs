@@ -1,16 +1,19 @@
-//! What format 8 signed about the clock. Its recordings and disks hold this, and nothing new is made.
+//! What format 8 signed about the clock and the members. Its recordings and disks hold this, and nothing new is made.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AgencyId, Domain, Edition, EditionId, Format, Hash, Schedule, ScheduleError, Signatures, Tick,
-    World,
+    AgencyId, Amending, Bill, Certificate, Domain, Edition, EditionId, Format, Hash, Hashable,
+    Hashed, Header, Height, RegionId, Round, Schedule, ScheduleError, Signatures, Tick, Verifier,
+    VoteKind, World,
 };
 
 /// The last format that had no council.
 pub const FORMAT: Format = Format(8);
+/// The region that put its amendments in order.
+pub const CLERK: RegionId = RegionId(0);
 
 /// A schedule that f+1 agencies signed whole. Their signatures cover every field before them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,5 +61,27 @@ impl SignedSchedule {
 
     pub(crate) fn statement(&self, world: &World) -> Hash {
         Hash::of(Domain::ScheduleSigned, &(world.id(), self.id()))
+    }
+}
+
+/// A bill in a block that one of the clerk's replicas had locked when the world stopped.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LockedBill {
+    pub bill: Arc<Bill>,
+    pub header: Hashed<Header>,
+    pub polka: Certificate,
+}
+
+impl LockedBill {
+    /// Of two, only the one of greater rank can have been committed.
+    pub fn rank(&self) -> (Height, Round) {
+        (self.header.height, self.polka.round)
+    }
+
+    pub fn is_true(&self, verifier: &mut Verifier) -> bool {
+        let Self { bill, header, polka } = self;
+        (header.region, header.amending) == (CLERK, Amending::Enacts(bill.hash()))
+            && verifier.quorum(&header.vote(polka.round, VoteKind::Prevote), &polka.seals).is_ok()
+            && verifier.bill(bill).is_ok()
     }
 }

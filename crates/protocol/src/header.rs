@@ -37,6 +37,11 @@ impl Header {
         }
     }
 
+    /// The newest edition that it takes to execute its block.
+    pub fn edition_needed(&self) -> EditionId {
+        if self.amending == Amending::No { self.edition } else { self.edition.next() }
+    }
+
     /// Whether the two headers cannot be on one chain: they differ, yet share a height or a tick.
     pub fn rivals(&self, other: &Header) -> bool {
         let share_a_tick = self.first_tick <= other.last_tick && other.first_tick <= self.last_tick;

@@ -37,7 +37,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past | Piece => {
             Class::Bulk
         }
-        Clock | Council | Bill | Offer => Class::Bulk,
+        Clock | Council | Offer => Class::Bulk,
         // They measure how long inputs wait.
         Probe | Echo => Class::Bulk,
     }
@@ -110,11 +110,12 @@ fn bytes_max(kind: MessageKind) -> usize {
     const SMALL: usize = 64 << 10;
     match kind {
         Vote | Polka | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
-        | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Clock | Council
-        | Offer | RoundTrip => SMALL,
+        | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Offer | RoundTrip => {
+            SMALL
+        }
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX,
-        Bill | Editions => SMALL + BILL_BYTES_MAX,
+        Clock | Council | Editions => SMALL + BILL_BYTES_MAX,
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         Piece => SMALL + CHUNK_BYTES_MAX,
         // These may be long, because nearly all of each stays undecoded until a certificate has

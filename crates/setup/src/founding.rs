@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use baton_protocol::{
-    EditionId, Enacted, Founding, Frontier, Hash, RegionId, ScheduleError, ServerId,
+    Act, EditionId, Enacted, Founding, Frontier, Hash, RegionId, ScheduleError, ServerId,
     SignedFounding, Verifier, World, decode, encode, format8,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +20,8 @@ pub struct FoundingFile {
     amendments: Vec<Arc<Enacted>>,
     /// The proof of the founding's tick, so that no one agency can move the clock.
     frontier: Option<Frontier>,
+    /// The proof of the amendment that the founding enacts, if any.
+    locked: Option<format8::LockedBill>,
     /// The servers whose disks it has been raised to.
     surveyed: BTreeSet<ServerId>,
     pub signed: SignedFounding,
@@ -31,14 +33,15 @@ impl FoundingFile {
         let founding = Founding {
             edition: EditionId::FIRST,
             follows: world.first_edition().hash(),
+            act: None,
             schedule: None,
             reached: world.first_tick(),
             founded_us: unix_us,
             lease_s,
         };
-        let (amendments, frontier, surveyed) = Default::default();
+        let (amendments, frontier, locked, surveyed) = Default::default();
         let signed = SignedFounding::unsigned(founding);
-        Self { world: world.id(), amendments, frontier, surveyed, signed }
+        Self { world: world.id(), amendments, frontier, locked, surveyed, signed }
     }
 
     /// Checks every proof in the file, and adds its amendments to the world. Its signatures may be too
@@ -57,6 +60,8 @@ impl FoundingFile {
         let (mut verifier, founding) = (Verifier::new(world.clone()), self.founding());
         let is_sound = self.amendments.iter().all(|it| verifier.learn(it.clone()).is_ok())
             && matches!(self.signed.check(world), Ok(()) | Err(ScheduleError::Unsigned { .. }))
+            && self.locked.iter().all(|locked| locked.is_true(&mut verifier))
+            && founding.act == self.act(founding.edition)
             && founding.schedule.iter().all(|held| held.check(world).is_ok())
             && self.frontier.iter().all(|frontier| frontier.verify(&mut verifier).is_ok())
             && self.frontier.as_ref().map_or(world.first_tick(), Frontier::tick)
@@ -77,6 +82,20 @@ impl FoundingFile {
         self.founding().schedule.as_ref().is_none_or(|ours| ours.rank() < held.rank())
     }
 
+    /// Whether the clerk may have enacted this bill, and the founding would not.
+    pub fn lacks_bill(&self, locked: &format8::LockedBill) -> bool {
+        let Founding { edition, act, .. } = self.founding();
+        locked.bill.amendment.amends >= *edition
+            && act.as_deref() != Some(&locked.bill.act())
+            && self.locked.as_ref().is_none_or(|ours| ours.rank() < locked.rank())
+    }
+
+    /// Our locked bill, unless its number has been taken.
+    fn act(&self, newest: EditionId) -> Option<Arc<Act>> {
+        let locked = self.locked.as_ref().filter(|it| it.bill.amendment.amends == newest);
+        locked.map(|it| Arc::new(it.bill.act()))
+    }
+
     /// Takes in the world's amendments and what a server's disk holds. It must not be signed yet.
     pub fn raise(
         &mut self,
@@ -84,6 +103,7 @@ impl FoundingFile {
         server: ServerId,
         schedule: Option<&Arc<format8::SignedSchedule>>,
         frontier: Option<&Frontier>,
+        locked: Option<&format8::LockedBill>,
         unix_us: i64,
     ) {
         assert!(self.signed.signatures.count() == 0, "a signed founding is never changed");
@@ -93,7 +113,9 @@ impl FoundingFile {
         self.surveyed.insert(server);
         self.amendments = world.amendments_after(EditionId::FIRST).cloned().collect();
         self.frontier = frontier.cloned().or(self.frontier.take());
+        self.locked = self.locked.iter().chain(locked).max_by_key(|it| it.rank()).cloned();
         let raised = Founding {
+            act: self.act(world.edition().id()),
             edition: world.edition().id(),
             follows: world.edition().hash(),
             schedule: schedule.or(before.schedule.as_ref()).cloned(),

@@ -190,11 +190,12 @@ impl Operators {
     /// may be waiting for a newcomer that is dead or lies.
     pub fn check_adopted(&self, servers: &[Server], judge: &Judge) -> Result<(), Failure> {
         let world = &self.stage.world;
+        let sits_in = judge.ledger.as_ref().map(|ledger| ledger.newest().next_edition);
+        let is_idle = sits_in == Some(world.edition().id());
+        require!(!is_idle || self.drafted.is_none(), "the council has not enacted a bill");
         for region in world.region_ids() {
             let adopted =
                 judge.chronicle.head(region).map_or(EditionId::FIRST, |it| it.header.edition);
-            let is_idle_clerk = region == CLERK && adopted == world.edition().id();
-            require!(!is_idle_clerk || self.drafted.is_none(), "the clerk has not enacted a bill");
             require!(
                 adopted == world.edition().id() || self.may_wait(region, adopted, servers),
                 "region {region} has adopted only edition {adopted}"

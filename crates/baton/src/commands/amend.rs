@@ -212,11 +212,11 @@ impl Amend {
         while made().is_none() {
             ensure!(
                 Instant::now() < deadline,
-                OutcomeUnknown(format!(
-                    "region {CLERK}, which puts amendments in order, has not enacted it yet, as it \
-                     cannot while the clock stands or it waits for the last one's newcomer. It still \
-                     may: see `baton amend status`, and submit it again"
-                ))
+                OutcomeUnknown(
+                    "the council has not enacted it yet, as it cannot without a quorum, or while it waits \
+                     for the last one's newcomer. It still may: see `baton amend status`, and submit it again"
+                        .into()
+                )
             );
             thread::sleep(GLANCE / 10);
         }
@@ -249,7 +249,7 @@ impl Amend {
         }
     }
 
-    /// Checks that the groups can make the change now, and fetches the proofs that the clerk needs.
+    /// Checks that the groups can make the change now, and fetches the proofs that the council needs.
     fn bill(&self, client: &Client, draft: Draft, reports: &Reports) -> Result<Bill> {
         let (world, amendment) = (client.world(), &draft.amendment);
         amendment.check_signers(world, &draft.seals.keys().copied().collect())?;

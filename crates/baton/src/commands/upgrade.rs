@@ -10,7 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_protocol::{AgencyId, CertifiedEntry, FORMAT, Hashable, ScheduleError, ServerId, World};
+use baton_protocol::{
+    AgencyId, CertifiedEntry, Enacted, FORMAT, Hashable, ScheduleError, ServerId, Verifier, World,
+};
 use baton_setup::{FoundingFile, WorldFolder};
 use baton_transport::now;
 use disks::OwnDisk;
@@ -161,6 +163,7 @@ impl Upgrade {
                 server.id,
                 survey.schedule.as_ref(),
                 survey.frontier.as_ref(),
+                survey.locked.as_ref(),
                 unix_us,
             );
         }
@@ -187,10 +190,14 @@ impl Upgrade {
     }
 
     fn upgrade(&self, Ours { world, folder, disks }: &Ours, file: &FoundingFile) -> Result<()> {
+        let stood = world.edition_named(file.founding().edition).unwrap_or(world.edition());
         let founded = Arc::new(CertifiedEntry::founded(world, file.signed.clone())?);
         disks
             .iter()
             .try_for_each(|disk| disk.require_no_other(&founded).and(disk.require_within(file)))?;
+        if let Some(enacted) = Enacted::by_council(&founded) {
+            Verifier::new(world.clone()).learn(enacted)?;
+        }
         if !self.check {
             folder.write_amendments(world)?;
             file.write(&folder.founding_file())?;
@@ -211,9 +218,8 @@ impl Upgrade {
                 say(format!("{name} has been upgraded to format {FORMAT}"))?;
             }
         }
-        let late = Vec::from_iter(
-            world.edition().seated_servers().into_iter().filter(|it| !file.has_surveyed(*it)),
-        );
+        let late =
+            Vec::from_iter(stood.seated_servers().into_iter().filter(|it| !file.has_surveyed(*it)));
         if !late.is_empty() {
             say(format!(
                 "The founding was made without the disks of servers {}. If a group stays halted without \
@@ -247,7 +253,7 @@ fn describe(world: &World, file: &FoundingFile) -> Result<bool> {
         utc(founding.founded_us),
         founding.reached,
         founding.agreed(world).number(),
-        founding.edition,
+        founding.enacted(),
         founding.lease_s
     ))?;
     let Err(ScheduleError::Unsigned { needed, .. }) = file.signed.check(world) else {

@@ -62,11 +62,11 @@ fn a_leaver_is_said_to_have_the_regions_that_it_votes_in_and_its_amendment_to_be
 fn a_submission_that_cannot_be_sent_again_is_not_called_refused_while_the_first_may_be_enacted() {
     let shell = with_world("--grid 1x1");
     let mut servers = Servers::start(&shell, 4);
-    shell.ok("clock pause");
     let moved = |port| signed(&shell, &format!("address 0 {}", address(&shell, port)), &[0, 1]);
     let [sent, unsent] = [4, 5].map(|port| format!("amend submit {} --timeout 2", moved(port)));
+    (2..4).for_each(|server| servers.stop(server));
     eventually(|| shell.run(&sent).errors.contains("has not enacted it yet").then_some(()));
-    (0..4).for_each(|server| servers.stop(server));
+    (0..2).for_each(|server| servers.stop(server));
     shell.is_unknown(&sent, "it was submitted before");
     shell.fails(&unsent, "no server answers");
 }

@@ -6,7 +6,7 @@ use baton_protocol::{
     Agenda, COUNCIL_SEATS_MAX, ClockEntry, EditionId, Hash, Moment, Round, ServerId, SignedMotion,
 };
 
-use super::Chamber;
+use super::{Chamber, bills::Bills};
 use crate::tuning::council::{
     BETWEEN_ENTRIES, BETWEEN_REJOINS, NEWCOMERS_AWAITED, TIME_TOLERANCE, TIME_TOLERANCE_ROUNDS,
     WORD_LASTS,
@@ -16,6 +16,7 @@ use crate::tuning::council::{
 pub(super) struct Docket {
     /// The first well-signed one that we have seen with the next number.
     motion: Option<Arc<SignedMotion>>,
+    pub bills: Bills,
     /// What each seat or newcomer last said of itself, and when: a nonce, or else that it is ready.
     words: BTreeMap<ServerId, (Option<Hash>, Moment)>,
     /// The newest edition that we know, and since when.
@@ -52,6 +53,7 @@ impl Docket {
             self.motion.take_if(|signed| signed.check(chamber.world).is_err());
         }
         self.motion.take_if(|signed| !entry.awaits(&signed.motion));
+        self.bills.review(chamber);
         self.words.retain(|server, (nonce, at)| {
             let is_listed = nonce.is_some_and(|nonce| entry.rejoins.contains(&(*server, nonce)));
             !is_listed && chamber.now - *at < WORD_LASTS
@@ -67,6 +69,7 @@ impl Docket {
             |tick| entry.is_behind(tick, unix_us) || (is_interrupted && tick > entry.reached);
         let (moved_us, _) = chamber.sightings.proof(chamber.world);
         let is_urgent = self.motion.is_some()
+            || self.bills.first.is_some()
             || furthest.is_some_and(moves_clock)
             || (is_interrupted && entry.reached_by(moved_us) > entry.reached)
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
@@ -83,6 +86,7 @@ impl Docket {
             frontier: chamber.frontier.cloned(),
             sightings: chamber.sightings.clone(),
             motion: self.motion.clone(),
+            act: self.bills.first.as_ref().map(|(act, _)| act.clone()),
             rejoins: self.rejoins().collect(),
         }
     }
@@ -108,6 +112,7 @@ impl Docket {
                 || self.may_hand_over(chamber, agenda.next_edition))
             && agenda.frontier.iter().all(|it| it.verify(chamber.verifier).is_ok())
             && chamber.verifier.sightings(&agenda.sightings).is_ok()
+            && agenda.act.iter().all(|it| self.bills.has_checked(it))
             && agenda.motion.iter().all(|it| chamber.verifier.motion(it).is_ok());
         is_sound.then(|| chamber.entry.next(chamber.world, agenda))
     }

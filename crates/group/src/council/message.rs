@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use baton_protocol::{
-    Agenda, Certificate, CertifiedEntry, ClockEntry, EditionId, Frontier, Hash, Hashed, Height,
-    Sightings, SignedMotion, SignedVote, Tick,
+    Agenda, Bill, Certificate, CertifiedEntry, ClockEntry, EditionId, Frontier, Hash, Hashed,
+    Height, Sightings, SignedMotion, SignedVote, Tick,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -37,6 +37,8 @@ pub enum CouncilMessage {
     Polka(Polka),
     /// Passed on, in case a client reached only the sender.
     Motion(Arc<SignedMotion>),
+    /// A part of the bill that the sender would propose.
+    Bill(Arc<Bill>),
     /// The sender may have forgotten its votes, and asks for an entry with this nonce.
     Rejoin(Hash),
     /// The sender has a seat in the newest edition's council, and can vote as soon as that sits.

@@ -1,10 +1,11 @@
-//! A server's seat on the council, which orders every change of the clock.
+//! A server's seat on the council, which orders every change of the clock and every amendment.
 //!
 //! The council is one more Tendermint group, with no ticks and no chain: each entry holds the clock's
 //! whole state, so a seat that is behind needs only the newest. The `docket` holds its business, and a
 //! `sitting` agrees on one entry. Servers that have no seat have a [`Councillor`] too, which idles.
 
 mod ballots;
+mod bills;
 mod docket;
 mod message;
 mod sitting;
@@ -16,9 +17,9 @@ use std::{
 };
 
 use baton_protocol::{
-    CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height, Moment,
-    ProofError, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing, Verifier, Vote,
-    World,
+    Bill, CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height, Moment,
+    Party, ProofError, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing, Verifier,
+    Vote, World, encoded_len,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
@@ -28,6 +29,7 @@ use sitting::Sitting;
 use crate::{
     Fence,
     tuning::{LAST_MATES_AWAITED, council::REPEAT_EVERY},
+    turn::carrying,
 };
 
 /// What the server lends its councillor for one call.
@@ -163,6 +165,21 @@ impl Councillor {
         }
     }
 
+    /// The same for one of a bill's parts. An error means that the sender has misbehaved.
+    pub fn on_bill(
+        &mut self,
+        chamber: &mut Chamber,
+        from: Party,
+        part: Arc<Bill>,
+    ) -> Result<(), ProofError> {
+        if chamber.council().seat_of(self.me).is_some()
+            && self.docket.bills.add(chamber, from, part)?
+        {
+            self.next_word = Moment(0);
+        }
+        Ok(())
+    }
+
     /// An error means that the sender has misbehaved. Call [`Councillor::advance`] afterwards.
     pub fn on_message(
         &mut self,
@@ -185,6 +202,7 @@ impl Councillor {
             }
             (CouncilMessage::Vote(..) | CouncilMessage::Polka(_), _) => {}
             (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),
+            (CouncilMessage::Bill(part), _) => self.on_bill(chamber, Party::Server(from), part)?,
             (CouncilMessage::Rejoin(nonce), _) => {
                 self.docket.add_word(chamber.now, from, Some(nonce))
             }
@@ -275,15 +293,19 @@ impl Councillor {
             false => (!sits && will_sit).then_some(CouncilMessage::Ready),
         };
         let motion = self.docket.motion().cloned().map(CouncilMessage::Motion);
-        if word.is_none() && motion.is_none() {
+        let bill = self.docket.bills.first.iter().flat_map(|(_, parts)| parts.clone());
+        let business =
+            Vec::from_iter(word.into_iter().chain(motion).chain(bill.map(CouncilMessage::Bill)));
+        if business.is_empty() {
             return Moment::NEVER;
         }
         if chamber.now >= self.next_word {
-            self.next_word = chamber.now + REPEAT_EVERY;
+            let bytes = encoded_len(&business) * chamber.council().servers().len();
+            self.next_word = chamber.now + REPEAT_EVERY.max(carrying(bytes));
             if sits && self.must_rejoin() {
                 self.docket.add_word(chamber.now, self.me, Some(self.nonce));
             }
-            word.into_iter().chain(motion).for_each(|message| chamber.tell_council(message));
+            business.into_iter().for_each(|message| chamber.tell_council(message));
         }
         self.next_word
     }

@@ -8,9 +8,9 @@ mod state;
 use std::{mem, sync::Arc};
 
 use baton_protocol::{
-    AgencyId, Bill, COMMANDS_LIFETIME_TICKS, EditionId, Hash, Height, Moment, Now, ProofError,
-    Reach, RegionId, ReplicaStatus, Schedule, Seal, ServerId, SignedCommands, SignedVote, Standing,
-    Vote, VoteKind,
+    AgencyId, COMMANDS_LIFETIME_TICKS, EditionId, Hash, Height, Moment, Now, ProofError, Reach,
+    RegionId, ReplicaStatus, Schedule, Seal, ServerId, SignedCommands, SignedVote, Standing, Vote,
+    VoteKind,
 };
 use state::{Session, State};
 
@@ -145,12 +145,6 @@ impl Crew {
             }
             _ => state.on_commands(turn, None, signed.clone()).map(|()| None),
         }
-    }
-
-    /// Offers a client's bill to the mempool of the clerk, which is its chain's anchor.
-    pub fn on_bill(&mut self, context: Context, bill: Arc<Bill>) -> Result<(), ProofError> {
-        let turn = &mut Turn::new(&self.me, self.timing, context);
-        self.state.patch.replicas[0].state.on_bill(turn, bill)
     }
 
     /// Brings our place in the group up to date with our chains, and with what the server knows.

@@ -1,6 +1,6 @@
 //! What an amendment may change, and whose signatures it needs.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use crate::*;
 
@@ -13,9 +13,7 @@ pub enum AmendmentError {
     OtherPredecessor,
     #[error("it changes nothing")]
     Empty,
-    #[error(
-        "it takes more than {BILL_BYTES_MAX} bytes with its proofs, so split it: in place of `replace`, use `add-server` and then `move` fewer regions at a time"
-    )]
+    #[error("it takes more than {BILL_BYTES_MAX} bytes, or about ten thousand seats, so split it")]
     TooLarge,
     #[error("the world has no room for another server or edition")]
     Full,
@@ -41,7 +39,7 @@ pub enum AmendmentError {
     Unfinished(RegionId),
     #[error("it needs {0}")]
     TooFewSigners(String),
-    #[error("the clerk's block does not enact it")]
+    #[error("its proof does not enact it")]
     NotEnacted,
     #[error(transparent)]
     Unproven(#[from] ProofError),
@@ -138,42 +136,48 @@ impl Verifier {
         self.seal(amendment.amends, Party::Agency(agency), amendment.hash(), seal)
     }
 
-    /// Checks all of a bill, and returns the edition that it makes. The signatures come first, so
-    /// that one agency alone cannot make us do the rest.
-    pub fn bill(&mut self, bill: &Bill) -> Result<Edition, AmendmentError> {
-        let (Bill { amendment, seals, closings }, world) = (bill, self.world().clone());
-        let edition = amendment.predecessor(&world)?;
-        if encoded_len(bill) > BILL_BYTES_MAX {
-            return Err(AmendmentError::TooLarge);
-        } else if !seals.is_sorted_by(|a, b| a.0 < b.0) {
+    /// The signatures come first, so that one agency alone cannot make us do the rest.
+    fn signers<C>(
+        &mut self,
+        Bill { amendment, seals, .. }: &Bill<C>,
+    ) -> Result<(), AmendmentError> {
+        amendment.predecessor(self.world())?;
+        if !seals.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(ProofError::RepeatedSigner.into());
         }
         for (agency, seal) in seals {
             self.signature(amendment, *agency, seal)?;
         }
-        amendment.check_signers(&world, &seals.iter().map(|(agency, _)| *agency).collect())?;
-        let next = amendment.outcome(&world)?;
-        let mut closings = closings.iter();
+        amendment.check_signers(self.world(), &seals.iter().map(|(agency, _)| *agency).collect())
+    }
+
+    /// Checks the signatures and certificates in one of a bill's [parts](Bill::parts).
+    pub fn bill_part(&mut self, part: &Bill) -> Result<(), AmendmentError> {
+        self.signers(part)?;
+        Ok(part.closings.iter().try_for_each(|closing| self.certificate(closing))?)
+    }
+
+    /// Checks all of a bill but its closings' certificates, and returns the edition that it makes.
+    pub fn act(&mut self, act: &Act) -> Result<Edition, AmendmentError> {
+        if encoded_len(act) > BILL_BYTES_MAX {
+            return Err(AmendmentError::TooLarge);
+        }
+        self.signers(act)?;
+        let (amendment, mut closings) = (&act.amendment, act.closings.iter());
+        let (edition, next) =
+            (amendment.predecessor(self.world())?, amendment.outcome(self.world())?);
         for region in amendment.closings_needed(edition) {
             let present = edition.roster_since(region)..=edition.id();
-            let closing = closings
-                .next()
-                .filter(|it| it.header.region == region && present.contains(&it.header.edition));
-            self.certificate(closing.ok_or(AmendmentError::Unfinished(region))?)?;
+            let closing =
+                closings.next().filter(|it| it.region == region && present.contains(&it.edition));
+            closing.ok_or(AmendmentError::Unfinished(region))?;
         }
         closings.next().map_or(Ok(next), |_| Err(ProofError::WrongContent.into()))
     }
 
-    /// Checks an amendment to the world's newest edition, and adds the next edition to the world.
-    pub fn learn(&mut self, enacted: Arc<Enacted>) -> Result<(), AmendmentError> {
-        let Enacted { bill, commit } = &*enacted;
-        let next = self.bill(bill)?;
-        let Header { region, edition, amending, .. } = *commit.header;
-        let (amends, hash) = (bill.amendment.amends, bill.hash());
-        if (region, edition, amending) != (CLERK, amends, Amending::Enacts(hash)) {
-            return Err(AmendmentError::NotEnacted);
-        }
-        self.certificate(commit)?;
-        self.world().add_edition(next.enacted_by(enacted))
+    /// Checks all of a bill, and returns the edition that it makes.
+    pub fn bill(&mut self, bill: &Bill) -> Result<Edition, AmendmentError> {
+        let next = self.act(&bill.act())?;
+        self.bill_part(bill).map(|()| next)
     }
 }

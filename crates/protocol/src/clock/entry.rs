@@ -1,7 +1,7 @@
 //! One entry of the council's log, and the four rules that make the next.
 //!
 //! - **K1, level.** The clock leaps to a region that has run ahead of it, as far as a lease allowed.
-//! - **K2, order.** One motion of each number is carried or refused, for good.
+//! - **K2, order.** One motion of each number is carried or refused, for good, and one amendment enacted.
 //! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
 //! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`, and one that
 //!   shows a region to have moved counts the tick that was due then as reached.
@@ -11,9 +11,9 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AgencyId, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain, EditionId, Frontier,
-    Hash, Hashable, Height, Phase, Round, SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings,
-    SignedMotion, Tick, Vote, VoteKind, World,
+    Act, AgencyId, Amendment, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
+    EditionId, Frontier, Hash, Hashable, Height, Phase, Round, SPANS_MAX, Schedule, ScheduleError,
+    ServerId, Sightings, SignedMotion, Tick, Vote, VoteKind, World,
 };
 
 /// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
@@ -50,6 +50,9 @@ pub struct ClockEntry {
     /// How many motions have been decided, and what became of the last.
     pub motions: u64,
     pub decision: Option<Decision>,
+    /// The newest edition that has been enacted, and its amendment if this entry enacts it.
+    pub enacted: EditionId,
+    pub act: Option<Arc<Act>>,
     /// The nonces of servers that may have forgotten their votes in the council.
     pub rejoins: Vec<(ServerId, Hash)>,
 }
@@ -68,6 +71,7 @@ pub struct Agenda {
     pub frontier: Option<Frontier>,
     pub sightings: Sightings,
     pub motion: Option<Arc<SignedMotion>>,
+    pub act: Option<Arc<Act>>,
     pub rejoins: Vec<(ServerId, Hash)>,
 }
 
@@ -98,6 +102,8 @@ impl ClockEntry {
             lease_s,
             motions: 0,
             decision: None,
+            enacted: EditionId::FIRST,
+            act: None,
             rejoins: Vec::new(),
         }
     }
@@ -119,7 +125,10 @@ impl ClockEntry {
     /// The entry after this one. The agenda's proofs must have been checked.
     pub fn next(&self, world: &World, agenda: &Agenda) -> Self {
         let Agenda { time_us, next_edition, .. } = *agenda;
+        let act = agenda.act.clone().filter(|act| self.may_enact(&act.amendment));
         let mut next = Self {
+            enacted: act.as_ref().map_or(self.enacted, |act| act.amendment.number()),
+            act,
             edition: self.next_edition,
             next_edition,
             height: self.height.next(),
@@ -166,6 +175,11 @@ impl ClockEntry {
     /// K2: whether this motion has the next number.
     pub fn awaits(&self, motion: &ClockMotion) -> bool {
         motion.number.checked_sub(self.motions) == Some(1)
+    }
+
+    /// K2: only the council of the edition that it amends may, and only one.
+    pub fn may_enact(&self, amendment: &Amendment) -> bool {
+        amendment.amends == self.next_edition && self.enacted <= self.next_edition
     }
 
     fn decide(&mut self, world: &World, signed: &SignedMotion) {

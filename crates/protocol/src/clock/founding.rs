@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ClockEntry, Domain, Edition, EditionId, Hash, Hashable, Height, Schedule, ScheduleError,
+    Act, ClockEntry, Domain, Edition, EditionId, Hash, Hashable, Height, Schedule, ScheduleError,
     SecretKey, Signatures, Tick, World, format8,
 };
 
@@ -15,6 +15,8 @@ pub struct Founding {
     /// The newest edition, and its hash.
     pub edition: EditionId,
     pub follows: Hash,
+    /// An amendment to that edition which the clerk had locked, and so may have enacted. This enacts it.
+    pub act: Option<Arc<Act>>,
     /// `None` if the charter's own schedule was in force.
     pub schedule: Option<Arc<format8::SignedSchedule>>,
     /// The furthest tick that was found on a disk, committed or locked.
@@ -33,6 +35,11 @@ impl Founding {
         self.schedule.as_deref().map_or(world.first_schedule(), |held| &held.schedule)
     }
 
+    /// The newest edition once the world is founded.
+    pub fn enacted(&self) -> EditionId {
+        self.act.as_ref().map_or(self.edition, |act| act.amendment.number())
+    }
+
     /// A disk that comes late may be a lease further on.
     pub fn level_max(&self, world: &World) -> Tick {
         self.reached.plus(self.lease_s.saturating_mul(world.tick_hz()))
@@ -45,6 +52,8 @@ impl Founding {
         ClockEntry {
             edition: self.edition,
             next_edition: self.edition,
+            enacted: self.enacted(),
+            act: self.act.clone(),
             height: Height(1),
             time_us: self.founded_us,
             schedule: schedule.levelled(self.reached, self.founded_us),

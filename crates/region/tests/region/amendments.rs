@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use baton_protocol::{testing::Fixture, *};
+use baton_protocol::{format8::CLERK, testing::Fixture, *};
 use baton_region::*;
 
 use crate::land::*;
 
-/// A world that knows of one amendment, with the steps that enact and adopt it.
+/// A world of format 8 that knows of one amendment, with the steps that enact and adopt it.
 fn amended() -> (Fixture, [Inputs; 2]) {
-    let mut fixture = fixture(&[], |_| {});
+    let mut fixture = fixture(&[], |charter| charter.format = format8::FORMAT);
     let amendment = fixture.replacement(ServerId(3), 50);
     let (hash, bill) = (amendment.hash(), fixture.bill(amendment, &[0, 3]));
     Verifier::new(fixture.world.clone()).learn(fixture.enact(bill.clone())).unwrap();
@@ -36,6 +36,18 @@ fn only_the_clerk_enacts_and_each_step_is_taken_once() {
         assert!(is_out_of_turn(&mut clerk, step));
     }
     assert_eq!(clerk.stage(Seat(0), &quiet()).unwrap().header.edition, EditionId(1));
+}
+
+/// Its certificate would otherwise be a second way to give an amendment its number.
+#[test]
+fn the_clerk_enacts_nothing_that_has_not_been_enacted() {
+    let mut unaware = fixture(&[], |charter| charter.format = format8::FORMAT);
+    let rival = unaware.replacement(ServerId(2), 51);
+    let amending = Some(AmendingStep::Enact(Arc::new(unaware.bill(rival, &[0, 2]))));
+    for fixture in [unaware, amended().0] {
+        let mut clerk = restore(&fixture, CLERK, &fixture.genesis[CLERK.index()]);
+        assert!(is_out_of_turn(&mut clerk, &Inputs { amending: amending.clone(), ..quiet() }));
+    }
 }
 
 /// A vote that is cast ahead skips the checks of a bill, and names its parent's edition.

@@ -1,7 +1,7 @@
 //! Calling the councillor, and carrying out what it asks for.
 
 use baton_group::{Chamber, CouncilEffect, Councillor, Envelope, LogRecord, Message};
-use baton_protocol::{CLERK, COUNCIL, Moment, Now};
+use baton_protocol::{COUNCIL, Moment, Now};
 
 use super::Node;
 
@@ -57,8 +57,7 @@ impl Node {
             match effect {
                 CouncilEffect::Send(to, message) => {
                     let others = to.into_iter().filter(|server| *server != self.me);
-                    let envelope = Envelope { region: CLERK, message: Message::Council(message) };
-                    self.sender.add(others, envelope);
+                    self.sender.add(others, Envelope::for_server(Message::Council(message)));
                 }
                 CouncilEffect::LogFence(fence) => {
                     self.store.append(COUNCIL, &LogRecord::Fence(fence));

@@ -8,7 +8,8 @@ use std::{
 
 use baton_group::LogRecord;
 use baton_protocol::{
-    CertifiedEntry, FORMAT, Format, Frontier, Now, RegionId, SecretKey, World, format8,
+    AmendingStep, CertifiedEntry, FORMAT, Format, Frontier, Now, RegionId, SecretKey, World,
+    format8,
 };
 
 use super::{
@@ -25,6 +26,8 @@ pub struct Survey {
     pub schedule: Option<Arc<format8::SignedSchedule>>,
     /// The furthest block of its regions.
     pub frontier: Option<Frontier>,
+    /// A bill that the clerk was enacting.
+    pub locked: Option<format8::LockedBill>,
     /// The council's newest entry, if the disk has been given one.
     pub entry: Option<Arc<CertifiedEntry>>,
 }
@@ -40,8 +43,17 @@ pub fn survey_disk(
     let frontiers = store.index.regions.iter().flat_map(|(id, it)| store.frontiers(*id, it));
     let frontier = frontiers.max_by_key(Frontier::tick);
     store.check()?;
+    let locked = store.index.regions.get(&format8::CLERK).and_then(locked_bill);
     let (schedule, entry) = (store.index.clock.format8_schedule.take(), store.index.clock.entry);
-    Ok(Survey { format, schedule, frontier, entry })
+    Ok(Survey { format, schedule, frontier, locked, entry })
+}
+
+fn locked_bill(clerk: &StoredRegion) -> Option<format8::LockedBill> {
+    clerk.logged_votes.records().find_map(|record| {
+        let LogRecord::Lock { block, polka } = record else { return None };
+        let AmendingStep::Enact(bill) = block.inputs.amending.clone()? else { return None };
+        Some(format8::LockedBill { bill, header: block.header.clone(), polka })
+    })
 }
 
 /// Logs the founding, and then marks the disk with our format. Until that last step no server starts on

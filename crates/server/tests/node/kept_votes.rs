@@ -6,7 +6,7 @@ use baton_group::{ClockNews, CouncilMessage};
 use baton_protocol::{ClockChange::*, testing::Fixture};
 use baton_server::testing::{CachedDisk, Sent, at};
 
-use crate::{cluster::*, crews::*};
+use crate::{bills::new_address, cluster::*, crews::*};
 
 const LIAR: u16 = 1;
 const HONEST: [u16; 3] = [0, 2, 3];
@@ -24,10 +24,16 @@ fn keep_back(
     motion: &Arc<SignedMotion>,
     kinds: &[VoteKind],
 ) -> (Vec<Message>, ClockEntry) {
-    let mut kept = Vec::new();
     (1..4).for_each(|seat| crews.offer(0, seat, motion));
+    keep_votes(crews, kinds)
+}
+
+/// The same for whatever business the seats have.
+fn keep_votes(crews: &mut Crews, kinds: &[VoteKind]) -> (Vec<Message>, ClockEntry) {
+    let mut kept = Vec::new();
     crews.run_screening(15_000, |from, to, message| {
-        let is_of_clock = matches!(message, Message::Clock(_) | Message::Council(_));
+        let is_of_clock =
+            matches!(message, Message::Clock(_) | Message::Council(_) | Message::Editions(_));
         let is_shown = vote_in(message).is_some_and(|it| !kinds.contains(&it.kind));
         let is_kept = is_of_clock && from == LIAR && !is_shown;
         if is_kept && !kept.contains(message) {
@@ -154,7 +160,7 @@ fn a_pause_that_only_a_liar_has_seen_carried_outlasts_a_power_cut_and_a_rival() 
     }
 }
 
-/// The bill is enacted before the two seats that precommitted can reach the third.
+/// The bill waits at every seat before the two that precommitted can reach the third.
 #[test]
 fn a_pause_that_only_a_liar_has_seen_carried_outlasts_an_amendment_that_replaces_the_liar() {
     let mut crews = Crews::new();
@@ -162,11 +168,35 @@ fn a_pause_that_only_a_liar_has_seen_carried_outlasts_an_amendment_that_replaces
     let (_, seen) = keep_back(&mut crews, &pause, &[VoteKind::Precommit]);
     submit_reseat(&mut crews, 1, 5);
     crews.run_screening(15_000, |_, _, message| !matches!(message, Message::Council(_)));
-    assert_eq!((crews.replica(0, HOME).edition, crews.entry(0).motions), (EditionId(1), 0));
+    assert_eq!((crews.replica(0, HOME).edition, crews.entry(0).motions), (EditionId::FIRST, 0));
     crews.run_ms(40_000);
     assert_eq!((crews.entry(5).edition, crews.entry(5).decision), (EditionId(1), seen.decision));
     assert_eq!(crews.last_ticks(), [seen.schedule.last_tick().map(|it| it.0)]);
     crews.assert_level();
+}
+
+/// The liar may have shown it to anyone. After the power cut, only the seats' locks hold the bill.
+#[test]
+fn a_bill_that_only_a_liar_has_seen_enacted_outlasts_a_power_cut_and_a_rival() {
+    let mut crews = Crews::new();
+    // The liar gets a copy of the world to itself, so that the others do not learn what it learns.
+    let ours = crews.fixture.world.clone();
+    crews.fixture.world = ours.detached();
+    crews.switch_off_for(0, LIAR..LIAR + 1);
+    crews.fixture.world = ours;
+    crews.run_ms(1_000);
+    let [bill, rival] = [1, 2].map(|port| Arc::new(new_address(&crews, port)));
+    crews.submit(&Request::Bill(bill.clone()));
+    let (_, seen) = keep_votes(&mut crews, &[VoteKind::Precommit]);
+    assert_eq!(
+        (seen.act.as_deref(), crews.fixture.world.edition().id()),
+        (Some(&bill.act()), EditionId::FIRST)
+    );
+    crews.switch_off_for(0, 0..1);
+    crews.switch_off_for(0, 2..8);
+    crews.submit(&Request::Bill(rival));
+    crews.run_ms(10_000);
+    assert_eq!(crews.fixture.world.edition().hash(), bill.amendment.hash());
 }
 
 /// Its disk is slow, and it loses power just as its vote leaves.

@@ -92,7 +92,7 @@ impl Row {
         self.testnet.machines[server].status().replicas.remove(0)
     }
 
-    /// Has the clerk enact that the last seat of each of these regions passes to a spare.
+    /// Has the council enact that the last seat of each of these regions passes to a spare.
     fn reseat(&mut self, regions: &[RegionId]) {
         let clauses = regions.iter().zip(SPARES).map(|(&region, spare)| Clause::Reseat {
             region,

@@ -201,7 +201,7 @@ impl Storm {
             .for_each(|it| self.request(server, &Request::Editions(Editions::Here(it))));
     }
 
-    /// Each bill reaches only some of the clerk's servers, so that they hold rivals.
+    /// Each bill reaches only some of the council's seats, so that they hold rivals.
     fn submit_a_bill(&mut self) {
         let world = self.fixture.world.clone();
         let clause = |_| Clause::Reseat {
@@ -219,7 +219,7 @@ impl Storm {
         let directors = BTreeSet::from_iter((0..=world.f() as u16).map(AgencyId));
         let outcome = Verifier::new(world.clone()).bill(&bill);
         if outcome.is_ok_and(|it| it.seated_agencies().is_superset(&directors)) {
-            for server in world.edition().group(CLERK) {
+            for server in world.edition().council().servers() {
                 if self.below(2) == 0 {
                     self.request(*server, &Request::Bill(bill.clone()));
                 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_group::{ClockNews, CouncilMessage, Envelope, Message};
 use baton_protocol::{
-    Agenda, CLERK, Certificate, CertifiedEntry, ClockChange, ClockEntry, ClockMotion, EntryProof,
-    Hash, Hashed, Height, Round, ServerId, SignedVote, Vote, VoteKind,
+    Agenda, Certificate, CertifiedEntry, ClockChange, ClockEntry, ClockMotion, EntryProof, Hash,
+    Hashed, Height, RegionId, Round, ServerId, SignedVote, Vote, VoteKind,
 };
 
 use super::strategy::{Scene, Strategy};
@@ -93,7 +93,7 @@ impl Strategy for Dissemble {
             for kind in [VoteKind::Prevote, VoteKind::Precommit] {
                 let echo = scene.signer.sign_at(seat, Vote { kind, ..signed.vote });
                 self.echoes.push((voter, echo.vote));
-                scene.tell(voter, CLERK, Message::Council(CouncilMessage::Vote(echo, None)));
+                scene.tell(voter, RegionId(0), Message::Council(CouncilMessage::Vote(echo, None)));
             }
         }
     }
@@ -164,7 +164,7 @@ impl Strategy for Decree {
         let news = Message::Clock(ClockNews { holds, entry, ..ClockNews::default() });
         let me = scene.signer.me;
         for to in council.servers().iter().filter(|it| **it != me) {
-            scene.tell(*to, CLERK, news.clone());
+            scene.tell(*to, RegionId(0), news.clone());
         }
     }
 }
@@ -196,5 +196,5 @@ fn hash_after(scene: &Scene, agenda: &Agenda) -> Hash {
 fn recast(scene: &Scene, ours: &SignedVote, value: Hash, agenda: Option<Agenda>) -> Envelope {
     let signed = scene.signer.sign_at(ours.seat, Vote { value: Some(value), ..ours.vote });
     let message = Message::Council(CouncilMessage::Vote(signed, agenda.map(Arc::new)));
-    Envelope { region: CLERK, message }
+    Envelope::for_server(message)
 }

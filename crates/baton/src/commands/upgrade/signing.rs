@@ -47,6 +47,10 @@ pub fn check(world: &World, file: &FoundingFile, disks: &[OwnDisk], terms: &Term
             !disk.has_later_schedule(file),
             "{name} has a later change of the clock than the founding"
         );
+        ensure!(
+            !disk.survey.locked.iter().any(|locked| file.lacks_bill(locked)),
+            "{name} was enacting an amendment that the founding lacks"
+        );
         disk.require_within(file)?;
     }
     ensure!(

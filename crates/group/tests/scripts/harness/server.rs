@@ -196,7 +196,6 @@ impl Server {
                 servers.iter().for_each(|server| _ = self.peers.convict(*server));
                 self.convicted.extend(servers);
             }
-            Effect::Enact(enacted) => self.verifier.learn(enacted).expect("the clerk's is sound"),
             Effect::Took(path) => self.paths.push(path),
         }
     }

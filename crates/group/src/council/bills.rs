@@ -1,0 +1,70 @@
+//! The bills for the next amendment, as a seat puts them together and checks them.
+//!
+//! An entry holds a bill without its closings' certificates. So a seat prevotes only one that it has
+//! checked whole, and sends its colleagues the one that it would propose. Each sender has one place.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::{Act, Bill, Party, ProofError};
+
+use super::Chamber;
+
+#[derive(Default)]
+pub(super) struct Bills {
+    /// Those whose last parts have yet to come.
+    coming: BTreeMap<Party, Bill>,
+    checked: BTreeMap<Party, Arc<Act>>,
+    /// The first that was checked, with its parts.
+    pub first: Option<(Arc<Act>, Vec<Arc<Bill>>)>,
+}
+
+impl Bills {
+    /// Takes one of a bill's parts, and returns whether that makes new business.
+    pub fn add(
+        &mut self,
+        chamber: &mut Chamber,
+        from: Party,
+        part: Arc<Bill>,
+    ) -> Result<bool, ProofError> {
+        self.review(chamber);
+        if !chamber.entry.may_enact(&part.amendment) {
+            return Ok(false);
+        }
+        chamber.verifier.bill_part(&part)?;
+        let mut bill = Arc::unwrap_or_clone(part);
+        if let Some(begun) = self.coming.remove(&from).filter(|begun| continues(begun, &bill)) {
+            bill.closings.splice(..0, begun.closings);
+        }
+        let needed = bill.amendment.closings_needed(bill.amendment.predecessor(chamber.world)?);
+        if bill.closings.len() < needed.len() {
+            self.coming.insert(from, bill);
+            return Ok(false);
+        }
+        let act = Arc::new(bill.act());
+        if !self.has_checked(&act) {
+            chamber.verifier.act(&act)?;
+        }
+        let is_first = self.first.is_none();
+        self.first.get_or_insert_with(|| (act.clone(), bill.parts()));
+        self.checked.insert(from, act);
+        Ok(is_first)
+    }
+
+    pub fn has_checked(&self, act: &Arc<Act>) -> bool {
+        self.checked.values().chain(self.first.iter().map(|(first, _)| first)).any(|it| it == act)
+    }
+
+    /// Drops them all once their number is taken.
+    pub fn review(&mut self, chamber: &Chamber) {
+        if self.first.as_ref().is_some_and(|(act, _)| !chamber.entry.may_enact(&act.amendment)) {
+            *self = Self::default();
+        }
+    }
+}
+
+/// A sender that repeats a bill begins again at its first region.
+fn continues(begun: &Bill, part: &Bill) -> bool {
+    let ends = begun.closings.last().zip(part.closings.first());
+    begun.amendment == part.amendment
+        && ends.is_some_and(|(last, next)| last.header.region < next.header.region)
+}

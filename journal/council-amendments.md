@@ -1,0 +1,45 @@
+# The council orders amendments
+
+## The problem
+
+Region 0, the clerk, put amendments in order. So none could be enacted in a pause, or while that region was halted, and the world had two logs of its own affairs.
+A bill travelled whole in the clerk's block, with a commit of about 1 KB for each region whose seats changed again. A server with 196 regions could not be replaced twice ([M148](bugs/M148-a-second-replacement-too-large.md)).
+
+## The design
+
+An entry of [the council](council.md) may hold one **act**: an amendment, its signatures, and the height and tick of each closing. That entry with its certificate is the amendment's proof.
+
+- **Only the council of the amended edition may enact.** A reader checks each amendment against the edition before, and an older council's keys may have leaked. So the next amendment waits for the handover.
+- **The entry holds the act whole, and not its hash.** A seat's lock is then all that a power cut must keep. With a hash, a liar could hold the only certificate, and the honest seats would decide again an entry whose bill they had lost.
+- **A seat prevotes only an act that it has checked,** and sends its colleagues the bill that it would propose. It keeps one bill for each sender. No agency signs the closings, so one client could otherwise give each seat its own version, fail every round, and stop the clock too.
+
+A later kind of motion, such as admitting an agency or changing a quota, is one more `Clause`. The council never looks inside an amendment.
+
+## The closings
+
+| option | for 900 regions | why not |
+| --- | --- | --- |
+| A larger limit. | 900 KB in every amendment file, recording and greeting | A client's frame is 1 MB, and f = 2 passes that. |
+| The council only vouches that each change is over. | nothing | A replica with an empty disk must not vote below a closing's height, and would not know it. |
+| **The seats check the commits, which come in parts. The entry keeps 12 bytes of each.** | under 18 KB | Built. |
+
+The price is that readers take the council's word for a closing. Its quorum could already enact two amendments of one number.
+
+## Worlds of format 8
+
+A clerk's record is read as it is, in worlds of that format only. The council's record begins with two bytes that no clerk's can.
+
+A world may have stopped with an enacting block only locked, though somebody has its certificate. The council could then give that number to a rival.
+Letting region 0 finish the block first would have needed a running clock. So the founding enacts the bill of the highest lock on the disks that it has read. Those are 2f+1 of the group, and so hold any block that was committed.
+A replica executes an enacting block only if its bill has been enacted so. A lock on a disk that comes late therefore leads to no second certificate.
+
+## Tests that changed
+
+| old | now | why it is as strict |
+| --- | --- | --- |
+| `only_the_clerks_certified_block_enacts_a_bill` | `only_the_clerks_certified_block_enacted_a_bill_and_only_in_format_8`, and one for the council | The same three forgeries, on format 8's bytes. |
+| `a_second_server_of_a_group_with_a_hundred_regions_can_be_replaced` | `a_second_server_can_be_replaced_however_many_regions_its_group_has` | It was the control of that expected failure, which passes with 900. |
+| `a_pause_that_only_a_liar_has_seen_carried_outlasts_an_amendment_that_replaces_the_liar` | the same | The same faults and outcome. The bill can no longer overtake the pause, and the test asserts that. |
+| Two tests of `amend submit`'s exit code 3, which paused the world | the same | A pause no longer holds a bill up, so they stop two servers. |
+| `status_reaches_servers_that_have_moved_though_its_folder_lacks_the_amendments` compared two saved files byte for byte. | It compares their bills. | Two servers may hold the votes of different quorums. |
+| The simulator took a wiped server for sound once it voted in all the seats that it knew of. | It must also know which council sits. | It miscounted its own faults. In seed 2000000000011 a wiped leaver had the amendments and no entry yet, so it knew of no seat. A second disk of that council was then wiped, which is more than f. |
