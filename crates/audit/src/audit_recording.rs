@@ -7,7 +7,9 @@ use baton_protocol::World;
 use crate::{
     Auditor, Findings, Recording, RecordingError, Source, Span,
     batches::batches,
+    digest::Digests,
     log::{Site, region_list},
+    regions::Regions,
     vouched::Vouched,
 };
 
@@ -18,7 +20,9 @@ pub fn audit_recording<'a>(
     let recording = Recording::open(&world, source)?;
     recording.require_undamaged()?;
     let (regions, passes) = (recording.regions(), recording.passes()?);
-    let mut auditor = Auditor::of_regions(world.clone(), recording.coverage(), regions.clone());
+    let digests = if recording.has_clients() { Digests::Whole } else { Digests::IdsOnly };
+    let replayed = Regions::new(world.clone(), regions.clone(), digests);
+    let mut auditor = Auditor::of_regions(world.clone(), recording.coverage(), replayed);
     recording.notes().iter().for_each(|note| auditor.feed(note.clone()));
 
     let all = passes.iter().map(|pass| pass.ticks()).fold(Span::NONE, Span::joined_with);

@@ -2,7 +2,7 @@
 
 use std::{sync::mpsc, thread};
 
-use baton_protocol::Tick;
+use baton_protocol::{BLOCK_TICKS_MAX, Tick};
 
 use crate::{
     Entry, Recording, RecordingError,
@@ -15,6 +15,13 @@ pub struct Batch {
     pub tick: Tick,
     pub checked: Vec<Checked>,
     pub others: Vec<Entry>,
+}
+
+impl Batch {
+    /// Every region that goes on has come at least this far, since no block is longer.
+    pub fn frontier(&self) -> Tick {
+        self.tick.minus(BLOCK_TICKS_MAX)
+    }
 }
 
 /// The thread ends when this is dropped.

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, hash_map};
 
 use baton_protocol::*;
+use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -43,25 +44,27 @@ impl Acknowledgement {
     }
 }
 
-/// A set of commands, 64 to a word, since a client numbers its own in a row.
+/// A set of commands. A client numbers its own in a row, so only the holes take room.
 #[derive(Default)]
-struct CommandSet(FxHashMap<CommandId, u64>);
+struct CommandSet(FxHashMap<(AgencyId, ClientId, u64), RoaringBitmap>);
 
 impl CommandSet {
-    fn place(id: CommandId) -> (CommandId, u64) {
-        (CommandId { number: id.number / 64, ..id }, 1 << (id.number % 64))
-    }
+    /// A bitmap is for so many numbers, and is compressed when the next is begun.
+    const NUMBERS: u64 = 1 << 16;
 
     /// Adds a command, and returns whether it was new.
-    fn insert(&mut self, id: CommandId) -> bool {
-        let (word, bit) = Self::place(id);
-        let word = self.0.entry(word).or_default();
-        std::mem::replace(word, *word | bit) & bit == 0
+    fn insert(&mut self, CommandId { agency, client, number }: CommandId) -> bool {
+        let (high, low) = (number / Self::NUMBERS, (number % Self::NUMBERS) as u32);
+        if let Some(bitmap) = self.0.get_mut(&(agency, client, high)) {
+            return bitmap.insert(low);
+        }
+        self.0.entry((agency, client, high.wrapping_sub(1))).and_modify(|it| _ = it.optimize());
+        self.0.entry((agency, client, high)).or_default().insert(low)
     }
 
-    fn contains(&self, id: CommandId) -> bool {
-        let (word, bit) = Self::place(id);
-        self.0.get(&word).is_some_and(|word| word & bit != 0)
+    fn contains(&self, CommandId { agency, client, number }: CommandId) -> bool {
+        let bitmap = self.0.get(&(agency, client, number / Self::NUMBERS));
+        bitmap.is_some_and(|bitmap| bitmap.contains((number % Self::NUMBERS) as u32))
     }
 }
 
@@ -91,6 +94,11 @@ impl Ledgers {
             ledger.read_inbox();
             ledger.advance(tick, coverage);
         });
+    }
+
+    /// For when the slowest region will go no further. Call it before advancing past its end.
+    pub fn drop_rejections_ahead(&mut self) {
+        self.0.iter_mut().for_each(Ledger::drop_rejections_ahead);
     }
 
     /// `ends` has each region's last tick. Also returns how often each agency has reused an id.
@@ -198,11 +206,15 @@ impl Ledger {
         }
     }
 
+    /// Rejections past the slowest region's last tick may answer a second copy of a command that was
+    /// applied in ticks which we do not have.
+    fn drop_rejections_ahead(&mut self) {
+        self.ahead.values_mut().for_each(|answers| answers.retain(|answer| answer.result.is_ok()));
+    }
+
     fn finish(&mut self, coverage: Coverage) {
         self.read_inbox();
-        // Ignore the rejections past the slowest region's last tick. They may answer a second copy
-        // of a command that was applied in ticks which we do not have.
-        self.ahead.values_mut().for_each(|answers| answers.retain(|answer| answer.result.is_ok()));
+        self.drop_rejections_ahead();
         self.advance(Tick::NEVER, coverage);
         let mut rest: Vec<_> = self.incomplete.drain().collect();
         rest.sort_unstable_by_key(|(id, _)| *id);
@@ -351,4 +363,14 @@ impl Ledger {
         let message = format_args!("{} was acknowledged there, and is not in that tick", name(id));
         self.log.report(Breach::LostCommand, site, message);
     }
+}
+
+#[test]
+fn a_set_of_commands_keeps_its_holes_when_it_is_compressed() {
+    let id = |number| CommandId { agency: AgencyId(1), client: ClientId(2), number };
+    let (mut set, is_in) = (CommandSet::default(), |number: &u64| number % 5_000 != 7);
+    assert!((0..200_000).filter(is_in).all(|number| set.insert(id(number))));
+    assert!(set.0.values().map(RoaringBitmap::serialized_size).sum::<usize>() < 10_000);
+    assert!((0..200_000).all(|number| set.contains(id(number)) == is_in(&number)));
+    assert!((0..200_000).all(|number| set.insert(id(number)) != is_in(&number)));
 }

@@ -11,6 +11,7 @@ use std::{
 };
 
 use baton_protocol::*;
+use rustc_hash::FxHashMap;
 
 use crate::{
     Breach, Span,
@@ -89,7 +90,7 @@ struct Crossing {
 /// The crossings out of one region.
 #[derive(Default)]
 pub struct Crossings {
-    incomplete: BTreeMap<(RegionId, u64), Crossing>,
+    incomplete: FxHashMap<(RegionId, u64), Crossing>,
     /// H6: by tick, the change in the frozen copies that the source holds and no longer owns. A
     /// copy is added when it is accepted, and taken away when it is settled.
     departed: BTreeMap<Tick, Digest>,
@@ -145,12 +146,19 @@ impl Crossings {
         }
     }
 
+    /// Forgets the crossings whose missing part lies outside all that will be replayed.
+    pub fn forget_unknowable(&mut self, region: RegionId, spans: &[Span]) {
+        self.incomplete.retain(|(to, _), it| match (&it.release, &it.judgement, &it.settlement) {
+            (None, Some(judgement), _) => holds_cause(spans[region.index()], judgement.tick),
+            (Some(_), None, Some(end)) => holds_cause(spans[to.index()], end.tick),
+            _ => true,
+        });
+    }
+
     /// Reports what is missing from histories that should hold it. Returns the releases left open.
     pub fn finish(&self, region: RegionId, spans: &[Span], log: &mut Log) -> u64 {
-        // A cause lies at least a tick before its effect.
-        let holds_cause = |span: Span, tick: Tick| span.start < tick && tick.minus(1) <= span.end;
         let mut open = 0;
-        for ((to, _), crossing) in &self.incomplete {
+        for ((to, _), crossing) in BTreeMap::from_iter(&self.incomplete) {
             match (&crossing.release, &crossing.judgement, &crossing.settlement) {
                 (Some(_), None, None) => open += 1,
                 (None, Some(judgement), _)
@@ -171,6 +179,11 @@ impl Crossings {
         }
         open
     }
+}
+
+/// A cause lies at least a tick before its effect.
+fn holds_cause(span: Span, effect: Tick) -> bool {
+    span.start < effect && effect.minus(1) <= span.end
 }
 
 fn report_unreleased(judgement: &Judgement, log: &mut Log) {

@@ -1,6 +1,6 @@
 //! A digest of a set of entities in 32 bytes, kept up to date one entity at a time.
 //!
-//! Snapshots and checkpoints reach the audit long after it has replayed their tick, so it keeps a
+//! Snapshots and checkpoints may reach the audit long after it has replayed their tick, so it keeps a
 //! digest of every recent tick in place of the entities. The digest is a sum of hashes. That
 //! catches any accident, but an attacker could search for many entities whose hashes cancel out.
 
@@ -18,6 +18,16 @@ pub struct Digest {
     hashes: u64,
     /// The sum of hash times id, from which the id of a single altered entity can be worked out.
     weighted: u64,
+}
+
+/// What a replay's digests of its live entities cover.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Digests {
+    #[default]
+    Whole,
+    /// That saves hashing an entity at each event. It will do if there are no snapshots, and each
+    /// checkpoint comes before its tick is replayed.
+    IdsOnly,
 }
 
 pub fn fingerprint(entity: &Entity) -> u64 {

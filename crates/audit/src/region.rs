@@ -9,6 +9,7 @@ use crate::{
     Breach, Happening, Span,
     chain::{Chain, report_unproven},
     crossings::{Crossings, Judgement, Step},
+    digest::Digests,
     happenings::replay_tick,
     log::{Log, Site},
     proofs::Input,
@@ -41,6 +42,7 @@ pub struct Region {
     pub is_present: bool,
     /// Its commands and handoffs up to this tick were counted before a gap.
     pub counted_until: Tick,
+    pub digests: Digests,
     pub trace: Option<Trace>,
     pub inbox: Vec<(Input, Result<(), ProofError>)>,
     /// The neighbours' verdicts on this region's releases.
@@ -117,7 +119,7 @@ impl Region {
         };
         if self.begun.is_none() {
             let chain = Chain::new(world, checkpoint.header.as_ref());
-            let replay = Replay::new(world.clone(), checkpoint);
+            let replay = Replay::new(world.clone(), checkpoint, self.digests);
             let history = History::new(&replay);
             let (blocks, ticks) = Default::default();
             self.begun = Some(Begun { start: id.tick, chain, replay, history, blocks, ticks });
@@ -129,6 +131,7 @@ impl Region {
     /// Replays the certified ticks up to `last`.
     pub fn replay_to(&mut self, last: Tick) {
         let Some(Begun { replay, history, blocks, ticks, .. }) = &mut self.begun else { return };
+        self.served.compare_residents(replay);
         while replay.now() < last {
             if let Some((tick, events)) = ticks.pop_front() {
                 let ended = blocks.pop_front_if(|_| ticks.is_empty());
@@ -148,6 +151,7 @@ impl Region {
                     replay.drop_counts();
                 }
                 history.push(replay.summary());
+                self.served.compare_residents(replay);
                 continue;
             }
             let Some(block) = blocks.front() else { break };
@@ -164,6 +168,11 @@ impl Region {
         }
     }
 
+    /// Its headers are still checked, but it is replayed no further.
+    pub fn drop_blocks(&mut self) {
+        self.begun.iter_mut().for_each(|begun| (begun.blocks, begun.ticks) = Default::default());
+    }
+
     /// Makes the checks that need the neighbours, given how far each region has been replayed.
     pub fn reconcile(&mut self, world: &Arc<World>, spans: &[Span], forget_before: Tick) {
         let Some(Begun { replay, history, chain, .. }) = &mut self.begun else { return };
@@ -177,7 +186,12 @@ impl Region {
         let owned_at =
             |tick| history.owned_at(tick, &self.crossings).filter(|_| tick >= shared.start);
         self.served.check_snapshots(self.id, shared.end, owned_at, &mut self.log);
-        self.served.check_checkpoints(world, replay.now(), (history, chain), &mut self.log);
+        self.served.check_checkpoints(
+            world,
+            (replay.now(), self.digests),
+            (history, chain),
+            &mut self.log,
+        );
         history.forget_before(forget_before);
         chain.forget_before(forget_before);
         self.crossings.forget_before(forget_before);

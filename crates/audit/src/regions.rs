@@ -6,7 +6,8 @@ use baton_protocol::{EntityId, RegionId, Tick, Velocity, Verifier, World};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 use crate::{
-    Owned, Span, effect::Answer, keys::KeyEvent, owned::velocity, proofs::Checked, region::Region,
+    Owned, Span, digest::Digests, effect::Answer, keys::KeyEvent, owned::velocity, proofs::Checked,
+    region::Region,
 };
 
 pub struct Regions {
@@ -15,15 +16,24 @@ pub struct Regions {
     pub all: Vec<Region>,
     /// It sees each region's commits in order.
     pub verifier: Verifier,
+    /// A region that has not come this far never will, so nothing is kept for its sake.
+    pub frontier: Tick,
 }
 
 impl Regions {
     /// Nothing waits for the other regions, and no crossing into one of them is followed.
-    pub fn new(world: Arc<World>, present: impl IntoIterator<Item = RegionId>) -> Self {
-        let mut all =
-            Vec::from_iter(world.region_ids().map(|id| Region { id, ..Region::default() }));
+    pub fn new(
+        world: Arc<World>,
+        present: impl IntoIterator<Item = RegionId>,
+        digests: Digests,
+    ) -> Self {
+        let mut all = Vec::from_iter(world.region_ids().map(|id| Region {
+            id,
+            digests,
+            ..Region::default()
+        }));
         present.into_iter().for_each(|id| all[id.index()].is_present = true);
-        Self { verifier: Verifier::new(world.clone()), world, all }
+        Self { verifier: Verifier::new(world.clone()), world, all, frontier: Tick(0) }
     }
 
     /// Its region must be one of the world's.
@@ -69,8 +79,15 @@ impl Regions {
     /// before the last that they share.
     pub fn reconcile(&mut self, remembered_ticks: u32, parallel: bool) {
         let Some((spans, shared)) = self.spans().zip(self.shared()) else { return };
-        let (world, oldest) = (self.world.clone(), shared.end.minus(remembered_ticks));
-        self.each(parallel, |region| region.reconcile(&world, &spans, oldest));
+        let (world, oldest) =
+            (self.world.clone(), shared.end.max(self.frontier).minus(remembered_ticks));
+        let at_most =
+            |it: &Span| if it.end < self.frontier { *it } else { Span { end: Tick::NEVER, ..*it } };
+        let at_most = Vec::from_iter(spans.iter().map(at_most));
+        self.each(parallel, |region| {
+            region.reconcile(&world, &spans, oldest);
+            region.crossings.forget_unknowable(region.id, &at_most);
+        });
     }
 
     /// The largest go first, so that the cores finish together.

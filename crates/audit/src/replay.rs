@@ -34,7 +34,7 @@ use self::{
 use crate::{
     Breach, HandoffCounts, Owned,
     crossings::{Judgement, Step},
-    digest::Digest,
+    digest::{Digest, Digests},
     effect::Answer,
     keys::KeyEvent,
     log::{Log, Site},
@@ -95,7 +95,7 @@ pub struct Replay {
 
 impl Replay {
     /// The checkpoint's region must be one of the world's.
-    pub fn new(world: Arc<World>, checkpoint: Checkpoint) -> Self {
+    pub fn new(world: Arc<World>, checkpoint: Checkpoint, digests: Digests) -> Self {
         let region = checkpoint.region;
         let reserved = checkpoint.appendix.keys.vacancies.iter();
         let reserved = reserved.filter(|(_, it)| matches!(it, Vacancy::Reserved { .. }));
@@ -104,7 +104,11 @@ impl Replay {
             region,
             bounds: world.region(region).bounds,
             now: checkpoint.header.map_or(world.first_tick(), |header| header.last_tick),
-            live: Population::new(world.edition().agencies().len(), checkpoint.residents.len()),
+            live: Population::new(
+                world.edition().agencies().len(),
+                checkpoint.residents.len(),
+                digests,
+            ),
             frozen: Digest::default(),
             set_aside: checkpoint.set_aside.into_iter().map(|copy| copy.entity).collect(),
             closed: checkpoint.closed,
@@ -175,6 +179,15 @@ impl Replay {
 
     pub fn tick(&mut self, events: Vec<Event>) {
         self.now = self.now.next();
+        // Most entities are in no cache. In a loop of their own, many are fetched at once.
+        for event in &events {
+            if let Event::Moved { id, .. }
+            | Event::Released { id, .. }
+            | Event::Reported(Reported { id, .. }) = event
+            {
+                self.live.warm(*id);
+            }
+        }
         let mut events = events.into_iter().peekable();
         self.refill_budgets(&mut events);
         while let Some(event) = events.next() {

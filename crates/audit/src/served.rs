@@ -8,7 +8,7 @@ use crate::{
     Breach, Tally,
     chain::Chain,
     crossings::Crossings,
-    digest::Digest,
+    digest::{Digest, Digests},
     log::{Log, Site},
     replay::{Replay, Summary},
 };
@@ -45,10 +45,20 @@ impl History {
     }
 }
 
+/// The entity that is wrong, if only one is, and what is wrong.
+type Fault = (Option<EntityId>, String);
+
+struct Awaited {
+    proof: Arc<Commit>,
+    checkpoint: Checkpoint,
+    /// What came of comparing its residents with the replay's, if it was here in time for that.
+    compared: Option<Option<Fault>>,
+}
+
 /// What was served, until the replay has reached its tick.
 #[derive(Default)]
 pub struct Served {
-    checkpoints: Vec<(Arc<Commit>, Checkpoint)>,
+    checkpoints: Vec<Awaited>,
     snapshots: Vec<(Tick, Vec<Entity>)>,
     checkpoint_tally: Tally,
     snapshot_tally: Tally,
@@ -56,7 +66,23 @@ pub struct Served {
 
 impl Served {
     pub fn checkpoint(&mut self, proof: Arc<Commit>, checkpoint: Checkpoint) {
-        self.checkpoints.push((proof, checkpoint));
+        self.checkpoints.push(Awaited { proof, checkpoint, compared: None });
+    }
+
+    /// Compares the checkpoints of the tick at which the replay stands with it, entity by entity. A reader
+    /// may begin from any of them, so this leaves nothing to a digest.
+    pub fn compare_residents(&mut self, replay: &Replay) {
+        for Awaited { proof, checkpoint, compared } in &mut self.checkpoints {
+            if proof.header.checkpoint.tick == replay.now() && compared.is_none() {
+                let served = || checkpoint.residents.iter().map(|resident| &resident.entity);
+                let is_same = served().is_sorted_by(|a, b| a.id < b.id)
+                    && served().len() == replay.live().count()
+                    && served().all(|entity| replay.find(entity.id) == Some(entity));
+                let fault = || resident_fault(checkpoint, Digest::of(replay.live()));
+                let unnamed = || (None, "does not list the true entities in order".into());
+                *compared = Some((!is_same).then(|| fault().unwrap_or_else(unnamed)));
+            }
+        }
     }
 
     pub fn snapshot(&mut self, tick: Tick, entities: Vec<Entity>) {
@@ -75,15 +101,16 @@ impl Served {
     pub fn check_checkpoints(
         &mut self,
         world: &Arc<World>,
-        known: Tick,
+        (known, digests): (Tick, Digests),
         (history, chain): (&History, &mut Chain),
         log: &mut Log,
     ) {
-        let is_due = |(proof, _): &mut (Arc<Commit>, _)| proof.header.checkpoint.tick <= known;
-        for (proof, checkpoint) in self.checkpoints.extract_if(.., is_due) {
+        let is_due = |it: &mut Awaited| it.proof.header.checkpoint.tick <= known;
+        for Awaited { proof, checkpoint, compared } in self.checkpoints.extract_if(.., is_due) {
             chain.is_forked_by(world, &proof, log);
             let CheckpointId { height, tick, .. } = proof.header.checkpoint;
-            let Some(truth) = history.at(tick) else {
+            let is_comparable = compared.is_some() || digests == Digests::Whole;
+            let Some(truth) = history.at(tick).filter(|_| is_comparable) else {
                 self.checkpoint_tally.unchecked += 1;
                 continue;
             };
@@ -94,7 +121,8 @@ impl Served {
                 let message = "the checkpoint follows a block that is not in the chain";
                 log.report(Breach::FalseCheckpoint, site, message);
             }
-            for (entity, fault) in checkpoint_faults(world, checkpoint, truth) {
+            let live = compared.unwrap_or_else(|| resident_fault(&checkpoint, truth.live));
+            for (entity, fault) in live.into_iter().chain(other_faults(world, checkpoint, truth)) {
                 let message = format_args!("the checkpoint {fault}");
                 log.report(Breach::FalseCheckpoint, site.of(entity), message);
             }
@@ -125,13 +153,16 @@ impl Served {
     }
 }
 
-fn checkpoint_faults(
+fn resident_fault(checkpoint: &Checkpoint, truth: Digest) -> Option<Fault> {
+    let residents = || checkpoint.residents.iter().map(|resident| &resident.entity);
+    Digest::of(residents()).fault(truth, residents().map(|entity| entity.id))
+}
+
+fn other_faults(
     world: &Arc<World>,
     checkpoint: Checkpoint,
     truth: &Summary,
-) -> impl Iterator<Item = (Option<EntityId>, String)> + use<> {
-    let residents = || checkpoint.residents.iter().map(|resident| &resident.entity);
-    let live = Digest::of(residents()).fault(truth.live, residents().map(|entity| entity.id));
+) -> impl Iterator<Item = Fault> + use<> {
     let open = checkpoint.borders.iter().flat_map(BorderState::open);
     let frozen_ids: Vec<_> = open
         .flat_map(|(.., release)| release.residents())
@@ -140,12 +171,11 @@ fn checkpoint_faults(
     let neighbours = world.neighbours(checkpoint.region);
     let has_stranger = checkpoint.borders.iter().any(|it| !neighbours.contains(&it.neighbour));
     let rest = Checkpoint { residents: Vec::new(), ..checkpoint };
-    let served = Replay::new(world.clone(), rest).summary();
+    let served = Replay::new(world.clone(), rest, Digests::IdsOnly).summary();
     let frozen = served.frozen.fault(truth.frozen, frozen_ids.into_iter());
     let wrong =
         |differs: bool, what: &str| differs.then(|| (None, format!("has the wrong {what}")));
     [
-        live,
         frozen.map(|(entity, fault)| (entity, format!("{fault}, among its frozen copies"))),
         wrong(has_stranger, "neighbours"),
         wrong(served.closed != truth.closed, "closure"),

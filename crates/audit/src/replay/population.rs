@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
-use crate::digest::{Digest, fingerprint};
+use crate::digest::{Digest, Digests, fingerprint};
 
 pub struct Slot {
     pub entity: Entity,
@@ -19,6 +19,7 @@ pub struct Slot {
 pub struct Population {
     slots: FxHashMap<EntityId, Slot>,
     digest: Digest,
+    digests: Digests,
     by_agency: Vec<Holding>,
     held: BTreeMap<(RegionId, AgencyId), i64>,
     /// Vehicle and rider.
@@ -26,10 +27,11 @@ pub struct Population {
 }
 
 impl Population {
-    pub fn new(agencies: usize, entities: usize) -> Self {
+    pub fn new(agencies: usize, entities: usize, digests: Digests) -> Self {
         Self {
             slots: FxHashMap::with_capacity_and_hasher(entities, Default::default()),
             digest: Digest::default(),
+            digests,
             by_agency: vec![Holding::default(); agencies],
             held: BTreeMap::new(),
             aboard: BTreeSet::new(),
@@ -38,6 +40,11 @@ impl Population {
 
     pub fn get(&self, id: EntityId) -> Option<&Entity> {
         self.slots.get(&id).map(|slot| &slot.entity)
+    }
+
+    /// Reads the entity's slot into the cache.
+    pub fn warm(&self, id: EntityId) {
+        self.slots.get(&id).inspect(|slot| prefetch(*slot));
     }
 
     pub fn slots(&self) -> impl Iterator<Item = &Slot> {
@@ -70,7 +77,8 @@ impl Population {
     /// Returns what it replaces.
     pub fn put(&mut self, entity: Entity, now: Tick) -> Option<Slot> {
         let came = self.slots.get(&entity.id).map_or(now, |earlier| earlier.came);
-        let slot = Slot { fingerprint: fingerprint(&entity), written: now, came, entity };
+        let fingerprint = if self.digests == Digests::Whole { fingerprint(&entity) } else { 0 };
+        let slot = Slot { fingerprint, written: now, came, entity };
         let Entity { id, agency, status, .. } = slot.entity;
         let size = Holding::of(&slot.entity);
         self.digest += Digest::new(id, slot.fingerprint);

@@ -6,6 +6,7 @@ use super::TimelineError;
 use crate::{
     Recording, Span,
     batches::{Batches, batches},
+    digest::Digests,
     recording::Selection,
     region::Region,
     regions::Regions,
@@ -26,7 +27,7 @@ pub struct Cursor {
 impl Cursor {
     pub fn new(recording: &Recording, selection: Selection) -> Result<Self, TimelineError> {
         Ok(Self {
-            regions: Regions::new(recording.world().clone(), selection.regions()),
+            regions: Regions::new(recording.world().clone(), selection.regions(), Digests::IdsOnly),
             vouched: Vouched::up_to(recording, &selection, Tick(0))?,
             first_tick: selection.ticks().start,
             batches: batches(recording, selection),

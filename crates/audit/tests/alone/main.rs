@@ -17,5 +17,6 @@ mod recordings;
 mod reports;
 mod retired_keys;
 mod schedules;
+mod stored;
 mod story;
 mod window;

@@ -245,3 +245,20 @@ fn a_share_of_the_regions_is_checked_but_passes_only_with_the_others() {
     assert!(matches!(Timeline::open(world(), even.path()), Err(TimelineError::Unrecorded(_))));
     assert_eq!(audit_with(&even, &odd), whole);
 }
+
+#[test]
+fn the_other_regions_are_audited_to_their_ends_though_one_begins_late_and_ends_early() {
+    let hit = RegionId(1);
+    let mut entries = with_gap(&HONEST.entries, 1..70, |region| region == hit);
+    entries
+        .retain(|it| place(it).is_some_and(|(it, tick)| it != hit || (1..110).contains(&tick.0)));
+    let findings = audit_recording(world(), passive(&entries).path()).unwrap();
+    assert_eq!(findings, HONEST.audit(Coverage::Passive, &entries));
+    let last = findings.start_tick.plus(findings.ticks_checked);
+    assert_eq!(
+        (findings.ok, findings.entities),
+        (true, truth(&HONEST)[last.0 as usize].len() as u64)
+    );
+    let arrivals = events(&entries).filter(|(.., event)| matches!(event, Event::Arrived { .. }));
+    assert_eq!(findings.handoffs.done, arrivals.count() as u64);
+}
