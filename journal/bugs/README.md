@@ -36,6 +36,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
 - [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
 - [C42](C42-a-dead-mates-clock.md): A dead mate's last clock reading counted for ever, so one wrong clock halted its group
+- [L400](L400-a-fetch-across-a-merge-stopped-the-server.md): A server that fetched blocks across a merge stopped
+- [L401](L401-batches-without-proof-after-a-split.md): After a split a leader proposed batches that it could not prove
+- [L403](L403-a-region-short-of-a-pause.md): A region whose part ended early never got to a pause
+- [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it
+- [L405](L405-a-newcomer-was-not-shown-the-split.md): A newcomer was not shown the block that seated it
 
 ## Storage and health
 

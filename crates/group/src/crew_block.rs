@@ -63,10 +63,14 @@ impl CrewBlock {
         Self { header: CrewHeader::of(parts.iter().map(|part| &part.header)), parts }
     }
 
-    /// Whether its parts have one builder, and lead to one edition.
+    /// Whether its parts have one builder and lead to one edition, and no region falls behind. One that
+    /// did could not get to a pause at which its siblings stand, since they have no tick left to play.
     pub fn is_coherent(&self) -> bool {
         let shared = |part: &Arc<Block>| (part.header.leader, part.header.next_edition());
+        let mut level =
+            self.parts.iter().filter(|it| it.header.first_tick == self.header.first_tick);
         self.parts.is_sorted_by(|a, b| shared(a) == shared(b))
+            && level.all(|it| it.header.last_tick == self.header.last_tick)
     }
 
     pub fn commands(&self) -> impl Iterator<Item = &Hashed<Commands>> {

@@ -140,8 +140,13 @@ impl State {
         }
         self.has_new_edition |= commit.header.next_edition() != commit.header.edition;
         self.patch.note_commit(index);
-        if consensus.is_some_and(|it| self.patch.height() == Some(it.height())) {
-            self.end_height(turn, &commit);
+        let Some(height) = consensus.map(Consensus::height) else { return true };
+        let is_ours = commit.certificate.place(&commit.header) == (self.patch.siblings[0], height);
+        match self.patch.height() {
+            Some(lowest) if lowest.next() == height => {}
+            Some(lowest) if lowest == height && is_ours => self.end_height(turn, &commit),
+            // The replica has fetched its way on to another chain, or colluders have named a false place.
+            _ => self.adjourn(),
         }
         true
     }

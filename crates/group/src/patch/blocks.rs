@@ -1,6 +1,6 @@
 //! Building, executing and reviewing a block, part by part.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use baton_protocol::{AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Moment, Tick};
 use baton_region::InvalidBlock;
@@ -43,9 +43,9 @@ impl Patch {
         let mut steps = self.running().map(|it| it.mempool.amendments.to_propose(turn.now));
         let adopts = steps.all(|step| step.as_ref().is_some_and(is_adoption));
         drop(steps);
-        let (mut parents, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
+        let (mut bases, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
         self.each(turn, |Running { chain, mempool, .. }, turn| {
-            let parent = parents.next();
+            let parent = bases.next();
             let first = parent.map_or(chain.next_tick(), |it| it.block.header.last_tick.next());
             let ticks = (first, last.min(first.plus(BLOCK_TICKS_MAX - 1)));
             let base = parent.map(|parent| (parent, chain.region().base_accounts()));
@@ -57,11 +57,31 @@ impl Patch {
                     .inspect(|_| mempool.command_pool.note_built_on(&parent.block)),
             });
         });
-        parts
-            .into_iter()
-            .map(|part| part.map(Arc::new))
-            .collect::<Result<_, _>>()
-            .map(CrewBlock::new)
+        let parts = parts.into_iter().collect::<Result<_, _>>()?;
+        self.end_together(turn, parts, !parents.is_empty())
+    }
+
+    /// Builds again, with fewer ticks, the parts that go beyond one that was full.
+    fn end_together(
+        &mut self,
+        turn: &mut Turn,
+        parts: Vec<Block>,
+        is_ahead: bool,
+    ) -> Result<CrewBlock, InvalidBlock> {
+        let spans = parts.iter().map(|it| (Reverse(it.header.first_tick), it.header.last_tick));
+        let (_, end) = spans.min().unwrap_or_default();
+        let build = if is_ahead { Chain::build_ahead } else { Chain::build };
+        let (mut ended, mut parts) = (Vec::with_capacity(parts.len()), parts.into_iter());
+        self.each(turn, |it, turn| {
+            ended.extend(parts.next().map(|Block { header, mut inputs }| {
+                if header.last_tick <= end {
+                    return Ok(Arc::new(Block { header, inputs }));
+                }
+                inputs.ticks.truncate(end.next().since(header.first_tick) as usize);
+                build(&mut it.chain, turn.me, inputs).map(Arc::new)
+            }));
+        });
+        ended.into_iter().collect::<Result<_, _>>().map(CrewBlock::new)
     }
 
     /// What each region may count on in the block after this one, which must be staged.
@@ -148,7 +168,8 @@ impl Patch {
             (self.with_parts(block).any(is_held_back), block.parts.iter());
         self.each(turn, |it, turn| {
             let Some(part) = parts.next() else { return };
-            is_censored |= it.mempool.is_censored(turn, watch, (part, arrived), &voters);
+            is_censored |=
+                it.mempool.is_censored(turn, watch, (part, block.header.height, arrived), &voters);
         });
         watch.probes.send_after_inputs(turn);
         is_censored

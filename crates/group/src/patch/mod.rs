@@ -131,6 +131,7 @@ impl Patch {
                 && let Ok([source, destination]) = self.replicas.get_disjoint_mut([source, index])
                 && let (Some(source), Some(destination)) =
                     (&source.state.running, &mut destination.state.running)
+                && destination.mempool.is_sibling(from)
                 && let (Some(border), Some(inbox)) =
                     (source.chain.region().border(to), destination.mempool.inbox(from))
             {

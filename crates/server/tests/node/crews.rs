@@ -89,11 +89,13 @@ impl Crews {
     }
 
     /// Switches on the first so many servers.
-    fn start(mut fixture: Fixture, seated: u16) -> Self {
+    pub fn start(mut fixture: Fixture, seated: u16) -> Self {
+        let has_crews = fixture.world.edition().has_crews();
         let mut world = World::new(fixture.world.to_charter()).unwrap();
         let keys = fixture.server_keys.iter_mut().chain(&mut fixture.agency_keys);
         baton_protocol::testing::use_stand_in_signatures(&mut world, keys);
         fixture.world = Arc::new(world);
+        let fixture = if has_crews { fixture } else { fixture.solo() };
 
         let disks = Vec::from_iter(fixture.server_keys.iter().map(|_| Arc::default()));
         let mut testnet = TestNet::new(fixture.world.clone(), |_| Slot(None));

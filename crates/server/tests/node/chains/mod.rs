@@ -1,0 +1,10 @@
+//! Whole servers whose regions share a chain: how they stay level, and how chains split and merge.
+
+mod colluders;
+mod level;
+mod merging;
+mod pauses;
+mod splitting;
+mod storms;
+mod town;
+mod witness;
