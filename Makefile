@@ -105,7 +105,7 @@ demo: build
 # Those from `field` on imitate links with real packets, and need root: see docs/scenarios.md.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
 	field field-stampede field-siege field-rogue overrun brownout two-days \
-	field-f2 field-far one-border starved bad-days
+	field-f2 field-far field-feeds one-border starved bad-days
 
 bench: PROFILE = dist
 bench: build

@@ -14,6 +14,8 @@ pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
     let mut builder = tonic_prost_build::configure()
         .build_client(false)
         .extern_path(".baton.v1.Commands", "crate::api::Commands")
+        .extern_path(".baton.v1.Reports", "crate::api::reports::Reports")
+        .extern_path(".baton.v1.Removals", "crate::api::reports::Removals")
         .type_attribute(".", "#[derive(serde::Serialize, serde::Deserialize)]")
         .message_attribute(".", "#[serde(default, deny_unknown_fields)]")
         .enum_attribute(".", "#[serde(rename_all = \"snake_case\")]")
@@ -24,6 +26,10 @@ pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
         .field_attribute("Answer.ticket", "#[serde(skip_serializing_if = \"Option::is_none\")]")
         .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]")
         .field_attribute("CHANGE_UNSPECIFIED", "#[serde(skip_deserializing)]");
+    for field in ["key", "report_tick", "altitude_m", "heading_deg"] {
+        let if_there = "#[serde(skip_serializing_if = \"Option::is_none\")]";
+        builder = builder.field_attribute(format!(".baton.v1.Entity.{field}"), if_there);
+    }
     for message in descriptors.file.iter().flat_map(|file| &file.message_type) {
         for field in &message.field {
             let enumeration = field.type_name().trim_start_matches(".baton.v1.");

@@ -1,11 +1,13 @@
 //! The messages of `proto/`, and the conversions between them and the protocol's own types.
 
+mod cells;
 pub mod columns;
 pub mod incoming;
 mod name;
 mod optional_hex;
 pub mod outgoing;
 mod place;
+pub mod reports;
 mod words;
 
 tonic::include_proto!("baton.v1");
@@ -23,7 +25,7 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 /// A message takes no more entities once it has this many bytes. By default, gRPC clients refuse
 /// one of over 4 MiB.
 const MESSAGE_BYTES_FULL: usize = 1 << 20;
-/// More than an entity takes in any message, apart from its attributes and its agency's name.
+/// More than an entity takes in any message, apart from its attributes, its extras and its agency's name.
 const ENTITY_BYTES: usize = 128;
 
 /// Takes as many items as one message should hold.

@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use baton_client::{KeyRow, Statement};
 use baton_protocol::Order;
 use prost::Message;
 use serde::{Deserialize, de::IgnoredAny};
@@ -14,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     Gateway, Role,
-    api::{self, incoming},
+    api::{self, command, incoming, reports},
     error::{Code, Error, Result},
     http::from_json,
     work::blocking,
@@ -31,9 +32,22 @@ pub const TURN_TIME: Duration = Duration::from_secs(600);
 /// give up what others are waiting for.
 pub const CALLER_GRACE: Duration = Duration::from_secs(5);
 
+#[derive(Clone)]
+pub enum Instruction {
+    Order(Order),
+    /// A spawn with a key, which the client makes by way of the key's home.
+    Keyed(Box<KeyRow>),
+}
+
+impl Instruction {
+    pub fn order(&self) -> Option<&Order> {
+        if let Self::Order(order) = self { Some(order) } else { None }
+    }
+}
+
 /// Each command as an order, or else the reason why it is rejected.
 pub struct Batch {
-    pub orders: Vec<Result<Order>>,
+    pub orders: Vec<Result<Instruction>>,
     /// Its share of the memory for batches, which it holds until its answers have been taken.
     pub memory: OwnedSemaphorePermit,
 }
@@ -75,7 +89,11 @@ impl Gateway {
     }
 
     /// JSON that is not a list of commands fails the whole batch.
-    pub(crate) fn read_json_batch(&self, role: Role, json: &[u8]) -> Result<Vec<Result<Order>>> {
+    pub(crate) fn read_json_batch(
+        &self,
+        role: Role,
+        json: &[u8],
+    ) -> Result<Vec<Result<Instruction>>> {
         check_count(from_json::<JsonBatch<IgnoredAny>>(json)?.commands.len())?;
         let commands = from_json::<JsonBatch<&RawValue>>(json)?.commands.into_iter().enumerate();
         let order = |(n, command): (usize, &RawValue)| {
@@ -88,9 +106,19 @@ impl Gateway {
         commands.map(order).collect()
     }
 
-    pub(crate) fn order(&self, role: Role, command: api::Command) -> Result<Order> {
+    pub(crate) fn order(&self, role: Role, command: api::Command) -> Result<Instruction> {
         role.require(Role::needed_for(&command))?;
-        incoming::order(self.world(), command)
+        let key = match &command.order {
+            Some(command::Order::Spawn(spawn)) => spawn.key.as_deref().map(reports::key),
+            _ => None,
+        };
+        Ok(match (incoming::order(self.world(), command)?, key) {
+            (Order::Spawn(spawn), Some(key)) => {
+                let key = key.map_err(|error| error.under("spawn"))?;
+                Instruction::Keyed(KeyRow { key, statement: Statement::Spawn(spawn) }.into())
+            }
+            (order, _) => Instruction::Order(order),
+        })
     }
 }
 

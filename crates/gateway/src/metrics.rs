@@ -11,6 +11,7 @@ use crate::api;
 pub struct Metrics {
     requests: IntCounterVec,
     commands: IntCounterVec,
+    reports: IntCounterVec,
     command_seconds: Histogram,
 }
 
@@ -20,16 +21,23 @@ impl Metrics {
         let counter = |name, help, labels| IntCounterVec::new(Opts::new(name, help), labels);
         let requests = counter("requests_total", "Requests answered", &["route", "status"]);
         let commands = counter("commands_total", "Commands, by how they ended", &["outcome"]);
+        let reports =
+            counter("reports_total", "Reports and removals, by how they ended", &["outcome"]);
         let seconds = HistogramOpts::new("command_seconds", "From a command to its answer");
         Self {
             requests: requests.expect(VALID),
             commands: commands.expect(VALID),
+            reports: reports.expect(VALID),
             command_seconds: Histogram::with_opts(seconds).expect(VALID),
         }
     }
 
     pub fn count_request(&self, route: &str, status: &str) {
         self.requests.with_label_values(&[route, status]).inc();
+    }
+
+    pub fn count_reports(&self, outcome: &str, rows: usize) {
+        self.reports.with_label_values(&[outcome]).inc_by(rows as u64);
     }
 
     pub fn count_command(&self, outcome: &str, took: Duration) {
@@ -52,6 +60,7 @@ pub fn text(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<Str
     let registry = Registry::new_custom(Some("baton_gateway".into()), None)?;
     registry.register(Box::new(metrics.requests.clone()))?;
     registry.register(Box::new(metrics.commands.clone()))?;
+    registry.register(Box::new(metrics.reports.clone()))?;
     registry.register(Box::new(metrics.command_seconds.clone()))?;
     let gauge = |name: &str, help: &str, labels: &[&str]| {
         let gauge = GaugeVec::new(Opts::new(name, help), labels)?;

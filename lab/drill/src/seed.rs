@@ -19,6 +19,7 @@ pub(crate) enum Purpose {
     Jitter,
     Lie,
     Town,
+    Feed,
 }
 
 impl Purpose {

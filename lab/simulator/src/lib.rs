@@ -23,6 +23,7 @@ mod sweep;
 mod tally;
 mod town;
 
+pub use clients::reporter::FIRST_REPORTING_SEED;
 pub use director::FIRST_CLOCK_SEED;
 pub use faults::{FIRST_LONG_SEED, FIRST_STALLED_SEED, Plot};
 pub use judge::Failure;

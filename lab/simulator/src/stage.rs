@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use baton_protocol::*;
 use baton_region::StandardRules;
 
-use crate::{clock::DAWN_UNIX_US, dice::Dice, faults::Plot, town};
+use crate::{clients::reporter, clock::DAWN_UNIX_US, dice::Dice, faults::Plot, town};
 
 /// The first agencies command, and the rest have servers. In half the worlds, one does both.
 pub const COMMANDING_AGENCIES: u16 = 3;
@@ -36,6 +36,7 @@ pub struct Stage {
     pub has_town: bool,
     /// Whether a director changes its clock.
     pub is_directed: bool,
+    pub has_reports: bool,
     pub segment_bytes: u64,
     /// The least time that a frame takes.
     pub latency: Duration,
@@ -49,6 +50,7 @@ impl Stage {
         has_town: bool,
         is_directed: bool,
         spares: usize,
+        has_reports: bool,
     ) -> Self {
         let collusion = plot == Plot::Fork;
         let f: u8 = match dice.roll(0..100) {
@@ -119,6 +121,10 @@ impl Stage {
                 ..Limits::default()
             };
         }
+        if has_reports {
+            let quotas = &mut charter.agencies[reporter::AGENCY.index()].quotas;
+            *quotas = reporter::quotas(*quotas);
+        }
         if is_directed {
             charter.start_unix_ms = charter.start_unix_ms.filter(|_| dice.percent(70));
             charter.limits.outage_s = dice.among([5, 60]);
@@ -150,6 +156,7 @@ impl Stage {
             uses_ed25519,
             has_town,
             is_directed,
+            has_reports,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(200..=20_000),
         }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
-    FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
+    FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED,
+    FIRST_STALLED_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDemanded, AsDrawn},
     Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
@@ -266,6 +267,18 @@ fn an_honest_town_is_not_held_back_by_the_default_quotas_or_by_closures() {
         |plot| (FIRST_TOWN_SEED..).filter(move |seed| plot_of(*seed) == plot).take(TOWN_SEEDS);
     let summary = pass([Plot::Calm, Plot::Siege, Plot::Storm].into_iter().flat_map(of_plot));
     assert!(BTreeMap::from_iter(summary.tally.counts())["seen.RefusedClosed"] > 1_000);
+}
+
+#[test]
+fn two_clients_that_report_the_same_keys_leave_one_entity_for_each_with_its_newest_report() {
+    let kinds = [(0, 80), (FIRST_CLOCK_SEED, 20), (FIRST_AMENDED_SEED, 10)];
+    let summary = pass(
+        kinds.into_iter().flat_map(|(first, count)| (FIRST_REPORTING_SEED + first..).take(count)),
+    );
+    let counts = BTreeMap::from_iter(summary.tally.counts());
+    for name in ["ReportsApplied", "ReportsSuperseded", "KeysUsedAgain"] {
+        assert!(counts[&format!("seen.{name}")] > 100, "{name} hardly happened");
+    }
 }
 
 #[test]

@@ -29,6 +29,7 @@ from .errors import (
 from .gateway import Gateway, connect
 from .places import Area, LonLat, Metres, Place
 from .plans import Coast, Goto, Orbit, Patrol, Plan, Route, Stop, Wander
+from .tally import Failure, Tally
 from .throttles import Throttle
 from .tokens import Role, local_token
 from .watch import Update, Watch
@@ -36,9 +37,9 @@ from .world import World
 
 __all__ = [
     "Alight", "Answer", "Area", "BatonError", "Board", "Clock", "Close", "Coast", "Command",
-    "Drive", "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError",
-    "Invite", "Kind", "LonLat", "Metres", "NotFoundError", "NotRunningError", "Orbit",
-    "OutcomeUnknownError", "Patrol", "Phase", "Place", "Plan", "Receipt", "Retire", "Role", "Route",
-    "Set", "Spawn", "State", "Steer", "Stop", "Throttle", "Time", "UnavailableError", "Update",
-    "Wander", "Watch", "World", "connect", "local_token",
+    "Drive", "Entity", "Failure", "ForbiddenError", "Gateway", "Goto", "ImpossibleError",
+    "InvalidError", "Invite", "Kind", "LonLat", "Metres", "NotFoundError", "NotRunningError",
+    "Orbit", "OutcomeUnknownError", "Patrol", "Phase", "Place", "Plan", "Receipt", "Retire", "Role",
+    "Route", "Set", "Spawn", "State", "Steer", "Stop", "Tally", "Throttle", "Time",
+    "UnavailableError", "Update", "Wander", "Watch", "World", "connect", "local_token",
 ]  # fmt: skip

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from time import sleep
 from typing import Literal
 
 import grpc
@@ -26,6 +27,8 @@ PHASES: dict[int, Phase] = {
     wire.PHASE_INTERRUPTED: "interrupted",
 }
 EPOCH = datetime.fromtimestamp(0, UTC)
+# How soon a wait notices that the clock has been changed.
+GLANCE_S = 0.1
 MILLISECOND = timedelta(milliseconds=1)
 
 
@@ -50,8 +53,8 @@ class Clock:
     Each takes effect in two seconds, and returns then. With `at`, it returns once it is agreed.
     """
 
-    def __init__(self, line: Line) -> None:
-        self._line = line
+    def __init__(self, line: Line, tick_hz: int) -> None:
+        self._line, self._tick_hz = line, tick_hz
 
     def time(self, tick: int | None = None) -> Time:
         """Now, or when that tick was due."""
@@ -59,6 +62,16 @@ class Clock:
             line, request = self._line, GetTimeRequest(tick=tick)
         with plainly(line.address):
             return _decode(line.stub.GetTime(request, metadata=line.metadata))
+
+    def wait(self, tick: int) -> Time:
+        """Returns once the clock runs and that tick is due, however it is paused or sped up."""
+        while (now := self.time()).tick < tick or now.phase != "running":
+            nap_s = GLANCE_S
+            if now.phase == "running":
+                # The tick that is due may be nearly over.
+                nap_s = min(nap_s, max(tick - now.tick - 1, 0.1) / self._tick_hz / now.speed)
+            sleep(nap_s)
+        return now
 
     def start(self, *, speed: float | None = None, at: datetime | None = None) -> Time:
         return self._change(_at_speed(wire.CHANGE_START, speed), at)

@@ -23,6 +23,8 @@ class Spawn:
     speed_mps: float = 0
     plan: Plan = Stop()  # noqa: RUF009 (it is frozen)
     attributes: bytes | str = b""
+    key: str | None = None
+    """If this key has an entity, the receipt has its id and nothing changes."""
 
 
 @dataclass(frozen=True)
@@ -129,13 +131,14 @@ def _as_bytes(attributes: bytes | str) -> bytes:
 
 def _encode(command: Command) -> wire.Command:
     match command:
-        case Spawn(kind, at, speed_mps, plan, attributes):
+        case Spawn(kind, at, speed_mps, plan, attributes, key):
             spawn = wire.Spawn(
                 kind=encode_kind(kind),
                 at=encode_place(at),
                 speed_mps=speed_mps,
                 plan=encode_plan(plan),
                 attributes=_as_bytes(attributes),
+                key=key,
             )
             return wire.Command(spawn=spawn)
         case Drive(entity, speed_mps, plan):

@@ -39,6 +39,12 @@ class Entity(NamedTuple):
     hops: int
     """Handoffs so far."""
     attributes: bytes
+    key: str | None = None
+    """What its agency calls it."""
+    report_tick: int | None = None
+    """This and the next two are from its newest position report."""
+    altitude_m: float | None = None
+    heading_deg: float | None = None
 
     @property
     def metres(self) -> Metres:
@@ -71,6 +77,16 @@ def decode_entity(entity: wire.Entity) -> Entity:
         entity.vehicle if entity.HasField("vehicle") else None,
         entity.hops,
         entity.attributes,
+        entity.key or None,
+        *(_decode_report(entity) if entity.HasField("report_tick") else (None, None, None)),
+    )
+
+
+def _decode_report(entity: wire.Entity) -> tuple[int, float | None, float | None]:
+    return (
+        entity.report_tick,
+        entity.altitude_m if entity.HasField("altitude_m") else None,
+        entity.heading_deg if entity.HasField("heading_deg") else None,
     )
 
 

@@ -31,7 +31,12 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
         numbers = pd.Categorical(column(name, dtype), categories=list(names))
         return numbers.rename_categories(names)
 
-    vehicle = column("vehicle", "<i8")
+    def sparse(name: str, dtype: str, missing: float) -> NDArray[Any]:
+        """A column that a message leaves out if none of its rows has a value."""
+        given = [(np.frombuffer(getattr(part, name), dtype), part.count) for part in parts]
+        return np.concatenate([it if len(it) else np.full(n, missing, dtype) for it, n in given])
+
+    vehicle, report_tick = column("vehicle", "<i8"), sparse("report_tick", "<i8", -1)
     columns = {
         "kind": named("kind", "u1", KINDS),
         "agency": named("agency", "<u2", dict(enumerate(agencies))),
@@ -39,6 +44,10 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
         **{name: column(name, dtype) for name, dtype in NUMBERS.items()},
         "vehicle": pd.arrays.IntegerArray(vehicle, mask=vehicle < 0),
         "attributes": np.array([each for part in parts for each in _attributes(part)], object),
+        "key": np.concatenate([_keys(part) for part in parts]),
+        "report_tick": pd.arrays.IntegerArray(report_tick, mask=report_tick < 0),
+        "altitude_m": sparse("altitude_m", "<f4", np.nan),
+        "heading_deg": sparse("heading_deg", "<f4", np.nan),
     }
     # Ids are below 2^48, and pandas joins signed with unsigned integers badly.
     table = pd.DataFrame(columns, index=pd.Index(column("id", "<i8"), name="id"))
@@ -47,5 +56,13 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
 
 
 def _attributes(part: Columns) -> list[bytes]:
-    joined, ends = part.attributes, np.frombuffer(part.attribute_ends, "<u4").tolist()
-    return [joined[start:end] for start, end in pairwise([0, *ends])]
+    return _split(part.attributes, part.attribute_ends)
+
+
+def _keys(part: Columns) -> NDArray[np.object_]:
+    keys = [key.decode() or None for key in _split(part.keys, part.key_ends)]
+    return np.array(keys, object) if keys else np.full(part.count, None)
+
+
+def _split(joined: bytes, ends: bytes) -> list[bytes]:
+    return [joined[start:end] for start, end in pairwise([0, *np.frombuffer(ends, "<u4").tolist()])]

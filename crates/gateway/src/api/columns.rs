@@ -1,6 +1,6 @@
 //! Entities as arrays of little-endian numbers, which NumPy and JavaScript read without parsing.
 
-use baton_protocol::{Tick, World};
+use baton_protocol::{Fix, Tick, World};
 use baton_setup::{Projection, metres};
 
 use crate::{api, seen::Seen};
@@ -39,5 +39,25 @@ pub fn columns(world: &World, tick: Tick, rows: &[Seen]) -> api::Columns {
         vehicle: column(rows, |row| row.vehicle().map_or(-1, |id| id.0 as i64).to_le_bytes()),
         attributes,
         attribute_ends,
+        ..extras(rows)
     }
+}
+
+fn extras(rows: &[Seen]) -> api::Columns {
+    let mut columns = api::Columns::default();
+    if rows.iter().all(|row| row.entity.extras.is_empty()) {
+        return columns;
+    }
+    columns.key_ends = column(rows, |row| {
+        columns.keys.extend_from_slice(row.entity.extras.key.as_deref().unwrap_or("").as_bytes());
+        (columns.keys.len() as u32).to_le_bytes()
+    });
+    let fix = |row: &Seen| row.entity.extras.fix;
+    let or_nan = |value: Option<f64>| (value.unwrap_or(f64::NAN) as f32).to_le_bytes();
+    columns.report_tick =
+        column(rows, |row| fix(row).map_or(-1, |it| i64::from(it.tick.0)).to_le_bytes());
+    columns.altitude_m =
+        column(rows, |row| or_nan(fix(row).and_then(|it| it.altitude).map(metres)));
+    columns.heading_deg = column(rows, |row| or_nan(fix(row).and_then(Fix::heading_deg)));
+    columns
 }

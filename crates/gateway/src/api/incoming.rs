@@ -133,7 +133,7 @@ fn heading(degrees: Option<f64>) -> Result<Velocity> {
     within("heading_deg", degrees, -360.0, 360.0, "degrees").map(baton_setup::heading)
 }
 
-fn attributes(bytes: &[u8]) -> Result<Attributes> {
+pub fn attributes(bytes: &[u8]) -> Result<Attributes> {
     within("attributes", bytes.len() as f64, 0.0, ATTRIBUTE_BYTES_MAX as f64, "bytes")?;
     Ok(bytes.into())
 }
@@ -156,7 +156,7 @@ pub fn region(world: &World, field: &str, number: u32) -> Result<RegionId> {
 }
 
 /// A place that must be in the world.
-fn point(world: &World, field: &str, place: Option<&api::Place>) -> Result<Point> {
+pub fn point(world: &World, field: &str, place: Option<&api::Place>) -> Result<Point> {
     let [x, y] = position(world, field, place)?;
     let point = millimetres(x).zip(millimetres(y)).map(|(x, y)| Point { x, y });
     point.filter(|point| world.bounds().contains(*point)).ok_or_else(|| {
@@ -174,8 +174,8 @@ fn point(world: &World, field: &str, place: Option<&api::Place>) -> Result<Point
 /// Metres east and north, in the world or not.
 pub fn position(world: &World, field: &str, place: Option<&api::Place>) -> Result<[f64; 2]> {
     let by_degrees = |lon, lat| -> Result<[f64; 2]> {
-        within(&format!("{field}.lon"), lon, -360.0, 360.0, "degrees")?;
-        within(&format!("{field}.lat"), lat, -90.0, 90.0, "degrees")?;
+        within("lon", lon, -360.0, 360.0, "degrees").map_err(|error| error.under(field))?;
+        within("lat", lat, -90.0, 90.0, "degrees").map_err(|error| error.under(field))?;
         Ok(Projection::new(world.origin()).east_north([lon, lat]))
     };
     let api::Place { x_m, y_m, lon, lat } = *required(field, place)?;

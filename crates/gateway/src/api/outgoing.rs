@@ -89,6 +89,10 @@ pub fn entity(world: &World, seen: &Seen) -> api::Entity {
         vehicle: seen.vehicle().map(|vehicle| vehicle.0),
         hops: entity.hops,
         attributes: entity.attributes.to_vec(),
+        key: entity.extras.key.as_deref().map(str::to_owned),
+        report_tick: entity.extras.fix.map(|fix| fix.tick.0),
+        altitude_m: entity.extras.fix.and_then(|fix| fix.altitude).map(metres),
+        heading_deg: entity.extras.fix.and_then(Fix::heading_deg),
     }
 }
 

@@ -18,7 +18,8 @@ pub fn client() -> Client {
 }
 
 fn full_batch(gateway: &Gateway) -> Batch {
-    let orders = vec![Ok(Order::Entity(EntityId(0), Action::Retire)); COMMANDS_MAX];
+    let orders =
+        vec![Ok(Instruction::Order(Order::Entity(EntityId(0), Action::Retire))); COMMANDS_MAX];
     Batch { orders, memory: gateway.batch_bytes.take_now().unwrap() }
 }
 
@@ -28,14 +29,15 @@ async fn a_command_whose_answer_is_lost_is_unknown_and_not_rejected() {
     let (gateway, stopping) = (Gateway::new(client(), Duration::from_secs(600)), client());
     let (issued, reply) = stopping.send(Order::Entity(EntityId(0), Action::Retire)).unwrap();
     drop(stopping);
-    let answer = told(gateway.await_answer(Ok((issued.id, reply)), Instant::now()).await);
+    let answer =
+        told(gateway.await_answer(Ok(Taken::Sent(issued.id, reply)), Instant::now()).await);
     assert_eq!((answer.outcome(), &*answer.code), (api::Outcome::Unknown, Code::Unknown.word()));
 }
 
 #[tokio::test]
 async fn a_ticket_is_open_only_at_the_gateway_that_gave_it() {
     let [ours, other] = [(); 2].map(|()| Gateway::new(client(), Duration::from_millis(100)));
-    let issued = ours.issue(Ok(Order::Entity(EntityId(0), Action::Retire)));
+    let issued = ours.issue(Ok(Instruction::Order(Order::Entity(EntityId(0), Action::Retire))));
     let ticket = told(ours.await_answer(issued, Instant::now()).await).ticket.unwrap();
     for (gateway, kept) in [(&ours, Some(ticket.clone())), (&other, None)] {
         let answer = gateway.look_up(&ticket).unwrap();

@@ -7,6 +7,7 @@ mod borders;
 mod clock;
 mod crashes;
 mod drill;
+mod feeds;
 mod lies;
 mod links;
 mod machines;

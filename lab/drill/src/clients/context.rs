@@ -16,13 +16,14 @@ use baton_protocol::{CertifiedBlock, Event, Header, Round, Tick};
 use super::Recoveries;
 use crate::{
     Stage,
-    measure::{ChainVote, Ledger},
+    measure::{ChainVote, FeedLedger, Ledger},
     traffic::Offer,
 };
 
 pub(super) struct Shared {
     pub stage: Arc<Stage>,
     ledger: Mutex<Ledger>,
+    feeds: Mutex<FeedLedger>,
     recoveries: Mutex<Recoveries>,
     /// Commanders that have commands still to offer, or still unanswered.
     pub busy_commanders: AtomicU64,
@@ -45,6 +46,10 @@ impl Shared {
         self.recoveries.lock().expect("no thread panics with the recoveries in hand")
     }
 
+    pub fn feeds(&self) -> MutexGuard<'_, FeedLedger> {
+        self.feeds.lock().expect("no thread panics with the feeds' ledger in hand")
+    }
+
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().expect("no thread panics with the ledger in hand")
     }
@@ -63,6 +68,7 @@ impl ThreadContext {
             stage: stage.clone(),
             ledger: Mutex::new(Ledger::for_stage(stage)),
             recoveries: Mutex::default(),
+            feeds: Mutex::new(FeedLedger::new(stage)),
             busy_commanders: AtomicU64::new(0),
             answers: AtomicU64::new(0),
             improvised: Mutex::default(),
@@ -91,6 +97,7 @@ impl ThreadContext {
             tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "a late or contested block");
         }
         self.shared.ledger().enter(block.header(), by, ticks, held_us);
+        self.shared.feeds().enter(region, ticks, held_us);
         self.record(Entry::Block(block));
     }
 

@@ -10,6 +10,7 @@ mod commander;
 mod context;
 mod cost;
 mod driver;
+mod feeder;
 mod leader_tracker;
 mod observer;
 mod remote;
@@ -45,7 +46,7 @@ use roll_call::Recoveries;
 use crate::{
     Stage,
     faults::Episode,
-    measure::{Amended, Ledger, Sieges},
+    measure::{Amended, FeedLedger, Ledger, Sieges},
     scenario::Fault,
     traffic::Offer,
 };
@@ -68,6 +69,7 @@ pub struct Clients {
 /// All that the clients learnt.
 pub struct Harvest {
     pub ledger: Ledger,
+    pub feeds: FeedLedger,
     pub findings: Findings,
     pub commands: Tally,
     pub amendments: Vec<Amended>,
@@ -107,6 +109,10 @@ impl Clients {
             let line = line.try_clone()?;
             context.shared.busy_commanders.fetch_add(1, Relaxed);
             driver.commanders.push(context.spawn("driver", |context| remote::hear(context, line))?);
+        }
+        for feed in 0..stage.scenario.feeds.len() {
+            context.shared.busy_commanders.fetch_add(1, Relaxed);
+            driver.readers.push(context.spawn("feeder", move |it| feeder::run(it, feed))?);
         }
         driver.readers.push(context.spawn("timekeeper", timekeeper::run)?);
         driver.readers.push(context.spawn("roll call", roll_call::run)?);
@@ -223,7 +229,9 @@ impl Closed {
         let blank = Ledger::new(shared.stage.world.clone());
         let ledger = std::mem::replace(&mut *shared.ledger(), blank);
         let whole_us = shared.recoveries().whole_us.clone();
+        let feeds = std::mem::take(&mut *shared.feeds());
         Ok(Harvest {
+            feeds,
             ledger,
             amendments,
             whole_us,

@@ -19,6 +19,8 @@ pub struct Census {
     counts: Vec<(u32, u32)>,
     /// For each region, how many more it was given, beyond the scenario's.
     extras: Vec<u32>,
+    /// For each crowd, whether its members come by reports and not in the genesis.
+    is_fed: Vec<bool>,
     commanders: Vec<Option<AgencyId>>,
     agencies: u16,
 }
@@ -29,14 +31,17 @@ impl Census {
         let mut ranked: Vec<_> = map.regions().collect();
         ranked.shuffle(&mut Purpose::Ranking.rng(scenario.seed, 0));
         let members: Vec<_> = scenario.crowds.iter().map(|c| spread(c, &ranked, map)).collect();
+        let is_fed = Vec::from_iter(scenario.crowds.iter().map(|it| scenario.is_fed(&it.name)));
         let count = |region: RegionId| {
             let stampedes = scenario.stampedes.iter().filter(|s| map.region(s.from) == region);
-            let in_crowds = members.iter().map(|crowd| crowd[region.index()].len() as u32);
+            let in_crowds = members.iter().zip(&is_fed).filter(|(_, is_fed)| !**is_fed);
+            let in_crowds = in_crowds.map(|(crowd, _)| crowd[region.index()].len() as u32);
             (in_crowds.sum(), stampedes.map(|stampede| stampede.count()).sum())
         };
         Self {
             counts: map.regions().map(count).collect(),
             members,
+            is_fed,
             extras: Vec::new(),
             commanders: scenario.crowds.iter().map(|crowd| crowd.agency.map(AgencyId)).collect(),
             agencies: scenario.world.agencies,
@@ -48,7 +53,12 @@ impl Census {
     }
 
     pub fn total(&self) -> u64 {
-        (0..self.counts.len()).map(|n| u64::from(self.head_count(RegionId(n as u16)))).sum()
+        let fed = self.members.iter().zip(&self.is_fed).filter(|(_, is_fed)| **is_fed);
+        let fed = fed.flat_map(|(crowd, _)| crowd).map(|members| members.len() as u64);
+        (0..self.counts.len())
+            .map(|n| u64::from(self.head_count(RegionId(n as u16))))
+            .chain(fed)
+            .sum()
     }
 
     pub fn head_count(&self, region: RegionId) -> u32 {
@@ -56,9 +66,9 @@ impl Census {
         crowds + stampedes + self.extras.get(region.index()).unwrap_or(&0)
     }
 
-    /// The numbers, within the crowd, of its members that start in this region.
+    /// The numbers, within the crowd, of its members in this region's genesis.
     pub fn members(&self, crowd: usize, region: RegionId) -> Range<u32> {
-        self.members[crowd][region.index()].clone()
+        if self.is_fed[crowd] { 0..0 } else { self.members[crowd][region.index()].clone() }
     }
 
     pub fn home(&self, crowd: usize, member: u32) -> RegionId {

@@ -43,7 +43,7 @@ pub(crate) fn newcomer(
 }
 
 /// A member that is there at genesis, already on its first leg or waiting for the crowd's start.
-pub(super) fn founder(
+pub(crate) fn founder(
     Spawn { kind, at, speed, plan, attributes }: Spawn,
     id: EntityId,
     agency: AgencyId,

@@ -11,7 +11,7 @@ mod town;
 
 use baton_protocol::{Checkpoint, Entity, EntityId, RegionId};
 pub use census::Census;
-pub(crate) use crowd::{attributes, heading, newcomer};
+pub(crate) use crowd::{attributes, founder, heading, newcomer};
 pub(crate) use town::{TOWN_LIFETIME, Town};
 
 use crate::{
@@ -33,7 +33,7 @@ pub fn genesis(
         for member in census.members(n, region) {
             let spawn = newcomer(table, region, scenario, map, &mut rng);
             let id = EntityId::new(region, entities.len() as u32);
-            entities.push(crowd::founder(spawn, id, census.agency(n, member), table, scenario));
+            entities.push(founder(spawn, id, census.agency(n, member), table, scenario));
         }
     }
     for (n, table) in scenario.stampedes.iter().enumerate() {

@@ -1,11 +1,13 @@
 //! What a run found. The names are a public contract, set out in `docs/scenarios.md`.
 
+mod feeds;
 mod latency;
 mod summary;
 
 use std::collections::BTreeMap;
 
 use baton_audit::CommandCounts;
+pub use feeds::{FeedReport, ReportCounts};
 pub use latency::Latency;
 use serde::Serialize;
 use serde_json::Value;
@@ -29,6 +31,8 @@ pub struct Report {
     pub stampede_bystander_tick_lag_ms: Latency,
     pub commands: CommandCounts,
     pub command_ms: Latency,
+    #[serde(flatten)]
+    pub feeds: FeedReport,
     /// By agency: how often a region ended a tick with one of its budgets used up.
     pub throttled: std::collections::BTreeMap<baton_protocol::AgencyId, u64>,
     pub faults: Vec<FaultReport>,

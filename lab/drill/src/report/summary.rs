@@ -46,6 +46,7 @@ impl Report {
         let bystanders = ("  bystanders", self.stampede_bystander_tick_lag_ms);
         rows.extend(Some(bystanders).filter(|(_, it)| it.count > 0));
         rows.push(("command", self.command_ms));
+        rows.extend(Some(("report", self.feeds.report_ms)).filter(|(_, it)| it.count > 0));
         writeln!(
             f,
             "{:<12} {:>9} {:>9} {:>9} {:>9} {:>10}",
@@ -72,6 +73,7 @@ impl Report {
         )?;
         let super::Flow { leader_changes, failed_rounds, .. } = self.flow;
         writeln!(f, "leaders    {leader_changes} changes, {failed_rounds} failed rounds")?;
+        write!(f, "{}", self.feeds)?;
         for (agency, ticks) in &self.throttled {
             writeln!(f, "throttled  agency {agency}, in {ticks} ticks of its regions")?;
         }

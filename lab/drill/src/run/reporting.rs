@@ -23,8 +23,16 @@ pub(super) fn report(
     mut problems: Vec<String>,
     inside: Option<(Vec<u64>, Vec<ServerCost>)>,
 ) -> Report {
-    let Harvest { ledger, mut findings, commands, amendments, whole_us, closed_us, failures } =
-        harvest;
+    let Harvest {
+        ledger,
+        feeds,
+        mut findings,
+        commands,
+        amendments,
+        whole_us,
+        closed_us,
+        failures,
+    } = harvest;
     let measure = Measure { ledger: &ledger, closed_us };
     let fault = |episode: &Episode| FaultReport {
         acts: inside.as_ref().map(|(acts, _)| acts[episode.number]),
@@ -68,6 +76,7 @@ pub(super) fn report(
             ..commands.counts(&ledger.sieges)
         },
         command_ms: commands.latency(&ledger.sieges, &ledger.schedule),
+        feeds: feeds.report(stage, closed_us),
         throttled: ledger.throttled.clone(),
         faults,
         amendments: amendments.iter().map(|amended| measure.amendment(amended)).collect(),

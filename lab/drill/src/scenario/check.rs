@@ -53,6 +53,9 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
     for (n, flow) in scenario.commands.iter().enumerate() {
         nth("commands", n).flow(flow)?;
     }
+    for (n, feed) in scenario.feeds.iter().enumerate() {
+        nth("feed", n).feed(feed, &scenario.feeds[..n])?;
+    }
     for (n, closure) in scenario.closures.iter().enumerate() {
         nth("closure", n).cell("region", closure.region)?;
         nth("closure", n).span(closure.at_s, closure.for_s)?;
@@ -249,10 +252,24 @@ impl Table<'_> {
         self.within("per_s", stampede.per_s, 0.001..=PER_S_MAX.min(ENTITIES_MAX / stampede.for_s))
     }
 
+    fn feed(&self, feed: &super::Feed, earlier: &[super::Feed]) -> Checked {
+        let is_known = self.scenario.crowd_named(&feed.crowd).is_some();
+        self.require(is_known, "crowd", format!("no crowd is named {:?}", feed.crowd))?;
+        self.require(
+            earlier.iter().all(|it| it.crowd != feed.crowd),
+            "crowd",
+            "has a feed already",
+        )?;
+        let tick_s = 1.0 / f64::from(self.scenario.world.tick_hz);
+        self.within("every_s", feed.every_s, tick_s..=SECONDS_MAX)?;
+        self.within("tolerance_m", feed.tolerance_m, 0.0..=1e6)
+    }
+
     fn flow(&self, flow: &CommandFlow) -> Checked {
         let crowd = self.scenario.crowd_named(&flow.crowd).map(|n| &self.scenario.crowds[n]);
         self.require(crowd.is_some(), "crowd", format!("no crowd is named {:?}", flow.crowd))?;
         let has_targets = flow.per_s == 0.0 || crowd.is_some_and(|crowd| crowd.count > 0);
+        self.require(!self.scenario.is_fed(&flow.crowd), "crowd", "that crowd has a feed")?;
         self.require(has_targets, "crowd", "that crowd has nobody to command")?;
         self.within("per_s", flow.per_s, 0.0..=PER_S_MAX)?;
         self.within("zipf", flow.zipf, 0.0..=ZIPF_MAX)?;

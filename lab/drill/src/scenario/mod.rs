@@ -5,6 +5,7 @@
 mod amend;
 mod check;
 mod fault;
+mod feed;
 mod load;
 mod map;
 #[cfg(test)]
@@ -16,6 +17,7 @@ pub use amend::{Amend, Change, Newcomer, Subject};
 use baton_protocol::{Kind, Limits, Tick};
 use baton_setup::AgencyName;
 pub use fault::{Fault, Harm, Lie, Who};
+pub use feed::Feed;
 pub use load::Override;
 pub use map::{Cell, Map};
 use serde::Deserialize;
@@ -44,6 +46,8 @@ pub struct Scenario {
     pub stampedes: Vec<Stampede>,
     #[serde(default)]
     pub commands: Vec<CommandFlow>,
+    #[serde(default, rename = "feed")]
+    pub feeds: Vec<Feed>,
     #[serde(default, rename = "closure")]
     pub closures: Vec<Closure>,
     pub watchers: Option<Watchers>,

@@ -2,6 +2,7 @@
 //! and no answer has any bearing on it.
 
 mod flow;
+mod outside;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::{collections::VecDeque, time::Duration};
 use baton_audit::Intent;
 use baton_protocol::{AgencyId, Order, RegionId};
 use flow::Flow;
+pub use outside::{Member, Outside};
 use roster::Roster;
 pub use watchers::{Naps, WatcherPlan, watches};
 

@@ -1,0 +1,344 @@
+//! Getting the newest position of each key into the world, with one entity for each key.
+//!
+//! Each key has a [`track`], which keeps its newest statement ([`wishes`]) and has one row under way at
+//! a time. Just before each send, the rows that wait for a region become bulletins ([`drafting`]). The
+//! commander dates, paces and repeats those like any command. So a backlog waits here, where newer
+//! reports take the place of older ones.
+
+mod batches;
+mod census;
+mod drafting;
+mod searches;
+mod statement;
+mod tolerance;
+mod track;
+mod tracks;
+mod tuning;
+mod wishes;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use batches::{Batches, Ending, RowId};
+use baton_protocol::{
+    AgencyId, Bulletin, CommandId, EntityId, Moment, Notice, Now, Order, Outcome, RegionId,
+    RowReply, Schedule, Tick, World,
+};
+use searches::Searches;
+pub use statement::{KeyHolder, KeyRow, RowFailure, Statement, Tally};
+use track::{Activity, Next};
+use tracks::{Lane, Slot, Tracks};
+use tuning::{BULLETIN_PATIENCE, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX, STALL_SEARCH_REVIEWS};
+
+use crate::{
+    Error, News, Receipt, Ticket, Time,
+    commands::Commander,
+    locate::{Lead, Locator},
+    update::Updates,
+};
+
+/// Whose rows a bulletin holds.
+enum Cargo {
+    Tracks(Vec<Slot>),
+    /// That of the census which this many came before.
+    Census(u64),
+}
+
+/// A bulletin that the commander has.
+struct Flight {
+    region: RegionId,
+    cargo: Cargo,
+    since: Moment,
+}
+
+/// A bulletin's answer, with the replies to its rows.
+struct Answer {
+    id: CommandId,
+    tick: Tick,
+    replies: Vec<(u32, RowReply)>,
+}
+
+/// What a bulletin needs in order to leave.
+pub(crate) struct Dispatch<'a> {
+    pub now: Now,
+    pub time: Time,
+    pub is_running: bool,
+    pub schedule: &'a Arc<Schedule>,
+    pub commander: &'a mut Commander,
+    pub updates: &'a mut Updates,
+}
+
+pub(crate) struct Reporter {
+    world: Arc<World>,
+    tracks: Tracks,
+    batches: Batches,
+    searches: Searches,
+    flights: BTreeMap<CommandId, Flight>,
+    next_review: Moment,
+    /// For how many reviews each region that has stalled has been so.
+    stalls: BTreeMap<RegionId, u32>,
+}
+
+impl Reporter {
+    pub fn new(world: Arc<World>) -> Self {
+        let (tracks, batches, searches, flights, next_review, stalls) = Default::default();
+        Self { world, tracks, batches, searches, flights, next_review, stalls }
+    }
+
+    /// See [`Session::report`](crate::Session::report).
+    pub fn add(
+        &mut self,
+        (batch, agency): (Ticket, AgencyId),
+        (rows, tolerance): (Vec<KeyRow>, u32),
+        now: Tick,
+        deadline: Moment,
+    ) -> Result<(), Error> {
+        let Self { world, tracks, batches, .. } = self;
+        if batches.open_rows() + rows.len() > ROWS_MAX {
+            return Err(Error::Backlog);
+        }
+        batches.open(batch, rows.len(), deadline);
+        for (row, KeyRow { key, statement }) in rows.into_iter().enumerate() {
+            let row = RowId { batch, row };
+            if let Err(why) = statement.check(world, now) {
+                batches.end(row, Ending::Failed(why));
+                continue;
+            }
+            let slot = tracks.of_key(agency, key);
+            tracks.change(slot, world, |it| {
+                it.hear((statement, row), tolerance, world.tick_hz(), batches)
+            });
+        }
+        Ok(())
+    }
+
+    /// Takes any block that the session has verified, in whatever order they come.
+    pub fn on_block(&mut self, block: &Receipt) {
+        if self.tracks.len() == 0 {
+            return;
+        }
+        self.searches.census.iter_mut().for_each(|it| it.on_block(&block.commit().header));
+        let mut open = None::<Answer>;
+        block.each_notice(|tick, notice| {
+            if let Notice::Replied { row, reply } = notice {
+                return open.iter_mut().for_each(|answer| answer.replies.push((row, reply)));
+            }
+            open.take().into_iter().for_each(|answer| self.on_answer(answer, block));
+            let Self { world, tracks, searches, flights, .. } = self;
+            match notice {
+                Notice::Answered { command: id, outcome: Outcome::Applied(None) } => {
+                    open =
+                        flights.contains_key(&id).then(|| Answer { id, tick, replies: Vec::new() });
+                }
+                Notice::Released { id, to } if world.has_region(to) => {
+                    searches.on_sighting(id, (to, tick), tracks, world)
+                }
+                Notice::Here(id) => searches.on_sighting(id, (block.region(), tick), tracks, world),
+                _ => {}
+            }
+        });
+        open.into_iter().for_each(|answer| self.on_answer(answer, block));
+    }
+
+    fn on_answer(&mut self, answer: Answer, block: &Receipt) {
+        match self.flights.remove(&answer.id).map(|flight| flight.cargo) {
+            Some(Cargo::Tracks(slots)) => self.on_replies(&slots, answer, block),
+            Some(Cargo::Census(number)) if number == self.searches.censuses => {
+                self.on_count(answer, block)
+            }
+            _ => {}
+        }
+    }
+
+    fn on_replies(
+        &mut self,
+        slots: &[Slot],
+        Answer { id, tick, replies }: Answer,
+        block: &Receipt,
+    ) {
+        let Self { world, tracks, batches, searches, .. } = self;
+        let mut replies = replies.into_iter().peekable();
+        for (row, slot) in (0..).zip(slots) {
+            let reply = replies.next_if(|(of, _)| *of == row);
+            tracks.change(*slot, world, |track| {
+                if (track.agency, track.activity) != (id.agency, Activity::Sent(id.number)) {
+                    return;
+                }
+                track.activity = Activity::Idle;
+                match reply.map(|(_, reply)| track.on_reply(reply, (tick, block), world, batches)) {
+                    None => track.on_applied(tick, batches),
+                    Some(Next::GoOn) => {}
+                    Some(Next::Seek) => searches.begin(track),
+                    Some(Next::Rest) => track.activity = Activity::Resting,
+                }
+            });
+        }
+    }
+
+    fn on_count(&mut self, Answer { tick, replies, .. }: Answer, block: &Receipt) {
+        let Some(census) = &mut self.searches.census else { return };
+        census.on_answer(&block.commit().header, tick, &self.world);
+        let found =
+            census.ids.iter().zip(replies).filter(|(_, (_, reply))| *reply != RowReply::NotHere);
+        for id in Vec::from_iter(found.map(|(id, _)| *id)) {
+            self.searches.on_sighting(id, (block.region(), tick), &mut self.tracks, &self.world);
+        }
+    }
+
+    pub fn on_lead(&mut self, id: EntityId, lead: Lead) {
+        let Some(slot) = self.tracks.of_id(id) else { return };
+        self.tracks.change(slot, &self.world, |track| {
+            if track.activity == Activity::Seeking {
+                self.searches.on_lead(id, lead, track);
+            }
+        });
+    }
+
+    /// Call it just before the commander's step, which sends the bulletins that this makes.
+    pub fn step(&mut self, mut out: Dispatch, locator: &mut Locator) {
+        if self.tracks.len() > 0 && out.now.steady >= self.next_review {
+            self.next_review = out.now.steady + REVIEW;
+            self.review_flights(&mut out);
+            self.review_tracks(out.time.tick);
+        }
+        self.searches.step(out.now.steady, &mut self.tracks, locator, &self.world);
+        if !out.time.is_confirmed() || (out.is_running && !out.commander.is_sending(out.now)) {
+            return;
+        }
+        // While the clock stands still, the commander refuses what is new, and so its callers are told.
+        let waiting =
+            self.flights.iter().filter(|(id, _)| out.is_running && !out.commander.has_sent(**id));
+        let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
+        for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
+            for draft in
+                drafting::draft(lane, &mut self.tracks, out.time.tick, self.world.tick_hz())
+            {
+                self.send(
+                    lane,
+                    (draft.bulletin, draft.not_before),
+                    Cargo::Tracks(draft.slots),
+                    &mut out,
+                );
+            }
+        }
+        while let Some(census) = &mut self.searches.census
+            && let Some(region) = census.unasked.pop()
+        {
+            let (lane, question) =
+                ((census.agency, region), (census.question(), census.cut.next()));
+            self.send(lane, question, Cargo::Census(self.searches.censuses), &mut out);
+        }
+    }
+
+    /// Call it after the commander's step. Hands out the batches that have ended, and says when to step again.
+    pub fn conclude(&mut self, now: Now, updates: &mut Updates) -> Moment {
+        for (id, why) in updates.take_diverted() {
+            if let Some(flight) = self.flights.remove(&id) {
+                self.on_lost(flight.cargo, (id.agency, Activity::Sent(id.number)), why);
+            }
+        }
+        while let Some((ticket, tally)) = self.batches.take_ended(now.steady) {
+            updates.push(now, News::Reported(ticket, tally));
+        }
+        self.batches.next_end().min(if self.tracks.len() > 0 {
+            self.next_review
+        } else {
+            Moment::NEVER
+        })
+    }
+
+    fn send(
+        &mut self,
+        (agency, region): Lane,
+        (bulletin, not_before): (Bulletin, Tick),
+        cargo: Cargo,
+        out: &mut Dispatch,
+    ) {
+        let order = Order::Bulletin(region, bulletin.into());
+        let id = match out.commander.issue(
+            (out.now, out.schedule, out.is_running),
+            agency,
+            (order, not_before),
+        ) {
+            Ok(issued) => issued.id,
+            Err(why) => return self.on_lost(cargo, (agency, Activity::Resting), Some(why)),
+        };
+        if let Cargo::Tracks(slots) = &cargo {
+            for slot in slots {
+                self.tracks.get(*slot).expect("it was queued").activity = Activity::Sent(id.number);
+            }
+        }
+        out.updates.divert(id);
+        self.flights.insert(id, Flight { region, cargo, since: out.now.steady });
+    }
+
+    /// A bulletin has ended with no replies. Its rows are made anew, unless the clock stands still.
+    fn on_lost(&mut self, cargo: Cargo, waiting: (AgencyId, Activity), why: Option<Error>) {
+        let slots = match cargo {
+            Cargo::Tracks(slots) => slots,
+            Cargo::Census(number) => {
+                let is_current = number == self.searches.censuses;
+                return self.searches.census.iter_mut().for_each(|it| it.is_void |= is_current);
+            }
+        };
+        let stopped = why.filter(|it| matches!(it, Error::NotRunning(_) | Error::MayBeRunning(_)));
+        let failure = stopped.map(|why| RowFailure::Unsent(why.into()));
+        for slot in slots {
+            self.tracks.change(slot, &self.world, |track| {
+                if (track.agency, track.activity) == waiting {
+                    failure.iter().for_each(|why| track.fail(why, &mut self.batches));
+                    // With no wish left it has nothing to repeat, and its next need not wait.
+                    let rests = track.destination(&self.world).is_some();
+                    track.activity = if rests { Activity::Resting } else { Activity::Idle };
+                }
+            });
+        }
+    }
+
+    fn review_flights(&mut self, out: &mut Dispatch) {
+        let earlier = std::mem::take(&mut self.stalls);
+        for (id, Flight { region, since, cargo }) in &self.flights {
+            if out.commander.stalled_for(out.now, *id).is_some() {
+                self.stalls.insert(*region, earlier.get(region).map_or(0, |reviews| reviews + 1));
+            }
+            if out.now.steady >= *since + BULLETIN_PATIENCE {
+                out.commander.withdraw(*id);
+                let is_current =
+                    matches!(cargo, Cargo::Census(it) if *it == self.searches.censuses);
+                self.searches.census.iter_mut().for_each(|it| it.is_void |= is_current);
+            }
+        }
+    }
+
+    fn review_tracks(&mut self, now: Tick) {
+        let Self { world, tracks, batches, searches, stalls, .. } = self;
+        let idle_max = if tracks.len() > ROWS_MAX { 0 } else { IDLE_REVIEWS_MAX };
+        let is_due = |region| stalls.get(&region).is_some_and(|it| it % STALL_SEARCH_REVIEWS == 0);
+        for slot in tracks.slots() {
+            let Some(track) = tracks.get(slot) else { continue };
+            if track.activity == Activity::Idle {
+                track.idle_reviews += 1;
+                if track.idle_reviews > idle_max || track.id().is_none() {
+                    tracks.forget(slot);
+                }
+                continue;
+            }
+            tracks.change(slot, world, |track| {
+                tracing::trace!(key = %track.key, ?track.standing, ?track.activity, %now, "a key waits");
+                track.wishes.prune(statement::horizon(world, now), batches);
+                match track.activity {
+                    Activity::Resting => track.activity = Activity::Idle,
+                    // It may have left before the region stalled.
+                    Activity::Queued(_) | Activity::Sent(_)
+                        if track.destination(world).is_some_and(is_due) =>
+                    {
+                        searches.begin(track);
+                    }
+                    _ => {}
+                }
+            });
+        }
+    }
+}

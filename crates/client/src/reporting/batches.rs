@@ -1,0 +1,92 @@
+//! The batches that are open, and what has become of each of their rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::Moment;
+
+use super::statement::{KeyHolder, RowFailure, Tally};
+use crate::Ticket;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct RowId {
+    pub batch: Ticket,
+    pub row: usize,
+}
+
+pub(super) enum Ending {
+    Applied,
+    LeftOut,
+    Superseded,
+    Spawned(KeyHolder),
+    Failed(RowFailure),
+}
+
+struct Batch {
+    tally: Tally,
+    is_open: Vec<bool>,
+    open: usize,
+    deadline: Moment,
+}
+
+#[derive(Default)]
+pub(super) struct Batches {
+    batches: BTreeMap<Ticket, Batch>,
+    /// When each batch ends. That is at once, for one with no open row.
+    ends: BTreeSet<(Moment, Ticket)>,
+    rows: usize,
+}
+
+impl Batches {
+    pub fn open(&mut self, ticket: Ticket, rows: usize, deadline: Moment) {
+        let batch =
+            Batch { tally: Tally::default(), is_open: vec![true; rows], open: rows, deadline };
+        self.batches.insert(ticket, batch);
+        self.ends.insert((if rows == 0 { Moment(0) } else { deadline }, ticket));
+        self.rows += rows;
+    }
+
+    pub fn open_rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn is_open(&self, row: RowId) -> bool {
+        self.batches.contains_key(&row.batch)
+    }
+
+    /// Does nothing if the row's batch has run out of time.
+    pub fn end(&mut self, RowId { batch: ticket, row }: RowId, ending: Ending) {
+        let Some(batch) = self.batches.get_mut(&ticket) else { return };
+        assert!(std::mem::take(&mut batch.is_open[row]), "a row ends once");
+        match ending {
+            Ending::Applied => batch.tally.applied += 1,
+            Ending::LeftOut => batch.tally.left_out += 1,
+            Ending::Superseded => batch.tally.superseded += 1,
+            Ending::Spawned(holder) => {
+                batch.tally.applied += 1;
+                batch.tally.spawned.push((row, holder));
+            }
+            Ending::Failed(why) => batch.tally.failures.push((row, why)),
+        }
+        (batch.open, self.rows) = (batch.open - 1, self.rows - 1);
+        if batch.open == 0 {
+            self.ends.remove(&(batch.deadline, ticket));
+            self.ends.insert((Moment(0), ticket));
+        }
+    }
+
+    pub fn next_end(&self) -> Moment {
+        self.ends.first().map_or(Moment::NEVER, |(at, _)| *at)
+    }
+
+    /// A batch that has no open row, or no time left.
+    pub fn take_ended(&mut self, now: Moment) -> Option<(Ticket, Tally)> {
+        let (_, ticket) = (self.next_end() <= now).then(|| self.ends.pop_first())??;
+        let Batch { mut tally, is_open, open, .. } = self.batches.remove(&ticket)?;
+        self.rows -= open;
+        let late = is_open.into_iter().enumerate().filter(|(_, is_open)| *is_open);
+        tally.failures.extend(late.map(|(row, _)| (row, RowFailure::Unknown)));
+        tally.failures.sort_unstable_by_key(|(row, _)| *row);
+        tally.spawned.sort_unstable_by_key(|(row, _)| *row);
+        Some((ticket, tally))
+    }
+}

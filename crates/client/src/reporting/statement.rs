@@ -1,0 +1,142 @@
+//! What a caller says of its keys, and what it is told.
+
+use baton_protocol::{
+    ATTRIBUTE_BYTES_MAX, Attributes, BINDING_AGE_TICKS_MAX, EntityId, EntityKey, Kind, Plan, Point,
+    PositionReport, REPORT_AHEAD_SECONDS, Rejection, Spawn, Tick, World, encoded_len,
+};
+
+use super::tuning::BULLETIN_BYTES_FULL;
+use crate::{Error, Receipt};
+
+/// One row of a batch: what its agency now says of one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyRow {
+    pub key: EntityKey,
+    pub statement: Statement,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Statement {
+    /// If the key has no entity it gets one, of this kind and with these attributes.
+    Position { report: PositionReport, kind: Kind, attributes: Attributes },
+    /// The key has no entity from this tick on. It beats a report from the same tick.
+    Removal(Tick),
+    /// Gives the key this entity, unless it has one.
+    Spawn(Box<Spawn>),
+}
+
+/// Orders the positions and removals of one key, from the oldest to the newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    pub tick: Tick,
+    pub is_removal: bool,
+}
+
+impl Statement {
+    /// A spawn has none, since nothing supersedes it.
+    pub(super) fn rank(&self) -> Option<Rank> {
+        match *self {
+            Self::Position { report, .. } => {
+                Some(Rank { tick: report.fix.tick, is_removal: false })
+            }
+            Self::Removal(tick) => Some(Rank { tick, is_removal: true }),
+            Self::Spawn(_) => None,
+        }
+    }
+
+    /// Where a key with no entity would get one.
+    pub(super) fn birthplace(&self) -> Option<Point> {
+        match self {
+            Self::Position { report, .. } => Some(report.at),
+            Self::Removal(_) => None,
+            Self::Spawn(spawn) => Some(spawn.at),
+        }
+    }
+
+    /// The entity that a key with none would get, and its first report.
+    pub(super) fn birth(&self) -> Option<(Spawn, Option<PositionReport>)> {
+        match self.clone() {
+            Self::Position { report, kind, attributes } => Some((
+                Spawn { kind, at: report.at, speed: 0, plan: Plan::Stop, attributes },
+                Some(report),
+            )),
+            Self::Removal(_) => None,
+            Self::Spawn(spawn) => Some((*spawn, None)),
+        }
+    }
+
+    /// A bad statement must not get so far as to supersede a good one.
+    pub(super) fn check(&self, world: &World, now: Tick) -> Result<(), RowFailure> {
+        let is_sound = match self {
+            Self::Position { report, attributes, .. } => {
+                report.is_in_range(world.bounds()) && attributes.len() <= ATTRIBUTE_BYTES_MAX
+            }
+            Self::Removal(_) => true,
+            Self::Spawn(spawn) => {
+                world.bounds().contains(spawn.at) && encoded_len(spawn) <= BULLETIN_BYTES_FULL
+            }
+        };
+        is_sound.then_some(()).ok_or(RowFailure::Rejected(Rejection::Malformed))?;
+        let horizon = horizon(world, now);
+        self.rank()
+            .is_none_or(|it| it.tick <= horizon)
+            .then_some(())
+            .ok_or(RowFailure::Early { now })
+    }
+}
+
+/// The latest tick that a statement may be from.
+pub(super) fn horizon(world: &World, now: Tick) -> Tick {
+    now.plus(REPORT_AHEAD_SECONDS * world.tick_hz())
+}
+
+/// What became of a batch. Each row is counted once, or is among the failures.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub applied: usize,
+    /// The entity's last report puts it within the tolerance.
+    pub left_out: usize,
+    /// The world has a statement about that key which is as new, or newer.
+    pub superseded: usize,
+    /// In order of row. Any row may safely be sent again.
+    pub failures: Vec<(usize, RowFailure)>,
+    /// For each spawn that has not failed, its key's entity.
+    pub spawned: Vec<(usize, KeyHolder)>,
+}
+
+/// The entity that a key has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyHolder {
+    pub id: EntityId,
+    /// Whether this row made it.
+    pub is_new: bool,
+    /// This block shows that it was live at this tick.
+    pub tick: Tick,
+    pub block: Receipt,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RowFailure {
+    #[error("{}", reason(*.0))]
+    Rejected(Rejection),
+    #[error(
+        "it is more than {REPORT_AHEAD_SECONDS} s ahead of the exercise, which is at tick {now}"
+    )]
+    Early { now: Tick },
+    #[error("{0}")]
+    Unsent(Box<Error>),
+    #[error("no region confirmed it in time, and it may yet take effect: sending it again is safe")]
+    Unknown,
+}
+
+fn reason(rejection: Rejection) -> String {
+    match rejection {
+        Rejection::Expired => format!(
+            "a key with no entity needs a report from the last {BINDING_AGE_TICKS_MAX} ticks"
+        ),
+        Rejection::Impossible => {
+            "it is aboard a vehicle, and takes no reports until it alights".into()
+        }
+        other => other.to_string(),
+    }
+}

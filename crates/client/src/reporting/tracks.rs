@@ -1,0 +1,104 @@
+//! Every key that is followed, and the queues in which their rows wait for each region.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_protocol::{AgencyId, EntityId, EntityKey, RegionId, World};
+use rustc_hash::FxHashMap;
+
+use super::track::{Activity, Standing, Track};
+
+/// Where a track is kept. A slot may be used again, so whoever holds one checks the track's activity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Slot(u32);
+
+/// One agency's way to one region.
+pub(super) type Lane = (AgencyId, RegionId);
+
+#[derive(Default)]
+pub(super) struct Tracks {
+    tracks: Vec<Option<Track>>,
+    vacant: Vec<Slot>,
+    by_key: FxHashMap<(AgencyId, EntityKey), Slot>,
+    by_id: FxHashMap<EntityId, Slot>,
+    /// They also hold tracks that have since gone elsewhere.
+    queues: BTreeMap<Lane, VecDeque<Slot>>,
+}
+
+impl Tracks {
+    pub fn len(&self) -> usize {
+        self.by_key.len()
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.tracks.len() as u32).map(Slot)
+    }
+
+    pub fn get(&mut self, slot: Slot) -> Option<&mut Track> {
+        self.tracks[slot.0 as usize].as_mut()
+    }
+
+    pub fn of_key(&mut self, agency: AgencyId, key: EntityKey) -> Slot {
+        *self.by_key.entry((agency, key)).or_insert_with_key(|(_, key)| {
+            let slot = self.vacant.pop().unwrap_or_else(|| {
+                self.tracks.push(None);
+                Slot(self.tracks.len() as u32 - 1)
+            });
+            self.tracks[slot.0 as usize] = Some(Track::new(agency, key.clone()));
+            slot
+        })
+    }
+
+    pub fn of_id(&self, id: EntityId) -> Option<Slot> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub fn forget(&mut self, slot: Slot) {
+        if let Some(track) = self.tracks[slot.0 as usize].take() {
+            track.id().inspect(|id| _ = self.by_id.remove(id));
+            self.by_key.remove(&(track.agency, track.key));
+            self.vacant.push(slot);
+        }
+    }
+
+    /// Changes a track. Unless it then waits for something, its next row is queued.
+    pub fn change(&mut self, slot: Slot, world: &World, change: impl FnOnce(&mut Track)) {
+        let Some(track) = &mut self.tracks[slot.0 as usize] else { return };
+        let followed = track.id();
+        change(track);
+        if track.id() != followed {
+            followed.inspect(|id| _ = self.by_id.remove(id));
+            self.by_id.extend(track.id().map(|id| (id, slot)));
+        }
+        if !matches!(track.activity, Activity::Idle | Activity::Queued(_)) {
+            return;
+        }
+        match track.destination(world) {
+            Some(region) if track.activity == Activity::Queued(region) => {}
+            Some(region) => {
+                track.activity = Activity::Queued(region);
+                self.queues.entry((track.agency, region)).or_default().push_back(slot);
+            }
+            None if track.id().is_some() => track.activity = Activity::Idle,
+            // By the time that it is needed, another client may have changed what the home said.
+            None => (track.activity, track.standing) = (Activity::Idle, Standing::Unknown),
+        }
+    }
+
+    pub fn lanes(&self) -> Vec<Lane> {
+        self.queues.keys().copied().collect()
+    }
+
+    /// The track that has waited longest for this lane. It rests, unless the caller sends its row.
+    pub fn pop(&mut self, lane @ (agency, region): Lane) -> Option<(Slot, &mut Track)> {
+        let is_queued = |it: &Track| it.agency == agency && it.activity == Activity::Queued(region);
+        let queue = self.queues.get_mut(&lane)?;
+        let found = std::iter::from_fn(|| queue.pop_front())
+            .find(|slot| self.tracks[slot.0 as usize].as_ref().is_some_and(is_queued));
+        if queue.is_empty() {
+            self.queues.remove(&lane);
+        }
+        let track = self.get(found?)?;
+        track.activity = Activity::Resting;
+        Some((found?, track))
+    }
+}

@@ -1,0 +1,32 @@
+//! The reporter's constants.
+
+use std::time::Duration;
+
+/// A bulletin takes no more rows once it has this many bytes, so that a small window can still pace them.
+pub const BULLETIN_BYTES_FULL: usize = 24 << 10;
+/// The most rows that one region is given in one send.
+pub const SEND_ROWS_MAX: usize = 8 << 10;
+/// A bulletin that has not left after this long is taken back, and its rows are made anew.
+pub const BULLETIN_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The most keys that are followed, and the most rows that are unanswered.
+pub const ROWS_MAX: usize = 2 << 20;
+/// How often every key is looked at.
+pub const REVIEW: Duration = Duration::from_secs(1);
+/// A key of which nothing has been said for this many reviews is forgotten. Its home still knows it.
+pub const IDLE_REVIEWS_MAX: u16 = 300;
+/// The entities that were last seen in a stalled region are sought elsewhere once in this many reviews.
+pub const STALL_SEARCH_REVIEWS: u32 = 8;
+/// How often a region may lack an entity that was released to it, before that is sought elsewhere.
+pub const ARRIVAL_TRIES: u8 = 3;
+
+/// A report is left out only if the last one is younger than this, and so has long to go.
+pub const REFRESH_SECONDS: u32 = 5;
+/// Nor if the heading has turned by more than this, in hundredths of a degree.
+pub const HEADING_TOLERANCE: u16 = 300;
+const _: () = assert!(2 * REFRESH_SECONDS < baton_protocol::COAST_SECONDS);
+
+/// Every region is asked about every id of a census, so one must fit in a region's saved budget.
+pub const CENSUS_IDS_MAX: usize = 1_024;
+/// A census that fails, or finds all of its entities, is followed by no other for this long.
+pub const CENSUS_REST: Duration = Duration::from_secs(2);

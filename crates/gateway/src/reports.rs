@@ -1,0 +1,96 @@
+//! Position reports, removals and spawns with a key. All of them may safely be sent again.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_client::{KeyHolder, KeyRow, RowFailure, Tally};
+use baton_protocol::Tick;
+
+use crate::{
+    Gateway,
+    api::{
+        self,
+        reports::{ROWS_MAX, Rows, Table},
+    },
+    error::{Code, Error, Result},
+    work::blocking,
+};
+
+/// About what a row takes in memory until it is answered.
+const ROW_BYTES: usize = 128;
+
+impl Gateway {
+    pub(crate) async fn report(self: Arc<Self>, table: impl Table) -> Result<api::Tally> {
+        // Rows with no tick are from the moment of the call, however long they then wait.
+        let now = self.tick_now().await?;
+        let bytes = table.encoded_len() + ROW_BYTES * table.row_count().min(ROWS_MAX);
+        let (_memory, gateway) = (self.memory_for_batch(bytes, Some(0)).await?, self.clone());
+        let (reply, places, mut failures) = blocking(move || {
+            let Rows { rows, tolerance_mm } = table.rows(gateway.world(), now)?;
+            let (mut good, mut places, mut failures) =
+                (Vec::with_capacity(rows.len()), Vec::new(), Failures::default());
+            for (place, row) in (0..).zip(rows) {
+                match row {
+                    Ok(row) => {
+                        good.push(row);
+                        places.push(place);
+                    }
+                    Err(why) => failures.add(place, why),
+                }
+            }
+            Result::<_>::Ok((
+                gateway.client.report(good, tolerance_mm, gateway.timeout),
+                places,
+                failures,
+            ))
+        })
+        .await?;
+        let Tally { applied, left_out, superseded, failures: late, .. } = reply.await?;
+        late.into_iter().for_each(|(row, why)| failures.add(places[row], why.into()));
+        let mut failures = Vec::from_iter(failures.0.into_values());
+        failures.sort_by_key(|failure| failure.rows[0]);
+        let endings = [("applied", applied), ("left_out", left_out), ("superseded", superseded)];
+        let failed = failures.iter().map(|failure| (&failure.code[..], failure.rows.len()));
+        failed.chain(endings).for_each(|(outcome, rows)| self.metrics.count_reports(outcome, rows));
+        let [applied, left_out, superseded] = endings.map(|(_, rows)| rows as u32);
+        Ok(api::Tally { applied, left_out, superseded, failures })
+    }
+
+    pub(crate) async fn spawn_with_key(&self, row: KeyRow) -> Result<KeyHolder> {
+        self.tick_now().await?;
+        let mut tally = self.client.report(vec![row], 0, self.timeout).await?;
+        match tally.failures.pop() {
+            Some((_, why)) => Err(why.into()),
+            None => Ok(tally.spawned.pop().expect("a spawn fails or has an entity").1),
+        }
+    }
+
+    async fn tick_now(&self) -> Result<Tick> {
+        if self.stopping.is_cancelled() {
+            return Err(Error::stopping());
+        }
+        Ok(self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?.tick)
+    }
+}
+
+/// By code, and by the field that the message begins with.
+#[derive(Default)]
+struct Failures(BTreeMap<(&'static str, String), api::Failure>);
+
+impl Failures {
+    fn add(&mut self, row: u32, Error { code, message, .. }: Error) {
+        let (code, field) = (code.word(), message.split(':').next().unwrap_or_default().to_owned());
+        let first = || api::Failure { rows: Vec::new(), code: code.into(), message };
+        self.0.entry((code, field)).or_insert_with(first).rows.push(row);
+    }
+}
+
+impl From<RowFailure> for Error {
+    fn from(failure: RowFailure) -> Self {
+        match failure {
+            RowFailure::Rejected(why) => Self::from(why).code.because(failure),
+            RowFailure::Early { .. } => Code::OutOfRange.because(format!("tick: {failure}")),
+            RowFailure::Unsent(why) => (*why).into(),
+            RowFailure::Unknown => Code::Unknown.because(failure),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+"""Position reports and removals, as columns. Only this module and `frames` need NumPy."""
+
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping, Set, ValuesView
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .entities import encode_kind
+from .errors import InvalidError, encoding, error_for, plainly
+from .line import Line
+from .tally import Failure, Tally
+from .v1 import report_pb2 as wire
+
+NUMBERS = ("x_m", "y_m", "lon", "lat", "vx_mps", "vy_mps", "altitude_m", "heading_deg")
+COLUMNS = ("key", "tick", *NUMBERS, "kind", "attributes")
+# Well inside the gateway's limits for one message, and small enough to be worked on side by side.
+PART_BYTES = 2 << 20
+# The most that a row takes, apart from its attributes.
+ROW_BYTES = 210
+PARTS_UNANSWERED_MAX = 24
+LENGTH_DELIMITED = 2
+
+Message = wire.Reports | wire.Removals
+
+
+def gather(table: Any, given: Mapping[str, Any]) -> dict[str, Any]:
+    """The columns that are given by name, and the rest from the table. Its others are ignored."""
+    if unknown := given.keys() - COLUMNS:
+        raise InvalidError(f"{min(unknown)} is not a column: there are {', '.join(COLUMNS)}")
+    if table is None:
+        table = {}
+    elif getattr(getattr(table, "index", None), "name", None) == "key" and "key" not in table:
+        table = table.reset_index()
+    names = (table.dtype.names or ()) if isinstance(table, np.ndarray) else table
+    columns = {name: table[name] for name in COLUMNS if name in names} | dict(given)
+    return {name: values for name, values in columns.items() if values is not None}
+
+
+def send(line: Line, call: Any, blank: Callable[[], Message], given: Mapping[str, Any]) -> Tally:
+    if "key" not in given:
+        raise InvalidError("key: it is missing")
+    columns = {name: _column(name, values) for name, values in given.items()}
+    keys = columns["key"]
+    for name, values in columns.items():
+        if len(values) not in (1, len(keys)):
+            raise InvalidError(
+                f"{name}: give one value, or one for each of the {len(keys)} keys, "
+                f"not {len(values)}"
+            )
+    tally = Tally()
+    unanswered: deque[tuple[int, Any]] = deque()
+    try:
+        with plainly(line.address):
+            for first, message in _parts(columns, blank):
+                unanswered.append((first, call.future(message, metadata=line.metadata)))
+                if len(unanswered) == PARTS_UNANSWERED_MAX:
+                    _add(tally, keys, *unanswered.popleft())
+            while unanswered:
+                _add(tally, keys, *unanswered.popleft())
+    finally:
+        for _, future in unanswered:
+            future.cancel()
+    tally.failures.sort(key=lambda failure: failure.row)
+    return tally
+
+
+def _add(tally: Tally, keys: Any, first: int, future: Any) -> None:
+    part: wire.Tally = future.result()
+    tally.applied += part.applied
+    tally.left_out += part.left_out
+    tally.superseded += part.superseded
+    for failure in part.failures:
+        error = error_for(failure.code, failure.message)
+        tally.failures += (Failure(first + row, keys[first + row], error) for row in failure.rows)
+
+
+def _column(name: str, values: Any) -> list[Any] | NDArray[np.float64]:
+    with encoding(name):
+        if name in NUMBERS or name == "tick":
+            numbers = _flat(name, values, "<f8")
+            return _ticks(numbers) if name == "tick" else numbers
+        cells = _flat(name, values, object).tolist()
+        if name == "key":
+            return [cell if isinstance(cell, str) else _whole_number(cell) for cell in cells]
+        if name == "kind":
+            kinds = {cell: encode_kind(cell) for cell in set(cells)}
+            return [kinds[cell] for cell in cells]
+        return [
+            cell.encode() if isinstance(cell, str) else bytes(memoryview(cell)) for cell in cells
+        ]
+
+
+def _flat(name: str, values: Any, dtype: Any) -> NDArray[Any]:
+    if isinstance(values, Set | ValuesView | Iterator):
+        values = list(values)
+    array = np.atleast_1d(np.asarray(values, dtype))
+    if array.ndim != 1:
+        raise InvalidError(f"{name}: give one column, not an array of shape {array.shape}")
+    return array
+
+
+def _whole_number(key: object) -> str:
+    # A float is refused, since 7.0 would be another key than 7, and every NaN the same one.
+    if isinstance(key, bool) or not isinstance(key, int | np.integer):
+        raise InvalidError(f"key: give a list of text or whole numbers, not {key!r}")
+    return str(key)
+
+
+def _ticks(numbers: NDArray[np.float64]) -> list[int]:
+    is_tick = (numbers >= 0) & (numbers < 1 << 32) & (numbers == np.floor(numbers))
+    if not is_tick.all():
+        raise InvalidError(f"tick: give whole ticks, not {numbers[~is_tick][0]}")
+    return list(map(int, numbers.tolist()))
+
+
+def _parts(
+    columns: Mapping[str, Any], blank: Callable[[], Message]
+) -> Iterator[tuple[int, Message]]:
+    """Each message, with the number of its first row."""
+    longest = max(map(len, columns.get("attributes", ())), default=0)
+    rows = max(1, PART_BYTES // (ROW_BYTES + longest))
+    for first in range(0, len(columns["key"]), rows):
+        message = blank()
+        for name, values in columns.items():
+            cells = values if len(values) == 1 else values[first : first + rows]
+            if name in NUMBERS:
+                field = message.DESCRIPTOR.fields_by_name[name].number
+                message.MergeFromString(_packed(field, cells.tobytes()))
+            else:
+                with encoding(name):
+                    getattr(message, name).extend(cells)
+        yield first, message
+
+
+def _packed(field: int, doubles: bytes) -> bytes:
+    """A packed field is encoded as bytes are, so no number need become a Python object."""
+    length_and_bytes = wire.Reports(attributes=[doubles]).SerializeToString()[1:]
+    return bytes([field << 3 | LENGTH_DELIMITED]) + length_and_bytes
