@@ -95,9 +95,9 @@ def main():
         "--only",
         action="append",
         default=[],
-        choices=names,
+        choices=[*names, "reports"],
         metavar="NAME",
-        help=f"repeatable: {', '.join(names)}",
+        help=f"repeatable: {', '.join(names)}; or reports, which adds those to the load",
     )
     parser.add_argument(
         "--crowd",

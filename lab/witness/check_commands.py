@@ -53,11 +53,13 @@ def check_effects(record, history, commands, complain):
     """
     by_mark = {it["mark"]: it for it in commands if it["mark"]}
     loaded, seen = {it["mark"]: it["agency"] for it in record["loaded"]}, {}
+    keyed = history.keyed()
     for entity, changes in _mark_changes(history).items():
         newest = {}
         for tick, mark in changes:
             command = by_mark.get(mark)
-            if mark in seen:
+            # A spawn with a key may be sent again after a removal.
+            if mark in seen and entity not in keyed:
                 complain(
                     53 if mark.startswith("row") else 12,
                     f"mark {mark} took effect at {seen[mark]}, and again at {(entity, tick)}",
@@ -67,6 +69,8 @@ def check_effects(record, history, commands, complain):
             if tick == 0 and loaded.get(mark) == history.agency.get(entity):
                 continue
             is_spawn = tick == history.born.get(entity)
+            if is_spawn and entity in keyed:
+                continue
             if (
                 not command
                 or (command["verb"] == "spawn") != is_spawn
@@ -183,7 +187,7 @@ def check_nothing_unasked(history, commands, seen, complain):
     asked = {
         it["entity"] for it in commands if it["verb"] == "retire" and it["outcome"] != "failed"
     }
-    for entity in history.retired.keys() - asked:
+    for entity in history.retired.keys() - asked - history.keyed():
         complain(
             9,
             f"entity {entity} was retired at tick {history.retired[entity]}, and nobody asked "

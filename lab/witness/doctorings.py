@@ -47,6 +47,38 @@ def lose_an_acknowledged_write(record):
     return 10
 
 
+def double_a_key(record):
+    for _, event in _events(record, "spawned"):
+        if "key" in event:
+            event["key"] = "key 0"
+    return 69
+
+
+def answer_a_spawn_with_a_stranger(record):
+    spawn = {"path": "command", "body": {"spawn": {"key": "key 0"}}}
+    record["keys_answered"][0] |= spawn | {
+        "answer": {"id": record["genesis"][0]["entities"][0]["id"]}
+    }
+    return 70
+
+
+def undo_a_report(record):
+    tick, event = next(_events(record, "reported"))
+    tick["events"].insert(tick["events"].index(event), event)
+    return 71
+
+
+def lose_a_confirmed_report(record):
+    for tick, event in list(_events(record, "reported")):
+        tick["events"].remove(event)
+    return 72
+
+
+def misplace_a_report(record):
+    next(_events(record, "reported"))[1]["from_m"][1] += 0.01
+    return 73
+
+
 def lose_only_its_effect(record):
     command, rows = _lone_set(record)
     before = next(
@@ -688,4 +720,9 @@ DOCTORINGS = [
     call_a_doubtful_server_well,
     call_a_world_in_doubt_whole,
     name_the_wrong_server_as_doubtful,
+    double_a_key,
+    answer_a_spawn_with_a_stranger,
+    undo_a_report,
+    lose_a_confirmed_report,
+    misplace_a_report,
 ]

@@ -34,6 +34,8 @@ class History:
         self.applied = defaultdict(
             Counter
         )  # for each entity, the commands that took effect by (region, tick)
+        self.holders = defaultdict(list)  # the entities that each key has had
+        self.reported = defaultdict(list)  # for each entity, (tick, event)
         self._frozen, self._command_ids, self._closed = set(), {}, defaultdict(list)
         for tick in range(1, self.last + 1):
             for region, blocks in self.blocks.items():
@@ -61,6 +63,9 @@ class History:
             for it in self.born.keys() - self.crowd.keys()
             if self.born[it] <= tick < self.retired.get(it, tick + 1)
         }
+
+    def keyed(self):
+        return {entity for entities in self.holders.values() for entity in entities}
 
     def header(self, region, tick):
         return self.blocks[region].get(tick, {}).get("header")
@@ -139,6 +144,12 @@ class History:
             )
         self.born[entity], self.owners[entity] = tick, [(tick, region, 0)]
         self.agency[entity], self.kind[entity] = event["agency"], event["kind"]
+        if "key" in event:
+            self.holders[event["key"]].append(entity)
+
+    def _on_reported(self, region, tick, event):
+        self._expect_live(region, tick, event["id"], "reported")
+        self.reported[event["id"]].append((tick, event))
 
     def _on_retired(self, region, tick, event):
         self._expect_live(region, tick, event["id"], "retired")

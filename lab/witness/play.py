@@ -21,6 +21,7 @@ from . import (
     operations,
     pileups,
     power_cuts,
+    reporters,
     splits,
     strains,
 )
@@ -121,7 +122,18 @@ class Play:
                 users.append(self.python.PythonUser(stage, self.rng(name), name, gateway))
         if self.python:
             users.append(self.python.PythonWatcher(stage, self.rng("python"), "python"))
+        if self.seed >= reporters.FIRST_SEED or "reports" in self.only:
+            users += self.reporters()
         self.users = [self.in_background(it.run) for it in users]
+
+    def reporters(self):
+        usual = self.world.gateways[0]
+        doomed = self.world.gateway(usual.agency, "-doomed", usual.party)
+        doomed.start()
+        return [
+            reporters.Reporter(self.stage, self.rng("reporter"), [usual, doomed], kills=False),
+            reporters.Reporter(self.stage, self.rng("killer"), [doomed, usual], kills=True),
+        ]
 
     def follow(self, region):
         """The subscriber whose ticks are taken as the region's history. It is never stopped or cut

@@ -10,6 +10,7 @@ from . import (
     check_operating,
     check_power_cuts,
     check_reads,
+    check_reports,
     check_splits,
     check_strains,
     check_unknowns,
@@ -38,6 +39,7 @@ def judge(record):
         check_commands.check(record, history, complain)
         check_unknowns.check(record, history, complain)
         check_reads.check(record, history, complain)
+        check_reports.check(record, history, complain)
         check_operating.check(record, history, complain)
         check_strains.check(record, history, complain)
         check_errands.check(record, complain)
@@ -100,6 +102,10 @@ def gaps(record):
         yield f"it has no entry of the kinds {missing}, so there was nothing to check"
     elif not any(it["outcome"] == "applied" for it in record["command"]):
         yield "no command was applied"
+    elif record["keys_sent"] and not any(
+        it["answer"].get("applied") for it in record["keys_answered"]
+    ):
+        yield "no report was applied"
     elif all("code" in it for it in record["read"]):
         yield "no read was answered"
 

@@ -60,7 +60,7 @@ class World:
         self._load(crowd, rng)
         self._make_servers()
         self.command_line_party = next(self._parties)
-        self.gateways = [self._gateway(it) for it in self.agencies[:2]]
+        self.gateways = [self.gateway(it) for it in self.agencies[:2]]
 
     @property
     def servers(self):
@@ -169,9 +169,9 @@ class World:
             f"operator/keys/{agency}.server-{sum(it.agency == agency for it in self._servers)}.key"
         )
 
-    def _gateway(self, agency):
-        port, name = next(self.ports), f"gateway-{agency}"
+    def gateway(self, agency, suffix="", party=None):
+        port, name = next(self.ports), f"gateway-{agency}{suffix}"
         line = f"gateway {self.client_of(agency)} --listen 127.0.0.1:{port} --tokens {name}.tokens"
-        gateway = Process(self.baton, name, line, next(self._parties), port)
+        gateway = Process(self.baton, name, line, party or next(self._parties), port)
         gateway.agency, gateway.tokens = agency, self.folder / f"{name}.tokens"
         return gateway

@@ -24,7 +24,7 @@ def main() -> None:
 def measure(gateway: baton.Gateway, count: int, steps: int) -> None:
     world, dice = gateway.world, np.random.default_rng(1)
     keys = [f"car {n}" for n in range(count)]
-    size = np.max([north_east for _, north_east in world.regions], axis=0)[:, None]
+    size = np.max([(far.x, far.y) for _, far in world.regions], axis=0)[:, None]
     # The crowd is densest in the south-west.
     start = (0.1 + 0.8 * dice.random((2, count)) ** 2) * size
     velocity, first = dice.uniform(-1, 1, (2, count)), gateway.tick_due()
@@ -49,7 +49,7 @@ def measure(gateway: baton.Gateway, count: int, steps: int) -> None:
     truth = start + velocity * (frame.attrs["tick"] - first) / world.tick_hz
     seen = frame.set_index("key").loc[keys]
     error = np.hypot(seen.x_m - truth[0], seen.y_m - truth[1])
-    print(f"{len(seen)} entities, off by {np.median(error):.3f} m at p50 and {error.max():.3f} at most")
+    print(f"{len(seen)} entities, off by {np.median(error):.3f} m, or {error.max():.3f} at most")
 
 
 if __name__ == "__main__":

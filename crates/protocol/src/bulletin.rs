@@ -1,9 +1,10 @@
 //! A bulletin: one command that holds many position reports, and the steps by which keys get and
 //! lose their entities. Every row may be repeated, delayed or reordered without harm.
+//! Three rules keep a key unique:
 //!
-//! - **K1** A key's home binds it to one id at a time.
-//! - **K2** A client gives an entity a key only when the home has certified that binding.
-//! - **K3** A client undoes a binding only when it is certified that the id is gone for good.
+//! - **U1** A key's home binds it to one id at a time.
+//! - **U2** A client gives an entity a key only when the home has certified that binding.
+//! - **U3** A client undoes a binding only when it is certified that the id is gone for good.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;

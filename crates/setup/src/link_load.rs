@@ -17,6 +17,7 @@ struct Bytes {
 const TICK: Bytes = Bytes { between_servers: 1_200.0, to_each_watcher: 250.0, from_clients: 0.0 };
 const CROSSING: Bytes = Bytes { between_servers: 460.0, to_each_watcher: 90.0, from_clients: 0.0 };
 const COMMAND: Bytes = Bytes { between_servers: 70.0, to_each_watcher: 30.0, from_clients: 140.0 };
+const REPORT: Bytes = Bytes { between_servers: 5.0, to_each_watcher: 15.0, from_clients: 55.0 };
 /// Each replica works a turn out for itself, so only clients are told.
 const TURN: Bytes = Bytes { between_servers: 0.0, to_each_watcher: 15.0, from_clients: 0.0 };
 const MEASURED_SEATS: f64 = 4.0;
@@ -30,6 +31,7 @@ pub const LINK_HEADROOM: f64 = 3.0;
 pub struct Load {
     pub crossings_per_s: u64,
     pub commands_per_s: u64,
+    pub reports_per_s: u64,
     /// Changes of motion that entities make by their own plans.
     pub turns_per_s: u64,
     /// How many clients follow each region, such as gateways and recorders. One that commands
@@ -42,7 +44,7 @@ impl Load {
     pub fn like_an_evacuation(entities: u64, watchers: u32) -> Self {
         let (crossings_per_s, commands_per_s, turns_per_s) =
             (entities / 140, entities / 100, entities / 22);
-        Self { crossings_per_s, commands_per_s, turns_per_s, watchers }
+        Self { crossings_per_s, commands_per_s, reports_per_s: 0, turns_per_s, watchers }
     }
 
     /// The mean payload on an agency's link, in its busier direction, in Mbit/s. Placement spreads
@@ -60,6 +62,7 @@ impl Load {
             (TICK, regions * f64::from(world.tick_hz()), pairs, copies),
             (CROSSING, self.crossings_per_s as f64, copies, 1.0),
             (COMMAND, self.commands_per_s as f64, copies, 1.0),
+            (REPORT, self.reports_per_s as f64, copies, 1.0),
             (TURN, self.turns_per_s as f64, copies, 1.0),
         ];
         let (mut out, mut back) = (0.0, 0.0);

@@ -1,4 +1,4 @@
-//! K3 for an entity that no region remembers: a proof from certified blocks that it is nowhere.
+//! U3 for an entity that no region remembers: a proof from certified blocks that it is nowhere.
 //!
 //! Every region is asked for it twice. The second answers all come after the latest tick of the first,
 //! and no block in between says that it has arrived. So at that one tick no region owned it, and by P1

@@ -26,11 +26,11 @@ pub(super) enum Standing {
     Free,
     /// This id is ours, and is offered to the home for this key alone.
     Reserved(EntityId),
-    /// K2: the home has bound it to this id, whose entity may be still to create.
+    /// U2: the home has bound it to this id, whose entity may be still to create.
     Unborn(EntityId),
     /// The home has bound it to this id, which is thought to be in this region.
     At(EntityId, RegionId),
-    /// K3: this id is certified to be gone for good.
+    /// U3: this id is certified to be gone for good.
     Gone(EntityId),
 }
 

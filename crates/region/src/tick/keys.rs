@@ -1,4 +1,4 @@
-//! The steps by which a key gets an entity, and loses it. The region keeps K1, and clients K2 and K3.
+//! The steps by which a key gets an entity, and loses it. The region keeps U1, and clients U2 and U3.
 
 use baton_protocol::{
     Action, AgencyId, BINDING_AGE_TICKS_MAX, Binding, COMMAND_LIFETIME_TICKS_MAX, Creation,
@@ -40,7 +40,7 @@ impl Execution<'_> {
         })
     }
 
-    /// K1.
+    /// U1.
     fn bind(&mut self, agency: AgencyId, key: KeyDigest, id: EntityId, at: Tick) -> Row<RowReply> {
         let standing = self.look_up(agency, key)?;
         if !matches!(standing, RowReply::Free { revives_from } if revives_from <= at) {

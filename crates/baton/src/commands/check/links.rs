@@ -23,6 +23,9 @@ pub struct Expected {
     /// Commands a second [default: one for each 100 entities]
     #[arg(long, value_name = "N")]
     commands_per_s: Option<u64>,
+    /// Position reports a second, from all simulators and trackers
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    reports_per_s: u64,
     /// How many clients follow or command each region, such as gateways and recorders
     #[arg(long, value_name = "N", default_value_t = 5)]
     watchers: u32,
@@ -50,6 +53,7 @@ impl Expected {
         let load = Load {
             crossings_per_s: self.crossings_per_s.unwrap_or(usual.crossings_per_s),
             commands_per_s: self.commands_per_s.unwrap_or(usual.commands_per_s),
+            reports_per_s: self.reports_per_s,
             ..usual
         };
         let link = |id| {
@@ -76,12 +80,23 @@ impl Expected {
 impl fmt::Display for Links {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.load {
-            Load { crossings_per_s: 0, commands_per_s: 0, turns_per_s: 0, .. } => {
+            Load {
+                crossings_per_s: 0,
+                commands_per_s: 0,
+                reports_per_s: 0,
+                turns_per_s: 0,
+                ..
+            } => {
                 writeln!(f, "Links, for an empty world (say what you expect with --entities):")
             }
-            Load { crossings_per_s, commands_per_s, .. } => writeln!(
+            Load { crossings_per_s, commands_per_s, reports_per_s: 0, .. } => writeln!(
                 f,
                 "Links, for {crossings_per_s} crossings and {commands_per_s} commands a second:"
+            ),
+            Load { crossings_per_s, commands_per_s, reports_per_s, .. } => writeln!(
+                f,
+                "Links, for {crossings_per_s} crossings, {commands_per_s} commands and \
+                 {reports_per_s} reports a second:"
             ),
         }?;
         for Link { agency, needs_mbit_s, has_mbit_s, too_small } in &self.agencies {

@@ -1,0 +1,95 @@
+"""Holds what was said of each key, and answered, against the history: promises 69 to 73."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+from math import inf
+from typing import Any
+
+from .history import History
+from .reporters import SPAWNED_KEYS
+
+Record = dict[str, list[dict[str, Any]]]
+Complain = Callable[..., None]
+TICK_HZ = 20
+COAST_TICKS = 15 * TICK_HZ
+
+
+def check(record: Record, history: History, complain: Complain) -> None:
+    removals = defaultdict(list)
+    for key, _, body in _rows(record["keys_sent"], "removals"):
+        removals[key].append(body["tick"])
+    _check_lives(history, removals, complain)
+    _check_effects(record, history, complain)
+    _check_answers(record, history, removals, complain)
+
+
+def _rows(entries: list[dict[str, Any]], path: str) -> Iterator[tuple[str, int, dict[str, Any]]]:
+    """The key, number and table of each row that was sent to this path and has not failed."""
+    for it in entries:
+        answer = it.get("answer", {})
+        if it["path"] == path and "error" not in answer:
+            failed = [row for each in answer.get("failures", ()) for row in each["rows"]]
+            for row, key in enumerate(it["body"]["key"]):
+                if row not in failed:
+                    yield key, row, it["body"]
+
+
+def _newest(history: History, entity: int) -> int:
+    return max((it["report_tick"] for _, it in history.reported[entity]), default=-1)
+
+
+def _check_lives(history: History, removals: dict[str, list[int]], complain: Complain) -> None:
+    for key, entities in history.holders.items():
+        for old, new in pairwise(entities):
+            if history.retired.get(old, inf) >= history.born[new]:
+                complain(69, f"{key} is both entity {old} and {new} at tick {history.born[new]}")
+        for entity in history.retired.keys() & entities:
+            if max(removals[key], default=-inf) < _newest(history, entity):
+                complain(9, f"entity {entity} was retired, and no removal of {key} is new enough")
+
+
+def _check_effects(record: Record, history: History, complain: Complain) -> None:
+    rows = _rows(record["keys_sent"], "reports")
+    sent = {body["altitude_m"][row]: (key, row, body) for key, row, body in rows}
+    for entity, events in history.reported.items():
+        for (_, old), (tick, new) in pairwise(events):
+            if new["report_tick"] <= old["report_tick"]:
+                complain(71, f"at tick {tick}, {new} undid {old}")
+        for tick, event in events:
+            key, row, body = sent.get(event["altitude_m"], (None, 0, {}))
+            if entity not in history.holders.get(key, ()) or event["report_tick"] != body["tick"]:
+                complain(73, f"nobody sent what tick {tick} has: {event}")
+                continue
+            x_m = (
+                body["x_m"][row] + body["vx_mps"] * min(tick - body["tick"], COAST_TICKS) / TICK_HZ
+            )
+            due = [min(max(x_m, 0), record["keys_sent"][0]["size_m"][0]), body["y_m"][row]]
+            if any(abs(a - b) > 0.002 for a, b in zip(due, event["from_m"], strict=True)):
+                complain(73, f"its report puts it at {due} at tick {tick}, and not as in {event}")
+
+
+def _check_answers(
+    record: Record, history: History, removals: dict[str, list[int]], complain: Complain
+) -> None:
+    # The history may end before the tick of an answer that came at about its end, or later.
+    ends = (it[history.last]["at"] for it in history.blocks.values() if history.last in it)
+    known_until = min([*ends, *(it["at"] for it in record["calm"])]) if record["calm"] else 0
+    answers = [it for it in record["keys_answered"] if it["at"] < known_until]
+    for key, _, body in _rows(answers, "reports"):
+        ticks = [_newest(history, it) for it in history.holders.get(key, ())] + removals[key]
+        if max(ticks, default=-1) < body["tick"]:
+            complain(72, f"a report of {key} from tick {body['tick']} was confirmed, and is lost")
+    for key, _, body in _rows(answers, "removals"):
+        for entity in set(history.holders.get(key, ())) - history.retired.keys():
+            if key not in SPAWNED_KEYS and _newest(history, entity) <= body["tick"]:
+                complain(71, f"entity {entity} outlives the removal of {key} at {body['tick']}")
+    applied = {it["altitude_m"] for events in history.reported.values() for _, it in events}
+    for it in answers:
+        body, answer = it["body"], it["answer"]
+        if it["path"] == "reports" and answer.get("applied", 0) > len(
+            applied & {*body["altitude_m"]}
+        ):
+            complain(72, f"the history lacks rows of {body}, which was answered {answer}", it)
+        if "id" in answer and answer["id"] not in history.holders.get(body["spawn"]["key"], ()):
+            complain(70, f"{body} was answered with another key's entity, {answer['id']}", it)
