@@ -4,11 +4,12 @@
 //! may meanwhile go on to a region that is heard, and leave that one too. No sheet then has a newer copy,
 //! and only that later **exit** shows that the release is out of date.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use baton_client::{Frozen, Mirror};
 use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, RegionId, Tick, Verdict};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 /// The most settled releases that are kept for a neighbour that has not been heard from.
 const DEPARTED_MAX: usize = 1 << 18;
@@ -17,7 +18,7 @@ pub struct Departures {
     /// By destination, oldest first.
     settled: BTreeMap<RegionId, VecDeque<Settled>>,
     /// Who was released, and when.
-    released: BTreeSet<(EntityId, Tick)>,
+    released: FxHashMap<EntityId, SmallVec<[Tick; 4]>>,
     /// Who was retired lately, and when.
     retired: FxHashMap<EntityId, Tick>,
 }
@@ -32,10 +33,15 @@ impl Departures {
     /// `retired` is from the mirror's checkpoint, and has the ticks at which they are forgotten.
     pub fn new(mirror: &Mirror, retired: Vec<(EntityId, Tick)>) -> Self {
         let at = |(id, until): (_, Tick)| (id, until.minus(COMMAND_LIFETIME_TICKS_MAX));
-        Self {
-            settled: BTreeMap::new(),
-            released: mirror.frozen().flat_map(exits).collect(),
-            retired: retired.into_iter().map(at).collect(),
+        let (settled, released) = Default::default();
+        let mut all = Self { settled, released, retired: retired.into_iter().map(at).collect() };
+        mirror.frozen().for_each(|frozen| all.note_release(frozen));
+        all
+    }
+
+    fn note_release(&mut self, frozen: &Frozen) {
+        for entity in frozen.members() {
+            self.released.entry(entity.id).or_default().push(frozen.released_at);
         }
     }
 
@@ -56,7 +62,7 @@ impl Departures {
         for event in events {
             match *event {
                 Event::Released { to, number, .. } => {
-                    self.released.extend(mirror.release(to, number).into_iter().flat_map(exits));
+                    mirror.release(to, number).into_iter().for_each(|it| self.note_release(it));
                 }
                 Event::Retired(id) => _ = self.retired.insert(id, tick),
                 _ => {}
@@ -69,10 +75,10 @@ impl Departures {
 
     /// The releases that were settled after the tick which `since` gives for their destination.
     pub fn settled(&self, since: impl Fn(RegionId) -> Tick) -> impl Iterator<Item = &Settled> {
-        self.settled.iter().flat_map(move |(to, settled)| {
-            let since = since(*to);
-            settled.iter().rev().take_while(move |it| it.at > since)
-        })
+        let borders = self.settled.iter().map(move |(to, settled)| (since(*to), settled));
+        let borders = borders.filter(|(since, _)| *since != Tick::NEVER);
+        borders
+            .flat_map(|(since, settled)| settled.iter().rev().take_while(move |it| it.at > since))
     }
 
     pub fn retired_at(&self, id: EntityId) -> Option<Tick> {
@@ -81,12 +87,12 @@ impl Departures {
 
     /// The entity's last exit, by a release or by its retirement, at or before `tick`.
     pub fn last_exit(&self, id: EntityId, tick: Tick) -> Option<Tick> {
-        let released = self.released.range((id, Tick(0))..=(id, tick)).next_back();
-        released.map(|(_, at)| *at).max(self.retired_at(id).filter(|at| *at <= tick))
+        let released = self.released.get(&id).into_iter().flatten().copied();
+        released.chain(self.retired_at(id)).filter(|at| *at <= tick).max()
     }
 
     pub fn exits(&self) -> usize {
-        self.released.len()
+        self.released.values().map(SmallVec::len).sum()
     }
 
     /// Forgets the releases that were settled by the tick `oldest`, but for those that a reader of their
@@ -100,10 +106,9 @@ impl Departures {
     }
 
     pub fn keep_exits(&mut self, is_needed: impl Fn(EntityId, Tick) -> bool) {
-        self.released.retain(|(id, tick)| is_needed(*id, *tick));
+        self.released.retain(|id, ticks| {
+            ticks.retain(|tick| is_needed(*id, *tick));
+            !ticks.is_empty()
+        });
     }
-}
-
-fn exits(frozen: &Frozen) -> impl Iterator<Item = (EntityId, Tick)> {
-    frozen.members().map(|entity| (entity.id, frozen.released_at))
 }

@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::{Range, RangeInclusive},
-    sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard},
+    sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
     time::Duration,
 };
 
@@ -18,7 +18,7 @@ use super::{
     index::{Index, Row},
     touches::Touches,
 };
-use crate::filter::Class;
+use crate::filter::{Class, Filter};
 
 /// A page is kept for at least this long. It covers a reader's wait for a region that is late.
 const PAGE_TIME: Duration = Duration::from_secs(2);
@@ -73,7 +73,14 @@ impl Ledger {
     fn page(&self, changes: Vec<Change>) -> Arc<Page> {
         let set_aside = self.mirror.set_aside().cloned().map(Arc::new).collect();
         let (tick, verdicts) = (self.tick(), self.verdicts.clone());
-        Arc::new(Page { tick, applied: Instant::now(), changes, verdicts, set_aside })
+        let mut classes = Vec::with_capacity(changes.len());
+        for (change, place) in changes.iter().zip(0..) {
+            let before = change.before.as_ref().map(|row| Class::of(&row.entity));
+            let after = change.after.map(|(class, _)| class).filter(|it| Some(*it) != before);
+            classes.extend(before.into_iter().chain(after).map(|class| (class, place)));
+        }
+        let (applied, crossing) = (Instant::now(), OnceLock::new());
+        Arc::new(Page { tick, applied, changes, classes, crossing, verdicts, set_aside })
     }
 }
 
@@ -82,12 +89,30 @@ pub struct Page {
     pub tick: Tick,
     applied: Instant,
     /// In order of id.
-    pub changes: Vec<Change>,
+    changes: Vec<Change>,
+    /// Each change's class and place. Every watch of the region runs through these, and reads few changes.
+    classes: Vec<(Class, u32)>,
+    /// The classes of those whose releases are open, once a reader has asked.
+    pub crossing: OnceLock<FxHashSet<Class>>,
     pub verdicts: Verdicts,
     pub set_aside: Vec<Arc<Entity>>,
 }
 
 impl Page {
+    pub fn change_of(&self, id: EntityId) -> Option<&Change> {
+        self.changes.get(self.changes.binary_search_by_key(&id, |change| change.id).ok()?)
+    }
+
+    /// The changes to entities of the classes that the filter wants.
+    pub fn changes(&self, filter: &Filter) -> impl Iterator<Item = &Change> {
+        let wanted = self.classes.iter().filter(|(class, _)| filter.wants(*class));
+        // One has two classes if a forgery and the real entity have changed places.
+        let mut last = None;
+        let places =
+            wanted.map(|(_, place)| *place).filter(move |it| last.replace(*it) != Some(*it));
+        places.map(|place| &self.changes[place as usize])
+    }
+
     fn weight(&self) -> usize {
         PAGE_WEIGHT + self.changes.len() + self.set_aside.len()
     }
@@ -96,8 +121,7 @@ impl Page {
 /// A live entity that has changed, come or gone.
 pub struct Change {
     pub id: EntityId,
-    /// What it was. Its class is beside it, so that a watch can skip it without reading the entity.
-    pub before: Option<(Class, Row)>,
+    pub before: Option<Row>,
     /// Its class and its [reach](Row::reach), unless it has gone.
     pub after: Option<(Class, Rect)>,
 }
@@ -155,7 +179,7 @@ impl Sheet {
             Some((row, reach)) => self.index.put(row, reach),
             None => self.index.remove(id),
         };
-        Change { id, before: before.map(|row| (Class::of(&row.entity), row)), after }
+        Change { id, before, after }
     }
 
     /// Forgets the pages before `optional`, and up to `allowance` of those in it if they are old and too many.

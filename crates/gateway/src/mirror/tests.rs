@@ -270,7 +270,7 @@ fn a_watcher_is_told_when_an_entity_stops_for_lack_of_budget() {
         let (before, mut named) = (newest(), Vec::new());
         sheet.write().apply(block).unwrap();
         let view = newest();
-        assert!(view.changes_since(before.tick(), |change| named.push(change.id)));
+        assert!(view.changes_since(before.tick(), &everyone, |change| named.push(change.id)));
         for (id, velocity) in before.live(&everyone).map(|seen| (seen.entity.id, seen.velocity)) {
             let Some(seen) = view.get(id).filter(|seen| seen.velocity != velocity) else {
                 continue;

@@ -9,7 +9,10 @@ use super::{
     index::Row,
     sheet::{Change, Ledger, Page, SharedSheet, Sheet},
 };
-use crate::{filter::Filter, seen::Seen};
+use crate::{
+    filter::{Class, Filter},
+    seen::Seen,
+};
 
 /// Its sheet forgets nothing from its tick on while it lasts, so never keep one for a caller's sake.
 pub struct View {
@@ -64,10 +67,7 @@ impl View {
         if let Some(row) = sheet.index.get(id).filter(|row| row.since <= self.tick()) {
             return Some(row.clone());
         }
-        let next_change = self.later_pages(&sheet).find_map(|page| {
-            page.changes.get(page.changes.binary_search_by_key(&id, |change| change.id).ok()?)
-        });
-        next_change?.before.as_ref().map(|(_, row)| row.clone())
+        self.later_pages(&sheet).find_map(|page| page.change_of(id))?.before.clone()
     }
 
     pub fn get(&self, id: EntityId) -> Option<Seen> {
@@ -83,9 +83,8 @@ impl View {
             }
         };
         sheet.index.select(filter, &mut offer);
-        let changes = self.later_pages(&sheet).flat_map(|page| &page.changes);
-        let replaced = changes.filter_map(|change| change.before.as_ref());
-        replaced.filter(|(class, _)| filter.wants(*class)).for_each(|(_, row)| offer(row));
+        let changes = self.later_pages(&sheet).flat_map(|page| page.changes(filter));
+        changes.filter_map(|change| change.before.as_ref()).for_each(offer);
         rows
     }
 
@@ -114,12 +113,12 @@ impl View {
         }
     }
 
-    /// Visits the changes after the tick `known`. Returns false instead if some are forgotten.
-    pub fn changes_since(&self, known: Tick, visit: impl FnMut(&Change)) -> bool {
+    /// Visits the changes to the filter's classes after the tick `known`. Returns false instead if some are forgotten.
+    pub fn changes_since(&self, known: Tick, filter: &Filter, visit: impl FnMut(&Change)) -> bool {
         let sheet = self.sheet.read();
         let Some(pages) = sheet.pages_from(known) else { return false };
         let pages = pages.skip(1).take_while(|page| page.tick <= self.tick());
-        pages.flat_map(|page| &page.changes).for_each(visit);
+        pages.flat_map(|page| page.changes(filter)).for_each(visit);
         true
     }
 
@@ -128,12 +127,18 @@ impl View {
     pub fn released(&self, filter: &Filter, heard_to: impl Fn(RegionId) -> Tick) -> Vec<Released> {
         let (sheet, tick) = (self.sheet.read(), self.tick());
         let Ledger { mirror, departures, .. } = &sheet.ledger;
-        let settled = departures.settled(|to| heard_to(to).min(tick));
-        let settled = settled.filter(|it| it.at > tick || it.verdict == Verdict::Accept);
-        let settled = settled.map(|it| (&it.frozen, it.at > tick));
-        let all = mirror.frozen().map(|frozen| (frozen, true)).chain(settled);
+        let open = || {
+            let settled_since = departures.settled(move |_| tick).map(|it| &it.frozen);
+            mirror.frozen().chain(settled_since).filter(|frozen| frozen.released_at <= tick)
+        };
+        let classes = || open().flat_map(Frozen::members).map(Class::of).collect();
+        let has_any = self.page.crossing.get_or_init(classes).iter().any(|it| filter.wants(*it));
+        let open = has_any.then(open).into_iter().flatten().map(|frozen| (frozen, true));
+        let departed = departures
+            .settled(|to| Some(heard_to(to)).filter(|it| *it < tick).unwrap_or(Tick::NEVER));
+        let departed = departed.filter(|it| it.at <= tick && it.verdict == Verdict::Accept);
         let mut released = Vec::new();
-        for (frozen, is_open) in all.filter(|(frozen, _)| frozen.released_at <= tick) {
+        for (frozen, is_open) in open.chain(departed.map(|it| (&it.frozen, false))) {
             let members = frozen.members().filter(|entity| filter.admits(entity));
             released.extend(members.map(|entity| self.see_released(frozen, entity, is_open)));
         }

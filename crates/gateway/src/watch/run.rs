@@ -29,6 +29,9 @@ use crate::{
 
 /// A watch that merges many ticks reads their changes this many at a time, before they are forgotten.
 const STRIDE_TICKS: u32 = 10;
+/// If a watch is resumed from no further back, a region that the mirror lacks is loaded as of that tick and
+/// followed from there. So after a restart, one load serves all who come back.
+const RECENT_TICKS: u32 = 400;
 /// A table with more entities is brought up to date on a thread apart.
 const LIGHT_ENTITIES_MAX: usize = 20_000;
 
@@ -65,8 +68,9 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     pub fn new(watch: &'a mut Watch, now: Present, resume: Option<Tick>) -> Self {
         let (all, filter, first) = (&watch.all, &watch.filter, resume.unwrap_or(now.tick));
-        let present =
-            Vec::from_iter(filter.regions.iter().map(|it| all.mirror.follow(*it, now.tick)));
+        let from =
+            if now.tick.since(first) <= RECENT_TICKS { first.min(now.tick) } else { now.tick };
+        let present = Vec::from_iter(filter.regions.iter().map(|it| all.mirror.follow(*it, from)));
         // The last beat may be from before the time was confirmed.
         all.beats.send_if_modified(|beat| {
             *beat = Beat::read(&all.client);

@@ -83,15 +83,14 @@ impl Table {
                 let (leads, lead) = (leads.entry(id).or_default(), Lead { region, has_changed });
                 leads.extend((!leads.contains(&lead)).then_some(lead));
             };
-            let on_change = |Change { id, before, after }: &Change| {
+            let on_change = |Change { id, after, .. }: &Change| {
                 let may_pass = after.is_some_and(|(class, reach)| filter.may_pass(class, reach));
-                let classes = before.iter().map(|it| it.0).chain(after.map(|it| it.0));
-                if may_pass || ({ classes }.any(|it| filter.wants(it)) && shown.contains_key(id)) {
+                if may_pass || shown.contains_key(id) {
                     follow(*id, true);
                 }
             };
             let known = self.read_to.insert(region, view.tick());
-            if !known.is_some_and(|known| view.changes_since(known, on_change)) {
+            if !known.is_some_and(|known| view.changes_since(known, filter, on_change)) {
                 let here = shown.iter().filter(|(_, it)| known.is_some() && it.region == region);
                 here.for_each(|(id, _)| follow(*id, true));
                 view.rows(filter).iter().for_each(|row| follow(row.entity.id, true));
