@@ -81,6 +81,12 @@ impl Departures {
             .flat_map(|(since, settled)| settled.iter().rev().take_while(move |it| it.at > since))
     }
 
+    /// A release that has been settled. They are settled in the order of their numbers.
+    pub fn release(&self, to: RegionId, number: u64) -> Option<&Frozen> {
+        let settled = self.settled.get(&to)?;
+        Some(&settled[settled.binary_search_by_key(&number, |it| it.frozen.number).ok()?].frozen)
+    }
+
     pub fn retired_at(&self, id: EntityId) -> Option<Tick> {
         self.retired.get(&id).copied()
     }

@@ -192,7 +192,7 @@ impl Feeder {
             }
         };
         loop {
-            let (oldest, newest) = sheet.read().ticks().into_inner();
+            let (oldest, newest) = sheet.read().pages.ticks().into_inner();
             let loaded = Loaded { sheet: sheet.clone(), oldest, newest };
             self.state.send_modify(|state| state.loaded = Some(loaded));
             _ = self.demand.wait_for(|demand| newest < demand.goal).await;
@@ -224,7 +224,7 @@ impl Feeder {
         let mut blocks = stream::iter(last.map(Ok)).chain(blocks).boxed();
         let sheet = heavy(move || SharedSheet::new(ledger)).await;
         while !is_silent
-            && *sheet.read().ticks().end() < self.first
+            && *sheet.read().pages.ticks().end() < self.first
             && let Ok(Some(block)) = timeout(LOAD_PATIENCE, blocks.next()).await
         {
             sheet.write().apply(&*block?)?;

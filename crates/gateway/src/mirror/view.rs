@@ -7,7 +7,8 @@ use baton_protocol::{Entity, EntityId, RegionId, Tick, Verdict};
 
 use super::{
     index::Row,
-    sheet::{Change, Ledger, Page, SharedSheet, Sheet},
+    pages::{Change, Page},
+    sheet::{Ledger, SharedSheet},
 };
 use crate::{
     filter::{Class, Filter},
@@ -34,8 +35,8 @@ impl View {
     /// At `tick`, or at the sheet's newest if that is earlier. `None` if it has forgotten that tick.
     pub fn new(shared: SharedSheet, tick: Tick) -> Option<Self> {
         let sheet = shared.read();
-        let (tick, mirror) = (tick.min(*sheet.ticks().end()), &sheet.ledger.mirror);
-        let page = sheet.pages_from(tick)?.next()?.clone();
+        let (tick, mirror) = (tick.min(*sheet.pages.ticks().end()), &sheet.ledger.mirror);
+        let page = sheet.pages.open(tick)?;
         let (region, reckoning) = (mirror.region(), Reckoning { tick, ..mirror.reckoning() });
         drop(sheet);
         Some(Self { sheet: shared, page, region, reckoning })
@@ -57,17 +58,10 @@ impl View {
         &self.page.verdicts
     }
 
-    fn later_pages<'a>(&self, sheet: &'a Sheet) -> impl Iterator<Item = &'a Arc<Page>> + use<'a> {
-        sheet.pages_from(self.tick().next()).expect("our page keeps the later ones")
-    }
-
     /// The live entity with this id.
     pub fn row(&self, id: EntityId) -> Option<Row> {
         let sheet = self.sheet.read();
-        if let Some(row) = sheet.index.get(id).filter(|row| row.since <= self.tick()) {
-            return Some(row.clone());
-        }
-        self.later_pages(&sheet).find_map(|page| page.change_of(id))?.before.clone()
+        sheet.pages.row_at(self.tick(), id, sheet.index.get(id)).cloned()
     }
 
     pub fn get(&self, id: EntityId) -> Option<Seen> {
@@ -83,7 +77,8 @@ impl View {
             }
         };
         sheet.index.select(filter, &mut offer);
-        let changes = self.later_pages(&sheet).flat_map(|page| page.changes(filter));
+        let later = sheet.pages.between(self.tick(), Tick::NEVER).expect("we hold our page");
+        let changes = later.flat_map(|page| page.changes(filter));
         changes.filter_map(|change| change.before.as_ref()).for_each(offer);
         rows
     }
@@ -116,8 +111,7 @@ impl View {
     /// Visits the changes to the filter's classes after the tick `known`. Returns false instead if some are forgotten.
     pub fn changes_since(&self, known: Tick, filter: &Filter, visit: impl FnMut(&Change)) -> bool {
         let sheet = self.sheet.read();
-        let Some(pages) = sheet.pages_from(known) else { return false };
-        let pages = pages.skip(1).take_while(|page| page.tick <= self.tick());
+        let Some(pages) = sheet.pages.between(known, self.tick()) else { return false };
         pages.flat_map(|page| page.changes(filter)).for_each(visit);
         true
     }
@@ -127,13 +121,15 @@ impl View {
     pub fn released(&self, filter: &Filter, heard_to: impl Fn(RegionId) -> Tick) -> Vec<Released> {
         let (sheet, tick) = (self.sheet.read(), self.tick());
         let Ledger { mirror, departures, .. } = &sheet.ledger;
-        let open = || {
-            let settled_since = departures.settled(move |_| tick).map(|it| &it.frozen);
-            mirror.frozen().chain(settled_since).filter(|frozen| frozen.released_at <= tick)
-        };
-        let classes = || open().flat_map(Frozen::members).map(Class::of).collect();
-        let has_any = self.page.crossing.get_or_init(classes).iter().any(|it| filter.wants(*it));
-        let open = has_any.then(open).into_iter().flatten().map(|frozen| (frozen, true));
+        let open = self.page.open.get_or_init(|| {
+            let settled_since = departures.settled(|_| tick).map(|it| &it.frozen);
+            let open = mirror.frozen().chain(settled_since).filter(|it| it.released_at <= tick);
+            open.flat_map(|it| it.members().map(|each| (Class::of(each), (it.to, it.number))))
+                .collect()
+        });
+        let open = open.wanted_by(filter).filter_map(|(to, number)| {
+            Some((mirror.release(to, number).or_else(|| departures.release(to, number))?, true))
+        });
         let departed = departures
             .settled(|to| Some(heard_to(to)).filter(|it| *it < tick).unwrap_or(Tick::NEVER));
         let departed = departed.filter(|it| it.at <= tick && it.verdict == Verdict::Accept);

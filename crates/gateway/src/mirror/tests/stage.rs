@@ -67,7 +67,7 @@ impl Stage {
 fn forget_all(sheets: BTreeMap<RegionId, Option<SharedSheet>>) {
     let forget_pages = |sheet: &SharedSheet| {
         sheet.write().forget(Tick::NEVER..Tick::NEVER, 0);
-        *sheet.read().ticks().start()
+        *sheet.read().pages.ticks().start()
     };
     forget_departures(
         sheets

@@ -1,0 +1,195 @@
+//! A region's last ticks. Each has a page with what it replaced, so a reader can look back, and one copy of
+//! the region serves readers at many ticks.
+
+use std::{
+    collections::VecDeque,
+    ops::{Range, RangeInclusive},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use baton_client::{Mirror, Verdicts};
+use baton_protocol::{Entity, EntityId, Rect, RegionId, Tick};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::index::Row;
+use crate::filter::{Class, Filter};
+
+/// A page is kept for at least this long. It covers a reader's wait for a region that is late.
+const PAGE_TIME: Duration = Duration::from_secs(2);
+/// After that, pages are kept while they have fewer changes than this, or than a quarter of the region's
+/// entities. A page counts as `PAGE_WEIGHT` changes itself.
+const CHANGES_KEPT: usize = 4_096;
+const PAGE_WEIGHT: usize = 2;
+/// So many times more are kept for a reader that is behind and still reading. To load the region again
+/// would only put a busy gateway further behind.
+const LEEWAY: usize = 4;
+
+/// A live entity that has changed, come or gone.
+pub struct Change {
+    pub id: EntityId,
+    pub before: Option<Row>,
+    /// Its class and its [reach](Row::reach), unless it has gone.
+    pub after: Option<(Class, Rect)>,
+    /// The tick of its last change before this one, or zero if that is forgotten.
+    previous: Tick,
+}
+
+/// Things, each under every class that it concerns. Every watch of a region runs through these, so they are
+/// small and side by side.
+pub struct ByClass<T>(Vec<(Class, T)>);
+
+impl<T: Copy + PartialEq> ByClass<T> {
+    pub fn wanted_by(&self, filter: &Filter) -> impl Iterator<Item = T> {
+        let (wanted, mut last) = (self.0.iter().filter(|(class, _)| filter.wants(*class)), None);
+        wanted.map(|(_, thing)| *thing).filter(move |it| last.replace(*it) != Some(*it))
+    }
+}
+
+/// A thing's classes must come together.
+impl<T: PartialEq> FromIterator<(Class, T)> for ByClass<T> {
+    fn from_iter<I: IntoIterator<Item = (Class, T)>>(all: I) -> Self {
+        let mut all = Vec::from_iter(all);
+        all.dedup();
+        all.shrink_to_fit();
+        Self(all)
+    }
+}
+
+/// One tick of a region. While a reader holds it, neither it nor a later one is forgotten.
+pub struct Page {
+    tick: Tick,
+    applied: Instant,
+    /// How many milliseconds after that it was last opened.
+    read_ms: AtomicU64,
+    /// In order of id.
+    changes: Vec<Change>,
+    places: ByClass<u32>,
+    /// The releases that are open, once a reader has asked.
+    pub open: OnceLock<ByClass<(RegionId, u64)>>,
+    pub verdicts: Verdicts,
+    pub set_aside: Vec<Arc<Entity>>,
+}
+
+impl Page {
+    /// The changes to entities of the classes that the filter wants.
+    pub fn changes(&self, filter: &Filter) -> impl Iterator<Item = &Change> {
+        self.places.wanted_by(filter).map(|place| &self.changes[place as usize])
+    }
+
+    fn weight(&self) -> usize {
+        PAGE_WEIGHT + self.changes.len() + self.set_aside.len()
+    }
+}
+
+pub struct Pages {
+    /// One for each tick, oldest first. There is always one.
+    pages: VecDeque<Arc<Page>>,
+    oldest: Tick,
+    weight: usize,
+    /// When each went, of those that the pages mention and that are not live now.
+    gone: FxHashMap<EntityId, Tick>,
+}
+
+impl Pages {
+    pub fn new(mirror: &Mirror, verdicts: &Verdicts) -> Self {
+        let (pages, weight, gone) = Default::default();
+        let mut all = Self { pages, oldest: mirror.tick(), weight, gone };
+        all.add(mirror, verdicts, Vec::new());
+        all
+    }
+
+    pub fn ticks(&self) -> RangeInclusive<Tick> {
+        self.oldest..=self.oldest.plus(self.pages.len() as u32 - 1)
+    }
+
+    /// Makes a change for the next page.
+    pub fn change(
+        &mut self,
+        id: EntityId,
+        before: Option<Row>,
+        after: Option<(Class, Rect)>,
+    ) -> Change {
+        let previous = before.as_ref().map(|row| row.since).or_else(|| self.gone.remove(&id));
+        if after.is_none() {
+            self.gone.insert(id, self.ticks().end().next());
+        }
+        Change { id, before, after, previous: previous.unwrap_or_default() }
+    }
+
+    /// Adds the page of the mirror's tick.
+    pub fn add(&mut self, mirror: &Mirror, verdicts: &Verdicts, changes: Vec<Change>) {
+        let places = changes.iter().zip(0..).flat_map(|(Change { before, after, .. }, place)| {
+            let before = before.iter().map(|row| Class::of(&row.entity));
+            before.chain(after.map(|(class, _)| class)).map(move |class| (class, place))
+        });
+        let page = Page {
+            tick: mirror.tick(),
+            applied: Instant::now(),
+            read_ms: AtomicU64::new(0),
+            places: places.collect(),
+            changes,
+            open: OnceLock::new(),
+            verdicts: verdicts.clone(),
+            set_aside: mirror.set_aside().cloned().map(Arc::new).collect(),
+        };
+        self.weight += page.weight();
+        self.pages.push_back(page.into());
+    }
+
+    fn get(&self, tick: Tick) -> Option<&Arc<Page>> {
+        self.pages.get(tick.0.checked_sub(self.oldest.0)? as usize)
+    }
+
+    /// The page of this tick, for a reader to hold.
+    pub fn open(&self, tick: Tick) -> Option<Arc<Page>> {
+        let page = self.get(tick)?;
+        page.read_ms.store(page.applied.elapsed().as_millis() as u64, Relaxed);
+        Some(page.clone())
+    }
+
+    /// The pages after the tick `known`, up to `last`. `None` if that of `known` is forgotten.
+    pub fn between(&self, known: Tick, last: Tick) -> Option<impl Iterator<Item = &Arc<Page>>> {
+        let skipped = known.0.checked_sub(self.oldest.0)? as usize + 1;
+        Some(self.pages.range(skipped.min(self.pages.len())..).take(last.since(known) as usize))
+    }
+
+    /// The entity as it was live at a tick that is not forgotten, given how it is `now`.
+    pub fn row_at<'a>(&'a self, tick: Tick, id: EntityId, now: Option<&'a Row>) -> Option<&'a Row> {
+        let mut since = now.map(|row| row.since).or_else(|| self.gone.get(&id).copied())?;
+        let mut row = now;
+        while since > tick {
+            let changes = &self.get(since)?.changes;
+            let change = &changes[changes.binary_search_by_key(&id, |it| it.id).ok()?];
+            (row, since) = (change.before.as_ref(), change.previous);
+        }
+        row
+    }
+
+    /// Forgets the pages before `optional`, and up to `allowance` of those in it if they are old, and too many
+    /// for a region with so many `entities`.
+    pub fn forget(&mut self, optional: Range<Tick>, mut allowance: usize, entities: usize) {
+        let most = CHANGES_KEPT.max(entities / 4);
+        while self.pages.len() > 1 && Arc::strong_count(&self.pages[0]) == 1 {
+            let page = &self.pages[0];
+            let read_ms = if self.weight > LEEWAY * most { 0 } else { page.read_ms.load(Relaxed) };
+            let is_old = || page.applied.elapsed() > PAGE_TIME + Duration::from_millis(read_ms);
+            if optional.contains(&page.tick) && allowance > 0 && self.weight > most && is_old() {
+                allowance -= 1;
+            } else if page.tick >= optional.start {
+                break;
+            }
+            for Change { id, .. } in page.changes.iter().filter(|it| it.after.is_none()) {
+                if self.gone.get(id) == Some(&page.tick) {
+                    self.gone.remove(id);
+                }
+            }
+            (self.oldest, self.weight) = (page.tick.next(), self.weight - page.weight());
+            self.pages.pop_front();
+        }
+    }
+}
