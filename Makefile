@@ -1,4 +1,4 @@
-.PHONY: build web map demo bench planted mutants fuzz outsider witness test test-venv test-build \
+.PHONY: build web map demo bench bench-readers planted mutants fuzz outsider witness test test-venv test-build \
 	test-lints test-docs test-product test-planted test-web test-simulated test-processes test-clients test-witness test-outsider
 
 # `make build PROFILE=dist` builds for a package, into target/dist.
@@ -51,9 +51,10 @@ test-lints: test-venv
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo clippy --package baton --locked -- -D warnings
 	@if test -e .venv/installed; then set -ex; \
-		.venv/bin/ruff check tests python lab/witness lab/suite; \
-		.venv/bin/ruff format --check tests python lab/witness lab/suite; \
+		.venv/bin/ruff check tests python lab/witness lab/suite lab/readers; \
+		.venv/bin/ruff format --check tests python lab/witness lab/suite lab/readers; \
 		.venv/bin/mypy --strict --explicit-package-bases lab/suite; \
+		.venv/bin/mypy --strict --explicit-package-bases --ignore-missing-imports lab/readers; \
 		cd python; ../.venv/bin/mypy; \
 	fi
 
@@ -113,6 +114,11 @@ bench: build
 		target/$(PROFILE)/baton-lab run scenarios/$$name.toml --report target/bench/$$name.json || status=1; \
 		echo; \
 	done; exit $$status
+
+# A gateway's watches, finds and snapshots, beside Redis and Arrow Flight. It needs `redis-server`.
+bench-readers: build .venv/installed
+	.venv/bin/pip install --quiet --requirement lab/readers/requirements.txt
+	.venv/bin/python -m lab.readers --programs target/$(PROFILE)
 
 # Tests the tests: each bug in lab/planted/*.toml must be caught. `make planted BUG="part of its name"`
 # tries one, and `AREA=protocol` those of one file. See lab/planted/plant.py. Needs Python 3.11.

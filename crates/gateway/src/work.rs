@@ -90,11 +90,13 @@ pub fn produced<T: Send + 'static, F: Future<Output = Result<()>> + Send + 'stat
         .boxed()
 }
 
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
 /// [`blocking`], for work that thousands may ask for at once. It takes no more threads than there are cores.
 pub async fn heavy<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    static CORES: LazyLock<Semaphore> = LazyLock::new(|| {
-        Semaphore::new(thread::available_parallelism().map_or(1, NonZero::get).clamp(2, 16))
-    });
+    static CORES: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores().clamp(2, 16)));
     let core = CORES.acquire().await;
     blocking(move || {
         let _core = core;
