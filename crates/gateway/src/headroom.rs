@@ -37,7 +37,9 @@ impl Headroom {
             let needed = if loading == 0 { 0 } else { (loading + regions) as u64 * REGION_BYTES };
             unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + needed)
         };
-        let _first = self.queue.lock().await;
+        // A busy gateway takes seconds to pass a thousand through the queue, so it is only for a limit.
+        let is_limited = getrlimit(Resource::As).current.is_some();
+        let _first = if is_limited { Some(self.queue.lock().await) } else { None };
         while !fits() {
             sleep(GLANCE).await;
         }

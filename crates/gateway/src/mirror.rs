@@ -31,7 +31,7 @@ use std::{
 
 use baton_protocol::{EntityId, RegionId, Tick};
 pub use feed::Feed;
-pub use gather::{At, PATIENCE, nearly};
+pub use gather::{At, PATIENCE, nearly, preload};
 pub use listing::Listing;
 pub use pages::Change;
 pub use picture::Picture;

@@ -1,12 +1,6 @@
 //! Work that takes a thread, and the bounds on how much of it is in hand.
 
-use std::{
-    future::ready,
-    num::NonZero,
-    sync::{Arc, LazyLock},
-    thread,
-    time::Duration,
-};
+use std::{future::ready, num::NonZero, sync::Arc, thread, time::Duration};
 
 use futures_util::{
     StreamExt,
@@ -20,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{Code, Error, Result};
 
+const HEAVY_THREADS_MAX: usize = 8;
 const GLANCE: Duration = Duration::from_millis(50);
 /// Well under the ten seconds after which Tokio ends an idle thread.
 const THREAD_NUDGE: Duration = Duration::from_secs(4);
@@ -94,12 +89,12 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
 }
 
-/// [`blocking`], for work that thousands may ask for at once. It takes no more threads than there are cores.
+/// [`blocking`], for work that thousands may ask for at once. It takes only a few threads.
 pub async fn heavy<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    static CORES: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores().clamp(2, 16)));
-    let core = CORES.acquire().await;
+    static THREADS: Semaphore = Semaphore::const_new(HEAVY_THREADS_MAX);
+    let thread = THREADS.acquire().await;
     blocking(move || {
-        let _core = core;
+        let _thread = thread;
         work()
     })
     .await

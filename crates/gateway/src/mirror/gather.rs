@@ -7,8 +7,8 @@ use std::{
 
 use baton_client::Error;
 use baton_protocol::{RegionId, Schedule, Tick};
-use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::{timeout, timeout_at};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Mirror, Picture, View};
 use crate::{error::Result, filter::Filter};
@@ -35,7 +35,7 @@ type Awaited = BTreeMap<RegionId, u64>;
 
 impl Picture {
     /// H6: every region of the filter at `tick`, with the neighbours' verdicts on whatever passes it and is
-    /// crossing. It fails, naming the regions that it hangs on, once none has come for `patience`.
+    /// crossing. It fails, naming the regions that it hangs on, after `patience`.
     pub async fn exact(
         mirror: &Mirror,
         filter: &Filter,
@@ -43,9 +43,12 @@ impl Picture {
         patience: Duration,
     ) -> Result<Self> {
         let (At::Now(tick) | At::Past(tick)) = at;
+        // The views that have come keep their sheets from forgetting. That is free only in feeds of the past.
+        let wait =
+            if matches!(at, At::Now(_)) { Wait::InAll(patience) } else { Wait::ForEach(patience) };
         let states =
             filter.regions.iter().map(|region| (*region, await_view(mirror, *region, at, None)));
-        let picture = Self::new(tick, tick, all(states.collect(), patience).await?);
+        let picture = Self::new(tick, tick, all(states.collect(), wait).await?);
 
         let mut awaited = BTreeMap::<_, Awaited>::new();
         for released in picture.undecided(filter) {
@@ -59,7 +62,7 @@ impl Picture {
         let verdicts = awaited
             .into_iter()
             .map(|(to, numbers)| (to, await_view(mirror, to, at, Some(numbers))));
-        Ok(picture.with(all(verdicts.collect(), patience).await?))
+        Ok(picture.with(all(verdicts.collect(), wait).await?))
     }
 
     /// The regions at `tick`, but for those that are late. One that is loading is waited for until it has
@@ -119,17 +122,44 @@ async fn await_view(
     }
 }
 
-/// A whole world takes long to load, so only a time in which no region comes counts against `patience`.
-async fn all(
-    views: BTreeMap<RegionId, impl Future<Output = Result<View>>>,
+/// Follows the regions, and waits for those that are loading. Returns whether there were any.
+pub async fn preload(
+    mirror: &Mirror,
+    regions: &[RegionId],
+    now: Tick,
     patience: Duration,
-) -> Result<Vec<View>> {
-    let (mut missing, mut all) = (BTreeSet::from_iter(views.keys().copied()), Vec::new());
-    let mut coming = FuturesUnordered::from_iter(views.into_values());
-    while let Ok(Some(view)) = timeout(patience, coming.next()).await {
-        let view = view?;
-        missing.remove(&view.region());
-        all.push(view);
+) -> Result<bool> {
+    let feeds = regions.iter().map(|region| mirror.follow(*region, now));
+    let loads = feeds.filter(|feed| feed.tick().is_none()).map(|feed| {
+        (feed.region(), async move {
+            feed.reach(Tick(0)).await;
+            Ok(feed)
+        })
+    });
+    Ok(!all(loads.collect(), Wait::ForEach(patience)).await?.is_empty())
+}
+
+#[derive(Clone, Copy)]
+enum Wait {
+    InAll(Duration),
+    /// A whole world takes long to load, so only a time in which no region comes counts.
+    ForEach(Duration),
+}
+
+async fn all<T>(
+    regions: BTreeMap<RegionId, impl Future<Output = Result<T>>>,
+    wait: Wait,
+) -> Result<Vec<T>> {
+    let (mut missing, mut all) = (BTreeSet::from_iter(regions.keys().copied()), Vec::new());
+    let coming = regions.into_iter().map(|(region, it)| it.map(move |result| (region, result)));
+    let (mut coming, began) = (FuturesUnordered::from_iter(coming), Instant::now());
+    let deadline = || match wait {
+        Wait::InAll(time) => began + time,
+        Wait::ForEach(time) => Instant::now() + time,
+    };
+    while let Ok(Some((region, result))) = timeout_at(deadline(), coming.next()).await {
+        missing.remove(&region);
+        all.push(result?);
     }
     match missing.is_empty() {
         true => Ok(all),

@@ -176,10 +176,12 @@ impl Pages {
         let most = CHANGES_KEPT.max(entities / 4);
         while self.pages.len() > 1 && Arc::strong_count(&self.pages[0]) == 1 {
             let page = &self.pages[0];
-            let read_ms = if self.weight > LEEWAY * most { 0 } else { page.read_ms.load(Relaxed) };
+            let is_excess = self.weight > LEEWAY * most;
+            let read_ms = if is_excess { 0 } else { page.read_ms.load(Relaxed) };
             let is_old = || page.applied.elapsed() > PAGE_TIME + Duration::from_millis(read_ms);
-            if optional.contains(&page.tick) && allowance > 0 && self.weight > most && is_old() {
-                allowance -= 1;
+            let may_go = is_excess || (allowance > 0 && self.weight > most);
+            if optional.contains(&page.tick) && may_go && is_old() {
+                allowance = allowance.saturating_sub(1);
             } else if page.tick >= optional.start {
                 break;
             }
