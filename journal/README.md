@@ -66,6 +66,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [quota](quota.md): how a client holds back at its agency's quota, so that repeated copies do not use it up. Replaced by the next.
 - [window](window.md): one window in the client, sized by how long its lists wait, and repeats that cost no budget.
 - [gateway](gateway.md): the gateway shows its regions at one tick, and waits half a second for one that stops.
+- [mirror](mirror.md): the gateway keeps one copy of each region, with a page for each of its last ticks, and every reader picks its own tick.
 - [tokens](tokens.md): the gateway always needs a token, with separate ones to view, command and control.
 - [gateway-tls](gateway-tls.md): the gateway takes a lasting token only over TLS, with a certificate of its own, and its map is built in.
 - [countersigning](countersigning.md): drafts of the clock wait on the servers for other agencies' gateways, which sign only what a button could ask.

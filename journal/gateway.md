@@ -27,7 +27,7 @@ the record of refusals, the choice by hops, or the scan along an area's edge.
 Each watch has its own mirrors and pulls blocks only as fast as it is read, so the servers' history is
 its buffer and nothing queues in the gateway. Sharing the live mirrors would cost less for many watchers
 of one place, but would need a queue for each and could not start in the past. An agency has tens of
-watchers, so they get a budget of 512 regions between them instead.
+watchers, so they get a budget of 512 regions between them instead. [One mirror](mirror.md) has since replaced that.
 
 ## Density without following the world
 

@@ -544,6 +544,17 @@ The other program was the council before it was finished, so those runs are no c
 **One check changed.** `pause_and_step` demanded that a pause stay at its tick, and let a group run past it in a round that cost some group its quorum. It now demands that the world become level,
 and in such a round lets the pause move up by at most a lease. In any other round the pause must still stay where it was. Nobody else has read that change yet.
 
+## The first runs of the gateway's mirror
+
+All are of the witness, on a machine with a load of 40 to 140.
+
+| code | seed | result |
+| --- | --- | --- |
+| before 964741b5 | 82601 | **broke 24**: after a split, a new watch had a region stale by one tick, and so no cursor. [The cause](mirror.md#what-went-wrong) was in the gateway |
+| the same, with only another bug mended | 82601 | held, 6 rounds. That was luck |
+| 964741b5 | 82602, with only `resume_a_watch`, `ask_in_a_pause`, `split_for_long` and `ask_after_an_outage` | held, 2 rounds |
+| with pages listed by class | 82603 | held, 5 rounds |
+
 ## The unknown outcomes of seed 50935
 
 On `f53ebba` this seed held with 3,107 commands whose outcome was unknown. A second run had 3,130, and each was traced in its record:

@@ -169,6 +169,32 @@ def test_streams_pass_through_nginx_at_once_and_beat_in_a_pause(make_world, tmp_
         assert json.loads(watch.readline())["tick"] in (0, 1)
 
 
+def test_a_watch_that_is_not_read_holds_up_no_other_and_then_gets_every_tick(make_world):
+    """Its snapshot is more than the sockets hold, and the mirror forgets its tick meanwhile."""
+    world = make_world("--population", 60_000, "--grid", "2x1", waits=True)
+    gateway = world.gateway()
+    with gateway.open("/v1/watch") as slow, gateway.open("/v1/watch?kind=fire") as prompt:
+        slow.peek(1)
+        world.run("clock", "start")
+        world.run("clock", "speed", "3")
+        assert any(json.loads(line)["tick"] >= 500 for line in prompt)
+        world.run("clock", "pause")
+
+        table, ticks, resets = {}, [], 0
+        for update in map(json.loads, slow):
+            table.update((it["id"], (it["region"], it["hops"])) for it in update["entities"])
+            ticks += [] if update["more"] else [update["tick"]]
+            resets += update["reset"]
+            if update["tick"] == 20:
+                with gateway.open("/metrics") as metrics:
+                    assert b"\nbaton_gateway_past_mirrors 0\n" not in metrics.read()
+            if update["tick"] >= 500 and update["cursor"]:
+                break
+    assert (resets, sorted(set(ticks))) == (1, list(range(ticks[-1] + 1)))
+    truth = gateway.json(f"/v1/snapshot?tick={ticks[-1]}")["entities"]
+    assert table == {it["id"]: (it["region"], it["hops"]) for it in truth}
+
+
 def limit_address_space(gateway, spare):
     """Leaves the gateway so many more bytes than it has. Returns the limits that it had."""
     status = Path(f"/proc/{gateway.child.pid}/status").read_text()
