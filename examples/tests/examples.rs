@@ -87,7 +87,7 @@ fn speed_limit_slows_only_vehicles_that_are_too_fast() {
             .unwrap();
     let real_speed = |kind, speed| {
         let (at, plan) = (Point { x: 1_000, y: 1_000 }, Plan::Coast(Velocity { x: 1, y: 0 }));
-        let spawn = Spawn { kind, at, speed, plan, attributes: Default::default() };
+        let spawn = Spawn::unlabelled(kind, at, speed, plan, Default::default());
         let (_, reply) = client.send(Order::Spawn(Box::new(spawn))).unwrap();
         let answer = reply.wait_for(Duration::from_secs(60)).unwrap();
         answer.block.whole().unwrap().events().find_map(|(_, event)| match event {

@@ -52,8 +52,11 @@ impl Effect {
                 (*region, kinds) == (applied_in, closed)
             }
             (Order::Spawn(spawn), Self::Spawned(entity)) => {
-                let Entity { kind, speed, plan, motion, attributes, .. } = (**entity).clone();
-                **spawn == Spawn { kind, at: motion.from, speed, plan, attributes }
+                let Entity { kind, speed, plan, motion, attributes, extras, .. } =
+                    (**entity).clone();
+                let label = extras.label.clone();
+                **spawn == Spawn { kind, at: motion.from, speed, plan, attributes, label }
+                    && extras == spawn.extras()
             }
             (
                 Order::Entity(id, Action::RetireSeen { region, tick, hops }),
@@ -82,6 +85,7 @@ fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
     let (before, motion, status) = (before.clone(), after.motion, Status::Free);
     match action.clone() {
         Action::Set(attributes) => Some(Entity { attributes, ..before }),
+        Action::Label(change) => Some(relabelled(before, *change)),
         Action::Drive { speed, plan } if !riding => {
             Some(Entity { speed, plan, motion, status, ..before })
         }
@@ -92,6 +96,19 @@ fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
         Action::Alight if riding => Some(alighted(before, motion)),
         _ => None,
     }
+}
+
+/// The regions have their own code for this, so that a fault in it shows.
+fn relabelled(mut entity: Entity, change: LabelChange) -> Entity {
+    let old = LabelParts::clone(&entity.extras.label);
+    let label = LabelParts {
+        name: change.name.unwrap_or(old.name),
+        r#type: change.r#type.unwrap_or(old.r#type),
+        priority: change.priority.unwrap_or(old.priority),
+        tags: change.tags.unwrap_or(old.tags),
+    };
+    entity.extras.edit(|parts| parts.label = label.into());
+    entity
 }
 
 /// A rider who has been set down at `motion.from`.

@@ -95,10 +95,17 @@ impl Loads {
                     region.with_context(|| format!("{name}'s load has a value out of range"))?;
                 let (here, holding) =
                     (&mut entities[region.index()], &mut holdings[region.index()]);
-                let Spawn { kind, at, speed, plan, attributes } = spawn.clone();
+                let Spawn { kind, at, speed, plan, attributes, label: _ } = spawn.clone();
+                let extras = spawn.extras();
                 let id = EntityId::new(region, here.len() as u32);
-                let entity =
-                    Entity { id, speed, plan, attributes, ..Entity::still(kind, agency, at) };
+                let entity = Entity {
+                    id,
+                    speed,
+                    plan,
+                    attributes,
+                    extras,
+                    ..Entity::still(kind, agency, at)
+                };
                 *holding = holding.plus(Holding::of(&entity));
                 ensure!(
                     quotas.admits(*holding),

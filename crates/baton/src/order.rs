@@ -123,6 +123,7 @@ impl Verb {
                     speed,
                     plan: course.plan(tick_hz),
                     attributes,
+                    label: Default::default(),
                 }))
             }
             Self::Steer { id, heading } => Order::Entity(find(id)?, Action::Steer(heading)),

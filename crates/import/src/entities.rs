@@ -104,7 +104,8 @@ impl<'a> Importer<'a> {
         if let Some(quota) = self.agency.quotas.exceeded_by(*holding) {
             return Err(format!("this takes {ours} over its {} in region {region}", quota.name()));
         }
-        self.entrants.push(Entrant { spawn: Spawn { kind, at, speed, plan, attributes }, departs });
+        self.entrants
+            .push(Entrant { spawn: Spawn::unlabelled(kind, at, speed, plan, attributes), departs });
         Ok(())
     }
 

@@ -103,15 +103,6 @@ impl Order {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Spawn {
-    pub kind: Kind,
-    pub at: Point,
-    pub speed: u32,
-    pub plan: Plan,
-    pub attributes: Attributes,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Action {
     /// A new heading (only its direction counts) at the same speed, until the next turn.
     Steer(Velocity),
@@ -137,6 +128,7 @@ pub enum Action {
         tick: Tick,
         hops: u32,
     },
+    Label(Box<LabelChange>),
 }
 
 /// One client's commands for one region, applied in order.

@@ -7,7 +7,7 @@ use std::{io, ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{EntityKey, Fix};
+use crate::{EntityKey, Fix, Label, LabelChange};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ExtraParts {
@@ -15,9 +15,10 @@ pub struct ExtraParts {
     pub key: Option<EntityKey>,
     /// What is kept of its newest position report.
     pub fix: Option<Fix>,
+    pub label: Label,
 }
 
-static NO_PARTS: ExtraParts = ExtraParts { key: None, fix: None };
+static NO_PARTS: ExtraParts = ExtraParts { key: None, fix: None, label: Label::BLANK };
 
 /// An entity's [`ExtraParts`], behind one pointer. Copies share them until one is edited.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,15 +37,20 @@ impl Extras {
         self.0.take_if(|parts| **parts == NO_PARTS);
     }
 
+    #[must_use]
+    pub fn relabelled(&self, change: &LabelChange) -> Self {
+        Self::from(ExtraParts { label: change.applied_to(&self.label), ..(**self).clone() })
+    }
+
     pub fn is_in_range(&self) -> bool {
-        let ExtraParts { key: _, fix } = &**self;
+        let ExtraParts { key: _, fix, label: _ } = &**self;
         fix.is_none_or(|fix| fix.is_in_range())
     }
 
     /// What they count for in `held_bytes_max`.
     pub fn held_bytes(&self) -> u64 {
-        self.0.as_deref().map_or(0, |ExtraParts { key, fix: _ }| {
-            Self::BASE_BYTES + key.as_ref().map_or(0, |key| key.len() as u64)
+        self.0.as_deref().map_or(0, |ExtraParts { key, fix: _, label }| {
+            Self::BASE_BYTES + key.as_ref().map_or(0, |key| key.len() as u64) + label.held_bytes()
         })
     }
 }
@@ -66,17 +72,23 @@ impl Deref for Extras {
 /// no bytes that are stored already.
 impl BorshSerialize for Extras {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let ExtraParts { key, fix } = &**self;
-        (u8::from(key.is_some()) | u8::from(fix.is_some()) << 1).serialize(writer)?;
+        let ExtraParts { key, fix, label } = &**self;
+        let are_there = [key.is_some(), fix.is_some(), !label.is_blank()];
+        are_there.iter().rfold(0, |bits, it| bits << 1 | u8::from(*it)).serialize(writer)?;
         key.iter().try_for_each(|part| part.serialize(writer))?;
-        fix.iter().try_for_each(|part| part.serialize(writer))
+        fix.iter().try_for_each(|part| part.serialize(writer))?;
+        label.write(writer)
     }
 }
 
 impl BorshDeserialize for Extras {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let bits = &mut u8::deserialize_reader(reader)?;
-        let parts = ExtraParts { key: next_part(bits, reader)?, fix: next_part(bits, reader)? };
+        let parts = ExtraParts {
+            key: next_part(bits, reader)?,
+            fix: next_part(bits, reader)?,
+            label: Label::read(next_bit(bits), reader)?,
+        };
         if *bits != 0 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an entity has unknown parts"));
         }
@@ -84,12 +96,15 @@ impl BorshDeserialize for Extras {
     }
 }
 
-/// Takes the lowest of `bits`, and reads a part if that is set.
+/// Takes the lowest of `bits`.
+fn next_bit(bits: &mut u8) -> bool {
+    std::mem::replace(bits, *bits >> 1) & 1 == 1
+}
+
+/// Reads a part if the next bit is set.
 fn next_part<T: BorshDeserialize>(
     bits: &mut u8,
     reader: &mut impl io::Read,
 ) -> io::Result<Option<T>> {
-    let is_there = *bits & 1 == 1;
-    *bits >>= 1;
-    is_there.then(|| T::deserialize_reader(reader)).transpose()
+    next_bit(bits).then(|| T::deserialize_reader(reader)).transpose()
 }

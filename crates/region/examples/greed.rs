@@ -30,7 +30,7 @@ fn fidgets(quotas: Quotas) -> Vec<Entity> {
 fn spawns(region: &Region) -> Vec<Hashed<Commands>> {
     let (tick, mut left) = (region.tip().tick.next(), region.accounts()[0].commands);
     let attributes = Attributes::default();
-    let spawn = Spawn { kind: Kind::Person, at: AT, speed: 0, plan: Plan::Stop, attributes };
+    let spawn = Spawn::unlabelled(Kind::Person, AT, 0, Plan::Stop, attributes);
     let (valid_until, order) =
         (tick.plus(COMMAND_LIFETIME_TICKS_MAX), Order::Spawn(Box::new(spawn)));
     let command = |number| Command {

@@ -21,7 +21,7 @@ pub fn action(world: &World, edition: &Edition, action: &Action) -> bool {
         Action::Set(bytes) => attributes(bytes),
         Action::Invite(agency) => invitation(edition, *agency),
         Action::RetireSeen { region, .. } => world.has_region(*region),
-        Action::Retire | Action::Board { .. } | Action::Alight => true,
+        Action::Retire | Action::Board { .. } | Action::Alight | Action::Label(_) => true,
     }
 }
 

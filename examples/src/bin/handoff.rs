@@ -26,7 +26,7 @@ fn main() -> Result<()> {
     let [start, goal] = [source, destination].map(|region| centre(world.region(region).bounds));
 
     let attributes = b"Engine 7"[..].into();
-    let spawn = Spawn { kind: Kind::Vehicle, at: start, speed: 0, plan: Plan::Stop, attributes };
+    let spawn = Spawn::unlabelled(Kind::Vehicle, start, 0, Plan::Stop, attributes);
     let (truck, born) = apply(&client, Order::Spawn(Box::new(spawn)))?;
     println!("tick {born}: spawned {truck} in region {source}");
 

@@ -54,7 +54,7 @@ pub fn commands() -> SignedCommands {
     let on = |serial, action| Order::Entity(EntityId::new(region, serial), action);
     let plan = Plan::Route(Arc::new(vec![here, Point::default()]));
     let spawn =
-        Spawn { kind: Kind::Aircraft, at: here, speed: 9, plan, attributes: [7].as_slice().into() };
+        Spawn::unlabelled(Kind::Aircraft, here, 9, plan, [7].as_slice().into());
     let orders = [
         on(3, Action::Board { vehicle: EntityId::new(region, 2) }),
         on(1, Action::Steer(Velocity { x: 5, y: 1 })),

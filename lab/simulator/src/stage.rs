@@ -243,7 +243,7 @@ fn tiling(dice: &mut Dice, count: usize) -> Vec<Rect> {
 }
 
 fn founder(dice: &mut Dice, rects: &[Rect], home: Rect, tick_hz: u32) -> Entity {
-    let Spawn { kind, at, speed, plan, attributes } = newcomer(dice, rects, home);
+    let Spawn { kind, at, speed, plan, attributes, .. } = newcomer(dice, rects, home);
     let agency = AgencyId(dice.roll(0..COMMANDING_AGENCIES));
     let entity = Entity { speed, plan, attributes, ..Entity::still(kind, agency, at) };
     StandardRules::set_off(entity, Tick(0), tick_hz)
@@ -258,6 +258,7 @@ pub fn newcomer(dice: &mut Dice, rects: &[Rect], home: Rect) -> Spawn {
         speed: speed(dice),
         plan: plan(dice, rects),
         attributes: attributes(dice),
+        label: Default::default(),
     }
 }
 

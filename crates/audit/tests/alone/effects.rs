@@ -21,10 +21,14 @@ fn becoming(entity: &Entity, change: impl FnOnce(&mut Entity)) -> [Event; 1] {
     [Event::Changed(changed(entity, change).into())]
 }
 
+fn naming(name: &str) -> LabelChange {
+    LabelChange { name: Some(name.parse().ok()), ..LabelChange::default() }
+}
+
 /// One entity is ordered, and one is born at tick 4.
 pub fn spawning(story: &Story, region: RegionId, ordered: &Entity, born: Entity) -> Story {
     let Entity { kind, speed, plan, motion, attributes, .. } = ordered.clone();
-    let order = Order::Spawn(Spawn { kind, at: motion.from, speed, plan, attributes }.into());
+    let order = Order::Spawn(Spawn::unlabelled(kind, motion.from, speed, plan, attributes).into());
     story.obeying(command_id(50), order, (region, 4), [Event::Spawned(born.into())])
 }
 
@@ -36,7 +40,9 @@ fn a_spawn_is_new_free_and_just_as_ordered() {
         |change: Change<Entity>| spawning(&story, WEST, &ordered, changed(&ordered, change));
     assert_eq!(spawn(|_| {}).passes().entities, 2);
     let not_new = (WrongEffect, "not spawned new, free and in the region");
-    let changes: [(Change<Entity>, Due); 12] = [
+    let changes: [(Change<Entity>, Due); 14] = [
+        (|it| it.extras = it.extras.relabelled(&naming("Ann")), DISOBEYED),
+        (|it| it.extras.edit(|parts| parts.key = "car".parse().ok()), DISOBEYED),
         (|it| it.kind = Kind::Fire, DISOBEYED),
         (|it| it.motion.from.y += 1, DISOBEYED),
         (|it| it.speed += 1, DISOBEYED),
@@ -122,6 +128,25 @@ fn a_retirement_that_names_its_entity_takes_only_the_one_that_was_seen() {
     for (region, tick, hops) in [(EAST, 4, 0), (WEST, 3, 0), (WEST, 10, 0), (WEST, 4, 1)] {
         retiring(SECOND, region, tick, hops).breaks(&[DISOBEYED]);
     }
+}
+
+#[test]
+fn a_label_changes_only_as_ordered() {
+    let (mut before, urgent) = (eastbound(1_000), Some(Priority::High));
+    before.extras = before.extras.relabelled(&LabelChange { priority: urgent, ..naming("Bus 1") });
+    let after = changed(&before, |it| it.extras = it.extras.relabelled(&naming("Bus 2")));
+    let ordering = |action, change: Change<Entity>| {
+        acting(std::slice::from_ref(&before), FIRST, action, becoming(&after, change))
+    };
+    let rename = |change| ordering(Action::Label(naming("Bus 2").into()), change);
+    rename(|_| {}).passes();
+    let others: [Change<Entity>; 3] = [
+        |it| it.extras = it.extras.relabelled(&naming("Bus 3")),
+        |it| it.extras = Extras::default().relabelled(&naming("Bus 2")),
+        |it| it.speed += 1,
+    ];
+    others.into_iter().for_each(|change| _ = rename(change).breaks(&[DISOBEYED]));
+    ordering(Action::Set(before.attributes.clone()), |_| {}).breaks(&[DISOBEYED]);
 }
 
 #[test]

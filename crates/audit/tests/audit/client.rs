@@ -51,6 +51,7 @@ pub fn random_spawn(rng: &mut ChaCha8Rng, bounds: Rect, world: Rect) -> Spawn {
         speed: *[0, 1_500, 40_000, 90_000, 90_000, 900_000].choose(rng).unwrap(),
         plan,
         attributes: Attributes::from(&rng.random::<[u8; 4]>()[..]),
+        label: Default::default(),
     }
 }
 

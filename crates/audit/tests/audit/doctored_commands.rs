@@ -147,6 +147,9 @@ fn an_effect_other_than_what_was_ordered() {
         Action::Board { vehicle } => Action::Board { vehicle: EntityId(vehicle.0 + 1) },
         Action::Retire | Action::RetireSeen { .. } => Action::Alight,
         Action::Alight => Action::Retire,
+        Action::Label(change) => {
+            Action::Label(LabelChange { name: Some("Another".parse().ok()), ..*change }.into())
+        }
         Action::Invite(agency) => Action::Invite(agency.xor(Some(AgencyId(0)))),
     };
     let kinds: [fn(&Action) -> bool; 7] = [

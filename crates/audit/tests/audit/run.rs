@@ -36,7 +36,7 @@ pub struct Run {
 
 fn populate(rng: &mut ChaCha8Rng, bounds: Rect, world: Rect) -> Vec<Entity> {
     let entity = |n: u16| {
-        let Spawn { kind, at, speed, plan, attributes } = random_spawn(rng, bounds, world);
+        let Spawn { kind, at, speed, plan, attributes, .. } = random_spawn(rng, bounds, world);
         let entity = Entity { speed, plan, attributes, ..Entity::still(kind, AgencyId(n % 2), at) };
         let invited = (kind != Kind::Person).then_some(AgencyId(1 - n % 2));
         let start = Tick(if n.is_multiple_of(6) { rng.random_range(1..TICKS) } else { 0 });

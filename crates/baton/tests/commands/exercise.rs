@@ -96,7 +96,7 @@ fn send_trucks(sender: u32, client: &Client, shared: &Shared) {
         let name = format!("{sender}.{number}");
         ends.reverse();
         let (plan, attributes) = (Plan::Patrol(ends[0], ends[1]), name.as_bytes().into());
-        let spawn = Spawn { kind: Kind::Vehicle, at: ends[0], speed: 5_000, plan, attributes };
+        let spawn = Spawn::unlabelled(Kind::Vehicle, ends[0], 5_000, plan, attributes);
         let (_, reply) = client.send(Order::Spawn(Box::new(spawn))).unwrap();
         let answer = reply.wait_for(PATIENCE).unwrap();
         shared.answers.lock().unwrap().insert(name, answer);

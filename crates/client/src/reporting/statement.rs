@@ -1,8 +1,8 @@
 //! What a caller says of its keys, and what it is told.
 
 use baton_protocol::{
-    ATTRIBUTE_BYTES_MAX, Attributes, BINDING_AGE_TICKS_MAX, EntityId, EntityKey, Kind, Plan, Point,
-    PositionReport, REPORT_AHEAD_SECONDS, Rejection, Spawn, Tick, World, encoded_len,
+    ATTRIBUTE_BYTES_MAX, Attributes, BINDING_AGE_TICKS_MAX, EntityId, EntityKey, Kind, Label, Plan,
+    Point, PositionReport, REPORT_AHEAD_SECONDS, Rejection, Spawn, Tick, World, encoded_len,
 };
 
 use super::tuning::BULLETIN_BYTES_FULL;
@@ -17,8 +17,8 @@ pub struct KeyRow {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Statement {
-    /// If the key has no entity it gets one, of this kind and with these attributes.
-    Position { report: PositionReport, kind: Kind, attributes: Attributes },
+    /// If the key has no entity it gets one, of this kind and with these attributes and this label.
+    Position { report: PositionReport, kind: Kind, attributes: Attributes, label: Label },
     /// The key has no entity from this tick on. It beats a report from the same tick.
     Removal(Tick),
     /// Gives the key this entity, unless it has one.
@@ -56,8 +56,8 @@ impl Statement {
     /// The entity that a key with none would get, and its first report.
     pub(super) fn birth(&self) -> Option<(Spawn, Option<PositionReport>)> {
         match self.clone() {
-            Self::Position { report, kind, attributes } => Some((
-                Spawn { kind, at: report.at, speed: 0, plan: Plan::Stop, attributes },
+            Self::Position { report, kind, attributes, label } => Some((
+                Spawn { kind, at: report.at, speed: 0, plan: Plan::Stop, attributes, label },
                 Some(report),
             )),
             Self::Removal(_) => None,

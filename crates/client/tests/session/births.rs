@@ -31,7 +31,7 @@ fn born_ahead() -> (Bench, EntityId) {
 
 fn spawn_by_another_client(bench: &mut Bench) -> EntityId {
     let (tick, attributes) = (bench.tick(), Attributes::default());
-    let spawn = Spawn { kind: Kind::Person, at: at(5), speed: 0, plan: Plan::Stop, attributes };
+    let spawn = Spawn::unlabelled(Kind::Person, at(5), 0, Plan::Stop, attributes);
     let (valid_from, valid_until, order) = (tick, tick.plus(100), Order::Spawn(Box::new(spawn)));
     let list = vec![Command { number: 1, after: None, valid_from, valid_until, order }];
     let commands = Commands { region: WEST, agency: US, client: ClientId(9), tick, list };

@@ -25,7 +25,12 @@ fn moving(key: &str, x_m: i32, east_mps: i32, tick: Tick) -> KeyRow {
     let report = PositionReport { at: at(x_m), velocity, fix: Fix::at(tick) };
     said(
         key,
-        Statement::Position { report, kind: Kind::Vehicle, attributes: Attributes::default() },
+        Statement::Position {
+            report,
+            kind: Kind::Vehicle,
+            attributes: Attributes::default(),
+            label: Default::default(),
+        },
     )
 }
 
@@ -35,12 +40,7 @@ fn parked(key: &str, x_m: i32, tick: Tick) -> KeyRow {
 
 fn spawn(key: &str, x_m: i32) -> KeyRow {
     let (kind, attributes) = (Kind::Person, Attributes::default());
-    said(
-        key,
-        Statement::Spawn(
-            Spawn { kind, at: at(x_m), speed: 0, plan: Plan::Stop, attributes }.into(),
-        ),
-    )
+    said(key, Statement::Spawn(Spawn::unlabelled(kind, at(x_m), 0, Plan::Stop, attributes).into()))
 }
 
 fn counts(tally: Tally) -> [usize; 3] {

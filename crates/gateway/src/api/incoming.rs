@@ -73,6 +73,7 @@ fn spawn(world: &World, spawn: api::Spawn) -> Result<Order> {
         speed: speed(spawn.speed_mps, &plan)?,
         plan,
         attributes: attributes(&spawn.attributes)?,
+        label: Default::default(),
     })))
 }
 

@@ -134,6 +134,7 @@ impl Reports {
             report: PositionReport { at, velocity, fix },
             kind: cell(&self.kind, row).map_or(Ok(Kind::Vehicle), |it| kind("kind", *it))?,
             attributes: attributes(cell(&self.attributes, row).map_or(&[], |it| it))?,
+            label: Default::default(),
         })
     }
 }

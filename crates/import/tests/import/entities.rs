@@ -31,10 +31,7 @@ fn buses() -> Vec<Entrant> {
     let bus = |name: &str, [x, y]: [i32; 2], departs| {
         let plan = Plan::Goto(Point { x: 1_393_838, y: 1_109_134 });
         let (at, attributes) = (Point { x, y }, name.as_bytes().into());
-        Entrant {
-            spawn: Spawn { kind: Kind::Vehicle, at, speed: 12_500, plan, attributes },
-            departs,
-        }
+        Entrant { spawn: Spawn::unlabelled(Kind::Vehicle, at, 12_500, plan, attributes), departs }
     };
     vec![bus("Bus 1", [476_042, 540_925], Tick(24_000)), bus("Bus 2", [599_908, 614_904], Tick(0))]
 }

@@ -8,6 +8,7 @@ mod charters;
 mod clock;
 mod evidence;
 mod hashes;
+mod labels;
 mod packed;
 mod packing;
 mod quotas;

@@ -35,7 +35,7 @@ impl Execution<'_> {
         let entity = self.entity(slot);
         let aboard = matches!(entity.status, Status::Aboard(_));
         match action {
-            Action::Set(_) | Action::Retire | Action::RetireSeen { .. } => true,
+            Action::Set(_) | Action::Label(_) | Action::Retire | Action::RetireSeen { .. } => true,
             Action::Alight => aboard,
             Action::Invite(_) => ranges::takes_riders(entity),
             Action::Steer(_) | Action::Drive { .. } => !aboard,
@@ -60,6 +60,9 @@ impl Execution<'_> {
             Action::Steer(heading) => return self.steer(slot, *heading),
             Action::Retire | Action::RetireSeen { .. } => return self.retire(slot),
             Action::Set(attributes) => Entity { attributes: attributes.clone(), ..entity.clone() },
+            Action::Label(change) => {
+                Entity { extras: entity.extras.relabelled(change), ..entity.clone() }
+            }
             Action::Drive { speed, plan } => {
                 self.start_plan(Entity { speed: *speed, plan: plan.clone(), ..self.halted(entity) })
             }

@@ -2,8 +2,7 @@
 
 use baton_protocol::{
     Action, AgencyId, BINDING_AGE_TICKS_MAX, Binding, COMMAND_LIFETIME_TICKS_MAX, Creation,
-    EntityId, ExtraParts, Extras, Holding, KeyDigest, KeyStep, Quota, Rejection, Removal, RowReply,
-    Tick, Vacancy,
+    EntityId, Holding, KeyDigest, KeyStep, Quota, Rejection, Removal, RowReply, Tick, Vacancy,
 };
 
 use super::{
@@ -90,7 +89,8 @@ impl Execution<'_> {
             Err(RowReply::Unborn) => {}
             other => return Err(other.err().unwrap_or(RowReply::Live)),
         }
-        let extras = Extras::from(ExtraParts { key: Some(key.clone()), ..ExtraParts::default() });
+        let mut extras = spawn.extras();
+        extras.edit(|parts| parts.key = Some(key.clone()));
         let more = Holding::of_one_with(&spawn.plan, &spawn.attributes, &extras);
         if let Err(reply) = self.check_creation(agency, creation, more) {
             self.note_removal(agency, id, Tick(0));

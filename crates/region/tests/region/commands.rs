@@ -19,7 +19,7 @@ fn recall(retirement: Command) -> Command {
 
 fn spawn(at: Point, plan: Plan) -> Order {
     let attributes = Attributes::default();
-    Order::Spawn(Box::new(Spawn { kind: Person, at, speed: 20_000, plan, attributes }))
+    Order::Spawn(Box::new(Spawn::unlabelled(Person, at, 20_000, plan, attributes)))
 }
 
 #[test]

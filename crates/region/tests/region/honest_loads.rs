@@ -39,7 +39,7 @@ fn a_town_wanders_while_its_desk_commands_all_of_it() {
 fn a_region_takes_300_000_spawns_in_half_a_minute() {
     let mut land = Land::with_default_quotas(&[]);
     let (at, attributes) = (metres(10, 10), Attributes::default());
-    let spawn = Spawn { kind: Person, at, speed: 0, plan: Plan::Stop, attributes };
+    let spawn = Spawn::unlabelled(Person, at, 0, Plan::Stop, attributes);
     command(&mut land, 30 * HZ, 500, |_| Order::Spawn(Box::new(spawn.clone())));
     assert_eq!((land.regions[A.index()].entity_count(), land.throttled()), (300_000, vec![]));
 }

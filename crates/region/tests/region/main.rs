@@ -9,6 +9,7 @@ mod edges;
 mod handoff;
 mod honest_loads;
 mod hostile;
+mod labels;
 mod land;
 mod lending;
 mod motion;

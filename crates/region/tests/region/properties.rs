@@ -42,6 +42,7 @@ fn spawn() -> impl Strategy<Value = Spawn> {
         speed,
         plan,
         attributes: Attributes::default(),
+        label: Default::default(),
     })
 }
 

@@ -27,7 +27,7 @@ fn keys_of(home: RegionId) -> impl Iterator<Item = KeyDigest> {
 
 fn create(id: EntityId) -> KeyStep {
     let (kind, at, attributes) = (Kind::Vehicle, metres(5, 5), Attributes::default());
-    let spawn = Spawn { kind, at, speed: 0, plan: Plan::Stop, attributes };
+    let spawn = Spawn::unlabelled(kind, at, 0, Plan::Stop, attributes);
     KeyStep::Create(Box::new(Creation { id, key: key(0), spawn, report: Some(seen(at, Tick(1))) }))
 }
 

@@ -10,7 +10,7 @@ fn a_load_with_any_bit_changed_or_cut_short_is_refused() {
     let Fixture { world, agency_keys, .. } = Fixture::grid(2, 1, 1);
     let plan = Plan::Route(vec![Point { x: 2_000, y: 2_000 }, Point { x: 3_000, y: 3_000 }].into());
     let (at, attributes) = (Point { x: 1_000, y: 1_000 }, b"7"[..].into());
-    let spawn = Spawn { kind: Kind::Vehicle, at, speed: 9_000, plan, attributes };
+    let spawn = Spawn::unlabelled(Kind::Vehicle, at, 9_000, plan, attributes);
     let entrants = vec![Entrant { spawn, departs: Tick(40) }];
     let load = SignedLoad::sign(&world, AgencyId(1), &agency_keys[1], entrants);
     let file = tempfile::NamedTempFile::new().unwrap();

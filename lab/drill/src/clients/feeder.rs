@@ -47,8 +47,12 @@ pub(super) fn run(context: &ThreadContext, feed: usize) -> Result<()> {
         {
             let (key, mover) = &mut movers[member.number as usize];
             let (report, Entity { kind, agency, attributes, .. }) = (mover.at(tick), &mover.entity);
-            let statement =
-                Statement::Position { report, kind: *kind, attributes: attributes.clone() };
+            let statement = Statement::Position {
+                report,
+                kind: *kind,
+                attributes: attributes.clone(),
+                label: Default::default(),
+            };
             due.entry((tick, *agency)).or_default().push(KeyRow { key: key.clone(), statement });
         }
         due.into_iter().for_each(|((tick, agency), rows)| feeder.offer(tick, agency, rows));

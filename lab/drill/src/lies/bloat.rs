@@ -29,7 +29,7 @@ fn within_reach(world: &World, me: ServerId) -> BTreeSet<RegionId> {
 
 /// It goes to and fro between two points that are a millimetre apart.
 fn patrol(kind: Kind, at: Point, other: Point, attributes: Attributes) -> Spawn {
-    Spawn { kind, at, speed: 30_000, plan: Plan::Patrol(at, other), attributes }
+    Spawn::unlabelled(kind, at, 30_000, Plan::Patrol(at, other), attributes)
 }
 
 fn fidget(bounds: Rect) -> Spawn {

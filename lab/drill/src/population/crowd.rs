@@ -39,12 +39,12 @@ pub(crate) fn newcomer(
         }
     };
     let speed = rng.random_range(slowest..=fastest) as u32;
-    Spawn { kind: crowd.kind, at, speed, plan, attributes: attributes(crowd.attribute_bytes, rng) }
+    Spawn::unlabelled(crowd.kind, at, speed, plan, attributes(crowd.attribute_bytes, rng))
 }
 
 /// A member that is there at genesis, already on its first leg or waiting for the crowd's start.
 pub(crate) fn founder(
-    Spawn { kind, at, speed, plan, attributes }: Spawn,
+    Spawn { kind, at, speed, plan, attributes, .. }: Spawn,
     id: EntityId,
     agency: AgencyId,
     crowd: &Crowd,

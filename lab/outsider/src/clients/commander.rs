@@ -143,6 +143,7 @@ impl<'a> Orders<'a> {
             speed,
             plan: self.plan(),
             attributes,
+            label: Default::default(),
         }))
     }
 

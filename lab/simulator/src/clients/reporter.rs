@@ -88,7 +88,12 @@ impl Reporter {
         let [x, y] = [(); 2].map(|()| dice.roll(-9_000..9_000));
         let fix = Fix { tick, altitude: Some(dice.roll(0..i32::MAX)), heading: None };
         let report = PositionReport { at: like.at, velocity: Velocity { x, y }, fix };
-        Statement::Position { report, kind: like.kind, attributes: like.attributes }
+        Statement::Position {
+            report,
+            kind: like.kind,
+            attributes: like.attributes,
+            label: like.label,
+        }
     }
 
     fn offer(

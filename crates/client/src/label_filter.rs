@@ -1,0 +1,94 @@
+//! Choosing entities by their labels. Gateways, snapshots and exports all choose by this.
+
+use baton_protocol::{Entity, Name, Priority, Term};
+use unicase::UniCase;
+
+/// An entity must pass each part that is not empty. Text matches in any letter case.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LabelFilter {
+    /// Its [name](Entity::name) is one of these.
+    pub names: Vec<Name>,
+    /// Its name has this in it.
+    pub search: Option<Name>,
+    /// Its type is one of these.
+    pub types: Vec<Term>,
+    /// It has all of these.
+    pub tags: Vec<Term>,
+    pub min_priority: Option<Priority>,
+}
+
+impl LabelFilter {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn admits(&self, entity: &Entity) -> bool {
+        let label = || &entity.extras.label;
+        let is_among = |terms: &[Term], term: &Term| terms.iter().any(|it| is_same(it, term));
+        self.min_priority.is_none_or(|least| label().priority >= least)
+            && (self.types.is_empty() || label().r#type.iter().any(|it| is_among(&self.types, it)))
+            && self.tags.iter().all(|tag| is_among(&label().tags, tag))
+            && self.admits_name(entity)
+    }
+
+    fn admits_name(&self, entity: &Entity) -> bool {
+        if self.names.is_empty() && self.search.is_none() {
+            return true;
+        }
+        entity.name().is_some_and(|name| {
+            (self.names.is_empty() || self.names.iter().any(|it| is_same(it, &name)))
+                && self.search.as_ref().is_none_or(|part| has_part(&name, part))
+        })
+    }
+}
+
+fn is_same(one: &str, other: &str) -> bool {
+    unicase::eq(one, other)
+}
+
+fn has_part(name: &Name, part: &Name) -> bool {
+    // A search reads every name in the world, and most need no folded copy.
+    if name.is_ascii() && part.is_ascii() {
+        let mut windows = name.as_bytes().windows(part.len());
+        return windows.any(|window| window.eq_ignore_ascii_case(part.as_bytes()));
+    }
+    let folded = |text: &str| UniCase::new(text).to_folded_case();
+    folded(name).contains(&folded(part))
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{AgencyId, Kind, LabelParts, Point};
+
+    use super::{Entity, LabelFilter, Priority};
+
+    fn admits(entity: &Entity, set: impl Fn(&mut LabelFilter)) -> bool {
+        let mut filter = LabelFilter::default();
+        set(&mut filter);
+        filter.admits(entity)
+    }
+
+    #[test]
+    fn an_entity_must_pass_every_part_in_any_letter_case() {
+        let mut engine = Entity::still(Kind::Vehicle, AgencyId(0), Point::default());
+        engine.attributes = b"Engine\n7"[..].into();
+        let named = |it: &Entity, name: &str| admits(it, |f| f.names = vec![name.parse().unwrap()]);
+        let has = |it: &Entity, part: &str| admits(it, |f| f.search = part.parse().ok());
+        assert_eq!(["ENGINE  7", "Engine"].map(|it| named(&engine, it)), [true, false]);
+        assert_eq!(["gINe 7", "Engine 70"].map(|it| has(&engine, it)), [true, false]);
+
+        let (name, r#type) = ("Löschzug Süd".parse().ok(), "Pumper".parse().ok());
+        let label =
+            LabelParts { name, r#type, priority: Priority::High, tags: "a;b".parse().unwrap() };
+        engine.extras.edit(|parts| parts.label = label.into());
+        assert_eq!(["LÖSCHZUG SÜD", "Engine 7"].map(|it| named(&engine, it)), [true, false]);
+        assert_eq!(["SÜD", "sud"].map(|it| has(&engine, it)), [true, false]);
+        let terms = |list: &str| list.split(',').map(|it| it.parse().unwrap()).collect();
+        let typed = |list| admits(&engine, |f| f.types = terms(list));
+        assert_eq!(["bus,pumper", "bus"].map(typed), [true, false]);
+        let tagged = |list| admits(&engine, |f| f.tags = terms(list));
+        assert_eq!(["B", "a,b", "a,c"].map(tagged), [true, true, false]);
+        let reaches = |least| admits(&engine, |f| f.min_priority = Some(least));
+        assert_eq!(Priority::ALL.map(reaches), [true, true, true, false]);
+    }
+}
