@@ -11,6 +11,7 @@ mod inheritance;
 mod inquiry;
 mod journal;
 mod list;
+mod names;
 mod player;
 mod playhead;
 mod syntax;

@@ -140,7 +140,8 @@ fn write_ids(path: &Path, load: &SignedLoad, ids: &[EntityId]) -> Result<()> {
     let mut list = csv::Writer::from_writer(Vec::new());
     list.write_record(["row", "entity", "name"])?;
     for ((Entrant { spawn, .. }, id), row) in load.entrants().iter().zip(ids).zip(1_u64..) {
-        let name = str::from_utf8(&spawn.attributes).unwrap_or_default();
+        let name = spawn.label.name.as_deref().or(str::from_utf8(&spawn.attributes).ok());
+        let name = name.unwrap_or_default();
         // After an apostrophe, a spreadsheet does not take it for a formula.
         let guard = if name.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
         list.serialize((row, id, format!("{guard}{name}")))?;

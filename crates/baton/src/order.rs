@@ -2,25 +2,32 @@
 
 use std::{str::FromStr, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::*;
 
-use crate::parse;
+use crate::{
+    labels::LabelOptions,
+    parse::{self, Place},
+};
 
-/// An entity, by its id, or as `@7` for whichever row 7 of an event list has spawned.
+/// An entity, by its id or its name, or as `@7` for whichever row 7 of an event list has spawned.
 #[derive(Clone)]
 pub enum Subject {
     Id(EntityId),
     Row(String),
+    Name(Name),
 }
 
 impl FromStr for Subject {
-    type Err = &'static str;
+    type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text.strip_prefix('@') {
             Some(row) => Ok(Self::Row(row.into())),
-            None => text.parse().map(Self::Id).map_err(|_| "expected an entity's id"),
+            None if text.parse::<i128>().is_ok() => {
+                text.parse().map(Self::Id).map_err(|_| "expected an entity's id".into())
+            }
+            None => text.parse().map(Self::Name).map_err(|why| format!("as a name, {why}")),
         }
     }
 }
@@ -32,14 +39,16 @@ pub enum Verb {
         /// person, vehicle, aircraft or fire
         #[arg(value_parser = parse::kind)]
         kind: Kind,
-        /// Where it starts
-        #[arg(long, value_name = "X,Y", value_parser = parse::point)]
-        at: Point,
+        /// Where it starts: metres as 900,500, or degrees as 150.1E,33.5S or lon=150.1,lat=-33.5
+        #[arg(long, value_name = "PLACE")]
+        at: Place,
         /// Text for it to carry
         #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
         attributes: String,
         #[command(flatten)]
         course: Course,
+        #[command(flatten)]
+        label: LabelOptions,
     },
     /// Turn an entity to a heading, until its next turn
     Steer {
@@ -56,6 +65,12 @@ pub enum Verb {
     },
     /// Replace the text that an entity carries
     Set { id: Subject, attributes: String },
+    /// Replace an entity's name, type, priority or tags, and leave the rest; '' erases one
+    Label {
+        id: Subject,
+        #[command(flatten)]
+        label: LabelOptions,
+    },
     /// Take an entity out of the world; its riders get off
     Retire {
         id: Subject,
@@ -91,8 +106,8 @@ pub struct Course {
     #[arg(long, default_value = "1.4", value_parser = parse::speed)]
     speed: u32,
     /// Go there and stop; repeat it for a route
-    #[arg(long, group = "plan", value_name = "X,Y", value_parser = parse::point)]
-    to: Vec<Point>,
+    #[arg(long, group = "plan", value_name = "PLACE")]
+    to: Vec<Place>,
     /// Or keep on this way, in degrees clockwise from north
     #[arg(long, group = "plan", value_name = "DEGREES")]
     #[arg(allow_hyphen_values = true, value_parser = parse::heading)]
@@ -103,36 +118,68 @@ pub struct Course {
 }
 
 impl Verb {
-    /// `spawned_by` gives the entity that a row of an event list has made.
+    /// Puts an id or a row in the place of each name.
+    pub fn settle_names(
+        &mut self,
+        mut bearer_of: impl FnMut(&Name) -> Result<Subject>,
+    ) -> Result<()> {
+        let subjects = match self {
+            Self::Spawn { .. } | Self::Close { .. } | Self::Open { .. } => vec![],
+            Self::Board { id, vehicle } => vec![id, vehicle],
+            Self::Steer { id, .. }
+            | Self::Drive { id, .. }
+            | Self::Set { id, .. }
+            | Self::Label { id, .. }
+            | Self::Retire { id, .. }
+            | Self::Alight { id }
+            | Self::Invite { id, .. } => vec![id],
+        };
+        for subject in subjects {
+            if let Subject::Name(name) = subject {
+                *subject = bearer_of(name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `spawned_by` gives the entity that a row of an event list has made. Names must be settled first.
     pub fn into_order(
         self,
         world: &World,
         mut spawned_by: impl FnMut(&str) -> Result<EntityId>,
     ) -> Result<Order> {
-        let tick_hz = world.tick_hz();
         let mut find = |subject| match subject {
             Subject::Id(id) => Ok(id),
             Subject::Row(row) => spawned_by(&row),
+            Subject::Name(name) => bail!("{:?} has not been looked up", &*name),
         };
         Ok(match self {
-            Self::Spawn { kind, at, attributes, course } => {
+            Self::Spawn { kind, at, attributes, course, label } => {
                 let (speed, attributes) = (course.speed, attributes.as_bytes().into());
                 Order::Spawn(Box::new(Spawn {
                     kind,
-                    at,
+                    at: at.point_in(world)?,
                     speed,
-                    plan: course.plan(tick_hz),
+                    plan: course.plan(world)?,
                     attributes,
-                    label: Default::default(),
+                    label: label.change()?.applied_to(&Label::BLANK),
                 }))
             }
             Self::Steer { id, heading } => Order::Entity(find(id)?, Action::Steer(heading)),
             Self::Drive { id, course } => Order::Entity(
                 find(id)?,
-                Action::Drive { speed: course.speed, plan: course.plan(tick_hz) },
+                Action::Drive { speed: course.speed, plan: course.plan(world)? },
             ),
             Self::Set { id, attributes } => {
                 Order::Entity(find(id)?, Action::Set(attributes.as_bytes().into()))
+            }
+            Self::Label { id, label } => {
+                let change = label.change()?;
+                ensure!(
+                    change != LabelChange::default(),
+                    "give --name, --type, --priority or --tags"
+                );
+                Order::Entity(find(id)?, Action::Label(change.into()))
             }
             Self::Retire { id, region: Some(region), tick: Some(tick), hops: Some(hops) } => {
                 Order::Entity(find(id)?, Action::RetireSeen { region, tick: Tick(tick), hops })
@@ -160,15 +207,17 @@ impl Verb {
 }
 
 impl Course {
-    fn plan(&self, tick_hz: u32) -> Plan {
-        match (&self.to[..], self.heading, self.wander) {
+    fn plan(&self, world: &World) -> Result<Plan> {
+        let to: Vec<_> = self.to.iter().map(|it| it.point_in(world)).collect::<Result<_>>()?;
+        let tick_hz = world.tick_hz();
+        Ok(match (&to[..], self.heading, self.wander) {
             ([goal], ..) => Plan::Goto(*goal),
-            ([_, ..], ..) => Plan::Route(self.to.clone().into()),
+            ([_, ..], ..) => Plan::Route(to.into()),
             (_, Some(heading), _) => Plan::Coast(heading),
             (.., Some(turn)) => {
                 Plan::Wander { turn_ticks: (turn * tick_hz).as_secs_f64().ceil() as u32 }
             }
             _ => Plan::Stop,
-        }
+        })
     }
 }

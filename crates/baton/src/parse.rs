@@ -1,5 +1,6 @@
 //! Values as they are typed on the command line.
 
+mod place;
 mod regions;
 mod when;
 
@@ -11,6 +12,7 @@ use std::{
 
 use baton_protocol::{Kind, Point, SPEED_MAX, Velocity};
 use baton_setup::millimetres;
+pub use place::Place;
 pub use regions::RegionList;
 pub use when::When;
 
@@ -24,10 +26,6 @@ fn pair<T: FromStr>(text: &str, between: char) -> Option<[T; 2]> {
 fn metres(text: &str, between: char) -> Option<Point> {
     let [x, y] = pair(text, between)?.map(millimetres);
     Some(Point { x: x?, y: y? })
-}
-
-pub fn point(text: &str) -> Result<Point, &'static str> {
-    metres(text, ',').ok_or("expected metres east and north, such as 250,80.5")
 }
 
 pub fn size(text: &str) -> Result<Point, &'static str> {

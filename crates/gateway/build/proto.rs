@@ -21,12 +21,16 @@ pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
         .enum_attribute(".", "#[serde(rename_all = \"snake_case\")]")
         .message_attribute(".baton.v1.Command", "#[serde(transparent)]")
         .message_attribute(".baton.v1.Plan", "#[serde(transparent)]")
+        .message_attribute(".baton.v1.Tags", "#[serde(transparent)]")
         .message_attribute(".baton.v1.Place", "#[serde(remote = \"Self\")]")
         .field_attribute("Update.set_aside", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
         .field_attribute("Answer.ticket", "#[serde(skip_serializing_if = \"Option::is_none\")]")
+        .field_attribute("Entity.tags", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
+        .field_attribute("Entity.priority", "#[serde(skip_serializing_if = \"labels::is_normal\")]")
+        .field_attribute("PRIORITY_UNSPECIFIED", "#[serde(skip_deserializing)]")
         .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]")
         .field_attribute("CHANGE_UNSPECIFIED", "#[serde(skip_deserializing)]");
-    for field in ["key", "report_tick", "altitude_m", "heading_deg"] {
+    for field in ["key", "report_tick", "altitude_m", "heading_deg", "name", "type"] {
         let if_there = "#[serde(skip_serializing_if = \"Option::is_none\")]";
         builder = builder.field_attribute(format!(".baton.v1.Entity.{field}"), if_there);
     }

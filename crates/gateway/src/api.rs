@@ -3,7 +3,7 @@
 mod cells;
 pub mod columns;
 pub mod incoming;
-mod name;
+pub mod labels;
 mod optional_hex;
 pub mod outgoing;
 mod place;

@@ -4,6 +4,7 @@
 //! it comes to grey out an entity that has been retired, or whose region has stopped.
 
 mod events;
+mod symbols;
 
 use std::{
     future, io,

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use baton_client::LabelFilter;
 use baton_protocol::*;
 use baton_setup::metres;
 
 use crate::{
-    api::{self, incoming},
+    api::{self, incoming, labels},
     error::{Error, Result},
     seen::Seen,
 };
@@ -34,6 +35,7 @@ pub struct Filter {
     /// Empty for all.
     agencies: Vec<AgencyId>,
     pub id: Option<EntityId>,
+    label: LabelFilter,
 }
 
 impl Filter {
@@ -58,13 +60,19 @@ impl Filter {
             kinds,
             agencies: agencies.collect::<Result<_>>()?,
             id: None,
+            label: labels::filter(&given)?,
         })
     }
 
     /// Passes whatever has this id in these regions.
     pub fn only(world: &World, id: EntityId, regions: &BTreeSet<RegionId>) -> Self {
         let (regions, kinds) = (regions.iter().copied().collect(), Kinds::from_iter(Kind::ALL));
-        Self { area: world.bounds(), regions, kinds, agencies: Vec::new(), id: Some(id) }
+        let (agencies, label) = Default::default();
+        Self { area: world.bounds(), regions, kinds, agencies, id: Some(id), label }
+    }
+
+    pub fn tests_labels(&self) -> bool {
+        !self.label.is_empty()
     }
 
     pub fn reads(&self, region: RegionId) -> bool {
@@ -83,7 +91,9 @@ impl Filter {
 
     /// Whether the entity passes if it is in the area.
     pub fn admits(&self, entity: &Entity) -> bool {
-        self.wants(Class::of(entity)) && self.id.is_none_or(|id| id == entity.id)
+        self.wants(Class::of(entity))
+            && self.id.is_none_or(|id| id == entity.id)
+            && self.label.admits(entity)
     }
 
     pub fn passes(&self, seen: &Seen) -> bool {

@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Gateway,
     api::{self, incoming, outgoing},
-    error::Result,
+    error::{Code, Result},
     filter::Filter,
     mirror::Listing,
     seen::Seen,
@@ -17,10 +17,16 @@ use crate::{
 };
 
 const HANDOFFS_MAX: u32 = 100;
+const NAMESAKES_LISTED: usize = 10;
 
 pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::Found> {
-    let (id, limit) = (incoming::entity("id", request.id)?, request.handoffs.unwrap_or(5));
+    let limit = request.handoffs.unwrap_or(5);
     incoming::within("handoffs", limit.into(), 0.0, HANDOFFS_MAX.into(), "handoffs")?;
+    let id = match (request.id, request.filter) {
+        (id, None) => incoming::entity("id", id)?,
+        (None, filter) => only_one(gateway, Filter::new(gateway.world(), filter)?).await?,
+        _ => return Err(Code::Invalid.because("filter: give it or an id, and not both")),
+    };
     let (world, seen) = (gateway.world(), owner(gateway, id).await?);
     let proof = |VerifiedBlock { certified, .. }: &VerifiedBlock, tick| {
         // With `proofs` the caller can check a handoff without trusting the gateway. It is off because
@@ -38,11 +44,29 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
     });
     let entity = outgoing::entity(world, &seen);
     Ok(api::Found {
-        name: entity.name(),
+        name: entity.name.clone(),
         entity: Some(entity),
         owners: outgoing::servers(world, world.edition().group(seen.region)),
         handoffs: handoffs.collect(),
     })
+}
+
+/// The one entity that passes the filter now.
+async fn only_one(gateway: &Gateway, filter: Filter) -> Result<EntityId> {
+    let picture = gateway.exact(&filter, None).await?;
+    let (turn, tick) = (gateway.drawings.take(1, gateway.timeout).await?, picture.tick());
+    let ((some, passed), _turn) =
+        blocking(move || (picture.entities(&filter, NAMESAKES_LISTED), turn)).await;
+    match &some[..] {
+        [only] => Ok(only.entity.id),
+        [] => Err(Code::NotFound.because(format!("no entity passes the filter at tick {tick}"))),
+        _ => {
+            let some = outgoing::entities(gateway.world(), tick, &some).entities;
+            let some = Vec::from_iter(some.iter().map(|it| format!("{} of {}", it.id, it.agency)));
+            let advice = format!("narrow it, or give an id, such as {}", some.join(", "));
+            Err(Code::Invalid.because(format!("filter: {passed} entities pass it: {advice}")))
+        }
+    }
 }
 
 /// The entity now, under its owner. The mirror or the servers say where to look, and a snapshot proves it.

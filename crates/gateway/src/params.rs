@@ -3,6 +3,7 @@
 use std::{fmt::Display, str::FromStr};
 
 use axum::{extract::FromRequestParts, http::request::Parts};
+use baton_protocol::Priority;
 
 use crate::{
     api::{self, incoming::within},
@@ -21,24 +22,25 @@ impl Params {
         Ok(Self { unread, known: Vec::new() })
     }
 
+    /// Its values, given one by one, since they may have commas in them.
+    fn texts(&mut self, name: &'static str) -> Vec<String> {
+        self.known.push(name);
+        self.unread.extract_if(.., |(key, _)| key == name).map(|(_, text)| text).collect()
+    }
+
     /// Its values, separated by commas or given one by one.
     fn list<T: FromStr<Err: Display>>(&mut self, name: &'static str) -> Result<Vec<T>> {
-        self.known.push(name);
-        let given = Vec::from_iter(self.unread.extract_if(.., |(key, _)| key == name));
+        let given = self.texts(name);
         let read = |text: &str| {
             let problem =
                 |error| Error::invalid(format!("{name}: cannot read \"{text}\": {error}"));
             text.trim().parse().map_err(problem)
         };
-        given.iter().flat_map(|(_, values)| values.split(',')).map(read).collect()
+        given.iter().flat_map(|values| values.split(',')).map(read).collect()
     }
 
     pub fn one<T: FromStr<Err: Display>>(&mut self, name: &'static str) -> Result<Option<T>> {
-        let mut values = self.list(name)?;
-        if values.len() > 1 {
-            return Err(Error::invalid(format!("{name}: give one value")));
-        }
-        Ok(values.pop())
+        at_most_one(name, self.list(name)?)
     }
 
     pub fn count(&mut self, name: &'static str, most: u32) -> Result<Option<u32>> {
@@ -68,7 +70,18 @@ impl Params {
             self.list("kind")?.into_iter().map(|word| kind(word).unwrap_or_default().into());
         let (kinds, regions, agencies) =
             (kinds.collect(), self.list("region")?, self.list("agency")?);
-        Ok(Some(api::Filter { area, regions, kinds, agencies }))
+        let least = self.one::<Priority>("min_priority")?.map(api::Priority::from);
+        Ok(Some(api::Filter {
+            area,
+            regions,
+            kinds,
+            agencies,
+            names: self.texts("name"),
+            search: at_most_one("search", self.texts("search"))?.unwrap_or_default(),
+            types: self.list("type")?,
+            tags: self.list("tag")?,
+            min_priority: least.unwrap_or_default().into(),
+        }))
     }
 
     pub fn finish(self) -> Result<()> {
@@ -76,6 +89,13 @@ impl Params {
         let known = if self.known.is_empty() { "none".into() } else { self.known.join(", ") };
         Err(Error::invalid(format!("there is no parameter {name} here: there are {known}")))
     }
+}
+
+fn at_most_one<T>(name: &str, mut values: Vec<T>) -> Result<Option<T>> {
+    if values.len() > 1 {
+        return Err(Error::invalid(format!("{name}: give one value")));
+    }
+    Ok(values.pop())
 }
 
 impl<S: Sync> FromRequestParts<S> for Params {

@@ -21,7 +21,9 @@ pub struct Seen {
 impl Seen {
     /// What it takes in a message beyond what every entity does.
     pub fn extra_bytes(&self) -> usize {
-        self.entity.attributes.len()
+        let Entity { attributes, extras, .. } = &*self.entity;
+        // Attributes may be repeated as its name.
+        attributes.len() + attributes.len().min(Name::BYTES_MAX) + extras.held_bytes() as usize
     }
 
     pub fn vehicle(&self) -> Option<EntityId> {

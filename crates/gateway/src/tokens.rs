@@ -50,6 +50,7 @@ impl Role {
                 | Order::Drive(_)
                 | Order::Steer(_)
                 | Order::Set(_)
+                | Order::Label(_)
                 | Order::Retire(_)
                 | Order::Board(_)
                 | Order::Alight(_)

@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::{
     Cell, Column, ColumnsRead, Layout, Lookalike, Row,
+    labels::label_of,
     places::{GEOMETRY, LAT, LON, Place},
     read_table,
 };
@@ -45,6 +46,9 @@ const LAYOUT: Layout = Layout {
         Column::new("kind"),
         Column::new("agency"),
         Column::new("name").text(),
+        Column::new("type").text(),
+        Column::new("priority").text(),
+        Column::new("tags").text(),
         Column::new("attributes"),
         Column::new("plan"),
         Column::new("speed_mps").or(&["speed_m_s"]),
@@ -96,16 +100,17 @@ impl<'a> Importer<'a> {
         }
         let departs =
             Tick(row.seconds("depart_s", 0.0..=20.0 * DAY_S)?.map_or(0, |s| self.ticks(s)));
-        let attributes = attributes_of(row)?;
+        let spawn =
+            Spawn { kind, at, speed, plan, attributes: attributes_of(row)?, label: label_of(row)? };
 
         let region = self.world.region_at(at).expect("the regions tile the world");
         let holding = self.holdings.entry(region).or_default();
-        *holding = holding.plus(Holding::of_one_with(&plan, &attributes, &Default::default()));
+        *holding =
+            holding.plus(Holding::of_one_with(&spawn.plan, &spawn.attributes, &spawn.extras()));
         if let Some(quota) = self.agency.quotas.exceeded_by(*holding) {
             return Err(format!("this takes {ours} over its {} in region {region}", quota.name()));
         }
-        self.entrants
-            .push(Entrant { spawn: Spawn::unlabelled(kind, at, speed, plan, attributes), departs });
+        self.entrants.push(Entrant { spawn, departs });
         Ok(())
     }
 
@@ -195,17 +200,14 @@ fn kind_of(row: &Row) -> Result<Kind, String> {
     kind.map_err(|_| "kind: must be person, vehicle, aircraft or fire".into())
 }
 
+/// A row with none carries its name there too, for the programs that read it there.
 fn attributes_of(row: &Row) -> Result<Attributes, String> {
-    let name = row.text("name")?;
     let bytes = match row.cell("attributes") {
-        Cell::Empty => name.as_bytes().into(),
+        Cell::Empty => row.text("name")?.as_bytes().into(),
         Cell::Bytes(bytes) => bytes.clone(),
         _ => hex::decode(&*row.text("attributes")?)
             .map_err(|_| "attributes: must be bytes, in hex. For text, use the column name")?,
     };
-    if !name.is_empty() && name.as_bytes() != bytes {
-        return Err("it can carry a name or attributes, and not both".into());
-    }
     let fits = bytes.len() <= ATTRIBUTE_BYTES_MAX;
     fits.then(|| bytes[..].into())
         .ok_or_else(|| format!("an entity carries at most {ATTRIBUTE_BYTES_MAX} bytes"))

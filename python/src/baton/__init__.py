@@ -9,6 +9,7 @@ from .commands import (
     Command,
     Drive,
     Invite,
+    Label,
     Receipt,
     Retire,
     Set,
@@ -27,6 +28,7 @@ from .errors import (
     UnavailableError,
 )
 from .gateway import Gateway, connect
+from .labels import LabelFilter, Priority
 from .places import Area, LonLat, Metres, Place
 from .plans import Coast, Goto, Orbit, Patrol, Plan, Route, Stop, Wander
 from .tally import Failure, Tally
@@ -38,8 +40,9 @@ from .world import World
 __all__ = [
     "Alight", "Answer", "Area", "BatonError", "Board", "Clock", "Close", "Coast", "Command",
     "Drive", "Entity", "Failure", "ForbiddenError", "Gateway", "Goto", "ImpossibleError",
-    "InvalidError", "Invite", "Kind", "LonLat", "Metres", "NotFoundError", "NotRunningError",
-    "Orbit", "OutcomeUnknownError", "Patrol", "Phase", "Place", "Plan", "Receipt", "Retire", "Role",
-    "Route", "Set", "Spawn", "State", "Steer", "Stop", "Tally", "Throttle", "Time",
-    "UnavailableError", "Update", "Wander", "Watch", "World", "connect", "local_token",
+    "InvalidError", "Invite", "Kind", "Label", "LabelFilter", "LonLat", "Metres", "NotFoundError",
+    "NotRunningError", "Orbit", "OutcomeUnknownError", "Patrol", "Phase", "Place", "Plan",
+    "Priority", "Receipt", "Retire", "Role", "Route", "Set", "Spawn", "State", "Steer", "Stop",
+    "Tally", "Throttle", "Time", "UnavailableError", "Update", "Wander", "Watch", "World",
+    "connect", "local_token",
 ]  # fmt: skip

@@ -1,10 +1,11 @@
 """What an agency tells the world to do, and what it hears back. Each takes effect at most once."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 
 from .entities import Kind, encode_kind
 from .errors import BatonError, InvalidError, OutcomeUnknownError, error_for
+from .labels import Priority, as_list, encode_priority
 from .places import Place, encode_place
 from .plans import Plan, Stop, encode_plan
 from .v1 import command_pb2 as wire
@@ -16,7 +17,7 @@ BATCH_BYTES = 1 << 20
 
 @dataclass(frozen=True)
 class Spawn:
-    """A new entity of our agency. Attributes that are text are its name on maps."""
+    """A new entity of our agency. With no `name`, attributes that are text are its name."""
 
     kind: Kind
     at: Place
@@ -25,6 +26,11 @@ class Spawn:
     attributes: bytes | str = b""
     key: str | None = None
     """If this key has an entity, the receipt has its id and nothing changes."""
+    _: KW_ONLY
+    name: str | None = None
+    type: str | None = None
+    priority: Priority = "normal"
+    tags: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -50,6 +56,18 @@ class Set:
 
     id: int
     attributes: bytes | str
+
+
+@dataclass(frozen=True)
+class Label:
+    """Replaces each part that is given, and leaves the others. An empty one erases its part."""
+
+    id: int
+    _: KW_ONLY
+    name: str | None = None
+    type: str | None = None
+    priority: Priority | None = None
+    tags: Sequence[str] | None = None
 
 
 @dataclass(frozen=True)
@@ -102,7 +120,7 @@ class Close:
     kinds: Sequence[Kind]
 
 
-Command = Spawn | Drive | Steer | Set | Retire | Board | Alight | Invite | Close
+Command = Spawn | Drive | Steer | Set | Label | Retire | Board | Alight | Invite | Close
 
 
 @dataclass(frozen=True)
@@ -139,6 +157,10 @@ def _encode(command: Command) -> wire.Command:
                 plan=encode_plan(plan),
                 attributes=_as_bytes(attributes),
                 key=key,
+                name=command.name or "",
+                type=command.type or "",
+                priority=encode_priority(command.priority),
+                tags=as_list(command.tags),
             )
             return wire.Command(spawn=spawn)
         case Drive(entity, speed_mps, plan):
@@ -148,6 +170,15 @@ def _encode(command: Command) -> wire.Command:
             return wire.Command(steer=wire.Steer(id=entity, heading_deg=heading_deg))
         case Set(entity, attributes):
             return wire.Command(set=wire.Set(id=entity, attributes=_as_bytes(attributes)))
+        case Label(entity):
+            label = wire.Label(
+                id=entity,
+                name=command.name,
+                type=command.type,
+                priority=encode_priority(command.priority),
+                tags=None if command.tags is None else wire.Tags(tags=as_list(command.tags)),
+            )
+            return wire.Command(label=label)
         case Retire(entity, region, tick, hops):
             return wire.Command(retire=wire.Retire(id=entity, region=region, tick=tick, hops=hops))
         case Board(entity, vehicle):

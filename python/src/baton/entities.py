@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import Literal, NamedTuple, get_args
 
 from .errors import InvalidError, encoding
+from .labels import PRIORITIES, LabelFilter, Priority, encode_label_filter
 from .places import Area, LonLat, Metres, encode_area
 from .v1 import entity_pb2 as wire
 
@@ -45,6 +46,11 @@ class Entity(NamedTuple):
     """This and the next two are from its newest position report."""
     altitude_m: float | None = None
     heading_deg: float | None = None
+    name: str | None = None
+    """The name that it was given, or else its attributes if they are text."""
+    type: str | None = None
+    priority: Priority = "normal"
+    tags: tuple[str, ...] = ()
 
     @property
     def metres(self) -> Metres:
@@ -60,6 +66,9 @@ class Entity(NamedTuple):
 
 
 def decode_entity(entity: wire.Entity) -> Entity:
+    report_tick, altitude_m, heading_deg = (
+        _decode_report(entity) if entity.HasField("report_tick") else (None, None, None)
+    )
     return Entity(
         entity.id,
         KINDS[entity.kind],
@@ -78,7 +87,13 @@ def decode_entity(entity: wire.Entity) -> Entity:
         entity.hops,
         entity.attributes,
         entity.key or None,
-        *(_decode_report(entity) if entity.HasField("report_tick") else (None, None, None)),
+        report_tick,
+        altitude_m,
+        heading_deg,
+        entity.name or None,
+        entity.type or None,
+        PRIORITIES.get(entity.priority, "normal"),
+        tuple(tags) if (tags := entity.tags) else (),
     )
 
 
@@ -97,14 +112,20 @@ def encode_kind(kind: Kind) -> wire.Kind.ValueType:
 
 
 def encode_filter(
-    area: Area | None, regions: Iterable[int], kinds: Iterable[Kind], agencies: Iterable[str]
+    area: Area | None,
+    regions: Iterable[int],
+    kinds: Iterable[Kind],
+    agencies: Iterable[str],
+    label: LabelFilter,
 ) -> wire.Filter:
     if isinstance(kinds, str) or isinstance(agencies, str):
         raise InvalidError('kinds and agencies are lists, such as kinds=["vehicle"]')
     with encoding("area, regions or agencies"):
-        return wire.Filter(
+        wanted = wire.Filter(
             area=encode_area(area) if area else None,
             regions=regions,
             kinds=map(encode_kind, kinds),
             agencies=agencies,
         )
+    wanted.MergeFrom(encode_label_filter(**label))
+    return wanted

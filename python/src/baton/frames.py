@@ -9,6 +9,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from .entities import KINDS, STATES
+from .labels import PRIORITIES
 from .v1.gateway_pb2 import Columns
 
 NUMBERS = {
@@ -27,14 +28,17 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
     def column(name: str, dtype: str) -> NDArray[Any]:
         return np.concatenate([np.frombuffer(getattr(part, name), dtype) for part in parts])
 
-    def named(name: str, dtype: str, names: Mapping[int, str]) -> object:
-        numbers = pd.Categorical(column(name, dtype), categories=list(names))
+    def named(name: str, dtype: str, names: Mapping[int, str], *, ordered: bool = False) -> object:
+        numbers = pd.Categorical(column(name, dtype), categories=list(names), ordered=ordered)
         return numbers.rename_categories(names)
 
     def sparse(name: str, dtype: str, missing: float) -> NDArray[Any]:
         """A column that a message leaves out if none of its rows has a value."""
         given = [(np.frombuffer(getattr(part, name), dtype), part.count) for part in parts]
         return np.concatenate([it if len(it) else np.full(n, missing, dtype) for it, n in given])
+
+    def text(joined: str, ends: str) -> NDArray[np.object_]:
+        return np.concatenate([_texts(part, joined, ends) for part in parts])
 
     vehicle, report_tick = column("vehicle", "<i8"), sparse("report_tick", "<i8", -1)
     columns = {
@@ -44,10 +48,14 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
         **{name: column(name, dtype) for name, dtype in NUMBERS.items()},
         "vehicle": pd.arrays.IntegerArray(vehicle, mask=vehicle < 0),
         "attributes": np.array([each for part in parts for each in _attributes(part)], object),
-        "key": np.concatenate([_keys(part) for part in parts]),
+        "key": text("keys", "key_ends"),
         "report_tick": pd.arrays.IntegerArray(report_tick, mask=report_tick < 0),
         "altitude_m": sparse("altitude_m", "<f4", np.nan),
         "heading_deg": sparse("heading_deg", "<f4", np.nan),
+        "name": text("names", "name_ends"),
+        "type": text("types", "type_ends"),
+        "priority": named("priority", "u1", PRIORITIES, ordered=True),
+        "tags": text("tags", "tag_ends"),
     }
     # Ids are below 2^48, and pandas joins signed with unsigned integers badly.
     table = pd.DataFrame(columns, index=pd.Index(column("id", "<i8"), name="id"))
@@ -59,9 +67,9 @@ def _attributes(part: Columns) -> list[bytes]:
     return _split(part.attributes, part.attribute_ends)
 
 
-def _keys(part: Columns) -> NDArray[np.object_]:
-    keys = [key.decode() or None for key in _split(part.keys, part.key_ends)]
-    return np.array(keys, object) if keys else np.full(part.count, None)
+def _texts(part: Columns, joined: str, ends: str) -> NDArray[np.object_]:
+    texts = [text.decode() or None for text in _split(getattr(part, joined), getattr(part, ends))]
+    return np.array(texts, object) if texts else np.full(part.count, None)
 
 
 def _split(joined: bytes, ends: bytes) -> list[bytes]:

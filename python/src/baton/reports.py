@@ -9,16 +9,18 @@ from numpy.typing import NDArray
 
 from .entities import encode_kind
 from .errors import InvalidError, encoding, error_for, plainly
+from .labels import encode_priority
 from .line import Line
 from .tally import Failure, Tally
 from .v1 import report_pb2 as wire
 
 NUMBERS = ("x_m", "y_m", "lon", "lat", "vx_mps", "vy_mps", "altitude_m", "heading_deg")
-COLUMNS = ("key", "tick", *NUMBERS, "kind", "attributes")
+TEXTS = ("name", "type", "tags")
+COLUMNS = ("key", "tick", *NUMBERS, "kind", "attributes", "priority", *TEXTS)
 # Well inside the gateway's limits for one message, and small enough to be worked on side by side.
 PART_BYTES = 2 << 20
-# The most that a row takes, apart from its attributes.
-ROW_BYTES = 210
+# The most that a row takes, apart from its attributes and the text of its label.
+ROW_BYTES = 225
 PARTS_UNANSWERED_MAX = 24
 LENGTH_DELIMITED = 2
 
@@ -87,6 +89,12 @@ def _column(name: str, values: Any) -> list[Any] | NDArray[np.float64]:
         if name == "kind":
             kinds = {cell: encode_kind(cell) for cell in set(cells)}
             return [kinds[cell] for cell in cells]
+        if name == "priority":
+            words: list[Any] = [_text(name, cell) or None for cell in cells]
+            priorities = {word: encode_priority(word) for word in set(words)}
+            return [priorities[word] for word in words]
+        if name in TEXTS:
+            return [cell if isinstance(cell, str) else _text(name, cell) for cell in cells]
         return [
             cell.encode() if isinstance(cell, str) else bytes(memoryview(cell)) for cell in cells
         ]
@@ -99,6 +107,15 @@ def _flat(name: str, values: Any, dtype: Any) -> NDArray[Any]:
     if array.ndim != 1:
         raise InvalidError(f"{name}: give one column, not an array of shape {array.shape}")
     return array
+
+
+def _text(name: str, cell: object) -> str:
+    if isinstance(cell, str):
+        return cell
+    # These are how pandas leaves a cell empty.
+    if str(cell) in ("None", "nan", "<NA>"):
+        return ""
+    raise InvalidError(f"{name}: give text, not {cell!r}")
 
 
 def _whole_number(key: object) -> str:
@@ -120,6 +137,8 @@ def _parts(
 ) -> Iterator[tuple[int, Message]]:
     """Each message, with the number of its first row."""
     longest = max(map(len, columns.get("attributes", ())), default=0)
+    # A character takes up to four bytes.
+    longest += 4 * sum(max(map(len, columns.get(name, ())), default=0) for name in TEXTS)
     rows = max(1, PART_BYTES // (ROW_BYTES + longest))
     for first in range(0, len(columns["key"]), rows):
         message = blank()

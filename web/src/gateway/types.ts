@@ -95,6 +95,8 @@ export interface Status {
   clock_warning?: string | null;
 }
 
+export const PRIORITIES = ["low", "normal", "high", "critical"] as const;
+
 export interface Entity extends Place {
   id: number;
   kind: Kind;
@@ -107,6 +109,17 @@ export interface Entity extends Place {
   to: number | null;
   vehicle: number | null;
   hops: number;
+  name?: string | null;
+  type?: string;
+  /** Absent if it is normal. */
+  priority?: (typeof PRIORITIES)[number];
+  tags?: string[];
+}
+
+export interface EntityFeatures {
+  features: { properties: Entity }[];
+  left_out: number;
+  stale: { region: number }[];
 }
 
 export interface Certificate {

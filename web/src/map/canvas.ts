@@ -27,6 +27,8 @@ import { groundStyle } from "./ground";
 const REACH_PX = 28;
 const PADDING_PX = 14;
 const ZOOM_MAX = 20;
+/** An entity that was searched for is shown at least this near: a few kilometres across. */
+const FOUND_ZOOM = 14;
 /** Where a web map ends. */
 const LATITUDE_MAX = 85;
 
@@ -82,6 +84,11 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
     picture.selected.value =
       picture.reckoning.value?.nearest(at, reachM, performance.now()) ?? null;
   });
+  const stopSteering = picture.destination.subscribe((to) => {
+    const zoom = Math.max(map.getZoom(), FOUND_ZOOM);
+    if (to) map.jumpTo({ center: [unwrapped(picture.world, to[0]), to[1]], zoom });
+  });
+  map.on("remove", stopSteering);
   animate(map, picture);
   return map;
 }

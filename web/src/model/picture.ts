@@ -13,9 +13,10 @@ import {
 import { decodeView } from "../gateway/view";
 import { conditions, holds, liars } from "./condition";
 import { fitsAsEntities } from "./detail";
-import { type Box, boxOf, overlap, Projection } from "./geometry";
+import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
 import { contact, type Incident, incidents } from "./incidents";
 import { Reckoning } from "./reckoning";
+import { Search } from "./search";
 
 const STATUS_EVERY_MS = 500;
 const VIEW_EVERY_MS = 250;
@@ -47,6 +48,9 @@ export class Picture {
   // See journal/map.md.
   readonly wantsDensity = signal(false);
   readonly selected = signal<number | null>(null);
+  /** The longitude and latitude that the camera was last sent to. */
+  readonly destination = signal<Pair | null>(null);
+  readonly search = new Search();
 
   readonly status;
   readonly log = signal<Incident[]>([]);
@@ -78,6 +82,8 @@ export class Picture {
     return `${id} ${reckoning?.view.region[row]} ${reckoning?.view.state[row]}`;
   });
   private readonly showsEntities = computed(() => {
+    // Density knows nothing of labels.
+    if (this.search.viewQuery.value) return true;
     const box = this.camera.value?.box;
     return !box || (!this.wantsDensity.value && fitsAsEntities(this.world, this.status.value, box));
   });
@@ -97,6 +103,7 @@ export class Picture {
     this.stops = [
       this.followStatus(),
       this.logContact(),
+      this.search.follow(),
       effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity())),
       this.selected.subscribe(() => {
         this.found.value = this.foundProblem.value = null;
@@ -167,7 +174,8 @@ export class Picture {
         const [camera, kinds] = [this.camera.peek(), this.kinds.peek()];
         const box = camera && overlap(camera.box, boxOf(this.world.bounds));
         if (!box || box[0] === box[2] || box[1] === box[3] || kinds.length === 0) return null;
-        return ask(`bbox_m=${box}&kind=${kinds}`, { ...camera, box });
+        const filter = [`bbox_m=${box}`, `kind=${kinds}`, this.search.viewQuery.peek()];
+        return ask(filter.filter(Boolean).join("&"), { ...camera, box });
       },
       take: (answer) => {
         take(answer);

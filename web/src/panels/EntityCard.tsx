@@ -39,6 +39,7 @@ export function EntityCard({ picture }: { picture: Picture }) {
           ×
         </button>
       </div>
+      {entity && <Label entity={entity} />}
       {entity && !isLive && (
         <p class="problem">Stale: as it was at {exerciseTime(picture.world, entity.tick)}.</p>
       )}
@@ -46,6 +47,11 @@ export function EntityCard({ picture }: { picture: Picture }) {
       {found && <Custody picture={picture} found={found} />}
     </section>
   );
+}
+
+function Label({ entity: { type, priority, tags = [] } }: { entity: Entity }) {
+  const parts = [type, priority && `${priority} priority`, ...tags.map((tag) => `#${tag}`)];
+  return <p class="label">{parts.map((part) => part && <bdi key={part}>{part}</bdi>)}</p>;
 }
 
 function doing({ state, to, vehicle, vx_mps, vy_mps }: Entity): string {

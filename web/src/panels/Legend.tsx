@@ -54,7 +54,7 @@ export function Legend({ picture }: { picture: Picture }) {
   );
 }
 
-function coverage({ reckoning, density, status, world }: Picture): string {
+function coverage({ reckoning, density, status, world, search }: Picture): string {
   const loading = (n: number) => (n > 0 ? ` · loading ${count(n, "region")}` : "");
   if (density.value) {
     const oldest = Math.min(
@@ -70,5 +70,5 @@ function coverage({ reckoning, density, status, world }: Picture): string {
   const sample = id.length < matched ? `A sample of ${figure(id.length)} of ` : "";
   const setAside = state.filter(isSetAside).length;
   const forged = setAside > 0 ? ` · ${figure(setAside)} set aside (magenta): an id is forged` : "";
-  return `${sample}${figure(matched)} in view${forged}${loading(loadingRegions.length)}`;
+  return `${sample}${figure(matched)} in view${search.viewQuery.value && " that match"}${forged}${loading(loadingRegions.length)}`;
 }

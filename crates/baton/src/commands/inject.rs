@@ -95,9 +95,10 @@ impl Inject {
     pub fn run(self) -> Result<ExitCode> {
         let (world, key) = self.identity.credentials()?;
         let agency = agency_with(&world, &key)?;
-        let folder = self.identity.world()?.1.injects_folder(&agency_name(&world, agency));
+        let (_, home) = self.identity.world()?;
+        let folder = home.injects_folder(&agency_name(&world, agency));
         let mut history = History::read(&world, &folder)?;
-        let list = read_list(&self.list, &world, agency, &history)?;
+        let list = read_list(&self.list, (&world, &home), agency, &history)?;
         history.reopen_mended(&world, &list.rows);
         self.check_unchanged(&list, &history)?;
         if self.cue.is_none() {

@@ -7,7 +7,7 @@ use baton_client::Client;
 use baton_protocol::{Kind, RegionId, Tick};
 use serde::Serialize;
 
-use crate::{connection::Connection, output::Output, parse, view::EntityView};
+use crate::{connection::Connection, labels::LabelChoice, output::Output, parse, view::EntityView};
 
 /// List the entities of some regions at one tick, each under its one owner
 #[derive(clap::Args)]
@@ -26,6 +26,8 @@ pub struct Snapshot {
     /// List only this kind: person, vehicle, aircraft or fire
     #[arg(long, value_parser = parse::kind)]
     kind: Option<Kind>,
+    #[command(flatten)]
+    label: LabelChoice,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -48,10 +50,11 @@ impl Snapshot {
         let reply = client.snapshot(&self.regions, self.tick, self.connection.timeout);
         self.tick.into_iter().try_for_each(|tick| self.check_will_come(&client, tick))?;
         let snapshot = reply.wait()?;
-        let mut entities = Vec::new();
+        let (mut entities, label) = (Vec::new(), self.label.filter());
         for (region, owned) in &snapshot.regions {
             let wanted =
                 owned.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.entity.kind));
+            let wanted = wanted.filter(|it| label.admits(&it.entity));
             entities.extend(wanted.map(|listed| EntityView::new(client.world(), *region, listed)));
         }
         let regions = snapshot.regions.into_keys().collect();

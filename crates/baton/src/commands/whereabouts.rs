@@ -2,28 +2,45 @@
 
 use std::{fmt, process::ExitCode};
 
-use anyhow::Result;
-use baton_client::Handoff;
-use baton_protocol::{EntityId, RegionId, Tick};
+use anyhow::{Result, bail};
+use baton_client::{Client, Handoff};
+use baton_protocol::{EntityId, Name, RegionId, Tick};
 use serde::Serialize;
 
 use crate::{
-    connection::Connection,
+    connection::{Connection, agency_named},
+    lookup::Lookup,
+    order::Subject,
     output::Output,
+    parse::RegionList,
     view::{CertificateView, EntityView},
 };
 
 /// Find an entity, and show both certificates of each of its last handoffs
 #[derive(clap::Args)]
 #[command(after_help = "\
-Example:
+Examples:
   baton where 4294967303 --world town
+  baton where 'Engine 7' --world town
+
+A name matches in any letter case. It takes a snapshot of every region, or of --regions, to find.
+If several entities have it, their ids are listed.
 
 Handoffs go back as far as the servers keep ticks, which is minutes. If one cannot be had, because
 the region that it came from is down, the entity and the later ones are shown all the same.")]
 pub struct Where {
-    /// The entity's id
-    id: EntityId,
+    /// The entity's id, or its name
+    #[arg(required_unless_present = "name")]
+    entity: Option<Subject>,
+    /// Its name, if that is a number
+    #[arg(long, conflicts_with = "entity")]
+    name: Option<Name>,
+    /// Look for the name only among this agency's entities
+    #[arg(long, value_name = "AGENCY")]
+    of: Option<String>,
+    /// Look for the name only in these regions, such as 0-7,12
+    #[arg(long, value_name = "LIST")]
+    regions: Option<RegionList>,
     /// How many handoffs to show, newest first. Each needs the region that it came from to be up
     #[arg(long, default_value_t = 5, value_name = "N")]
     handoffs: usize,
@@ -62,7 +79,7 @@ impl Where {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.open()?;
         let (world, timeout) = (client.world(), self.connection.timeout);
-        let found = client.find(self.id, timeout)?;
+        let found = client.find(self.id(&client)?, timeout)?;
         let view = |handoff: &Handoff| HandoffView {
             traveller: handoff.traveller,
             number: handoff.number,
@@ -78,6 +95,21 @@ impl Where {
             missing: failure.map(|error| Missing { into, reason: error.to_string() }),
         })?;
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn id(&self, client: &Client) -> Result<EntityId> {
+        let name = match (&self.entity, &self.name) {
+            (Some(Subject::Id(id)), _) => return Ok(*id),
+            (Some(Subject::Name(name)), _) | (_, Some(name)) => name,
+            _ => bail!("give a name that begins with @ after --name"),
+        };
+        let world = client.world();
+        let regions = match &self.regions {
+            Some(list) => Vec::from_iter(list.of(world)?),
+            None => world.region_ids().collect(),
+        };
+        let agency = self.of.as_deref().map(|it| agency_named(world, it)).transpose()?;
+        Lookup { client, regions, agency, timeout: self.connection.timeout }.id_of(name)
     }
 }
 

@@ -5,11 +5,11 @@ use std::{collections::HashMap, path::Path};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_import::{Column, ColumnsRead, Layout, Lookalike, Row, read_table};
 use baton_protocol::{AgencyId, EntityId, Order, Tick, World};
-use baton_setup::FileError;
+use baton_setup::{FileError, WorldFolder};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use super::{History, Syntax};
-use crate::order::Verb;
+use super::{History, Syntax, names::Names};
+use crate::order::{Subject, Verb};
 
 const NUMBER_BYTES_MAX: usize = 32;
 
@@ -79,12 +79,13 @@ struct Typed {
 
 pub fn read_list(
     path: &Path,
-    world: &World,
+    (world, folder): (&World, &WorldFolder),
     agency: AgencyId,
     history: &History,
 ) -> Result<EventList, FileError> {
     let (rows, notes, places) = Default::default();
-    let mut list = List { world, agency, history, parser: Typed::command(), rows, notes, places };
+    let (parser, names) = (Typed::command(), Names::new(world, folder, agency));
+    let mut list = List { world, agency, history, parser, rows, notes, places, names };
     let columns = read_table(path, &LAYOUT, |row| list.add(row).map_err(|it| format!("{it:#}")))?;
     Ok(EventList { rows: list.rows, notes: list.notes, columns })
 }
@@ -129,6 +130,7 @@ struct List<'a> {
     notes: Vec<Note>,
     /// Of `rows`, by number.
     places: HashMap<String, usize>,
+    names: Names<'a>,
 }
 
 impl List<'_> {
@@ -162,6 +164,11 @@ impl List<'_> {
         if !self.history.sent.contains_key(&number) {
             self.check(&order).context("command")?;
         }
+        if let Order::Spawn(spawn) = &order
+            && let Some(name) = spawn.label.name_or(&spawn.attributes)
+        {
+            self.names.add(&name, Subject::Row(number.clone()));
+        }
         self.places.insert(number.clone(), self.rows.len());
         self.rows.push(Inject { line, number, due, on_cue, description, command, verb });
         Ok(())
@@ -173,13 +180,14 @@ impl List<'_> {
 
     fn read_command(&mut self, text: &str) -> Result<(Verb, Order)> {
         let matches = self.parser.try_get_matches_from_mut(self.history.syntax.words(text)?);
-        let Typed { verb } =
+        let Typed { mut verb } =
             matches.and_then(|it| Typed::from_arg_matches(&it)).map_err(|error| {
                 // The rest of the message is about the command line.
                 let message = error.to_string();
                 let problem = message.trim_start_matches("error:").split("\n\n").next();
                 anyhow!(Vec::from_iter(problem.unwrap_or_default().split_whitespace()).join(" "))
             })?;
+        verb.settle_names(|name| self.names.bearer_of(name))?;
         let any_id = |number: &str| match self.row(number) {
             Some(Inject { verb: Verb::Spawn { .. }, .. }) => Ok(EntityId::default()),
             _ => bail!("@{number} must name a row above that spawns"),

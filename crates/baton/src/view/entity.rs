@@ -24,6 +24,10 @@ pub struct EntityView {
     status: StatusView,
     /// In hex.
     attributes: String,
+    name: Option<String>,
+    r#type: Option<String>,
+    priority: &'static str,
+    tags: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -39,7 +43,7 @@ pub enum StatusView {
 
 impl EntityView {
     /// The names of the columns of its text.
-    pub const HEADING: &str = "id\tkind\tagency\tregion\teast m\tnorth m\tm/s\thops\tstatus";
+    pub const HEADING: &str = "id\tkind\tagency\tregion\teast m\tnorth m\tm/s\thops\tstatus\tname";
 
     pub fn new(world: &World, region: RegionId, listed: &Listed) -> Self {
         let Listed { entity, position, crossing_to, is_set_aside, .. } = listed;
@@ -48,6 +52,7 @@ impl EntityView {
             None if *is_set_aside => StatusView::SetAside,
             None => entity.status.into(),
         };
+        let label = &entity.extras.label;
         Self {
             id: entity.id,
             kind: entity.kind,
@@ -59,6 +64,10 @@ impl EntityView {
             hops: entity.hops,
             status,
             attributes: hex::encode(&*entity.attributes),
+            name: entity.name().map(|name| name.to_string()),
+            r#type: label.r#type.as_deref().map(String::from),
+            priority: label.priority.word(),
+            tags: label.tags.to_strings(),
         }
     }
 }
@@ -78,7 +87,11 @@ impl fmt::Display for EntityView {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, kind, agency, region, at_m: [x, y], speed_mps, hops, status, .. } = self;
         let kind = word(kind);
-        write!(f, "{id}\t{kind}\t{agency}\t{region}\t{x:.1}\t{y:.1}\t{speed_mps}\t{hops}\t{status}")
+        write!(
+            f,
+            "{id}\t{kind}\t{agency}\t{region}\t{x:.1}\t{y:.1}\t{speed_mps}\t{hops}\t{status}"
+        )?;
+        self.name.iter().try_for_each(|name| write!(f, "\t{name}"))
     }
 }
 

@@ -6,8 +6,6 @@ use serde::{
 };
 use serde_json::value::RawValue;
 
-use super::Kind;
-
 pub fn plain<'a, D: Deserializer<'a>, T: DeserializeOwned>(from: D) -> Result<Vec<T>, D::Error> {
     let json = <&RawValue>::deserialize(from)?.get();
     let cells = match json.starts_with('[') {
@@ -22,8 +20,10 @@ pub fn numbers<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<f64>, D::Error> {
     Ok(plain::<D, Option<f64>>(from)?.into_iter().map(|it| it.unwrap_or(f64::NAN)).collect())
 }
 
-pub fn kinds<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<i32>, D::Error> {
-    Ok(plain::<D, Kind>(from)?.into_iter().map(i32::from).collect())
+pub fn words<'a, D: Deserializer<'a>, E: DeserializeOwned + Into<i32>>(
+    from: D,
+) -> Result<Vec<i32>, D::Error> {
+    Ok(plain::<D, E>(from)?.into_iter().map(E::into).collect())
 }
 
 pub fn bytes<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<Vec<u8>>, D::Error> {

@@ -1,12 +1,32 @@
 //! Entities as arrays of little-endian numbers, which NumPy and JavaScript read without parsing.
 
-use baton_protocol::{Fix, Tick, World};
+use baton_protocol::{Entity, Fix, Tick, World};
 use baton_setup::{Projection, metres};
 
 use crate::{api, seen::Seen};
 
 pub fn column<T, const N: usize>(rows: &[T], cell: impl FnMut(&T) -> [u8; N]) -> Vec<u8> {
     Vec::from_iter(rows.iter().map(cell)).into_flattened()
+}
+
+/// What `append` adds for each entity, end to end, and where each one's ends.
+fn joined<'a>(rows: &'a [Seen], append: impl Fn(&'a Entity, &mut Vec<u8>)) -> (Vec<u8>, Vec<u8>) {
+    let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(rows.len()));
+    for row in rows {
+        append(&row.entity, &mut bytes);
+        ends.push((bytes.len() as u32).to_le_bytes());
+    }
+    (bytes, ends.into_flattened())
+}
+
+/// As [`joined`], but with no ends if no entity has any text.
+fn texts<'a, T: AsRef<str>>(
+    rows: &'a [Seen],
+    text: impl Fn(&'a Entity) -> Option<T>,
+) -> (Vec<u8>, Vec<u8>) {
+    let column =
+        joined(rows, |it, to| text(it).iter().for_each(|it| to.extend(it.as_ref().as_bytes())));
+    if column.0.is_empty() { Default::default() } else { column }
 }
 
 /// Millimetres as metres, in single precision.
@@ -16,11 +36,10 @@ pub fn single(millimetres: i32) -> [u8; 4] {
 
 pub fn columns(world: &World, tick: Tick, rows: &[Seen]) -> api::Columns {
     let projection = Projection::new(world.origin());
-    let mut attributes = Vec::new();
-    let attribute_ends = column(rows, |row| {
-        attributes.extend_from_slice(&row.entity.attributes);
-        (attributes.len() as u32).to_le_bytes()
-    });
+    let (attributes, attribute_ends) = joined(rows, |it, to| to.extend_from_slice(&it.attributes));
+    let (names, name_ends) = texts(rows, |it| it.name().map(|name| name.to_string()));
+    let (types, type_ends) = texts(rows, |it| it.extras.label.r#type.as_deref());
+    let (tags, tag_ends) = texts(rows, |it| Some(it.extras.label.tags.to_list()));
     api::Columns {
         tick: tick.0,
         count: rows.len() as u32,
@@ -39,6 +58,13 @@ pub fn columns(world: &World, tick: Tick, rows: &[Seen]) -> api::Columns {
         vehicle: column(rows, |row| row.vehicle().map_or(-1, |id| id.0 as i64).to_le_bytes()),
         attributes,
         attribute_ends,
+        names,
+        name_ends,
+        types,
+        type_ends,
+        tags,
+        tag_ends,
+        priority: column(rows, |row| [api::Priority::from(row.entity.extras.label.priority) as u8]),
         ..extras(rows)
     }
 }
@@ -48,10 +74,7 @@ fn extras(rows: &[Seen]) -> api::Columns {
     if rows.iter().all(|row| row.entity.extras.is_empty()) {
         return columns;
     }
-    columns.key_ends = column(rows, |row| {
-        columns.keys.extend_from_slice(row.entity.extras.key.as_deref().unwrap_or("").as_bytes());
-        (columns.keys.len() as u32).to_le_bytes()
-    });
+    (columns.keys, columns.key_ends) = texts(rows, |it| it.extras.key.as_deref());
     let fix = |row: &Seen| row.entity.extras.fix;
     let or_nan = |value: Option<f64>| (value.unwrap_or(f64::NAN) as f32).to_le_bytes();
     columns.report_tick =

@@ -6,7 +6,7 @@ use baton_protocol::*;
 use baton_setup::{Projection, metres, millimetres};
 
 use crate::{
-    api::{self, command, plan::Way},
+    api::{self, command, labels, plan::Way},
     error::{Error, Result},
 };
 
@@ -16,7 +16,7 @@ const PLACE_SLACK_M: f64 = 0.1;
 pub fn order(world: &World, command: api::Command) -> Result<Order> {
     use command::Order as Api;
     let on = |id: Option<u64>, action| Ok(Order::Entity(entity("id", id)?, action));
-    let orders = "spawn, drive, steer, set, retire, board, alight, invite or close";
+    let orders = "spawn, drive, steer, set, label, retire, board, alight, invite or close";
     let (name, order) = match command.order {
         None => return Err(Error::invalid(format!("a command is one of {orders}"))),
         Some(Api::Spawn(it)) => ("spawn", spawn(world, it)),
@@ -28,6 +28,9 @@ pub fn order(world: &World, command: api::Command) -> Result<Order> {
         Some(Api::Set(it)) => {
             let new = required("attributes", it.attributes).and_then(|bytes| attributes(&bytes));
             ("set", new.and_then(|new| on(it.id, Action::Set(new))))
+        }
+        Some(Api::Label(it)) => {
+            ("label", labels::change(&it).and_then(|new| on(it.id, Action::Label(new.into()))))
         }
         Some(Api::Retire(it)) => {
             ("retire", retire(world, &it).and_then(|action| on(it.id, action)))
@@ -73,7 +76,7 @@ fn spawn(world: &World, spawn: api::Spawn) -> Result<Order> {
         speed: speed(spawn.speed_mps, &plan)?,
         plan,
         attributes: attributes(&spawn.attributes)?,
-        label: Default::default(),
+        label: labels::label(&spawn.name, &spawn.r#type, spawn.priority, &spawn.tags)?,
     })))
 }
 

@@ -93,6 +93,10 @@ pub fn entity(world: &World, seen: &Seen) -> api::Entity {
         report_tick: entity.extras.fix.map(|fix| fix.tick.0),
         altitude_m: entity.extras.fix.and_then(|fix| fix.altitude).map(metres),
         heading_deg: entity.extras.fix.and_then(Fix::heading_deg),
+        name: entity.name().map(|name| name.to_string()),
+        r#type: entity.extras.label.r#type.as_deref().map(str::to_owned),
+        priority: api::Priority::from(entity.extras.label.priority).into(),
+        tags: entity.extras.label.tags.to_strings(),
     }
 }
 

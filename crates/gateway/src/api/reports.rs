@@ -4,13 +4,14 @@
 
 use baton_client::{KeyRow, Statement};
 use baton_protocol::{
-    EntityKey, FULL_TURN, Fix, Kind, PositionReport, SPEED_MAX, Tick, Velocity, World,
+    EntityKey, FULL_TURN, Fix, Kind, Label, PositionReport, SPEED_MAX, Tick, Velocity, World,
 };
 use serde::Deserialize;
 
 use super::{
     Place, cells,
     incoming::{attributes, kind, point, within},
+    labels,
 };
 use crate::error::{Code, Error, Result};
 
@@ -52,13 +53,25 @@ pub struct Reports {
     #[serde(deserialize_with = "cells::numbers")]
     heading_deg: Vec<f64>,
     #[prost(int32, repeated, tag = "11")]
-    #[serde(deserialize_with = "cells::kinds")]
+    #[serde(deserialize_with = "cells::words::<_, super::Kind>")]
     kind: Vec<i32>,
     #[prost(bytes = "vec", repeated, tag = "12")]
     #[serde(deserialize_with = "cells::bytes")]
     attributes: Vec<Vec<u8>>,
     #[prost(double, tag = "13")]
     tolerance_m: f64,
+    #[prost(string, repeated, tag = "30")]
+    #[serde(deserialize_with = "cells::plain")]
+    name: Vec<String>,
+    #[prost(string, repeated, tag = "31")]
+    #[serde(deserialize_with = "cells::plain")]
+    r#type: Vec<String>,
+    #[prost(int32, repeated, tag = "32")]
+    #[serde(deserialize_with = "cells::words::<_, super::Priority>")]
+    priority: Vec<i32>,
+    #[prost(string, repeated, tag = "33")]
+    #[serde(deserialize_with = "cells::plain")]
+    tags: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, prost::Message, Deserialize)]
@@ -103,6 +116,10 @@ impl Table for Reports {
             ("heading_deg", self.heading_deg.len()),
             ("kind", self.kind.len()),
             ("attributes", self.attributes.len()),
+            ("name", self.name.len()),
+            ("type", self.r#type.len()),
+            ("priority", self.priority.len()),
+            ("tags", self.tags.len()),
         ];
         let tolerance_m = within("tolerance_m", self.tolerance_m, 0.0, 1e6, "metres")?;
         let rows = read(&self.key, &lengths, |row| self.statement(row, world, now))?;
@@ -134,8 +151,20 @@ impl Reports {
             report: PositionReport { at, velocity, fix },
             kind: cell(&self.kind, row).map_or(Ok(Kind::Vehicle), |it| kind("kind", *it))?,
             attributes: attributes(cell(&self.attributes, row).map_or(&[], |it| it))?,
-            label: Default::default(),
+            label: self.label(row)?,
         })
+    }
+
+    fn label(&self, row: usize) -> Result<Label> {
+        let [name, r#type] =
+            [&self.name, &self.r#type].map(|it| cell(it, row).map_or("", String::as_str));
+        let priority = cell(&self.priority, row).copied().unwrap_or_default();
+        labels::label(
+            name,
+            r#type,
+            priority,
+            cell(&self.tags, row).map_or(&[], std::slice::from_ref),
+        )
     }
 }
 

@@ -7,6 +7,7 @@ use baton_protocol::{Point, Rect, Schedule, Tick, World};
 use baton_setup::{ExerciseTime, Projection, wall_time};
 use quick_xml::escape::escape;
 
+use super::symbols::cot_type;
 use crate::api;
 
 const STALE_US: i64 = 10_000_000;
@@ -18,24 +19,20 @@ pub fn entity(
     now: Time,
 ) -> String {
     let api::Entity { id, region, lat, lon, vx_mps, vy_mps, .. } = entity;
-    let (kind, cot_type) = match entity.kind() {
-        api::Kind::Person => ("person", "a-n-G"),
-        api::Kind::Vehicle => ("vehicle", "a-f-G-E-V-C"),
-        api::Kind::Aircraft => ("aircraft", "a-f-A-C"),
-        api::Kind::Fire | api::Kind::Unspecified => ("fire", "a-h-X-i-f-w"),
-    };
+    let kind = || entity.kind().as_str_name().trim_start_matches("KIND_").to_lowercase();
     let tick = Tick(entity.tick);
     // TAK goes by the wall clock. While the world stands still its newest tick is still the truth,
     // so markers must not expire.
     let stands = !now.phase.is_running() && !is_stale;
     let start_us = if stands { now.unix_us } else { schedule.due_us(tick).min(now.unix_us) };
-    let callsign = escape(entity.name().unwrap_or_else(|| format!("{kind} {id}")));
+    let callsign = escape(entity.name.clone().unwrap_or_else(|| format!("{} {id}", kind())));
     // Rounded first, since a course must be under 360.
     let course = (vx_mps.atan2(*vy_mps).to_degrees() * 10.0).round() as i32;
     let course = f64::from(course.rem_euclid(3_600)) / 10.0;
     let speed = if stands { 0.0 } else { vx_mps.hypot(*vy_mps) };
 
     let mut remarks = format!("Commanded by {}. Owned by region {region}.", escape(&entity.agency));
+    remarks += &escape(label_in_words(entity));
     if let Some(to) = entity.to {
         let state = entity.state().as_str_name().trim_start_matches("STATE_").to_lowercase();
         remarks += &format!(" At the border with region {to}: {state}.");
@@ -53,7 +50,19 @@ pub fn entity(
         "<contact callsign=\"{callsign}\"/><track course=\"{course:.1}\" speed=\"{speed:.2}\"/>\
          <remarks>{remarks}</remarks>"
     );
-    event(&uid, cot_type, start_us, [*lon, *lat], &detail)
+    event(&uid, cot_type(entity), start_us, [*lon, *lat], &detail)
+}
+
+fn label_in_words(entity: &api::Entity) -> String {
+    let mut words = String::from_iter(entity.r#type.iter().map(|it| format!(" Type: {it}.")));
+    if entity.priority() != api::Priority::Normal {
+        let priority = entity.priority().as_str_name().trim_start_matches("PRIORITY_");
+        words += &format!(" Priority: {}.", priority.to_lowercase());
+    }
+    if !entity.tags.is_empty() {
+        words += &format!(" Tags: {}.", entity.tags.join(", "));
+    }
+    words
 }
 
 /// A marker in the middle of the area, which says that the round is only a sample.
@@ -67,7 +76,7 @@ pub fn sample_notice(
     let at = Point { x: middle(area.min.x, area.max.x), y: middle(area.min.y, area.max.y) };
     let detail = format!(
         "<contact callsign=\"ONLY {shown} OF {passed} SHOWN\"/><remarks>This feed is a sample. \
-         Give it a narrower filter or a higher limit.</remarks>"
+         Higher priorities come first. Give it a narrower filter or a higher limit.</remarks>"
     );
     let at = Projection::new(world.origin()).lon_lat(at);
     event(&uid(world, "sample"), "b-m-p-s-m", now_us, at, &detail)

@@ -19,7 +19,7 @@ use crate::{Gateway, Role::*, api, server::built_in_routes};
 
 /// Written out apart from the routers, so that a new route fails these tests until it is listed.
 const PUBLIC: [&str; 3] = ["/", "/{*file}", "/healthz"];
-const PROTECTED: [(&str, Role); 32] = [
+const PROTECTED: [(&str, Role); 37] = [
     ("/metrics", View),
     ("/v1/world", View),
     ("/v1/time", View),
@@ -28,6 +28,7 @@ const PROTECTED: [(&str, Role); 32] = [
     ("/v1/watch", View),
     ("/v1/entities/{id}", View),
     ("/v1/entities.geojson", View),
+    ("/v1/entity", View),
     ("/v1/regions.geojson", View),
     ("/v1/backdrop.geojson", View),
     ("/v1/cot", View),
@@ -36,6 +37,10 @@ const PROTECTED: [(&str, Role); 32] = [
     ("/v1/{*other}", View),
     ("/v1/command", Command),
     ("/v1/commands", Command),
+    ("/v1/reports", Command),
+    ("/v1/removals", Command),
+    ("/baton.v1.Gateway/Report", Command),
+    ("/baton.v1.Gateway/Remove", Command),
     ("/v1/commands/{ticket}", Command),
     ("/baton.v1.Gateway/LookUp", Command),
     ("/v1/clock", Control),

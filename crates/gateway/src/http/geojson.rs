@@ -40,9 +40,10 @@ struct Feature<P> {
 }
 
 #[derive(Serialize)]
-struct Properties<'a> {
+struct Properties {
     #[serde(flatten)]
-    entity: &'a api::Entity,
+    entity: api::Entity,
+    /// It is null rather than absent, so that a GIS always finds the field.
     name: Option<String>,
     /// When its tick was due, unless the world is not started.
     time: Option<String>,
@@ -60,31 +61,34 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
         return Err(Error::invalid(problem));
     }
     let (tick, stale) = (present.tick, to_json(&present.stale));
+    let left_out = present.passed.saturating_sub(limit as usize);
     let head = format!(
-        r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"features":["#
+        r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"left_out":{left_out},"features":["#
     );
     let schedule = gateway.client.schedule();
     let listing = mem::take(&mut present.entities).into();
     let parts = turn.stream(listing, move |part| {
         let entities = outgoing::entities(gateway.world(), tick, part).entities;
-        joined(entities.iter().map(|entity| point(gateway.world(), &schedule, entity, &present)))
+        joined(
+            entities.into_iter().map(|entity| point(gateway.world(), &schedule, entity, &present)),
+        )
     });
     Ok(streamed(GEOJSON, listed(parts.map_ok(move |part| (head.clone(), part)))))
 }
 
-fn point<'a>(
+fn point(
     world: &World,
     schedule: &Schedule,
-    entity: &'a api::Entity,
+    mut entity: api::Entity,
     present: &Present,
-) -> Feature<Properties<'a>> {
+) -> Feature<Properties> {
     let tick = Tick(entity.tick);
-    let (name, time) = (entity.name(), schedule.due(tick).map(wall_time));
+    let (name, time) = (entity.name.take(), schedule.due(tick).map(wall_time));
     let exercise_s = ExerciseTime::of(world, tick).seconds();
     Feature {
         id: Some(entity.id).filter(|_| entity.state() != api::State::SetAside),
         geometry: json!({"type": "Point", "coordinates": [entity.lon, entity.lat]}),
-        properties: Properties { entity, name, time, exercise_s, stale: present.is_stale(entity) },
+        properties: Properties { stale: present.is_stale(&entity), entity, name, time, exercise_s },
     }
 }
 

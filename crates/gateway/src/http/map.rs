@@ -135,6 +135,9 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Json<
         return Err(Error::invalid("agency: density is of all agencies together: leave it out"));
     }
     let filter = Filter::new(gateway.world(), given)?;
+    if filter.tests_labels() {
+        return Err(Error::invalid("density takes no name, search, type, tag or min_priority"));
+    }
     let columns = params.count("columns", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
     let rows = params.count("rows", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
     params.finish()?;

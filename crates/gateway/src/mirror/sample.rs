@@ -1,12 +1,16 @@
 //! A sample of up to a given number of entities, which keeps little more than that in memory.
 //!
-//! A *class* is one agency's entities of one kind. Those of them with attributes, such as a name, are also one.
-//! The classes take turns at the first places, so that a few engines are not crowded out by many cars.
-//! Any places that are left go to fire and aircraft, and then evenly to the rest. Those whose ids hash
-//! lowest always come first, so an entity stays in the sample from one request to the next, and two
-//! copies of one entity sort side by side.
+//! Higher priorities come first, and within each the *classes* take turns, so that a few engines are not
+//! crowded out by many cars. Any places that are left go to fire and aircraft, then evenly to the rest,
+//! and last to those of low priority. Those whose ids hash lowest always come first, so an entity stays
+//! in the sample from one request to the next.
+//!
+//! An agency may call all its entities critical. So each keeps half of an equal share, whatever the
+//! others' priorities are.
 
-use baton_protocol::{AgencyId, Kind};
+use std::cmp::Reverse;
+
+use baton_protocol::{AgencyId, Kind, Priority};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::seen::Seen;
@@ -14,11 +18,22 @@ use crate::seen::Seen;
 /// The most places that a class gets by turns. With more, a large sample would not show where crowds are.
 const TURNS: usize = 1_000;
 
-type Rank = (bool, u64);
+type Rank = (Reverse<Priority>, bool, u64);
+
+/// Some of one agency's entities.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Class {
+    /// Those of a priority above normal.
+    Raised(Priority),
+    /// Those of normal priority and one kind.
+    All(Kind),
+    /// Those among them with a name or attributes.
+    Named(Kind),
+}
 
 pub struct Sample {
     all: Lowest,
-    classes: FxHashMap<(AgencyId, u8, bool), Lowest>,
+    classes: FxHashMap<(AgencyId, Class), Lowest>,
     offered: usize,
 }
 
@@ -34,7 +49,11 @@ struct Lowest {
 fn rank(Seen { entity, .. }: &Seen) -> Rank {
     // Fibonacci hashing, which is one-to-one and spreads each birth region's serials evenly.
     let hash = entity.id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15);
-    (matches!(entity.kind, Kind::Person | Kind::Vehicle), hash)
+    (
+        Reverse(entity.extras.label.priority),
+        matches!(entity.kind, Kind::Person | Kind::Vehicle),
+        hash,
+    )
 }
 
 impl Sample {
@@ -44,15 +63,20 @@ impl Sample {
 
     pub fn offer(&mut self, seen: &Seen) {
         self.offered += 1;
-        let (rank, turns) = (rank(seen), self.all.limit.min(TURNS));
-        let entity = &seen.entity;
-        let mut offer_among = |named: bool| {
-            let class = self.classes.entry((entity.agency, entity.kind as u8, named));
+        let (rank, limit, entity) = (rank(seen), self.all.limit, &seen.entity);
+        let mut offer_among = |class, turns| {
+            let class = self.classes.entry((entity.agency, class));
             class.or_insert_with(|| Lowest::new(turns)).offer(rank, seen);
         };
-        offer_among(false);
-        if !entity.attributes.is_empty() {
-            offer_among(true);
+        match entity.extras.label.priority {
+            Priority::Low => {}
+            Priority::Normal => {
+                offer_among(Class::All(entity.kind), limit.min(TURNS));
+                if !entity.attributes.is_empty() || entity.extras.label.name.is_some() {
+                    offer_among(Class::Named(entity.kind), limit.min(TURNS));
+                }
+            }
+            raised => offer_among(Class::Raised(raised), limit),
         }
         self.all.offer(rank, seen);
     }
@@ -61,26 +85,56 @@ impl Sample {
     pub fn finish(self) -> (Vec<Seen>, usize) {
         let limit = self.all.limit;
         let (all, copies) = self.all.finish();
+        let agencies = FxHashSet::from_iter(self.classes.keys().map(|(agency, _)| *agency)).len();
+        let is_any_raised = self.classes.keys().any(|(_, it)| matches!(it, Class::Raised(_)));
         let classes = self.classes.into_values().map(|class| class.finish().0);
         let mut turns = Vec::from_iter(classes.flat_map(|class| class.into_iter().enumerate()));
-        turns.sort_unstable_by_key(|(turn, (rank, seen))| (*turn, *rank, seen.entity.agency));
-        let mut taken = FxHashSet::default();
-        turns.retain(|(_, (rank, _))| taken.insert(*rank));
-        // The class of the named lacks a newer copy that has lost its name.
-        for (_, (rank, seen)) in &mut turns {
-            if let Ok(place) = all.binary_search_by_key(rank, |(rank, _)| *rank) {
-                *seen = all[place].1.clone();
-            }
+        turns.sort_unstable_by_key(|(turn, (rank, seen))| {
+            (rank.0, *turn, *rank, seen.entity.agency)
+        });
+        let mut turns = newest_copies(turns.into_iter().map(|(_, (_, seen))| seen));
+        if is_any_raised {
+            turns = shares_first(turns, limit / (2 * agencies));
         }
-        let rest = all.into_iter().filter(|(rank, _)| !taken.contains(rank));
-        let chosen = turns.into_iter().map(|(_, ranked)| ranked).chain(rest);
-        (chosen.take(limit).map(|(_, seen)| seen).collect(), self.offered - copies)
+        // Copies with different priorities have different ranks.
+        let ids = FxHashSet::from_iter(all.iter().map(|(_, seen)| seen.entity.id));
+        let passed = self.offered - copies - (all.len() - ids.len());
+        let mut chosen = newest_copies(turns.into_iter().chain(all.into_iter().map(|it| it.1)));
+        chosen.truncate(limit);
+        (chosen, passed)
     }
+}
+
+/// Moves each agency's first `share` to the front.
+fn shares_first(order: Vec<Seen>, share: usize) -> Vec<Seen> {
+    let mut counts = FxHashMap::<AgencyId, usize>::default();
+    let (mut first, rest): (Vec<_>, _) = order.into_iter().partition(|seen| {
+        let count = counts.entry(seen.entity.agency).or_default();
+        *count += 1;
+        *count <= share
+    });
+    first.extend(rest);
+    first
+}
+
+/// Each entity once, in the place of its first copy.
+fn newest_copies(copies: impl Iterator<Item = Seen>) -> Vec<Seen> {
+    let (mut newest, mut places) = (Vec::<Seen>::new(), FxHashMap::default());
+    places.reserve(copies.size_hint().0);
+    for seen in copies {
+        let place = *places.entry(seen.entity.id).or_insert(newest.len());
+        match newest.get_mut(place) {
+            Some(kept) if kept.entity.hops < seen.entity.hops => *kept = seen,
+            Some(_) => {}
+            None => newest.push(seen),
+        }
+    }
+    newest
 }
 
 impl Lowest {
     fn new(limit: usize) -> Self {
-        Self { limit, kept: Vec::new(), cutoff: (true, u64::MAX) }
+        Self { limit, kept: Vec::new(), cutoff: (Reverse(Priority::Low), true, u64::MAX) }
     }
 
     fn offer(&mut self, rank: Rank, seen: &Seen) {

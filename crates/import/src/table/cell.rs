@@ -3,6 +3,7 @@
 use std::{borrow::Cow, time::Duration};
 
 use baton_setup::ExerciseTime;
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::notation::Notation;
@@ -15,6 +16,8 @@ pub enum Cell {
     Number(f64),
     Bytes(Vec<u8>),
     Duration(Duration),
+    /// A list of texts, such as tags.
+    List(Vec<String>),
     /// A JSON object, such as a geometry.
     Object(Value),
     /// Something that no column takes, and what to call it: "a date".
@@ -47,7 +50,7 @@ impl Cell {
             Value::Number(number) => number.as_f64().map_or(Self::Empty, Self::Number),
             Value::Bool(truth) => Self::Text(truth.to_string()),
             Value::Object(_) => Self::Object(value.clone()),
-            Value::Array(_) => Self::Other("a list"),
+            Value::Array(_) => Vec::deserialize(value).map_or(Self::Other("a list"), Self::List),
         }
     }
 
@@ -60,6 +63,7 @@ impl Cell {
             // Some writers do not mark a column of text as such.
             Self::Bytes(bytes) => str::from_utf8(bytes).map_err(|_| "bytes")?.trim().into(),
             Self::Duration(since) => ExerciseTime::from(*since).to_string().into(),
+            Self::List(_) => return Err("a list"),
             Self::Object(_) => return Err("an object"),
             Self::Other(what) => return Err(what),
         })

@@ -3,7 +3,9 @@
 use std::{fs, path::Path};
 
 use baton_import::{ColumnsRead, Importer};
-use baton_protocol::{AgencyId, Kind, Plan, Point, Spawn, Tick, World, testing::Fixture};
+use baton_protocol::{
+    AgencyId, Kind, LabelParts, Plan, Point, Priority, Spawn, Tick, World, testing::Fixture,
+};
 use baton_setup::{Entrant, FileError};
 
 use crate::{ORIGIN, assert_says, sample, saved};
@@ -31,7 +33,11 @@ fn buses() -> Vec<Entrant> {
     let bus = |name: &str, [x, y]: [i32; 2], departs| {
         let plan = Plan::Goto(Point { x: 1_393_838, y: 1_109_134 });
         let (at, attributes) = (Point { x, y }, name.as_bytes().into());
-        Entrant { spawn: Spawn::unlabelled(Kind::Vehicle, at, 12_500, plan, attributes), departs }
+        let label = LabelParts { name: name.parse().ok(), ..LabelParts::default() }.into();
+        Entrant {
+            spawn: Spawn { kind: Kind::Vehicle, at, speed: 12_500, plan, attributes, label },
+            departs,
+        }
     };
     vec![bus("Bus 1", [476_042, 540_925], Tick(24_000)), bus("Bus 2", [599_908, 614_904], Tick(0))]
 }
@@ -59,7 +65,6 @@ fn a_layer_that_would_be_misread_is_refused_with_the_cause() {
         ("projected.parquet", "MGA zone 56"),
         ("capital-agency.geojson", ":6: agency: agency-0 cannot load an entity of police"),
         ("no-plan.parquet", "row 1: heading_deg: only the plan coast uses it"),
-        ("name-and-attributes.parquet", "row 1: it can carry a name or attributes, and not both"),
         ("timestamp.parquet", "row 1: depart_s: must be a number from 0 to 1728000, and is a date"),
         ("formula-unsaved.xlsx", "and is a formula whose result was not saved"),
         ("two-sheets.xlsx", "the sheets Buses and Draft both have the columns"),
@@ -156,4 +161,36 @@ fn it_says_which_columns_it_used_and_which_it_did_not() {
         "used: depart_s, geom (as geometry), kind, name, speed_mps; not used: fid, geom_bbox, lat";
     assert_says(columns("geom-column.parquet"), geom);
     assert_says(columns("from-kml.geojson"), "; not used: extrude, id, tessellate, visibility");
+}
+
+#[test]
+fn a_label_is_read_apart_from_the_attributes() {
+    let label = LabelParts {
+        name: "Engine 7".parse().ok(),
+        r#type: "fire engine".parse().ok(),
+        priority: Priority::High,
+        tags: "north,reserve".parse().unwrap(),
+    };
+    let csv = "kind,x_m,y_m,Name,Type,Priority,Tags,attributes\n\
+               vehicle,1,2,Engine  7,fire engine,HIGH,reserve; north,00ff";
+    let geojson = r#"{"type": "FeatureCollection", "features": [{"type": "Feature", "geometry": null,
+        "properties": {"kind": "vehicle", "x_m": 1, "y_m": 2, "name": "Engine 7", "attributes": "00ff",
+        "type": "fire engine", "priority": "high", "tags": ["north", "reserve"]}}]}"#;
+    for (file, text) in [("a.csv", csv), ("a.geojson", geojson)] {
+        let spawn = load_text(file, text).unwrap().remove(0).spawn;
+        assert_eq!((&*spawn.label, &*spawn.attributes), (&label, &[0, 255][..]), "{file}");
+    }
+    let long = csv.replace("Engine  7", &"x".repeat(65));
+    for (text, cause) in [
+        (csv.replace("HIGH", "1"), ":2: priority: give low, normal, high or critical"),
+        (csv.replace("reserve", "1;2;3;4;5;6;7;8"), ":2: tags: give at most 8"),
+        (long.clone(), ":2: name: give 1 to 64 characters, not 65"),
+    ] {
+        assert_says(load_text("a.csv", text).unwrap_err(), cause);
+    }
+    let alone = load_text("a.csv", long.replace("00ff", "")).unwrap().remove(0).spawn;
+    assert_eq!(*alone.attributes, [b'x'; 65]);
+    assert_eq!(alone.label.name.as_deref(), Some(&*("x".repeat(63) + "…")));
+    let both = load(&sample("name-and-attributes.parquet")).unwrap().0.remove(0).spawn;
+    assert_eq!((both.label.name.as_deref(), &*both.attributes), (Some("Bus 1"), &b"x"[..]));
 }

@@ -27,6 +27,8 @@ pub type Term = Line<32, true>;
 const SEPARATORS: [char; 2] = [',', ';'];
 
 impl<const MOST: usize, const LISTED: bool> Line<MOST, LISTED> {
+    pub const BYTES_MAX: usize = MOST * size_of::<char>();
+
     /// All replicas must agree on this, so it asks nothing of Unicode's tables, which change. XML has
     /// no way to write U+FFFE or U+FFFF.
     fn forbids(c: char) -> bool {
@@ -88,7 +90,7 @@ impl<const MOST: usize, const LISTED: bool> Deref for Line<MOST, LISTED> {
 
 impl<const MOST: usize, const LISTED: bool> BorshSerialize for Line<MOST, LISTED> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        const { assert!(MOST * size_of::<char>() <= 256, "its length less one fits a byte") };
+        const { assert!(Self::BYTES_MAX <= 256, "its length less one fits a byte") };
         ((self.len() - 1) as u8).serialize(writer)?;
         writer.write_all(self.as_bytes())
     }

@@ -1,6 +1,7 @@
 //! The columns of an export, which are the same in every format.
 
 use anyhow::Result;
+use baton_protocol::Label;
 use baton_setup::metres;
 
 use super::row::Row;
@@ -68,7 +69,15 @@ const ENTITY: &[Column] = &[
     required("vx_mps", Values::Real(|row| Some(metres(row.subject.as_ref()?.velocity.x)))),
     required("vy_mps", Values::Real(|row| Some(metres(row.subject.as_ref()?.velocity.y)))),
     optional("key", Values::Text(|row| row.subject.as_ref()?.entity.extras.key.as_deref())),
+    optional("name", Values::Text(|row| row.subject.as_ref()?.name.as_deref())),
+    optional("type", Values::Text(|row| label(row)?.r#type.as_deref())),
+    required("priority", Values::Text(|row| Some(label(row)?.priority.word()))),
+    optional("tags", Values::Text(|row| row.subject.as_ref()?.tags.as_deref())),
 ];
+
+fn label<'a>(row: &'a Row) -> Option<&'a Label> {
+    Some(&row.subject.as_ref()?.entity.extras.label)
+}
 
 const fn required(name: &'static str, values: Values) -> Column {
     Column { name, values, is_required: true }

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use baton_audit::Owned;
+use baton_client::LabelFilter;
 use baton_protocol::{AgencyId, EntityId, Kind, Point, Rect, RegionId, World};
 use baton_setup::Projection;
 
 use crate::{
     connection::agency_named,
+    labels::LabelChoice,
     parse::{self, RegionList},
 };
 
@@ -34,6 +36,8 @@ pub struct Choice {
     #[arg(long, value_name = "X0,Y0,X1,Y1", allow_hyphen_values = true, value_parser = sides)]
     #[arg(conflicts_with = "bbox")]
     bbox_m: Option<[f64; 4]>,
+    #[command(flatten)]
+    label: LabelChoice,
 }
 
 /// An empty list passes everything.
@@ -42,6 +46,7 @@ pub struct Filter {
     entities: BTreeSet<EntityId>,
     agencies: Vec<AgencyId>,
     area: Option<Rect>,
+    label: LabelFilter,
     /// Those that can own an entity that passes.
     pub regions: BTreeSet<RegionId>,
 }
@@ -66,6 +71,7 @@ impl Choice {
             entities: self.entities.iter().copied().collect(),
             agencies: agencies.collect::<Result<_>>()?,
             area,
+            label: self.label.filter(),
             regions,
         })
     }
@@ -101,11 +107,15 @@ impl Filter {
             && self.entities().is_none_or(|ids| ids.contains(&entity.id))
             && self.passes_agency(Some(entity.agency))
             && self.area.is_none_or(|area| area.contains(*position))
+            && self.label.admits(entity)
     }
 
     /// For an event that is about a whole region, or about an agency there.
     pub fn passes_without_entity(&self, agency: Option<AgencyId>) -> bool {
-        self.kinds.is_empty() && self.entities.is_empty() && self.passes_agency(agency)
+        self.kinds.is_empty()
+            && self.entities.is_empty()
+            && self.label.is_empty()
+            && self.passes_agency(agency)
     }
 
     fn passes_agency(&self, agency: Option<AgencyId>) -> bool {

@@ -2,7 +2,7 @@
 
 use baton_audit::{Happening, Owned, Schedules};
 use baton_protocol::{
-    AgencyId, Entity, EntityId, Event, Kind, Outcome, Point, Refusal, RegionId, Status, Tick,
+    AgencyId, Entity, EntityId, Event, Kind, Name, Outcome, Point, Refusal, RegionId, Status, Tick,
     Velocity, Verdict, World,
 };
 use baton_setup::{ExerciseTime, Projection};
@@ -32,6 +32,9 @@ pub struct Moment {
 pub struct Subject<'a> {
     pub entity: Entity,
     pub kind: &'a str,
+    pub name: Option<Name>,
+    /// With commas between them.
+    pub tags: Option<String>,
     pub position: Point,
     pub lon_lat: [f64; 2],
     pub velocity: Velocity,
@@ -154,8 +157,19 @@ impl<'a> Rows<'a> {
         let (kind, lon_lat) =
             (&*self.kinds[entity.kind as usize], self.projection.lon_lat(position));
         let agency = Some(self.agency(entity.agency));
-        let subject =
-            Subject { entity: entity.clone(), kind, position, lon_lat, velocity, status, aboard };
+        let name = entity.name().map(|name| name.into_owned());
+        let tags = Some(entity.extras.label.tags.to_list()).filter(|list| !list.is_empty());
+        let subject = Subject {
+            entity: entity.clone(),
+            kind,
+            name,
+            tags,
+            position,
+            lon_lat,
+            velocity,
+            status,
+            aboard,
+        };
         Row { moment, region: owner, agency, subject: Some(subject), event: None }
     }
 
