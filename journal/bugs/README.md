@@ -285,7 +285,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G301](G301-awaited-where-it-never-returns.md): A wanderer was awaited where it never came again
 - [G302](G302-an-expiry-that-was-never-told.md): A command that had expired was never answered while its entity kept crossing
 - [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly (**open**)
-- [G304](G304-a-wait-restarted-by-another-region.md): A change of the clock restarts the wait for a lying leader in a region that it does not retime (**open**)
+- [G304](G304-a-wait-restarted-by-another-region.md): A change of the clock restarts the wait for a lying leader in a region that it does not retime
 - [G305](G305-a-leader-deposed-at-a-pause.md): An honest leader was deposed at a pause (**open**)
 - [G400](G400-a-retirement-across-the-upgrade.md): A retirement that was under way in format 8 could take both entities of a forged id
 - [G401](G401-the-forgery-that-keeps-an-entity-out.md): A client that followed an entity took the forgery in its destination for it (**open**, as part of A21)

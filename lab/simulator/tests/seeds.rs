@@ -408,10 +408,8 @@ fn a_pause_costs_no_honest_leader_its_lead() {
 }
 
 #[test]
-#[should_panic(expected = "known issue G304")]
 fn a_resume_gives_no_more_time_to_a_lying_leader_whose_tick_was_due_before() {
-    let why = simulate(10_503_112_908, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
-    assert!(!why.contains("timed out waiting for region 0"), "known issue G304: {why}");
+    simulate(10_503_112_908, AsDrawn).unwrap();
 }
 
 /// An entity lives in a forked region and next door, where a command applies that the first rejects.

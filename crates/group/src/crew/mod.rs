@@ -76,9 +76,16 @@ impl Crew {
 
     /// Goes by this schedule from now on. Call [`Crew::advance`] afterwards.
     pub fn follow(&mut self, schedule: Arc<Schedule>, now: Moment) {
+        let is_retimed = self.replicas().any(|replica| replica.is_retimed_by(&schedule));
+        self.note_new_schedule(now, is_retimed);
         let present = self.timing.tick_at(&schedule, now);
         self.state.patch.replicas.iter_mut().for_each(|it| it.follow(schedule.clone(), present));
         self.me.schedule = schedule;
+    }
+
+    /// The part of [`Crew::follow`] that bears on how the leader is judged.
+    pub fn note_new_schedule(&mut self, now: Moment, is_retimed: bool) {
+        self.me.rescheduling.note(now, is_retimed);
     }
 
     /// How far each region may have got with this server's help, unless it may have forgotten that.

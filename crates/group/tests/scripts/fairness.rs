@@ -111,7 +111,7 @@ fn a_block_that_was_built_by_a_faster_rival_schedule_is_not_blamed_for_what_came
         let slow = ClockChange::Speed(Speed::times(0.1).unwrap());
         let (now, at_us) = (story.now, story.clocks().unix_us);
         let schedule = Arc::new(F1.world.first_schedule().changed(slow, at_us).unwrap());
-        story[D].peers.note_new_schedule(now, true);
+        story[D].call(now, |crew, _| crew.note_new_schedule(now, true));
         story[D].call(now, |replica, _| replica.follow(schedule, now));
         story.cast(&[A, B, C], precommit(0, &blocks[0]));
         story.run_ms(600);
@@ -127,7 +127,7 @@ fn a_censor_is_refused_though_the_clock_is_changed_at_every_block() {
         let prevotes = [(); 3].map(|_| {
             follower.story.run_ms(45);
             let now = follower.story.now;
-            follower.story[D].peers.note_new_schedule(now, true);
+            follower.story[D].call(now, |crew, _| crew.note_new_schedule(now, true));
             follower.prevotes(A, idle())
         });
         assert!(!prevotes[2], "{input:?}");
@@ -144,7 +144,7 @@ fn a_censor_that_announces_its_blocks_early_is_refused_though_the_clock_keeps_ch
         story.say(C, input.clone()).unwrap();
         for block in &blocks {
             let now = story.now;
-            story[D].peers.note_new_schedule(now, true);
+            story[D].call(now, |crew, _| crew.note_new_schedule(now, true));
             story.run_ticks(1);
             story.cast(&[A, B, C], precommit(0, block));
         }

@@ -227,3 +227,32 @@ fn a_dead_group_keeps_neither_the_lease_nor_a_pause_from_the_group_beyond_it() {
         assert_eq!(crews.last_ticks(), [Some(crews.ticks()[0])]);
     }
 }
+
+/// Three servers at home host the region abroad too, which has yet to play a step. Each plan for a
+/// resume gives another time only to the tick that is awaited at home.
+#[test]
+fn a_silent_leader_gets_no_more_time_from_changes_that_retime_only_another_region() {
+    let ms_until_deposed = |is_replanned: bool| {
+        let servers = [0, 1, 2, 7].map(ServerId).into();
+        let mut crews = Crews::with(|charter| {
+            let abroad = &mut charter.regions[ABROAD.index()];
+            (abroad.servers, abroad.first_leader) = (servers, Seat(3));
+        });
+        crews.change(Pause);
+        crews.run_ms(2_000);
+        let (paused, in_an_hour) = (crews.replica(0, HOME).tick, crews.unix_us() + 3_600_000_000);
+        crews.change(Step(1));
+        (0..2_000).find(|ms| {
+            if is_replanned && crews.replica(0, HOME).tick > paused {
+                let last = crews.entry(0);
+                let sooner = last.schedule.changed(Resume(None), in_an_hour - ms).unwrap();
+                let entry = Some(crews.fixture.entry_with(last, sooner));
+                let news = Message::Clock(ClockNews { entry, ..Default::default() });
+                (0..3).for_each(|server| crews.tell(3, server, HOME, news.clone()));
+            }
+            crews.run_screening(1, |from, _, it| from != 7 || !matches!(it, Message::Vote(_)));
+            crews.replica(0, ABROAD).tick > paused
+        })
+    };
+    assert_eq!(ms_until_deposed(true), Some(ms_until_deposed(false).unwrap()));
+}
