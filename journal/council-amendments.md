@@ -33,6 +33,10 @@ A world may have stopped with an enacting block only locked, though somebody has
 Letting region 0 finish the block first would have needed a running clock. So the founding enacts the bill of the highest lock on the disks that it has read. Those are 2f+1 of the group, and so hold any block that was committed.
 A replica executes an enacting block only if its bill has been enacted so. A lock on a disk that comes late therefore leads to no second certificate.
 
+The regions of such a world begin to share chains by an amendment that holds only `Clause::Crews`. Each seat has that bill by itself, and it needs no signature.
+At first `baton amend status` then showed a number that no agency had signed, and an upgraded world that was paused was not whole. The check of stored worlds refused that.
+It now reports on the last signed amendment, and names the council's own beside it.
+
 ## Tests that changed
 
 | old | now | why it is as strict |

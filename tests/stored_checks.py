@@ -131,6 +131,8 @@ def check_going_on(world, expected):
         expected["amendments"],
         until(lambda: world.json("amend", "status"))["edition"],
     )
+    joined = {"crews_edition": expected["amendments"] + 1}
+    until(lambda: same("amendments", joined, world.json("amend", "status")))
     until(lambda: world.run("status"))
 
     # The last row waits for its cue. It renames the fire that the first row made.

@@ -64,6 +64,13 @@ impl Amendment {
         Self { amends: edition.id(), follows: edition.hash(), clauses }
     }
 
+    /// The one by which a world from format 8 joins its crews, if this edition has yet to. It changes no
+    /// member, so the council enacts it unsigned.
+    pub fn joining_crews(world: &World, edition: &Edition) -> Option<Self> {
+        let is_due = world.is_older_than_its_council() && !edition.has_crews();
+        is_due.then(|| Self::to(edition, vec![Clause::Crews]))
+    }
+
     /// The edition that it makes.
     pub fn number(&self) -> EditionId {
         self.amends.next()

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_protocol::{Act, Bill, Party, ProofError};
+use baton_protocol::{Act, Amendment, Bill, Hashed, Party, ProofError};
 
 use super::Chamber;
 
@@ -54,10 +54,15 @@ impl Bills {
         self.checked.values().chain(self.first.iter().map(|(first, _)| first)).any(|it| it == act)
     }
 
-    /// Drops them all once their number is taken.
+    /// Drops them all once their number is taken, and adds any that is the council's own.
     pub fn review(&mut self, chamber: &Chamber) {
         if self.first.as_ref().is_some_and(|(act, _)| !chamber.entry.may_enact(&act.amendment)) {
             *self = Self::default();
+        }
+        let own = Amendment::joining_crews(chamber.world, chamber.world.edition());
+        if let Some(own) = own.filter(|it| chamber.entry.may_enact(it)) {
+            let act = Act { amendment: Hashed::new(own), seals: Vec::new(), closings: Vec::new() };
+            self.first = Some((Arc::new(act), Vec::new()));
         }
     }
 }

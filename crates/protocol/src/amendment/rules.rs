@@ -96,6 +96,7 @@ impl Amendment {
         let (most, affair) = (2 * seated.len() / 3 + 1, self.affair_of(edition));
         let count_but = |own| seated.intersection(signers).filter(|it| Some(**it) != own).count();
         if count_but(None) >= most
+            || Self::joining_crews(world, edition).as_ref() == Some(self)
             || affair.is_some_and(|own| signers.contains(&own) && count_but(affair) >= f)
         {
             return Ok(());
