@@ -37,6 +37,28 @@ The regions of such a world begin to share chains by an amendment that holds onl
 At first `baton amend status` then showed a number that no agency had signed, and an upgraded world that was paused was not whole. The check of stored worlds refused that.
 It now reports on the last signed amendment, and names the council's own beside it.
 
+## On real processes
+
+Four agencies, on a busy machine, once each. Every run ended with the right count of entities.
+
+| tried | outcome |
+| --- | --- |
+| A dead server replaced in a pause | `submit --no-wait` took 0.06 s. The council changed hands in the pause, and the regions in one `step 20`. |
+| Eight replacements, with two or all four servers killed within 12 ms of the submission | Each was enacted, and whole in about 1 s from its newcomer's start. At the kill, 0, 2 or 4 disks had its file. |
+| Two replacements in a group with 324 regions | The second amendment's file has 6,465 bytes. |
+
+## Not built: a region's seat in a pause
+
+In a pause the council enacts, changes its own seats and lets a lost disk rejoin it. A region still needs a block for either, and so a `step`. Three ways were worked out on paper.
+
+| way | what stands against it |
+| --- | --- |
+| The council commits the nonce for the regions too. | That shows only that the server never voted above the next two heights. It may have missed the pause, and prevoted at the next. If it sat those out, two new disks in one pause would halt their group for good. |
+| 2f+1 mates move to a round that the server cannot have reached, and sign that they hold no lock. The server votes from that round on. | It needs a new signed word, a bound on the rounds that a liar can ask for, a rule for a prevote that was cast ahead, and a model. And it changes no seat, since adopting is a block. |
+| Blocks with no tick. | It does both, and asks little of consensus. But the store, subscriptions, clients and recordings all find blocks by their ticks, and promise 40 says that nothing commits in a pause. |
+
+The third is the one to build.
+
 ## Tests that changed
 
 | old | now | why it is as strict |

@@ -68,6 +68,8 @@ The last two findings take more than f faults in a group, and were left. Nine of
 - The code did not shrink. The clock's files in `protocol`, `group`, `server` and `client` had 2,584 lines without their tests, and have 3,266.
   Of those, about 160 read format 8 and found the council, and 897 are the council's seat. Half of that counts votes and runs rounds a second time, since a region's `VoteSet` and `Voter` know of blocks and ticks.
   Parting those from the region would let it go.
+- Sightings and [amendments](council-amendments.md) then added 334 lines. That is by a second count, of the files whose paths have `clock`, `council`, `schedule`, `pledges`, `submit`, `format8` or `directing`, without tests or the client's estimate of the time.
+  It gives 2,557 for format 8, 3,239 before these two, and 3,573 now. Sharing all the votes and rounds with the regions would take out at most 429, so nothing that is known gets back under the first.
 
 ## The promises that were reworded
 

@@ -87,7 +87,7 @@ An earlier sweep, on 1e5f786f, was stopped before it gave its count. It had got 
 | 2000503100783 | an expired command was never answered | [G302](bugs/G302-an-expiry-that-was-never-told.md), fixed |
 | 3000503100317, 3000503100461 | a backlog drained too slowly | [G303](bugs/G303-a-backlog-on-a-tiny-budget.md), **open** |
 | 10503115766 | one command was left after 35 s of steady answers | looks like G303. It passes since G302's fix, probably by luck |
-| 10503112908 | a lying leader was awaited twice | [G304](bugs/G304-a-wait-restarted-by-another-region.md), **open** |
+| 10503112908 | a lying leader was awaited twice | [G304](bugs/G304-a-wait-restarted-by-another-region.md), fixed after these sweeps |
 | 10503119507 | an honest leader was deposed in a siege | R30, **open**: it passes with `--demanded-links` |
 | 10503116601 | a client was told that a running world is paused | [M282](bugs/M282-paused-before-the-regions-had-heard.md), fixed after these sweeps |
 | 10503120789 | an honest leader was deposed in a calm | [G305](bugs/G305-a-leader-deposed-at-a-pause.md), **open** |

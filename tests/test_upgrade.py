@@ -169,8 +169,8 @@ def test_the_founding_enacts_an_amendment_that_the_disks_hold_only_as_a_lock(tmp
         switch_on(world, world.expected)
         until(lambda: world.clock()["state"] == "running" or world.run("clock", "resume"))
         world.start("serve", "--key", world.folder / "keys/agency-3.server-1.key")
-        # The second joins the crews.
-        until(lambda: same("amended", {"edition": 2}, world.json("amend", "status")))
+        whole = {"edition": 1, "crews_edition": 2, "is_whole": True}
+        until(lambda: same("amended", whole, world.json("amend", "status")))
         assert len(until(world.snapshot)[1]) == world.expected["population"]
 
 
