@@ -5,6 +5,7 @@
 //! seconds while `clients` work; then all is healed, and `judge` demands progress and hands what
 //! the clients saw to the audit. [`sweep`] runs many seeds, and counts what they reached.
 
+mod chains;
 mod clients;
 mod clock;
 mod dice;
@@ -23,13 +24,14 @@ mod sweep;
 mod tally;
 mod town;
 
+pub use chains::{CREW_SEEDS, MERGING_SEEDS, SOLO_SEEDS};
 pub use clients::reporter::FIRST_REPORTING_SEED;
 pub use director::FIRST_CLOCK_SEED;
 pub use faults::{FIRST_LONG_SEED, FIRST_STALLED_SEED, Plot};
 pub use judge::Failure;
 pub use links::LinkSizes;
 pub use operators::FIRST_AMENDED_SEED;
-pub use simulation::{Passed, SOLO_SEEDS, plot_of, retake, simulate};
+pub use simulation::{Passed, plot_of, retake, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;
 pub use town::FIRST_TOWN_SEED;

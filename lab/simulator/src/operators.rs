@@ -16,6 +16,7 @@ use baton_audit::Entry;
 use baton_protocol::*;
 
 use crate::{
+    chains::Chains,
     dice::{Dice, ms},
     disk::Doom,
     judge::{Failure, Judge, require},
@@ -60,6 +61,7 @@ impl Operators {
     ) -> Result<(), Failure> {
         let (theirs, world) = (servers[host].world.clone(), &self.stage.world);
         for enacted in theirs.amendments_after(world.edition().id()) {
+            let chains_before = count_chains(world);
             let drafted = self.drafted.take().map(|edition| edition.hash());
             require!(
                 drafted == Some(enacted.bill.amendment.hash())
@@ -68,6 +70,8 @@ impl Operators {
             );
             judge.auditor.feed(Entry::Amendment(enacted.clone()));
             judge.tally.saw(Seen::Amendments, true);
+            judge.tally.saw(Seen::ChainsSplit, count_chains(world) > chains_before);
+            judge.tally.saw(Seen::ChainsMerged, count_chains(world) < chains_before);
             judge.tally.saw(Seen::GroupsChangedAgain, enacted.bill.closings.len() as u64);
             self.changing.extend(enacted.bill.amendment.reseated().map(|it| (it, Moment::NEVER)));
             for id in world.edition().server_ids().skip(servers.len()) {
@@ -141,6 +145,9 @@ impl Operators {
         // a new server, but not one that is moved.
         let clauses = match stage.hosts.get(next).filter(|_| stage.is_impatient || dice.percent(60))
         {
+            _ if stage.chains == Chains::Merging && !edition.has_crews() && dice.percent(60) => {
+                vec![Clause::Crews]
+            }
             Some(&agency) => {
                 let own = edition.seated_servers().into_iter();
                 let own = Vec::from_iter(own.filter(|it| edition.agency_of(*it) == agency));
@@ -218,6 +225,10 @@ impl Operators {
                 _ => false,
             })
     }
+}
+
+fn count_chains(world: &World) -> usize {
+    world.region_ids().filter(|region| world.edition().siblings(*region)[0] == *region).count()
 }
 
 /// Whether the newest roster has committed, and each of its members has passed the change or is a

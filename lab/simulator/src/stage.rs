@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use baton_protocol::*;
 use baton_region::StandardRules;
 
-use crate::{clients::reporter, clock::DAWN_UNIX_US, dice::Dice, faults::Plot, town};
+use crate::{
+    chains::Chains, clients::reporter, clock::DAWN_UNIX_US, dice::Dice, faults::Plot, town,
+};
 
 /// The first agencies command, and the rest have servers. In half the worlds, one does both.
 pub const COMMANDING_AGENCIES: u16 = 3;
@@ -31,6 +33,7 @@ pub struct Stage {
     pub server_keys: Vec<SecretKey>,
     pub agency_keys: Vec<SecretKey>,
     pub genesis: Vec<Checkpoint>,
+    pub chains: Chains,
     pub uses_ed25519: bool,
     /// If so, every quota and every limit that holds work back is the default.
     pub has_town: bool,
@@ -46,7 +49,7 @@ impl Stage {
     /// For a fork, servers 0 to f sit together in region 0's group and in no other.
     pub fn draw(
         dice: &mut Dice,
-        plot: Plot,
+        (plot, chains): (Plot, Chains),
         has_town: bool,
         is_directed: bool,
         spares: usize,
@@ -66,6 +69,7 @@ impl Stage {
         let (mut server_keys, mut agency_keys) =
             (keys(servers), keys(COMMANDING_AGENCIES + agencies));
         let count = if f == 1 { dice.among([2, 2, 3, 3, 4, 5]) } else { 2 };
+        let count = count + if chains.has_large_crews() { dice.roll(2..=4) } else { 0 };
         let (rects, tick_hz) = (tiling(dice, count), dice.among([10, 20, 20]));
         let (mut regions, mut genesis) = (Vec::new(), Vec::new());
         for (bounds, region) in rects.iter().zip((0..).map(RegionId)) {
@@ -89,6 +93,9 @@ impl Stage {
                 genesis: CheckpointId::of(Height(0), Tick(0), &encode(&checkpoint)),
             });
             genesis.push(checkpoint);
+        }
+        if chains.has_large_crews() {
+            gather(dice, &mut regions[usize::from(collusion)..]);
         }
         let first_host = COMMANDING_AGENCIES - (servers + count as u16) % 2;
         let server = |(key, n): (&SecretKey, u16)| Server {
@@ -145,14 +152,19 @@ impl Stage {
             let keys = server_keys.iter_mut().chain(&mut agency_keys);
             testing::use_stand_in_signatures(&mut world, keys);
         }
+        let mut world = Arc::new(world);
+        if chains.begin_solo() {
+            testing::keep_solo(&mut world);
+        }
         Self {
             charter: world.detached(),
-            world: Arc::new(world),
+            world,
             hosts,
             is_impatient,
             server_keys,
             agency_keys,
             genesis,
+            chains,
             uses_ed25519,
             has_town,
             is_directed,
@@ -169,6 +181,17 @@ impl Stage {
 
     pub fn rects(&self) -> Vec<Rect> {
         self.world.regions().iter().map(|region| region.bounds).collect()
+    }
+}
+
+/// Gives the regions to one group, or the west of them to one and the east to another.
+fn gather(dice: &mut Dice, regions: &mut [RegionPlan]) {
+    let mut regions = Vec::from_iter(regions);
+    regions.sort_by_key(|region| region.bounds.min.x);
+    let size = regions.len().div_ceil(dice.among([1, 2]));
+    for patch in regions.chunks_mut(size) {
+        let crew = patch[0].servers.clone();
+        patch.iter_mut().for_each(|region| region.servers.clone_from(&crew));
     }
 }
 

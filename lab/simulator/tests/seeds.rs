@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
-    FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED,
+    CREW_SEEDS, FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED,
     FIRST_STALLED_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDemanded, AsDrawn},
-    Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
+    MERGING_SEEDS, Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
@@ -202,6 +202,9 @@ const ONCE_FAILED: &[u64] = &[
     3_000_085_008_001,
     3_000_089_002_087,
     3_000_502_037_008,
+    20_002_000_000_000_008,
+    20_002_000_000_000_010,
+    30_002_000_000_000_022,
 ];
 
 const FORGERY_SEEDS: usize = 200;
@@ -345,6 +348,25 @@ fn liars_that_time_their_votes_halt_no_group() {
 }
 
 #[test]
+fn large_crews_outlast_storms_and_the_lies_that_need_siblings() {
+    let seeds = (CREW_SEEDS..).take(100).chain((CREW_SEEDS + FIRST_CLOCK_SEED..).take(30));
+    let counts = BTreeMap::from_iter(pass(seeds).tally.counts());
+    let worlds = ["seen.ChainsOfSixOrMore", "seen.SharedChainsSideBySide"];
+    for name in ["lie.Splice", "lie.Smuggle", "lie.Scatter"].into_iter().chain(worlds) {
+        assert!(counts[name] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn chains_merge_and_split_in_storms() {
+    let seeds = [CREW_SEEDS, MERGING_SEEDS].map(|it| (it + FIRST_AMENDED_SEED..).take(25));
+    let counts = BTreeMap::from_iter(pass(seeds.into_iter().flatten()).tally.counts());
+    for name in ["seen.ChainsMerged", "seen.ChainsSplit", "fault.Wipe"] {
+        assert!(counts[name] > 0, "{name} never happened");
+    }
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     assert_eq!(pass(ONCE_FAILED.iter().copied()).passed, ONCE_FAILED.len() as u64);
 }
@@ -391,20 +413,23 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
 #[test]
 #[should_panic(expected = "known issue G303")]
 fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
-    for seed in [3_000_503_100_461, 3_000_503_100_317].map(|it| SOLO_SEEDS + it) {
-        let why = simulate(seed, AsDrawn).err().map(|it| it.to_string()).unwrap_or_default();
-        assert!(!why.contains("unanswered"), "known issue G303: in seed {seed}, {why}");
+    for take in 0..TAKES {
+        for seed in [3_000_503_100_461, 3_000_503_100_317].map(|it| SOLO_SEEDS + it) {
+            let why =
+                retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
+            assert!(!why.contains("unanswered"), "known issue G303: take {take} of {seed}: {why}");
+        }
     }
 }
 
 #[test]
 #[should_panic(expected = "known issue G305")]
 fn a_pause_costs_no_honest_leader_its_lead() {
-    let why = simulate(SOLO_SEEDS + 10_503_120_789, AsDrawn)
-        .err()
-        .map(|it| it.to_string())
-        .unwrap_or_default();
-    assert!(!why.contains("was deposed"), "known issue G305: {why}");
+    for take in 0..TAKES {
+        let why = retake(SOLO_SEEDS + 10_503_120_789, AsDrawn, take).err();
+        let why = why.map(|it| it.to_string()).unwrap_or_default();
+        assert!(!why.contains("was deposed"), "known issue G305: take {take}: {why}");
+    }
 }
 
 #[test]

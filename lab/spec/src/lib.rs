@@ -4,6 +4,7 @@
 //! the end, and demand a counter-example for every flaw, so that no invariant holds vacuously.
 
 pub mod ahead;
+pub mod chains;
 pub mod clock;
 pub mod copies;
 pub mod council;

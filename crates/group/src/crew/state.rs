@@ -20,6 +20,7 @@ pub(super) struct State {
     /// Whether a replica may have reached an edition for which our place in the group has yet to be
     /// worked out. That is done between turns.
     pub has_new_edition: bool,
+    pub next_inquiry: Moment,
 }
 
 /// Our part in deciding blocks. It is at the height of the replicas that are furthest behind.
@@ -87,6 +88,20 @@ impl State {
             if turn.timetable.is_scheduled(patch.next_tick()) {
                 watch.distances.advance(turn);
             }
+        } else if !self.patch.is_whole() {
+            self.ask_if_overdue(turn);
+        }
+    }
+
+    /// With only some of the siblings we follow no votes, so nothing else would show us that the group
+    /// has gone on, or that we have left it.
+    fn ask_if_overdue(&mut self, turn: &mut Turn) {
+        if let Some(tick) = self.patch.running().map(|it| it.chain.next_tick()).min()
+            && turn.timetable.is_scheduled(tick)
+            && turn.timer.wait_until(turn.timetable.due(tick) + turn.timeouts.retry())
+            && turn.timer.wait_to_retry(&mut self.next_inquiry)
+        {
+            self.patch.ask_for_heads(turn);
         }
     }
 

@@ -19,7 +19,7 @@ use baton_region::Tip;
 use crate::{
     agreement::LoggedVotes,
     crew_block::{CrewBlock, CrewHeader},
-    message::Decided,
+    message::{Decided, Message},
     replica::{Replica, Running},
     turn::{Turn, Weight},
 };
@@ -54,7 +54,7 @@ impl Patch {
         }
     }
 
-    fn is_whole(&self) -> bool {
+    pub fn is_whole(&self) -> bool {
         self.replicas.len() == self.siblings.len()
     }
 
@@ -178,6 +178,14 @@ impl Patch {
     /// Whether the seat has asked to rejoin, and may not vote until then.
     pub fn is_rejoining(&self, seat: Seat) -> bool {
         self.running().next().is_some_and(|anchor| anchor.mempool.rejoins.is_asking(seat))
+    }
+
+    /// Shows each region's head to its group, and asks for theirs.
+    pub fn ask_for_heads(&self, turn: &mut Turn) {
+        for replica in &self.replicas {
+            let head = Message::Head { commit: replica.state.head(), ask: true };
+            turn.outbox.send(replica.me.audience(), replica.region(), head);
+        }
     }
 
     /// A mate seems to have committed this height of the chain.

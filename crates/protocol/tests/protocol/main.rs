@@ -6,6 +6,7 @@ mod amendments;
 mod certificates;
 mod charters;
 mod clock;
+mod crews;
 mod evidence;
 mod hashes;
 mod labels;

@@ -93,9 +93,14 @@ fn long_list(group: &Group, region: RegionId, number: u64) -> SignedCommands {
     SignedCommands { seal: Seal::all(key, world, 1, &[commands.hash()]).remove(0), commands }
 }
 
+/// In each, the leader leads nine regions: each on its own chain, or all on one.
+fn worlds() -> [Fixture; 2] {
+    [Fixture::grid(6, 6, 1).solo(), Fixture::grid(3, 3, 1)]
+}
+
 /// The regions that the leader leads, in a world that has many.
-fn many_regions() -> (Group, Vec<RegionId>) {
-    let group = Group::new(Fixture::grid(6, 6, 1).solo());
+fn many_regions(fixture: Fixture) -> (Group, Vec<RegionId>) {
+    let group = Group::new(fixture);
     let replicas = group.node(LEADER.0).status().replicas.into_iter();
     let world = &group.fixture.world;
     let led = replicas.filter(|it| world.edition().server_at(it.region, it.leader) == Some(LEADER));
@@ -106,40 +111,42 @@ fn many_regions() -> (Group, Vec<RegionId>) {
 
 #[test]
 fn commands_that_only_a_leader_was_given_are_proposed_no_faster_than_it_can_send_them() {
-    let (mut group, led) = many_regions();
-    for region in &led {
-        group.submit(LEADER.0, vec![long_list(&group, *region, 1)]);
-        let forwarded = Message::Commands(long_list(&group, *region, 2));
-        group.tell(HOSTILE, LEADER.0, *region, vec![forwarded]);
+    for (mut group, led) in worlds().map(many_regions) {
+        for region in &led {
+            group.submit(LEADER.0, vec![long_list(&group, *region, 1)]);
+            let forwarded = Message::Commands(long_list(&group, *region, 2));
+            group.tell(HOSTILE, LEADER.0, *region, vec![forwarded]);
+        }
+        let mut given = [0; 20];
+        for in_this_tick in &mut given {
+            group.testnet.run_for(TICK, |from, to, frame| {
+                if (from, to) == (LEADER, Link::Server(ServerId(1))) {
+                    let all = decode::<PeerFrame>(frame).unwrap().envelopes;
+                    let lists = all.iter().filter(|it| matches!(it.message, Message::Wanted(_)));
+                    *in_this_tick += lists.count();
+                }
+            });
+        }
+        // Two for the agency and two for its server, in any one tick. None is lost.
+        assert!(given.iter().all(|lists| *lists <= 4), "{given:?}");
+        assert_eq!(given.iter().sum::<usize>(), 2 * led.len());
+        assert!(group.node(1).status().replicas.iter().all(|it| it.leader_changes == 0));
     }
-    let mut given = [0; 20];
-    for in_this_tick in &mut given {
-        group.testnet.run_for(TICK, |from, to, frame| {
-            if (from, to) == (LEADER, Link::Server(ServerId(1))) {
-                let all = decode::<PeerFrame>(frame).unwrap().envelopes;
-                let lists = all.iter().filter(|it| matches!(it.message, Message::Wanted(_)));
-                *in_this_tick += lists.count();
-            }
-        });
-    }
-    // Two for the agency and two for its server, in any one tick. None is lost.
-    assert!(given.iter().all(|lists| *lists <= 4), "{given:?}");
-    assert_eq!(given.iter().sum::<usize>(), 2 * led.len());
-    assert!(group.node(1).status().replicas.iter().all(|it| it.leader_changes == 0));
 }
 
 #[test]
 fn a_leader_proposes_what_a_mate_passes_on_though_the_agency_has_used_up_its_rate() {
-    let (mut group, led) = many_regions();
-    let (last, others) = led.split_last().unwrap();
-    // The regions that propose first have lists enough to take all of the agency's rate.
-    for region in others {
-        group.submit(LEADER.0, (1..3).map(|n| long_list(&group, *region, n)).collect());
+    for (mut group, led) in worlds().map(many_regions) {
+        let (last, others) = led.split_last().unwrap();
+        // The regions that propose first have lists enough to take all of the agency's rate.
+        for region in others {
+            group.submit(LEADER.0, (1..3).map(|n| long_list(&group, *region, n)).collect());
+        }
+        let everywhere = long_list(&group, *last, 1);
+        (0..3).for_each(|server| group.submit(server, vec![everywhere.clone()]));
+        group.run(20);
+        assert!(group.took(1, Path::InputForwarded) > 0);
+        assert_eq!(group.took(1, Path::LeaderCensored) + group.took(2, Path::LeaderCensored), 0);
+        assert_eq!(group.node(1).held_bytes(), 0);
     }
-    let everywhere = long_list(&group, *last, 1);
-    (0..3).for_each(|server| group.submit(server, vec![everywhere.clone()]));
-    group.run(20);
-    assert!(group.took(1, Path::InputForwarded) > 0);
-    assert_eq!(group.took(1, Path::LeaderCensored) + group.took(2, Path::LeaderCensored), 0);
-    assert_eq!(group.node(1).held_bytes(), 0);
 }

@@ -132,11 +132,13 @@ fn a_leader_can_be_later_when_its_mates_are_overloaded() {
 
 /// A leader leaves out agency 0's commands, while some agencies give its mates long lists that it
 /// lacks. Returns after how many ticks it is replaced.
-fn censor_lasts(f: u8, flooders: u16) -> Option<u32> {
+fn censor_lasts(f: u8, flooders: u16, is_shared: bool) -> Option<u32> {
     let lifted = |charter: &mut Charter| {
+        charter.regions[0].first_leader = Seat(is_shared.into());
         charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::LIFTED)
     };
-    let mut group = Group::new(Fixture::with(2, 1, f, |_, _| Vec::new(), lifted).solo());
+    let fixture = Fixture::with(2, 1, f, |_, _| Vec::new(), lifted);
+    let mut group = Group::new(if is_shared { fixture } else { fixture.solo() });
     let (censored, censor) = (RegionId(1), 1);
     group.testnet.machines[censor].node.build_blocks_with(Arc::new(|region, seat, inputs| {
         for tick in &mut inputs.ticks {
@@ -164,8 +166,10 @@ fn censor_lasts(f: u8, flooders: u16) -> Option<u32> {
 
 #[test]
 fn f_agencies_cannot_shelter_a_censor_by_using_up_the_rate_of_forwarding() {
-    let lasts = [0, 2, 3].map(|flooders| censor_lasts(3, flooders));
-    assert_eq!(lasts, [Some(2); 3]);
+    for is_shared in [false, true] {
+        let lasts = [0, 2, 3].map(|flooders| censor_lasts(3, flooders, is_shared));
+        assert_eq!(lasts, [Some(2); 3], "on a shared chain: {is_shared}");
+    }
 }
 
 /// The commands of one agency that are answered in the fourth second of offering too many.

@@ -65,7 +65,9 @@ impl Grudge {
 
 impl Strategy for Censor {
     fn edit(&mut self, scene: &mut Scene, region: RegionId, _: Tick, inputs: &mut Inputs) {
-        *scene.acts += self.0.entry(region).or_default().sift(inputs) as u64;
+        if !scene.spares(region) {
+            *scene.acts += self.0.entry(region).or_default().sift(inputs) as u64;
+        }
     }
 
     fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {

@@ -29,11 +29,11 @@ pub(super) fn costly(
     block: &CertifiedBlock,
     kind: u64,
     count: &mut u32,
-) -> Message {
+) -> Envelope {
     let Header { region, height, checkpoint, .. } = **block.header();
     let neighbours = scene.signer.world.neighbours(region);
     *count += 1;
-    match kind {
+    let message = match kind {
         0 => {
             let old = scene.memory.oldest(region).map(|old| old.commit.clone());
             Message::Head { commit: old, ask: true }
@@ -55,10 +55,12 @@ pub(super) fn costly(
         }
         // Truly signed, and too far ahead to be kept, so that it is checked every time.
         _ => {
-            let (height, round) = (height.next(), Round(count.saturating_add(100)));
-            Message::Vote(scene.signer.sign(Vote { height, round, ..block.commit.vote() }))
+            let (last, round) = (block.commit.vote(), Round(count.saturating_add(100)));
+            let signed = scene.signer.sign(Vote { height: last.height.next(), round, ..last });
+            return Envelope { region: last.region, message: Message::Vote(signed) };
         }
-    }
+    };
+    Envelope { region, message }
 }
 
 impl Flood {
@@ -110,7 +112,8 @@ impl Strategy for Flood {
             spell if spell.is_multiple_of(2) => self.commands(scene, block.header()),
             spell => {
                 for _ in 0..self.per_beat {
-                    let message = costly(scene, &block, spell / 2, &mut self.count);
+                    let Envelope { region, message } =
+                        costly(scene, &block, spell / 2, &mut self.count);
                     scene.tell_group(region, &message);
                 }
             }

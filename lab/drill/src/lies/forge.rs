@@ -22,7 +22,7 @@ use super::{
 /// This many heights ahead, a message is early at every replica, and still near enough to be kept.
 const EARLY: u32 = 8;
 
-const FOR_MATES: [Check; 15] = [
+pub(super) const FOR_MATES: [Check; 16] = [
     Check::VoteSignature,
     Check::EarlyVoteSignature,
     Check::SecondVoteSignature,
@@ -31,6 +31,7 @@ const FOR_MATES: [Check; 15] = [
     Check::EarlyPolkaCertificate,
     Check::EarlyOutlineHash,
     Check::OutlineLength,
+    Check::OutlineOrder,
     Check::ForwardedCommandsSignature,
     Check::CommandsAgency,
     Check::RejoinSeat,
@@ -67,7 +68,7 @@ fn in_anothers_name(scene: &Scene, region: RegionId, tick: Tick) -> SignedComman
 fn false_vote(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forgery, Message)> {
     let signer = scene.signer;
     let is_early = matches!(check, Check::EarlyVoteSignature | Check::EarlyPolkaCertificate);
-    let height = model.header.height.plus(if is_early { EARLY } else { 1 });
+    let height = model.vote().height.plus(if is_early { EARLY } else { 1 });
     // No honest seat has spoken in this round yet.
     let prevote = Vote { height, round: Round(1), kind: VoteKind::Prevote, ..model.vote() };
     let honest = honest_votes(scene, model).choose(scene.rng)?.clone();
@@ -77,7 +78,7 @@ fn false_vote(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forger
             let certificate = signer.certificate(prevote, &model.certificate, defect);
             let polka = Message::Polka {
                 height,
-                value: model.header.hash(),
+                value: prevote.value?,
                 certificate,
                 edition: model.header.edition,
             };
@@ -115,13 +116,19 @@ fn false_stamp(scene: &Scene, model: &Commit) -> Vec<u8> {
 
 /// A whole frame for a mate, or `None` if the liar has not heard what the forgery takes.
 fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(Forgery, Vec<u8>)> {
-    let (signer, Header { region, height, .. }) = (scene.signer, &*model.header);
-    let (region, early) = (*region, height.plus(EARLY));
+    let (anchor, height) = model.certificate.place(&model.header);
+    let region = if check.is_of_voting() { anchor } else { model.header.region };
+    let (signer, early) = (scene.signer, height.plus(EARLY));
     let plain = |message| (check.into(), message);
     let ticks = |count| Outline {
         ticks: vec![TickOutline::default(); count],
         rejoins: Vec::new(),
         amending: None,
+    };
+    let sound_part = |region| {
+        let (outline, header) = (ticks(1), successor(&model.header, EARLY));
+        let header = Header { region, height: early, inputs: outline.hash(), ..header };
+        BlockOutline { header: Hashed::new(header), outline }
     };
     let (forgery, message) = match check {
         Check::OldDiskStamp => return Some((check.into(), false_stamp(scene, model))),
@@ -137,9 +144,14 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
             (check.with(defect), Message::Head { commit: Some(rival), ask: false })
         }
         Check::EarlyOutlineHash => {
-            let header = Hashed::new(successor(&model.header, EARLY));
-            let part = BlockOutline { header, outline: ticks(3) };
-            plain(Message::Outline(Arc::new(CrewOutline::new([part], 0))))
+            let unsound = BlockOutline { outline: ticks(3), ..sound_part(model.header.region) };
+            let before = (anchor != model.header.region).then(|| sound_part(anchor));
+            let parts = before.into_iter().chain([unsound]);
+            plain(Message::Outline(Arc::new(CrewOutline::new(parts, 0))))
+        }
+        Check::OutlineOrder => {
+            let parts = [model.header.region, anchor].map(sound_part);
+            plain(Message::Outline(Arc::new(CrewOutline::new(parts, 0))))
         }
         Check::OutlineLength => {
             plain(outline_at(region, early, &Hashed::new(ticks(BLOCK_TICKS_MAX as usize + 1))))
@@ -207,6 +219,9 @@ impl Forge {
 
 impl Strategy for Forge {
     fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, inputs: &mut Inputs) {
+        if scene.spares(region) {
+            return;
+        }
         let forged = in_anothers_name(scene, region, first);
         inputs.ticks[0].commands.push(scene.act(forged.commands.clone()));
         self.proposed.insert(region, forged);
@@ -230,7 +245,7 @@ impl Strategy for Forge {
             // Our own proposal's header, with inputs that it does not name.
             Message::Outline(proposed) if scene.roll(4) == 0 => {
                 let mut parts = Vec::from_iter(proposed.parts().iter().map(|it| (**it).clone()));
-                parts.last_mut()?.outline.ticks[0].commands.pop()?;
+                parts.iter_mut().rev().find_map(|part| part.outline.ticks[0].commands.pop())?;
                 let proposed = CrewOutline::new(parts, proposed.bytes);
                 let frame = frame_of(envelope.region, [Message::Outline(Arc::new(proposed))]);
                 scene.send_forgery(to, Check::OutlineHash.into(), frame);

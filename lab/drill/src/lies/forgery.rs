@@ -19,6 +19,7 @@ pub enum Check {
     OutlineHash,
     EarlyOutlineHash,
     OutlineLength,
+    OutlineOrder,
     ForwardedCommandsSignature,
     WantedCommandsSignature,
     CommandsAgency,
@@ -73,8 +74,14 @@ pub enum Defect {
     OneFalseSeal,
     /// with a seat that the group does not have,
     NoSuchSeat,
-    /// or said to be of the next round.
+    /// said to be of the next round,
     WrongRound,
+    /// or of the chain's next height,
+    WrongHeight,
+    /// with a path that leads to another root,
+    FalsePath,
+    /// or with an anchor that is not the region's.
+    FalseAnchor,
 }
 
 impl Defect {
@@ -82,12 +89,15 @@ impl Defect {
     pub(super) const OF_A_LIE: [Self; 4] =
         [Self::Alone, Self::RepeatedSigner, Self::Impersonated, Self::Borrowed];
     /// For something that one has.
-    pub(super) const OF_A_TRUTH: [Self; 5] = [
+    pub(super) const OF_A_TRUTH: [Self; 8] = [
         Self::RepeatedSigner,
         Self::OneShort,
         Self::OneFalseSeal,
         Self::NoSuchSeat,
         Self::WrongRound,
+        Self::WrongHeight,
+        Self::FalsePath,
+        Self::FalseAnchor,
     ];
 }
 
@@ -99,6 +109,11 @@ pub struct Forgery {
 }
 
 impl Check {
+    /// Whether it is of a vote, a polka or an outline, which a crew takes only for its anchor.
+    pub(super) fn is_of_voting(self) -> bool {
+        (Self::VoteSignature..=Self::OutlineOrder).contains(&self)
+    }
+
     pub(super) fn with(self, defect: Defect) -> Forgery {
         Forgery { check: self, defect: Some(defect) }
     }
@@ -118,6 +133,7 @@ impl Forgery {
             (Some(Defect::Alone | Defect::OneShort), _) => Path::RefusedTooFewSigners,
             (Some(Defect::RepeatedSigner), _) => Path::RefusedRepeatedSigner,
             (Some(Defect::NoSuchSeat), _) => Path::RefusedStranger,
+            (Some(Defect::FalseAnchor), _) => Path::RefusedContent,
             (Some(_), _) => Path::RefusedSignature,
             (None, VoteRegion | CommandsAgency | RejoinSeat | SenderIsMate) => {
                 Path::RefusedStranger

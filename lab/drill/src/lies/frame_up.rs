@@ -59,13 +59,13 @@ pub(super) fn frame_up(
             honest_votes(scene, older?).into_iter().find(|other| other.seat == signed.seat)?
         }
         Check::FalseBlockAccusers => {
-            let proposal = scene.memory.proposal(region)?.clone();
+            let proposal = scene.memory.proposal(signed.vote.region)?.clone();
+            let is_honest = !scene.is_accomplice(region, proposal.seat);
             let accusation = Vote { kind: VoteKind::Accusation, ..proposal.vote };
             let defect = scene.choose(Defect::OF_A_LIE);
             let accusers = scene.signer.certificate(accusation, &model.certificate, defect).seals;
             let evidence = Evidence::FalseBlock { proposal: proposal.into(), accusers };
-            return (!scene.is_accomplice(region, scene.memory.proposal(region)?.seat))
-                .then_some((check.with(defect), evidence));
+            return is_honest.then_some((check.with(defect), evidence));
         }
         Check::ForkCertificate => {
             let (defect, rival) = rival_of(scene, model);

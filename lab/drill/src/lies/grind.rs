@@ -5,8 +5,9 @@
 //! client with the dearest questions. Between those it keeps the links full of bulk. Nearly all of
 //! it breaks no rule, since a sender that is caught is ignored, which is cheap.
 
-use baton_group::{Message, Want};
+use baton_group::{Envelope, Message, Want};
 use baton_protocol::*;
+use baton_server::PeerFrame;
 
 use super::{
     flood::costly,
@@ -81,13 +82,15 @@ impl Grind {
     /// Votes that must be checked, and requests whose answers must be read from the disk.
     fn small_talk(&mut self, scene: &mut Scene, block: &CertifiedBlock, spell: u64) -> Vec<u8> {
         let Header { region, height, .. } = **block.header();
-        let mut messages = Vec::new();
+        let mut envelopes = Vec::new();
         for _ in 0..copies(scene) {
-            messages.extend((0..7).map(|n| costly(scene, block, (spell + n) % 7, &mut self.votes)));
-            messages.push(Message::Want(Want::Block(block.header().hash())));
-            messages.push(Message::FetchPast { below: height });
+            envelopes
+                .extend((0..7).map(|n| costly(scene, block, (spell + n) % 7, &mut self.votes)));
+            let want = Message::Want(Want::Block(block.header().hash()));
+            let requests = [want, Message::FetchPast { below: height }];
+            envelopes.extend(requests.map(|message| Envelope { region, message }));
         }
-        frame_of(region, messages)
+        encode(&PeerFrame { heartbeat: None, envelopes })
     }
 }
 

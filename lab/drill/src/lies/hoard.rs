@@ -4,13 +4,13 @@
 //! mempool both as a client and as a forwarding mate, and commands for a tick that is still far
 //! off. It votes and leads honestly meanwhile, so that it is never ignored for long.
 
-use baton_group::Message;
+use baton_group::{Envelope, Message};
 use baton_protocol::*;
+use baton_server::PeerFrame;
 
 use super::{
     junk::{self, LIST_BYTES_MAX, Lists},
     strategy::{Scene, Strategy},
-    wire::frame_of,
 };
 
 /// A replica keeps messages for this many heights beyond the one that it is at.
@@ -45,6 +45,7 @@ impl Strategy for Hoard {
         let tips = Vec::from_iter(scene.memory.all_newest().map(CertifiedBlock::header));
         let Some(tip) = tips.get(beat as usize % tips.len().max(1)) else { return };
         let (region, turn) = (tip.region, beat as usize / tips.len());
+        let anchor = scene.memory.newest(scene.anchor(region)).map_or(*tip, CertifiedBlock::header);
         let mut list = |tick| self.lists.long(scene, region, tick, most.min(LIST_BYTES_MAX));
         let own = [list(scene.tick.next()), list(scene.tick.plus(POSTDATED_TICKS))];
         let (own, forwarded) = (encode(&Request::Commands(own.into())), list(scene.tick.next()));
@@ -55,16 +56,18 @@ impl Strategy for Hoard {
             if !scene.memory.has_room_for(to) {
                 continue;
             }
-            let height = furthest_height(scene, to, tip);
+            let height = furthest_height(scene, to, anchor);
             let outlines = match &overlong {
                 Some(overlong) => vec![overlong],
                 None => vec![&self.outlines[0], &self.outlines[1 + turn % 3]],
             };
-            let early = outlines.into_iter().map(|it| junk::outline_at(region, height, it));
-            scene.send_frame(
-                to,
-                frame_of(region, early.chain([Message::Commands(forwarded.clone())])),
-            );
+            let early = outlines.into_iter().map(|it| {
+                let message = junk::outline_at(anchor.region, height, it);
+                Envelope { region: anchor.region, message }
+            });
+            let list = Envelope { region, message: Message::Commands(forwarded.clone()) };
+            let envelopes = early.chain([list]).collect();
+            scene.send_frame(to, encode(&PeerFrame { heartbeat: None, envelopes }));
         }
     }
 }

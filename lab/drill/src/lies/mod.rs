@@ -26,8 +26,11 @@ mod memory;
 mod mislead;
 mod replay;
 mod ring;
+mod scatter;
 mod signer;
 mod silent;
+mod smuggle;
+mod splice;
 mod stall;
 mod strategy;
 #[cfg(test)]

@@ -60,6 +60,9 @@ impl Strategy for Replay {
     }
 
     fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, inputs: &mut Inputs) {
+        if scene.spares(region) {
+            return;
+        }
         let world = &scene.signer.world;
         let usable = |old: &&Hashed<Commands>| {
             old.region == region
@@ -105,7 +108,7 @@ impl Strategy for Replay {
             _ => None,
         });
         if let Some((mut signed, block)) = signed.zip(scene.some_block()) {
-            let Header { region, height, .. } = **block.header();
+            let (region, height) = block.commit.certificate.place(block.header());
             signed.vote = Vote { region, height: height.next(), round: Round(1), ..signed.vote };
             scene.tell_group(region, &Message::Vote(signed));
         }

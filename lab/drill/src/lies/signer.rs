@@ -95,7 +95,7 @@ impl LiarSigner {
             Defect::Impersonated => {
                 seals = (0..quorum as u8).map(|n| (Seat(n), seal.clone())).collect();
             }
-            Defect::Borrowed => {}
+            Defect::Borrowed | Defect::WrongHeight | Defect::FalsePath | Defect::FalseAnchor => {}
             Defect::OneShort => seals.truncate(quorum - 1),
             Defect::OneFalseSeal => seals[victim].1.signature.0[0] ^= 1,
             Defect::NoSuchSeat => {
@@ -115,7 +115,7 @@ impl LiarSigner {
     pub fn certify(&self, header: Header, model: &Commit, defect: Defect) -> Arc<Commit> {
         let mut commit = Commit { header: Hashed::new(header), ..model.clone() };
         let certificate = self.certificate(commit.vote(), &model.certificate, defect);
-        commit.certificate = Certificate { crew: commit.certificate.crew.take(), ..certificate };
+        commit.certificate = Certificate { crew: crew_path(&commit, defect), ..certificate };
         Arc::new(commit)
     }
 
@@ -129,6 +129,22 @@ impl LiarSigner {
         let (header, changes) = claiming(model.header(), changes);
         CertifiedBlock { commit: self.certify(header, &model.commit, defect), changes }
     }
+}
+
+/// The commit's way to its crew's vote, with this defect if it is one of that.
+fn crew_path(Commit { header, certificate }: &Commit, defect: Defect) -> Option<CrewPath> {
+    let alone = || CrewPath { anchor: header.region, height: header.height, path: Vec::new() };
+    let mut crew = certificate.crew.clone().unwrap_or_else(alone);
+    match defect {
+        Defect::WrongHeight => crew.height = crew.height.next(),
+        Defect::FalseAnchor => crew.anchor.0 ^= 1,
+        Defect::FalsePath => {
+            crew.path.pop();
+            crew.path.push(header.parent);
+        }
+        _ => return certificate.crew.clone(),
+    }
+    Some(crew)
 }
 
 /// The header, made to commit to these changes, and their encoding.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
+use baton_region::Region;
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -20,6 +21,9 @@ pub(super) trait Strategy: Send {
 
     /// Changes the inputs of a block that we propose. Its header will be true to them.
     fn edit(&mut self, _: &mut Scene, _: RegionId, _first: Tick, _: &mut Inputs) {}
+
+    /// Sees a region that has just executed its part of a block that we propose.
+    fn on_staged(&mut self, _: &mut Scene, _: &Region) {}
 
     /// Changes what a block that we propose claims to have done.
     fn doctor(&mut self, _: &mut Scene, _: &Header, _: &[u8]) -> Option<Changes> {
@@ -56,7 +60,7 @@ pub(super) struct Scene<'a> {
     pub forgeries: &'a mut Vec<(Forgery, Vec<u8>)>,
 }
 
-impl Scene<'_> {
+impl<'a> Scene<'a> {
     /// Counts one act, and gives back what it made.
     pub fn act<T>(&mut self, made: T) -> T {
         *self.acts += 1;
@@ -120,6 +124,29 @@ impl Scene<'_> {
         let aimed = self.order.target.and_then(|region| self.memory.newest(region));
         let any = self.memory.all_newest().choose(self.rng);
         aimed.filter(|_| self.rng.random()).or(any).cloned()
+    }
+
+    pub fn siblings(&self, region: RegionId) -> &'a [RegionId] {
+        self.signer.world.edition().siblings(region)
+    }
+
+    /// The region that this one's votes and outlines are addressed to.
+    pub fn anchor(&self, region: RegionId) -> RegionId {
+        self.siblings(region).first().copied().unwrap_or(region)
+    }
+
+    /// The one that the fault aims at, or else one that the fault's number chooses.
+    pub fn victim_among_siblings(&self, region: RegionId) -> RegionId {
+        let siblings = self.siblings(region);
+        let aimed = self.order.target.filter(|it| siblings.contains(it));
+        aimed.unwrap_or(siblings[self.order.fault / 16 % siblings.len()])
+    }
+
+    /// Whether to leave this region's part of our block true. A block whose parts are all false is refused
+    /// for the first, which could hide a missing check of the others.
+    pub fn spares(&self, region: RegionId) -> bool {
+        let is_aimed = self.order.target.is_some_and(|it| self.siblings(region).contains(&it));
+        (is_aimed || self.order.fault % 2 == 1) && self.victim_among_siblings(region) != region
     }
 
     pub fn is_accomplice(&self, region: RegionId, seat: Seat) -> bool {

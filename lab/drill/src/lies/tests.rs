@@ -2,6 +2,7 @@
 
 mod ahead;
 mod bloat;
+mod shared_chain;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -121,20 +122,24 @@ impl Town {
     fn suffer(liar: u16, how: Lie, ticks: u32) -> Self {
         let mut town = Self::new();
         town.order(&[liar], Some(how));
-        town.run(ticks);
-        let acts = town.testnet.machines[usize::from(liar)].take_acts();
+        town.outlast(liar, how, ticks);
+        town
+    }
+
+    fn outlast(&mut self, liar: u16, how: Lie, ticks: u32) {
+        self.run(ticks);
+        let acts = self.testnet.machines[usize::from(liar)].take_acts();
         assert!(acts.iter().any(|act| act.count > 0), "{how:?} did nothing");
-        assert!(town.status(2).replicas.iter().all(|replica| replica.tick >= town.tick.minus(1)));
-        town.order(&[liar], None);
-        town.run(20);
-        assert_eq!(town.testnet.machines[usize::from(liar)].take_acts(), []);
-        for replica in (0..4).flat_map(|server| town.status(server).replicas) {
+        assert!(self.status(2).replicas.iter().all(|replica| replica.tick >= self.tick.minus(1)));
+        self.order(&[liar], None);
+        self.run(20);
+        assert_eq!(self.testnet.machines[usize::from(liar)].take_acts(), []);
+        for replica in (0..4).flat_map(|server| self.status(server).replicas) {
             assert_eq!(replica.standing, Standing::Voting, "{how:?}");
-            assert!(replica.tick >= town.tick.minus(1), "{how:?}");
+            assert!(replica.tick >= self.tick.minus(1), "{how:?}");
             assert!(replica.borders.iter().all(|border| border.held == 0 && !border.severed));
         }
-        assert!(town.convictions().iter().all(|(_, named)| *named == [ServerId(liar)]), "{how:?}");
-        town
+        assert!(self.convictions().iter().all(|(_, named)| *named == [ServerId(liar)]), "{how:?}");
     }
 }
 

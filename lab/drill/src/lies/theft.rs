@@ -85,16 +85,19 @@ impl Theft {
         let slice = StreamSlice { commit, heads, to, start, batches, rest: Vec::new() };
         let (forgery, frame) =
             (Check::SliceCertificate.with(defect), frame_of(to, [Message::StreamSlice(slice)]));
-        scene
-            .signer
-            .others(to)
-            .for_each(|server| scene.send_forgery(server, forgery, frame.clone()));
+        for server in scene.signer.others(to) {
+            // A sibling's slice is dropped unread, so it challenges no check of its certificate.
+            match scene.siblings(from).contains(&to) {
+                true => scene.send_frame(server, frame.clone()),
+                false => scene.send_forgery(server, forgery, frame.clone()),
+            }
+        }
     }
 }
 
 impl Strategy for Theft {
     fn doctor(&mut self, scene: &mut Scene, header: &Header, changes: &[u8]) -> Option<Changes> {
-        Some(self.write_into(scene, header.region, changes))
+        (!scene.spares(header.region)).then(|| self.write_into(scene, header.region, changes))
     }
 
     fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {

@@ -53,7 +53,8 @@ impl Wedge {
     fn choose_trap(&self, scene: &mut Scene, rest_us: i64) -> Option<Trap> {
         let tips = || scene.memory.all_newest().map(CertifiedBlock::header);
         let open = || tips().filter(|header| !self.silent.contains_key(&header.region));
-        let led = open().find(|header| scene.signer.seat_in(header.region) == Some(header.leader));
+        let mut victims = open().filter(|it| scene.victim_among_siblings(it.region) == it.region);
+        let led = victims.find(|header| scene.signer.seat_in(header.region) == Some(header.leader));
         Some(Trap {
             region: led.or_else(|| open().choose(scene.rng))?.region,
             tick: scene.schedule.tick_at(scene.unix_us + rest_us + POOLING_LEAD_US).plus(2),
@@ -118,7 +119,7 @@ impl Strategy for Wedge {
         if let Some(trap) = self.trap.take_if(|trap| trap.region == region && first >= trap.tick)
             && is_ready(scene, region)
         {
-            self.silent.insert(region, trap.tick);
+            self.silent.extend(scene.siblings(region).iter().map(|it| (*it, trap.tick)));
             self.shut_itself_out(scene, region, trap.tick);
         }
     }

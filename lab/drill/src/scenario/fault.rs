@@ -100,6 +100,9 @@ pub enum Lie {
     Omit,
     Abstain,
     Usurp,
+    Splice,
+    Smuggle,
+    Scatter,
 }
 
 impl Lie {
@@ -107,6 +110,11 @@ impl Lie {
     /// itself, so its own entities and commands no longer count in a run's figures.
     pub fn is_siege(self) -> bool {
         matches!(self, Self::Wedge | Self::Grind | Self::Hoard | Self::Bloat | Self::Frame)
+    }
+
+    /// Whether it is told only where regions share a chain.
+    pub fn is_of_siblings(self) -> bool {
+        matches!(self, Self::Splice | Self::Smuggle | Self::Scatter)
     }
 
     /// Whether it takes a seat on the council to tell it.

@@ -30,9 +30,14 @@ fn ask(net: &mut Net, region: RegionId, commands: Vec<Hash>) {
 
 /// The agency sends each region a list in every tick, and the liar asks as often for the `newest` of
 /// those that are unanswered. Returns how many in a hundred are answered, and the ticks that the median one waited.
-fn pester(list_bytes: usize, newest: usize, votes: bool) -> (usize, u32) {
+fn pester(
+    chains: fn(Fixture) -> Fixture,
+    list_bytes: usize,
+    newest: usize,
+    votes: bool,
+) -> (usize, u32) {
     let lifted = |charter: &mut Charter| charter.agencies[1].quotas = Quotas::LIFTED;
-    let mut net = Net::new(Fixture::with(4, 1, 1, |_, _| Vec::new(), lifted).solo(), 30);
+    let mut net = Net::new(chains(Fixture::with(4, 1, 1, |_, _| Vec::new(), lifted)), 30);
     net.run(40 * TICK);
     let says: Filter = Box::new(move |_, _, envelope| match envelope.message {
         Message::Vote(_) if !votes && REGIONS.contains(&envelope.region) => None,
@@ -68,7 +73,8 @@ fn pester(list_bytes: usize, newest: usize, votes: bool) -> (usize, u32) {
 
 #[test]
 fn a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back() {
-    let results = [true, false].map(|votes| [10_000, 60_000].map(|it| pester(it, 1, votes)));
+    let results =
+        [true, false].map(|votes| [10_000, 60_000].map(|it| pester(Fixture::solo, it, 1, votes)));
     let is_prompt = |(answered, wait): &(usize, u32)| *answered >= 95 && *wait <= 1;
     assert!(results.as_flattened().iter().all(is_prompt), "{results:?}");
 }
@@ -77,7 +83,18 @@ fn a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back() {
 #[test]
 fn a_liar_that_asks_for_every_list_leaves_an_agency_half_a_megabyte_a_second() {
     for (list_bytes, least) in [(20_000, 95), (60_000, 40)] {
-        let (answered, _) = pester(list_bytes, usize::MAX, false);
+        let (answered, _) = pester(Fixture::solo, list_bytes, usize::MAX, false);
+        assert!(answered >= least, "{answered} in a hundred lists of {list_bytes} bytes");
+    }
+}
+
+/// One leader has all three regions, so its half megabyte is reached by lists of a third of the length.
+#[test]
+fn a_liar_that_asks_for_lists_gains_no_more_on_a_shared_chain() {
+    let results = [true, false].map(|votes| pester(|it| it, 60_000, 1, votes));
+    assert!(results.iter().all(|(answered, wait)| *answered >= 95 && *wait <= 1), "{results:?}");
+    for (list_bytes, least) in [(20_000 / 3, 95), (20_000, 40)] {
+        let (answered, _) = pester(|it| it, list_bytes, usize::MAX, false);
         assert!(answered >= least, "{answered} in a hundred lists of {list_bytes} bytes");
     }
 }

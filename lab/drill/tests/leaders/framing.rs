@@ -33,8 +33,12 @@ fn led_by(net: &Net, seat: u8) -> Vec<RegionId> {
 }
 
 fn regions_led_by_the_liar(round_trip_ms: u64, strikes: bool) -> usize {
-    let mut net =
-        Net::new(Fixture::with(4, 4, 1, |_, _| Vec::new(), default_quotas).solo(), round_trip_ms);
+    let fixture = Fixture::with(4, 4, 1, |_, _| Vec::new(), default_quotas).solo();
+    led_by(&frame_leaders(fixture, round_trip_ms, strikes), 0).len()
+}
+
+fn frame_leaders(fixture: Fixture, round_trip_ms: u64, strikes: bool) -> Net {
+    let mut net = Net::new(fixture, round_trip_ms);
     run(&mut net, 100 * TICK + TICK / 25);
     let send = |net: &mut Net, lists: &[List]| {
         let Fixture { world, agency_keys, .. } = &net.fixture;
@@ -66,7 +70,7 @@ fn regions_led_by_the_liar(round_trip_ms: u64, strikes: bool) -> usize {
     println!(
         "round trip {round_trip_ms} ms, after {seconds} s: the seats lead {led:?} regions, {blames} blames"
     );
-    led[0]
+    net
 }
 
 #[test]
@@ -83,4 +87,17 @@ fn commands_within_the_default_quotas_depose_no_honest_leader() {
         [0, 10, 30, 50].map(|round_trip_ms| regions_led_by_the_liar(round_trip_ms, true)),
         [4; 4]
     );
+}
+
+#[test]
+fn nor_do_they_depose_the_leader_of_a_shared_chain() {
+    let led_honestly = |charter: &mut Charter| {
+        default_quotas(charter);
+        charter.regions.iter_mut().for_each(|region| region.first_leader = Seat(1));
+    };
+    let changes = [0, 10, 30, 50].map(|round_trip_ms| {
+        let fixture = Fixture::with(4, 4, 1, |_, _| Vec::new(), led_honestly);
+        frame_leaders(fixture, round_trip_ms, true).took(1, Path::LeaderChanged)
+    });
+    assert_eq!(changes, [0; 4]);
 }

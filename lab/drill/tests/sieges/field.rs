@@ -102,7 +102,10 @@ pub struct Field {
 impl Field {
     /// So many regions in a row, on the same servers. Server n leads region n at first.
     pub fn new(f: u8, regions: u16) -> Self {
-        let fixture = Fixture::grid(regions, 1, f).solo();
+        Self::on(Fixture::grid(regions, 1, f).solo())
+    }
+
+    pub fn on(fixture: Fixture) -> Self {
         let testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());

@@ -1,6 +1,7 @@
 //! Wearing servers out: the lies `grind` and `hoard`, at full strength.
 
 use baton_drill::scenario::Lie;
+use baton_protocol::{Charter, Seat, testing::Fixture};
 
 use crate::field::{Field, REGION};
 
@@ -53,5 +54,29 @@ fn hoard_fills_what_it_is_allowed_and_no_more() {
         assert!(spent.peak_bytes <= PEAK_BYTES_MAX, "f = {f}: {spent:?}");
         let memory_bytes = field.into_worst_memory_bytes();
         assert!(memory_bytes <= 12 * mempool_bytes as u64, "f = {f}: {memory_bytes} bytes");
+    }
+}
+
+#[test]
+fn neither_lie_gains_more_on_a_shared_chain_nor_deposes_its_leader() {
+    for (how, tenths) in [(Lie::Grind, 50), (Lie::Hoard, 41)] {
+        let led_honestly = |charter: &mut Charter| charter.regions[0].first_leader = Seat(1);
+        let mut field = Field::on(Fixture::with(2, 1, 1, |_, _| Vec::new(), led_honestly));
+        field.run_ms(1_045);
+        field.take_worst_spent();
+        field.order(Some(how));
+        for _ in 0..tenths {
+            field.run_ms(100);
+            field.assert_on_time_where(|_| true, 0);
+        }
+        assert!(field.take_acts() > 0);
+        assert!(field.replicas().iter().all(|replica| replica.leader_changes == 0), "{how:?}");
+        let (spent, limits) = (field.take_worst_spent(), *field.fixture.world.limits());
+        assert!(spent.allocations <= 5 * ALLOCATIONS_MAX, "{how:?}: {spent:?}");
+        assert!(spent.peak_bytes <= PEAK_BYTES_MAX, "{how:?}: {spent:?}");
+        if how == Lie::Hoard {
+            let (held, room) = (field.least_held_bytes() as u64, u64::from(limits.mempool_bytes));
+            assert!(held > 8 * room && field.into_worst_memory_bytes() <= 12 * room, "{held}");
+        }
     }
 }

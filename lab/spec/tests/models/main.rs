@@ -1,6 +1,7 @@
 //! Each model is searched whole, and again with each of its rules left out.
 
 mod ahead;
+mod chains;
 mod clock;
 mod copies;
 mod council;

@@ -120,3 +120,18 @@ fn a_server_with_a_lost_or_an_old_disk_does_not_vote_again_where_it_has_voted() 
         town.assert_recovers();
     }
 }
+
+#[test]
+fn a_replica_without_its_checkpoints_fetches_one_and_its_server_keeps_its_votes() {
+    for bereft in [ANCHOR, REGIONS[2]] {
+        let mut town = Town::on(Town::fixture(forgetful));
+        town.run(3_000);
+        let mut files = town.disk(3).files().clone();
+        files.retain(|name, _| !name.starts_with(&format!("checkpoint-{bereft}-")));
+        town.restart_on(3, files);
+        town.switch_off(1);
+        town.assert_recovers();
+        let paths = [Path::CheckpointInstalled, Path::VotesForgotten];
+        assert_eq!(paths.map(|path| town.took(3, path)), [1, 0]);
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use baton_group::Path;
 use baton_protocol::{
     ClockChange::{Pause, Resume, Step},
     Tick, TickInputs,
@@ -43,7 +44,7 @@ fn a_crew_that_is_switched_off_after_each_step_plays_the_next() {
 fn a_proposer_cannot_leave_one_region_short_of_a_pause() {
     let mut town = Town::new();
     town.change(Pause);
-    town.run(50);
+    town.run(110);
     let (pause, liar) = (Tick(town.last_ticks()[0].unwrap()), Arc::new(OnceLock::new()));
     assert!(pause > Tick(town.ticks()[0] + 1));
     // Whoever proposes first is the liar.
@@ -59,12 +60,11 @@ fn a_proposer_cannot_leave_one_region_short_of_a_pause() {
         }));
     }
     town.switch_off(0);
-    town.run_losing(300, |_, _, it| vote_in(it).is_some());
     town.run(5_000);
     town.switch_on(0);
     town.run(5_000);
-    assert!(liar.get().is_some());
     town.assert_all_at_the_pause();
+    assert!((1..4).all(|server| town.took(server, Path::FalseBlock) > 0));
 }
 
 /// The builder stands in for a region whose events fill a block after each second tick.

@@ -1,6 +1,10 @@
 //! An amendment gives some regions another server, and so a chain of their own.
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use baton_group::{Envelope, Message, Path};
 use baton_protocol::{EditionId, Height, Vote, VoteKind};
@@ -134,6 +138,83 @@ fn a_leader_can_prove_every_batch_that_it_takes_from_a_former_sibling() {
     town.run_losing(1_000, &mut is_lost);
     let north = town.replica(0, NORTH[0]);
     assert_eq!((north.tick.since(adopted), north.leader.0), (20, 0));
+    town.assert_split();
+}
+
+#[test]
+fn a_server_that_has_rejoined_only_the_old_anchor_casts_no_vote_for_the_new_one() {
+    let mut town = Town::new();
+    town.restart_on(2, BTreeMap::new());
+    let is_lost = |from, _, it: &Envelope| {
+        (from, it.region) == (2, NORTH[0]) && matches!(it.message, Message::Rejoin(_))
+    };
+    town.run_until(|town| town.took(2, Path::Rejoined) == 3, is_lost);
+    town.split();
+    town.run_losing(2_000, is_lost);
+    town.restart([2]);
+    town.run_losing(2_000, is_lost);
+    let since = town.witness.votes().filter(|(seat, it)| (seat.0, it.edition) == (2, EditionId(1)));
+    assert_eq!(BTreeSet::from_iter(since.map(|(_, vote)| vote.region)), [ANCHOR].into());
+    town.recover();
+    town.switch_off(1);
+    town.assert_split();
+}
+
+#[test]
+fn a_block_in_which_only_some_regions_adopt_the_split_is_false() {
+    let mut town = Town::new();
+    town.testnet.machines[0].0.as_mut().unwrap().build_blocks_with(Arc::new(|it, seat, inputs| {
+        inputs.amending.take_if(|_| it.id() == NORTH[1]);
+        it.stage(seat, inputs)
+    }));
+    town.split();
+    town.run(2_000);
+    town.recover();
+    let adopted = REGIONS.map(|it| town.witness.adoption(it).map(|header| header.last_tick));
+    assert_eq!((adopted, town.took(1, Path::FalseBlock)), ([adopted[0]; 4], 1));
+}
+
+/// It has missed the end of the change, and has been given its seats in the north again.
+#[test]
+fn a_leaver_that_keeps_only_some_of_its_siblings_finds_out_that_it_has_left_those_too() {
+    let mut town = Town::new();
+    town.switch_on(NEWCOMER);
+    town.seat(NEWCOMER, &REGIONS);
+    let is_lost = |_, to, it: &Envelope| {
+        to == LEAVER && !matches!(it.message, Message::Clock(_) | Message::Council(_))
+    };
+    town.run_losing(3_000, is_lost);
+    town.seat(LEAVER, &NORTH);
+    town.run_until(|town| town.replica(LEAVER, NORTH[0]).edition == EditionId(2), |from, to, it| {
+        let is_of_north = |region| NORTH.contains(&region);
+        let shows_south = matches!(&it.message, Message::Head { commit: Some(head), .. } if !is_of_north(head.header.region));
+        is_lost(from, to, it) && (shows_south || !is_of_north(it.region))
+    });
+    // In a larger world the south need not border any of its regions, which would be shown its heads.
+    town.run_losing(5_000, |_, to, it| match &it.message {
+        Message::Head { commit: Some(head), .. } => to == LEAVER && head.header.region != it.region,
+        other => to == LEAVER && matches!(other, Message::StreamSlice(_)),
+    });
+    assert_eq!(town.heights(LEAVER).len(), 2);
+    town.assert_split();
+}
+
+#[test]
+fn a_closing_whose_certificate_only_a_liar_holds_is_voted_for_again() {
+    let mut town = Town::new();
+    town.split();
+    town.run(2_000);
+    town.recover();
+    let is_lost = |from, to, it: &Envelope| match vote_in(it) {
+        Some(vote) => (vote.region, vote.kind) == (NORTH[0], VoteKind::Precommit) && to != 1,
+        None => from == 1 && NORTH.contains(&it.region),
+    };
+    town.run_losing(200, is_lost);
+    assert_eq!(town.heights(1)[2], town.heights(0)[2] + 1);
+    town.switch_off(1);
+    town.seat(LEAVER, &NORTH);
+    town.run_until(|town| town.fixture.world.edition().id() == EditionId(2), is_lost);
+    town.restart([0, 2, NEWCOMER]);
     town.assert_split();
 }
 

@@ -194,8 +194,17 @@ impl Town {
 
     fn amend(&mut self, clauses: Vec<Clause>) {
         let amendment = Amendment::to(self.fixture.world.edition(), clauses);
-        let bill = Arc::new(self.fixture.bill(amendment, &[0, 1, 2, 3]));
-        self.submit(&Request::Bill(bill));
+        let mut bill = self.fixture.bill(amendment, &[0, 1, 2, 3]);
+        for closing in &mut bill.closings {
+            *closing = self.witness.blocks(closing.header.region).last().unwrap().commit.clone();
+        }
+        self.submit(&Request::Bill(Arc::new(bill)));
+    }
+
+    /// Submits a bill that gives this server the last seat of these regions.
+    pub fn seat(&mut self, server: u16, regions: &[RegionId]) {
+        let (seat, server) = (Seat(LEAVER as u8), ServerId(server));
+        self.amend(regions.iter().map(|&region| Clause::Reseat { region, seat, server }).collect());
     }
 
     /// Submits a bill that puts the regions on one chain.
@@ -205,8 +214,7 @@ impl Town {
 
     /// Submits a bill that gives the newcomer the leaver's seat in the north, and starts the newcomer.
     pub fn split(&mut self) {
-        let (seat, server) = (Seat(LEAVER as u8), ServerId(NEWCOMER));
-        self.amend(NORTH.map(|region| Clause::Reseat { region, seat, server }).into());
+        self.seat(NEWCOMER, &NORTH);
         self.switch_on(NEWCOMER);
     }
 
