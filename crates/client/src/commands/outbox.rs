@@ -1,4 +1,4 @@
-//! One tick's commands on the wire: one signature for each agency, one frame for each server.
+//! One tick's commands on the wire: one signature for each agency and crew, one frame for each server.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -107,18 +107,18 @@ impl Outbox {
     }
 
     fn seal(&mut self, world: &World) -> Vec<SignedCommands> {
-        // A server's lists are side by side in the tree, so that little else is needed to prove them.
-        let mut lists = mem::take(&mut self.lists);
-        lists.sort_by_cached_key(|it| {
-            (it.agency, BTreeSet::from_iter(world.edition().group(it.region)))
-        });
+        // A server gets every leaf of a tree or none, so the signature is all the proof that it needs.
+        let mut trees = BTreeMap::<_, Vec<_>>::new();
+        for list in mem::take(&mut self.lists) {
+            let crew = BTreeSet::from_iter(world.edition().group(list.region));
+            trees.entry((list.agency, crew)).or_default().push(list);
+        }
         let mut sealed = Vec::new();
-        for all in lists.chunk_by(|a, b| a.agency == b.agency) {
+        for ((agency, _), all) in trees {
             let leaves = Vec::from_iter(all.iter().map(Hashed::hash));
-            let seals =
-                Seal::all(&self.keys[&all[0].agency], world.id(), self.aim.0.into(), &leaves);
+            let seals = Seal::all(&self.keys[&agency], world.id(), self.aim.0.into(), &leaves);
             self.has_signed = true;
-            let pairs = all.iter().cloned().zip(seals);
+            let pairs = all.into_iter().zip(seals);
             sealed.extend(pairs.map(|(commands, seal)| SignedCommands { commands, seal }));
         }
         sealed
