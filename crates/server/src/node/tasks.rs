@@ -29,6 +29,8 @@ impl Node {
                 self.greet(client, out);
             }
             LinkEvent::Down(link) => {
+                // A client may hang up straight after its commands.
+                self.take_unchecked(now, out);
                 self.members.clients.remove(&link);
                 self.reader.forget(link);
                 self.requests.forget(link);
@@ -76,6 +78,7 @@ impl Node {
         for payer in self.shares.give_turns(now.steady, is_voting) {
             has_read |= self.serve(now, payer, out);
         }
+        self.take_unchecked(now, out);
         self.reader.pause_waiting(out);
         // What was read may have given the replicas something to do.
         if has_read { now.steady } else { self.shares.alarm(now.steady) }
@@ -84,7 +87,9 @@ impl Node {
     /// Does a payer's tasks until its turn or its share runs out. Returns whether it read anything.
     pub(super) fn serve(&mut self, now: Now, payer: Payer, out: &mut dyn Outlet) -> bool {
         let mut has_read = false;
-        while let Some((task, allowed)) = self.shares.next(now.steady, payer) {
+        while !self.unchecked.holds_up(payer)
+            && let Some((task, allowed)) = self.shares.next(now.steady, payer)
+        {
             let (work, has_more) = match task {
                 Task::Read(link, class) => (
                     self.read(now, (link, class), allowed, out),

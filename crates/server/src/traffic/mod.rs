@@ -8,9 +8,11 @@ mod reader;
 mod requests;
 mod sender;
 mod shares;
+mod unchecked;
 
 pub(crate) use heavy::{HeavyLane, Mark};
 pub(crate) use reader::{Reader, Waiting};
 pub(crate) use requests::Requests;
 pub(crate) use sender::Sender;
 pub(crate) use shares::{Payer, Shares, Task};
+pub(crate) use unchecked::Unchecked;
