@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use crate::hash::{Hash, hex_text};
+use crate::hash::hex_text;
 #[cfg(feature = "testing")]
 use crate::testing::stand_in;
 
@@ -93,23 +93,25 @@ impl CheckingKey {
 }
 
 /// A signature, with the message and the key that it is said to be of.
-pub(crate) type Claim<'a> = (&'a CheckingKey, Hash, Signature);
+pub(crate) type Claim<'a, M> = (&'a CheckingKey, M, Signature);
 
 /// Whether each key accepts its signature. Under ZIP-215 a batch gives the same answer as single checks.
-pub(crate) fn accept_all(claims: &[Claim]) -> bool {
+pub(crate) fn accept_all(claims: &[Claim<impl AsRef<[u8]>>]) -> bool {
     let mut batch = ed25519_zebra::batch::Verifier::new();
     // The batch weighs each signature by a number that its maker must not foresee. Those numbers
     // come from a hash of all the claims, so that no randomness is needed.
     let mut seed = blake3::Hasher::new_derive_key("baton batch of signatures, version 1");
     for (key, message, signature) in claims {
+        let message = message.as_ref();
         match key {
             CheckingKey::Ed25519(key) => {
                 let key = ed25519_zebra::VerificationKeyBytes::from(**key);
-                seed.update(key.as_ref()).update(&message.0).update(&signature.0);
-                batch.queue((key, signature.0.into(), &message.0));
+                seed.update(key.as_ref()).update(&signature.0);
+                seed.update(&(message.len() as u64).to_le_bytes()).update(message);
+                batch.queue((key, signature.0.into(), message));
             }
             #[cfg(feature = "testing")]
-            CheckingKey::StandIn(_) if key.accepts(&message.0, signature) => {}
+            CheckingKey::StandIn(_) if key.accepts(message, signature) => {}
             #[cfg(feature = "testing")]
             CheckingKey::StandIn(_) => return false,
         }

@@ -13,18 +13,38 @@ fn signature(r: [u8; 32], s: [u8; 32]) -> Signature {
     Signature([r, s].as_flattened().try_into().unwrap())
 }
 
+/// The answer must be the same in a batch, beside a good signature.
+fn accepts(key: &CheckingKey, message: &[u8], signature: &Signature) -> bool {
+    let (alone, other) = (key.accepts(message, signature), SecretKey::from_seed(noise(400)));
+    let beside = (&CheckingKey::new(other.public()).unwrap(), message, other.sign(message));
+    assert_eq!(accept_all(&[beside, (key, message, *signature)]), alone);
+    alone
+}
+
+#[test]
+fn two_errors_that_cancel_each_other_spoil_a_batch() {
+    let key = SecretKey::from_seed(noise(1));
+    let (checking, good) = (CheckingKey::new(key.public()).unwrap(), key.sign(b"block"));
+    let [r, s] = good.0.as_chunks().0 else { unreachable!() };
+    let off_by = |error: Scalar| {
+        (&checking, b"block", signature(*r, (Scalar::from_bytes_mod_order(*s) + error).to_bytes()))
+    };
+    assert!(accept_all(&[Scalar::ZERO; 2].map(off_by)));
+    assert!(!accept_all(&[Scalar::ONE, -Scalar::ONE].map(off_by)));
+}
+
 #[test]
 fn a_good_signature_passes_and_none_with_a_bit_changed() {
     for n in 0..8 {
         let (key, message) = (SecretKey::from_seed(noise(n)), noise(100 + n));
         let (checking, good) = (CheckingKey::new(key.public()).unwrap(), key.sign(&message));
-        assert!(checking.accepts(&message, &good));
-        assert!(!checking.accepts(&noise(200), &good));
-        assert!(!checking.accepts(&message, &SecretKey::from_seed(noise(300)).sign(&message)));
+        assert!(accepts(&checking, &message, &good));
+        assert!(!accepts(&checking, &noise(200), &good));
+        assert!(!accepts(&checking, &message, &SecretKey::from_seed(noise(300)).sign(&message)));
         for bit in 0..512 {
             let mut bad = good;
             bad.0[bit / 8] ^= 1 << (bit % 8);
-            assert!(!checking.accepts(&message, &bad));
+            assert!(!accepts(&checking, &message, &bad));
         }
     }
 }
@@ -39,7 +59,7 @@ fn an_unreduced_s_is_refused() {
         carry += u16::from(*byte) + u16::from(largest);
         (*byte, carry) = (carry as u8, carry >> 8);
     }
-    assert!(!CheckingKey::new(key.public()).unwrap().accepts(b"block", &bad));
+    assert!(!accepts(&CheckingKey::new(key.public()).unwrap(), b"block", &bad));
 }
 
 /// The 196 cases of ZIP-215: each of the 14 encodings of a point of small order, as key and as R.
@@ -61,8 +81,8 @@ fn points_of_small_order_pass_however_they_are_encoded() {
     for key in &encodings {
         let checking = CheckingKey::new(PublicKey(*key)).unwrap();
         for r in &encodings {
-            assert!(checking.accepts(b"Zcash", &signature(*r, [0; 32])));
-            assert!(!checking.accepts(b"Zcash", &signature(*r, Scalar::ONE.to_bytes())));
+            assert!(accepts(&checking, b"Zcash", &signature(*r, [0; 32])));
+            assert!(!accepts(&checking, b"Zcash", &signature(*r, Scalar::ONE.to_bytes())));
         }
     }
 }
@@ -76,7 +96,7 @@ fn a_small_order_part_in_the_key_or_in_r_makes_no_difference() {
         for in_r in EIGHT_TORSION {
             let r = (EdwardsPoint::mul_base(&nonce) + in_r).compress().0;
             let k = Scalar::from_hash(Sha512::new().chain_update([r, key].as_flattened()));
-            assert!(checking.accepts(b"", &signature(r, (nonce + k * secret).to_bytes())));
+            assert!(accepts(&checking, b"", &signature(r, (nonce + k * secret).to_bytes())));
         }
     }
 }

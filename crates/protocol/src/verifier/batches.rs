@@ -14,7 +14,7 @@ impl Verifier {
     pub fn stamps(&mut self, stamps: &[(Party, Stamp)]) -> Result<(), ProofError> {
         let claim = |(signer, Stamp { sequence, root, signature }): &(Party, Stamp)| {
             let key = self.world.edition().checking_key(*signer).ok_or(ProofError::Stranger)?;
-            Ok((key, signed_bytes(self.world.id(), *sequence, root), *signature))
+            Ok((key, signed_bytes(self.world.id(), *sequence, root).0, *signature))
         };
         let claims = stamps.iter().map(claim).collect::<Result<Vec<_>, ProofError>>()?;
         self.checks += claims.len() as u64;
