@@ -29,7 +29,7 @@ impl Node {
                 self.greet(client, out);
             }
             LinkEvent::Down(link) => {
-                // What came just before the end of the link is still read.
+                // A client may hang up straight after its commands.
                 self.take_unchecked(now, out);
                 self.members.clients.remove(&link);
                 self.reader.forget(link);
@@ -65,17 +65,6 @@ impl Node {
         self.reader.push(link, class, waiting);
         self.shares.line_up(now.steady, payer, Task::Read(link, class));
         self.serve(now, payer, out);
-    }
-
-    /// Checks the signatures on the inputs that have come, all together, and reads on.
-    pub(super) fn take_unchecked(&mut self, now: Now, out: &mut dyn Outlet) {
-        while !self.unchecked.is_empty() {
-            for (payer, work) in self.unchecked.check(&mut self.verifier) {
-                // The bill comes last, so that inputs which have been checked make their block.
-                self.serve(now, payer, out);
-                self.shares.charge(now.steady, payer, work);
-            }
-        }
     }
 
     /// The last part of a step: serves those who have waited. Returns when to call again.

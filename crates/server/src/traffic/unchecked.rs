@@ -1,12 +1,11 @@
-//! Gathers the signatures on the inputs that one poll has brought, to check them as a batch.
+//! Gathers the signatures on the commands that one poll has brought, to check them as a batch.
 //!
-//! That only fills the verifier's cache. Each input is then verified as usual, and a bad one is
+//! That only fills the verifier's cache. Each list is then verified as usual, and a bad one is
 //! refused there.
 
 use std::mem;
 
-use baton_group::{Envelope, Message};
-use baton_protocol::{Party, SignedCommands, Stamp, Verifier, Work};
+use baton_protocol::{Party, Seal, SignedCommands, Stamp, Verifier, Work};
 
 use super::Payer;
 
@@ -32,30 +31,17 @@ impl Unchecked {
         self.payers.iter().any(|(other, _)| *other == payer)
     }
 
-    pub fn add_commands(&mut self, payer: Payer, frame: &[SignedCommands], verifier: &Verifier) {
+    pub fn add(&mut self, payer: Payer, frame: &[SignedCommands], verifier: &Verifier) {
         let trees = frame.chunk_by(|a, b| a.seal.signature == b.seal.signature);
-        let stamps = trees.take(STAMPS_OF_A_FRAME_MAX).filter_map(|it| Verifier::stamp_on(&it[0]));
+        let stamps = trees.take(STAMPS_OF_A_FRAME_MAX).map(|lists| {
+            let SignedCommands { commands, seal } = &lists[0];
+            // The verifier refuses a longer path, and no more hashing than this is paid for.
+            (seal.path.len() <= Seal::PATH_MAX)
+                .then(|| (Party::Agency(commands.agency), seal.stamp(commands.hash())))
+        });
         let before = self.stamps.len();
-        self.stamps.extend(stamps.filter(|(by, stamp)| !verifier.knows(*by, *stamp)));
+        self.stamps.extend(stamps.flatten().filter(|(by, stamp)| !verifier.knows(*by, *stamp)));
         self.payers.push((payer, self.stamps.len() - before));
-    }
-
-    /// Adds the certificate that a neighbour's slices share, and returns whether it did.
-    ///
-    /// One that has a familiar seal is left out. Its slices are second copies, which nobody checks.
-    pub fn add_slices(&mut self, payer: Payer, frame: &[Envelope], verifier: &Verifier) -> bool {
-        let Some(Message::StreamSlice(slice)) = frame.first().map(|it| &it.message) else {
-            return false;
-        };
-        let stamps = verifier.stamps_on(&slice.commit);
-        let is_familiar =
-            |it: &(Party, Stamp)| self.stamps.contains(it) || verifier.knows(it.0, it.1);
-        if stamps.is_empty() || stamps.iter().any(is_familiar) {
-            return false;
-        }
-        self.payers.push((payer, stamps.len()));
-        self.stamps.extend(stamps);
-        true
     }
 
     /// Returns what each payer owes: the usual price of its own signatures, and if one of those has
@@ -79,8 +65,7 @@ impl Unchecked {
 #[cfg(test)]
 mod tests {
     use baton_protocol::{
-        AgencyId, ClientId, Commands, Hashed, Header, ProofError, RegionId, Seal, StreamHeads,
-        StreamSlice, Tick, testing::Fixture,
+        AgencyId, ClientId, Commands, Hashed, ProofError, RegionId, Tick, testing::Fixture,
     };
 
     use super::*;
@@ -101,7 +86,7 @@ mod tests {
         forge(&mut lists);
         let (mut verifier, mut unchecked) = (Verifier::new(fixture.world), Unchecked::default());
         for (frame, agency) in lists.chunks(2).zip(0..) {
-            unchecked.add_commands(Payer::Requests(AgencyId(agency)), frame, &verifier);
+            unchecked.add(Payer::Requests(AgencyId(agency)), frame, &verifier);
         }
         let bills = unchecked.check(&mut verifier).into_iter().map(|(_, work)| work).collect();
         assert!(unchecked.is_empty());
@@ -130,26 +115,5 @@ mod tests {
             fates[2] = (Some(why), (why == ProofError::BadSignature).into());
             assert_eq!(outcome, ([2, 10, 2, 2].map(Work::signatures).into(), fates));
         }
-    }
-
-    #[test]
-    fn a_neighbours_certificate_joins_the_batch_once() {
-        let fixture = Fixture::grid(1, 1, 1);
-        let frames = [1, 1, 2].map(|tick| {
-            let commit = fixture.certify(Header { last_tick: Tick(tick), ..Header::default() });
-            let (heads, (to, start, batches, rest)) =
-                (Hashed::new(StreamHeads(Vec::new())), Default::default());
-            let slice =
-                StreamSlice { commit: commit.clone().into(), heads, to, start, batches, rest };
-            (commit, [Envelope { region: to, message: Message::StreamSlice(slice) }])
-        });
-        let (mut verifier, mut unchecked) = (Verifier::new(fixture.world), Unchecked::default());
-        let payer = |n: usize| Payer::Bulk(AgencyId(n as u16));
-        let added = [0, 1, 2].map(|n| unchecked.add_slices(payer(n), &frames[n].1, &verifier));
-        assert_eq!(added, [true, false, true]);
-        assert_eq!(unchecked.check(&mut verifier), [0, 2].map(|n| (payer(n), Work::signatures(3))));
-        assert!(frames.iter().all(|(commit, _)| verifier.commit(commit).is_ok()));
-        assert_eq!(verifier.checks(), 6);
-        assert!(!unchecked.add_slices(payer(1), &frames[1].1, &verifier));
     }
 }
