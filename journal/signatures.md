@@ -50,7 +50,7 @@ it shortens no latency, it takes 11% more memory, and with cold caches it did no
 
 Dalek's tables saved nothing on whole servers, and would still leave the verification equation to us.
 
-**Batches were not tried on whole servers.** From the tables above we estimate that they could win back at most 0.2 cores. A server would have to
+**Batches came [later](remaining-costs.md#batches), for commands.** From the tables above we estimated that they could win back at most 0.2 cores. A server would have to
 gather a poll's signatures before it handles any frame, and one forged signature would make it check the whole batch again singly.
 
 **A wrong guess.** The warm loop had shown 22 µs against 40, and we took that for the saving. On a server the tables are cold.
