@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from .entities import KINDS, STATES
 from .labels import PRIORITIES
+from .v1.entity_pb2 import PRIORITY_NORMAL
 from .v1.gateway_pb2 import Columns
 
 NUMBERS = {
@@ -28,8 +29,8 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
     def column(name: str, dtype: str) -> NDArray[Any]:
         return np.concatenate([np.frombuffer(getattr(part, name), dtype) for part in parts])
 
-    def named(name: str, dtype: str, names: Mapping[int, str], *, ordered: bool = False) -> object:
-        numbers = pd.Categorical(column(name, dtype), categories=list(names), ordered=ordered)
+    def named(name: str, dtype: str, names: Mapping[int, str]) -> object:
+        numbers = pd.Categorical(column(name, dtype), categories=list(names))
         return numbers.rename_categories(names)
 
     def sparse(name: str, dtype: str, missing: float) -> NDArray[Any]:
@@ -41,6 +42,9 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
         return np.concatenate([_texts(part, joined, ends) for part in parts])
 
     vehicle, report_tick = column("vehicle", "<i8"), sparse("report_tick", "<i8", -1)
+    priority = pd.Categorical(
+        sparse("priority", "u1", PRIORITY_NORMAL), list(PRIORITIES), ordered=True
+    )
     columns = {
         "kind": named("kind", "u1", KINDS),
         "agency": named("agency", "<u2", dict(enumerate(agencies))),
@@ -54,7 +58,7 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
         "heading_deg": sparse("heading_deg", "<f4", np.nan),
         "name": text("names", "name_ends"),
         "type": text("types", "type_ends"),
-        "priority": named("priority", "u1", PRIORITIES, ordered=True),
+        "priority": priority.rename_categories(PRIORITIES),
         "tags": text("tags", "tag_ends"),
     }
     # Ids are below 2^48, and pandas joins signed with unsigned integers badly.
