@@ -57,7 +57,8 @@ impl Drop for ProgressLine {
 }
 
 fn words(verb: &str, tick: Tick, of: Span) -> String {
-    let percent = 100 * u64::from(tick.since(of.start)) / u64::from(of.ticks().max(1));
+    let done = 100 * u64::from(tick.since(of.start));
+    let percent = done.checked_div(of.ticks().into()).unwrap_or(100);
     format!("{verb} ticks {} to {}: at {tick}, {percent}%", of.start, of.end)
 }
 
@@ -65,5 +66,5 @@ fn words(verb: &str, tick: Tick, of: Span) -> String {
 fn the_share_that_is_done_counts_from_the_first_tick() {
     let of = Span { start: Tick(1_000), end: Tick(1_400) };
     assert_eq!(words("reading", Tick(1_100), of), "reading ticks 1000 to 1400: at 1100, 25%");
-    assert_eq!(words("writing", Tick(7), Span::at(Tick(7))), "writing ticks 7 to 7: at 7, 0%");
+    assert_eq!(words("writing", Tick(7), Span::at(Tick(7))), "writing ticks 7 to 7: at 7, 100%");
 }

@@ -20,6 +20,8 @@ pub struct Selection {
     pub(super) runs: Spans,
     /// No block is read that begins after this.
     pub(super) until: Tick,
+    /// The `until` of the selection before this one, which has what clients did up to then.
+    pub(super) after: Option<Tick>,
     /// If this is set, all else in those ticks is read too: later checkpoints, what clients did, and the
     /// blocks of regions from this number on, which the world does not have.
     pub(super) strangers_from: Option<usize>,
@@ -51,6 +53,7 @@ impl Selection {
             states: Vec::new(),
             runs: runs.into_iter().collect(),
             until: self.until,
+            after: None,
             strangers_from: None,
         }
     }
@@ -63,6 +66,11 @@ impl Selection {
         let (block, run) = (Span::of(header), self.runs.get(&header.region));
         let is_in_run = run.is_some_and(|run| run.start < block.end && block.start < run.end);
         (is_in_run && block.start < self.until) || self.is_stranger(header.region)
+    }
+
+    fn has_clients(&self, window: Window) -> bool {
+        let is_ours = self.after.map(Window::of) < Some(window) && window <= Window::of(self.until);
+        is_ours && self.strangers_from.is_some()
     }
 
     fn has_later_state(&self, region: RegionId, tick: Tick) -> bool {
@@ -94,7 +102,9 @@ impl Reading {
     pub fn new(catalogue: Arc<Catalogue>, selection: Selection) -> Self {
         let mut wanted = BTreeMap::new();
         if selection.strangers_from.is_some() {
-            wanted.extend((0..catalogue.parts().len()).map(|part| (part, selection.ticks())));
+            let start = selection.after.unwrap_or(Tick(0)).min(selection.ticks().start);
+            let ticks = Span { start, end: selection.until };
+            wanted.extend((0..catalogue.parts().len()).map(|part| (part, ticks)));
         }
         for (region, run) in &selection.runs {
             let run = Span { end: run.end.min(selection.until), ..*run };
@@ -144,7 +154,7 @@ impl Reading {
                 Subject::State(region, tick) => {
                     self.selection.has_later_state(region, tick) && !read.contains(chunk)
                 }
-                Subject::Clients(_) => self.selection.strangers_from.is_some(),
+                Subject::Clients(window) => self.selection.has_clients(window),
                 Subject::Notes => false,
             };
             let window = chunk.subject.window().filter(|it| (first..=last).contains(it));

@@ -81,3 +81,29 @@ impl Track {
         is_wanted
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{
+        CertifiedBlock, CheckpointId, Header, Moment, Tick, encoded_len, testing::Fixture,
+    };
+
+    use super::{Span, Track};
+
+    #[test]
+    fn a_checkpoint_is_kept_once_the_blocks_since_the_last_outweigh_it() {
+        let commit = Fixture::grid(1, 1, 1).certify(Header::default()).into();
+        let block = CertifiedBlock { commit, changes: Default::default() };
+        // Every tenth block names a new checkpoint, which is as long as so many blocks.
+        let kept = |blocks: u64| {
+            let mut track = Track::new(Some(Span::default()), Tick(0), Moment(0));
+            let size = blocks * encoded_len(&block) as u64;
+            Vec::from_iter((1..=50).filter(|tick| {
+                track.on_block(block.clone(), Moment(0));
+                track.wants(CheckpointId { tick: Tick(tick / 10 * 10), size, ..Default::default() })
+            }))
+        };
+        assert_eq!(kept(10), [10, 20, 30, 40, 50]);
+        assert_eq!(kept(25), [10, 40]);
+    }
+}
