@@ -24,7 +24,7 @@ The alternatives here were ruled out by arithmetic. They were not built.
 
 ## Measured
 
-`examples/throughput.rs`: wandering people, one command a second for each hundred, one signature for
+`examples/throughput.rs`, which [a longer benchmark](recordings-in-parts.md) has since replaced: wandering people, one command a second for each hundred, one signature for
 each 16 regions. The machine has 32 cores and **was overloaded by other builds** (load average 22 to
 55). Each figure is one run. Repeats of the single-thread run of `246212f` gave 2.1 to 2.7.
 

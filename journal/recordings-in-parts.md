@@ -26,7 +26,14 @@ vouches for old rosters and the one that replays see the same chain. A mark of a
 The reader only puts bytes back in order, so no new event changes the format, and it shares nothing with the packing on links.
 `crates/audit/tests/stored` pins it. Certificates get no treatment of their own: a crew's are adjacent, and Zstandard finds the repeats.
 
-@PACKING@
+| MB, from real runs of `field.toml` | as format 8 stores it | Zstandard, by crew and second | by columns too |
+| --- | --- | --- | --- |
+| 40 s of blocks, a chain for each region | 324 | 159 | 119 |
+| 40 s of blocks, a chain for each crew | 355 | 163 | 127 |
+| 183 checkpoints | 146 | 75 | 55 |
+
+Zstandard alone would have missed the aim of half, once checkpoints were added: 61%, against 47%. That is the blocks of the second row and 1 MB/s of checkpoints,
+over those blocks as they were. The machine was overloaded, so blocks were fewer and longer than they should be. Higher levels of Zstandard were not tried.
 
 **Checkpoints come from the servers,** with their proofs, so a reader can begin from one without trusting the recorder. One is fetched once the blocks since the
 last outweigh it, which in `field.toml` is each minute. They cost about 1 MB/s of disk and of link. The recorder cannot make them itself,
@@ -44,7 +51,20 @@ would use any number of cores, but needs a world in memory for each, and cannot 
 
 ## Measured
 
-@MEASURED@
+[The page on performance](../docs/performance.md#recordings) has the figures from a quiet machine, at `8f1dcfa9`. The aim was an audit at 60 times real time on 16 cores, and it
+**ran at 58**. Of its CPU, an eighth is the kernel's, and the rest of the profile is flat. The recording was meant to be an hour, and time ran out at 44 minutes.
+Signatures are about a twentieth of it.
+
+On a busy machine, with one recording of format 8 (100 s of `field.toml`), in turn. The new program was a development build:
+
+| audit | seconds | CPU seconds | GB |
+| --- | --- | --- | --- |
+| `269953dc` | 11.3, 10.9, 12.0 | 20.9, 22.7, 21.2 | 1.8 |
+| `8f1dcfa9` | 9.3, 7.1, 6.1 | 21.4, 19.1, 18.3 | 1.0 |
+
+So the gain is in using the cores, and hardly in the work. Beside real servers, the released recorder took 13 s of CPU and 110 MB for 100 s of that world. The new one took 24 s,
+15 of them on the client's thread, and 300 MB, again as a development build. That run also found [A400](bugs/A400-checkpoints-held-up-the-start.md).
+No recorder has run beside a world of four times the size, or of the full size.
 
 ## A promise reworded
 

@@ -1,5 +1,6 @@
 //! `baton record`.
 
+mod checkpoint_queue;
 mod metrics;
 mod recording_client;
 mod share;

@@ -13,6 +13,7 @@ use baton_protocol::*;
 use baton_transport::{Endpoint, now};
 
 use super::{
+    checkpoint_queue::CheckpointQueue,
     metrics::Metrics,
     track::{Stage, Track},
 };
@@ -26,6 +27,8 @@ const SURVEY_TIME: Duration = Duration::from_secs(2);
 /// The timeout for one checkpoint. It can be long, since the client turns from one replica to the
 /// next by itself. When it expires we only ask again.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(600);
+/// The same for one that is only wanted along the way, and is then left out.
+const LATER_CHECKPOINT_TIME: Duration = Duration::from_secs(60);
 
 /// What is to be recorded.
 pub struct Task {
@@ -50,6 +53,7 @@ pub struct RecordingClient {
     /// The subscriptions, and the searches for a checkpoint to begin from. Any other checkpoint is only
     /// wanted along the way.
     requests: BTreeMap<Ticket, RegionId>,
+    checkpoints: CheckpointQueue,
     /// The offences that are recorded. Every server repeats its evidence, and one proof of each is
     /// enough.
     offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
@@ -82,6 +86,7 @@ impl RecordingClient {
             id,
             tracks: regions.iter().map(track).collect(),
             requests: BTreeMap::new(),
+            checkpoints: CheckpointQueue::default(),
             offences: BTreeSet::new(),
             is_over: false,
             failure: None,
@@ -119,6 +124,10 @@ impl RecordingClient {
         self.recorder.append_amendments(self.session.world())?;
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
+        }
+        let is_any_seeking = self.tracks.values().any(|it| matches!(it.stage, Stage::Seeking));
+        while let Some((region, tick)) = self.checkpoints.pop(is_any_seeking) {
+            self.session.checkpoint(now(), region, tick, LATER_CHECKPOINT_TIME)?;
         }
         Ok(())
     }
@@ -214,6 +223,7 @@ impl RecordingClient {
             None => Entry::Genesis { region, bytes },
         };
         if self.requests.remove(&ticket).is_none() {
+            self.checkpoints.on_done();
             self.metrics.checkpoints.inc();
             return Ok(self.recorder.append(&entry)?);
         }
@@ -233,13 +243,14 @@ impl RecordingClient {
             self.recorder.append(&entry)?;
         }
         if self.track(region).wants(checkpoint) {
-            self.session.checkpoint(now(), region, checkpoint.tick, CHECKPOINT_TIME)?;
+            self.checkpoints.push(region, checkpoint.tick);
         }
         Ok(())
     }
 
     fn on_failure(&mut self, ticket: Ticket, error: Error) -> Result<()> {
         let Some(region) = self.requests.remove(&ticket) else {
+            self.checkpoints.on_done();
             tracing::info!(%error, "a checkpoint is left out");
             return Ok(());
         };
