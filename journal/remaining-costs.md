@@ -30,6 +30,7 @@ The machine has no counters of instructions, and whole runs differ by more than 
 | Check a poll's commands' signatures as [one batch](#batches) | **2.6% of a server:** 7,093 µs a tick to 6,911, and lower in all four runs |
 | Sign an agency's commands once for each crew | bytes from clients: 0.9 MB/s to 0.6 with three crews. With ten they are **2.0,** where [earlier runs](say-less.md#what-it-gave) had 3.7 |
 | Keep waiting lists apart from those that blocks have held | 6 and 13% of the pool's time in two pairs of runs, or 0.3% of a server |
+| Give freed blocks back to the system from 256 KiB on, and not from 1 MiB | after a minute, **3.4 and 3.7 MB less** on each server, in two runs. CPU was 0.3 and 2% higher, which is within their noise. It came after this entry's other figures |
 
 A signature for each crew costs a client about 20 µs a tick for each crew that it commands. That is 4 ms for one that commands in all 200 crews of the whole exercise, which was not measured.
 
