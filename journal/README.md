@@ -7,6 +7,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 
 - [commit-protocol](commit-protocol.md): a crossing is a two-party commit on certified streams, and the destination's verdict decides it.
 - [labels](labels.md): an entity's name, type, priority and tags, and samples that no agency can take over.
+- [reports](reports.md): position reports ride in one command, and an entity's extras cost a plain one nothing.
 - [keys](keys.md): a key's home binds it to one id, and a census proves an entity gone.
 - [one-copy](one-copy.md): a command has one copy outstanding, pinned to one stay of its entity, which replaced recalls, permits and set-backs.
 - [chase](chase.md): one rule for catching an entity that keeps crossing was built, and failed the simulator.

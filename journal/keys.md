@@ -41,9 +41,10 @@ A region remembers a retirement for ten minutes. After that, a binding whose ent
   It needs all regions, but only in this rare case, and everything else may expire.
 
 A removal has a tick and competes with reports, newest first. The home remembers it even for a key that has no entity, or an older report through a slower gateway would leave a ghost.
+At first it forgot that when the key was bound again, so a removal that was sent twice could retire the next entity ([A420](bugs/A420-first-bugs-of-reports.md)).
 
 ## What it costs
 
 - A new key takes four round trips where a spawn takes one. Looking up first costs one of them, and saves a restarted gateway from reserving an id for every key.
 - A client with keys talks to every group. A halted region blocks its share of the new keys.
-- A home keeps 27 bytes for each key in its checkpoints. A key that was retired by id stays there until it is removed or used again.
+- A home keeps 31 bytes for each key in its checkpoints. A key that was retired by id stays there until it is removed or used again.

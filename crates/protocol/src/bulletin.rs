@@ -59,8 +59,11 @@ pub struct Creation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RowReply {
-    Bound(EntityId),
-    /// The key has no entity. Reports from before this tick were overtaken by a removal.
+    /// For this and the next, all that is from before `revives_from` was overtaken by a removal.
+    Bound {
+        id: EntityId,
+        revives_from: Tick,
+    },
     Free {
         revives_from: Tick,
     },
@@ -91,7 +94,7 @@ pub enum RowReply {
 /// What a key's home knows of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Binding {
-    To(EntityId),
+    To { id: EntityId, revives_from: Tick },
     Freed(Removal),
 }
 
@@ -126,7 +129,9 @@ impl KeyRecords {
         bindings.dedup_by_key(|(name, _)| *name);
         let mut records = vec![Self::default(); regions];
         for (name @ (_, key), id) in bindings {
-            records[key.home(regions).index()].bindings.push((name, Binding::To(id)));
+            records[key.home(regions).index()]
+                .bindings
+                .push((name, Binding::To { id, revives_from: Tick(0) }));
         }
         records
     }

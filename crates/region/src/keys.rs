@@ -32,7 +32,7 @@ fn vacancy_lasts(vacancy: &Vacancy, now: Tick) -> bool {
 impl Keys {
     pub fn restore(KeyRecords { bindings, vacancies }: KeyRecords) -> Self {
         let bindings = Ledger::from_iter(bindings);
-        let bound = bindings.iter().filter(|(_, binding)| matches!(binding, Binding::To(_)));
+        let bound = bindings.iter().filter(|(_, binding)| matches!(binding, Binding::To { .. }));
         let agencies = Vec::from_iter(bound.map(|((agency, _), _)| *agency));
         let bound = agencies.chunk_by(|a, b| a == b).map(|all| (all[0], all.len() as u32));
         Self { bindings, bound: bound.collect(), vacancies: Ledger::from_iter(vacancies) }
@@ -47,7 +47,8 @@ impl Keys {
     }
 
     pub fn set_binding(&mut self, agency: AgencyId, key: KeyDigest, binding: Binding) {
-        let count = |binding: Option<&Binding>| u32::from(matches!(binding, Some(Binding::To(_))));
+        let count =
+            |binding: Option<&Binding>| u32::from(matches!(binding, Some(Binding::To { .. })));
         let others = self.bound(agency) - count(self.bindings.get(&(agency, key)));
         self.bound.insert(agency, others + count(Some(&binding)));
         self.bindings.insert((agency, key), binding);

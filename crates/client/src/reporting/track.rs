@@ -206,10 +206,11 @@ impl Track {
             (RowReply::Busy, _) => return Next::Rest,
             (RowReply::Rejected(why), _) => return self.on_rejection(why, batches),
             (RowReply::Reserved(id), _) => self.standing = Standing::Reserved(id),
-            (RowReply::Bound(id), Standing::Reserved(ours)) if id == ours => {
+            (RowReply::Bound { id, .. }, Standing::Reserved(ours)) if id == ours => {
                 self.standing = Standing::Unborn(id)
             }
-            (RowReply::Bound(id), _) => {
+            (RowReply::Bound { id, revives_from }, _) => {
+                self.reach(removal_before(revives_from), false, batches);
                 (self.standing, self.seen, self.tries) =
                     (Standing::At(id, birth_region(id, world)), Tick(0), 0);
             }
@@ -238,8 +239,6 @@ impl Track {
         match reply {
             RowReply::Created if self.sent.is_some() => self.on_applied(tick, batches),
             RowReply::Created | RowReply::Live => {
-                // A spawn has no tick, so no earlier removal says anything of its entity.
-                self.reached = self.reached.filter(|it| !it.is_removal);
                 let is_new = reply == RowReply::Created;
                 self.wishes
                     .grant_spawn(KeyHolder { id, is_new, tick, block: block.clone() }, batches);

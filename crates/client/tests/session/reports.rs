@@ -159,6 +159,16 @@ fn only_a_report_from_after_a_removal_gives_its_key_an_entity() {
     }
 }
 
+#[test]
+fn what_a_removal_has_overtaken_does_nothing_to_the_keys_next_entity() {
+    let (mut bench, removal) = (bench(), said("a", Statement::Removal(Tick(9))));
+    bench.report([removal.clone(), spawn("a", 150)]);
+    for late in [parked("a", 10, Tick(9)), removal] {
+        bench.restart();
+        assert_eq!((counts(bench.report([late])), bench.owners()), ([0, 0, 1], vec![MIDDLE]));
+    }
+}
+
 /// The entity is born in the west, and the west has long forgotten where it went.
 fn long_after(order: Option<Action>) -> Bench {
     let mut bench = bench();

@@ -33,7 +33,7 @@ impl Execution<'_> {
     fn look_up(&self, agency: AgencyId, key: KeyDigest) -> Row<RowReply> {
         refuse_if(key.home(self.world.regions().len()) != self.region, Rejection::Malformed)?;
         Ok(match self.state.keys.binding(agency, key, self.now) {
-            Some(Binding::To(id)) => RowReply::Bound(id),
+            Some(Binding::To { id, revives_from }) => RowReply::Bound { id, revives_from },
             Some(Binding::Freed(Removal { revives_from, .. })) => RowReply::Free { revives_from },
             None => RowReply::Free { revives_from: Tick(0) },
         })
@@ -41,17 +41,17 @@ impl Execution<'_> {
 
     /// U1.
     fn bind(&mut self, agency: AgencyId, key: KeyDigest, id: EntityId, at: Tick) -> Row<RowReply> {
-        let standing = self.look_up(agency, key)?;
-        if !matches!(standing, RowReply::Free { revives_from } if revives_from <= at) {
-            return Ok(standing);
-        }
+        let revives_from = match self.look_up(agency, key)? {
+            RowReply::Free { revives_from } if revives_from <= at => revives_from,
+            standing => return Ok(standing),
+        };
         refuse_if(self.now.since(at) > BINDING_AGE_TICKS_MAX, Rejection::Expired)?;
         if self.state.keys.bound(agency) >= self.quotas(agency).entities_max {
             self.state.accounts.note_met(agency, Quota::EntitiesMax, self.now);
             return Err(RowReply::Rejected(Rejection::OverQuota));
         }
-        self.state.keys.set_binding(agency, key, Binding::To(id));
-        Ok(RowReply::Bound(id))
+        self.state.keys.set_binding(agency, key, Binding::To { id, revives_from });
+        Ok(RowReply::Bound { id, revives_from })
     }
 
     fn unbind(
@@ -62,14 +62,15 @@ impl Execution<'_> {
         revives_from: Tick,
     ) -> Row<RowReply> {
         refuse_if(revives_from > self.horizon().next(), Rejection::Malformed)?;
-        let changes = match self.look_up(agency, key)? {
-            RowReply::Free { revives_from: known } => known < revives_from,
-            bound => Some(bound) == id.map(RowReply::Bound),
+        let revives_from = match self.look_up(agency, key)? {
+            RowReply::Free { revives_from: known } if known < revives_from => revives_from,
+            RowReply::Bound { id: bound, revives_from: known } if Some(bound) == id => {
+                known.max(revives_from)
+            }
+            standing => return Ok(standing),
         };
-        if changes {
-            self.pay_for_record(agency)?;
-            self.state.keys.set_binding(agency, key, Binding::Freed(self.removal(revives_from)));
-        }
+        self.pay_for_record(agency)?;
+        self.state.keys.set_binding(agency, key, Binding::Freed(self.removal(revives_from)));
         self.look_up(agency, key)
     }
 

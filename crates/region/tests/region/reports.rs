@@ -25,6 +25,10 @@ fn keys_of(home: RegionId) -> impl Iterator<Item = KeyDigest> {
     (0..).map(|n| key(n).digest()).filter(move |it| it.home(4) == home)
 }
 
+fn bound(id: EntityId, revives_from: u32) -> RowReply {
+    RowReply::Bound { id, revives_from: Tick(revives_from) }
+}
+
 fn create(id: EntityId) -> KeyStep {
     let (kind, at, attributes) = (Kind::Vehicle, metres(5, 5), Attributes::default());
     let spawn = Spawn::unlabelled(kind, at, 0, Plan::Stop, attributes);
@@ -148,10 +152,10 @@ fn a_home_binds_a_key_to_one_id_at_a_time_for_each_agency() {
     let bind = |id, tick| KeyStep::Bind { key, id, tick: Tick(tick) };
     let unbind = |id| KeyStep::Unbind { key, id: Some(id), revives_from: Tick(8) };
     assert_eq!(land.step(A, bind(SECOND, 1)), RowReply::Rejected(Rejection::Malformed));
-    assert_eq!(land.step(C, bind(SECOND, 1)), RowReply::Bound(SECOND));
-    assert_eq!(land.step(C, bind(THIRD, 2)), RowReply::Bound(SECOND));
-    assert_eq!(land.step_as(C, 1, bind(THIRD, 2)), RowReply::Bound(THIRD));
-    assert_eq!(land.step(C, unbind(THIRD)), RowReply::Bound(SECOND));
+    assert_eq!(land.step(C, bind(SECOND, 1)), bound(SECOND, 0));
+    assert_eq!(land.step(C, bind(THIRD, 2)), bound(SECOND, 0));
+    assert_eq!(land.step_as(C, 1, bind(THIRD, 2)), bound(THIRD, 0));
+    assert_eq!(land.step(C, unbind(THIRD)), bound(SECOND, 0));
     assert_eq!(land.step(C, unbind(SECOND)), RowReply::Free { revives_from: Tick(8) });
     assert_eq!(land.step(C, bind(THIRD, 7)), RowReply::Free { revives_from: Tick(8) });
     for (given, kept) in [(9, 9), (3, 9)] {
@@ -160,7 +164,8 @@ fn a_home_binds_a_key_to_one_id_at_a_time_for_each_agency() {
     }
     land.run_unchecked(BINDING_AGE_TICKS_MAX + 1);
     assert_eq!(land.step(C, bind(THIRD, 10)), RowReply::Rejected(Rejection::Expired));
-    assert_eq!(land.step(C, bind(THIRD, 12)), RowReply::Bound(THIRD));
+    assert_eq!(land.step(C, bind(THIRD, 12)), bound(THIRD, 9));
+    assert_eq!(land.step(C, unbind(THIRD)), RowReply::Free { revives_from: Tick(9) });
 }
 
 #[test]
@@ -202,5 +207,5 @@ fn keys_and_their_entities_keep_to_the_quotas() {
     assert_eq!(land.step(A, KeyStep::Find(SECOND)), RowReply::Gone { revives_from: Tick(0) });
     assert_eq!(land.step(A, KeyStep::Reserve), over);
     let bind = |key| land.step(B, KeyStep::Bind { key, id: FIRST, tick: Tick(1) });
-    assert_eq!(Vec::from_iter(keys_of(B).take(2).map(bind)), [RowReply::Bound(FIRST), over]);
+    assert_eq!(Vec::from_iter(keys_of(B).take(2).map(bind)), [bound(FIRST, 0), over]);
 }

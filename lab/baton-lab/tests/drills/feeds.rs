@@ -20,7 +20,7 @@ every_s = 0.5
 #[test]
 fn a_fed_crowd_follows_its_simulator_though_a_leader_is_killed() {
     let more = BUSES.to_owned() + &fault(1, 2, "kill", "{ leader_of = [0, 0] }");
-    let report = Drill::new(&more, &["commands.0.per_s=0", "duration_s=8"]).pass(&[]);
+    let report = Drill::new(&more, &["commands.0.mix={steer=1}", "duration_s=8"]).pass(&[]);
     let [offered, applied, superseded, failed] = ["offered", "applied", "superseded", "failed"]
         .map(|it| report.figure(&format!("reports.{it}")));
     assert_eq!([offered, applied + superseded, failed], [3_200.0, 3_200.0, 0.0]);

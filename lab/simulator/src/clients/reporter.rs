@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_client::{Error, KeyRow, RowFailure, Session, Statement, Tally, Ticket};
-use baton_protocol::{AgencyId, Fix, Now, PositionReport, Quotas, Rejection, Tick, Velocity};
+use baton_protocol::{
+    AgencyId, Fix, Moment, Now, PositionReport, Quotas, Rejection, Tick, Velocity,
+};
 
 use crate::{
     dice::Dice,
@@ -115,6 +117,7 @@ impl Reporter {
 
     pub fn on_tally(
         &mut self,
+        at: Moment,
         ticket: Ticket,
         tally: &Tally,
         judge: &mut Judge,
@@ -123,7 +126,7 @@ impl Reporter {
         let counted = tally.applied + tally.superseded + tally.failures.len();
         require!(counted == rows.len(), "{} rows have ended as {tally:?}", rows.len());
         let is_finale = self.finale == Some(ticket);
-        self.owes_finale &= !is_finale;
+        let mut is_paused = false;
         for (n, row) in rows.iter().enumerate() {
             let is_excused = match tally.failures.iter().find(|(failed, _)| *failed == n) {
                 None => {
@@ -132,10 +135,28 @@ impl Reporter {
                 }
                 Some((_, RowFailure::Rejected(why))) => *why == Rejection::OverQuota,
                 Some((_, RowFailure::Early { .. })) => false,
-                Some((_, RowFailure::Unknown | RowFailure::Unsent(_))) => !is_finale,
+                Some((_, RowFailure::Unsent(why))) => match **why {
+                    Error::NotRunning(phase) => {
+                        is_paused = true;
+                        // Only if every row has ended so is the time of the refusal known.
+                        let alike = tally
+                            .failures
+                            .iter()
+                            .filter(|(_, it)| *it == RowFailure::Unsent(why.clone()));
+                        if alike.count() == rows.len() {
+                            judge.check_refusal(at, phase)?;
+                        }
+                        self.stage.is_directed || !is_finale
+                    }
+                    _ => !is_finale,
+                },
+                Some((_, RowFailure::Unknown)) => !is_finale,
             };
             require!(is_excused, "the row {row:?} is among these failures: {:?}", tally.failures);
         }
+        // A late motion may pause the world once more. Then the finale is sent again.
+        self.finale.take_if(|_| is_finale && is_paused);
+        self.owes_finale &= !is_finale || is_paused;
         tally.spawned.iter().for_each(|(n, holder)| judge.keys.on_named(&rows[*n].key, holder.id));
         judge.tally.saw(Seen::ReportsSuperseded, tally.superseded as u64);
         Ok(())
