@@ -65,13 +65,15 @@ pub fn serve(
         let thread = if job.is_urgent() { &urgent_jobs } else { &jobs };
         thread.send(job).expect("the disk's threads run for as long as the server does");
     };
-    thread::scope(|scope| {
-        thread::Builder::new().name("sync".into()).spawn_scoped(scope, syncer)?;
-        thread::Builder::new().name("disk".into()).spawn_scoped(scope, worker)?;
-        let result = KeptAlive::during(endpoint, |kept| run(machine, kept, hand_over, stop));
-        ended.store(true, Ordering::Relaxed);
-        result?
-    })
+    KeptAlive::during(endpoint, |endpoint| {
+        thread::scope(|scope| {
+            thread::Builder::new().name("sync".into()).spawn_scoped(scope, syncer)?;
+            thread::Builder::new().name("disk".into()).spawn_scoped(scope, worker)?;
+            let result = run(machine, endpoint, hand_over, stop);
+            ended.store(true, Ordering::Relaxed);
+            result
+        })
+    })?
 }
 
 fn run(

@@ -13,6 +13,7 @@ mod identity;
 mod job_order;
 mod old_disks;
 mod starts;
+mod stops;
 mod trimming;
 mod upgrades;
 
