@@ -50,7 +50,7 @@ its tombstone outlasts the command, checkpoints keep both, and a recall costs on
 | A bare id cannot be tied to one entity | **Stands.** Colluders who held it can release it twice, and the two histories are alike. A client could refuse where its search happens to see both, but never where one region is silent. That refusal is not built |
 | So it is if the entity's last region is silent | **Stands, for another reason.** The colluders need never have held it. But if that region and the next are silent, the third has the same blocks whether the entity came through them or was made up, and a command must not wait for regions that it has left. Where only the first is silent, the second could show its certified release. Servers do not keep those |
 | A picture cannot tell a forgery's exit from the real one's | **Stands.** Only the unheard destination knows, and to show the release meanwhile brings [G130](G130-a-retired-entity-comes-back.md) back in honest worlds |
-| A client that has followed the entity is safe | **Refuted.** A search took the forgery in the destination for it: [G401](G401-the-forgery-that-keeps-an-entity-out.md) |
+| A client that has followed the entity is safe | **Refuted.** A search took the forgery in the destination for it: [G401](G401-the-forgery-that-keeps-an-entity-out.md), which is fixed |
 
 Reading shows two more ways past the last claim, which are not fixed and have no test. Both need the forgery in a region for which the real entity is bound.
 A block's summary does not say from where an entity has arrived, so a forgery that comes in just then is taken for it. And a copy of [a chase](../chase.md) takes whichever entity it finds there.

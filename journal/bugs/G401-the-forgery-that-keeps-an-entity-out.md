@@ -1,6 +1,6 @@
 # G401. A client that followed an entity took the forgery in its destination for it
 
-**State:** open, as part of A21
+**State:** fixed
 
 **Found by.** A second reader of the argument in [A21](A21-an-id-that-two-entities-have.md).
 
@@ -8,8 +8,8 @@
 
 **Cause.** It asked both regions where the id was, and took "live in the destination" for the arrival.
 
-**Fix.** While it reads the destination's blocks, only they should show the arrival. That passed the test, but went out with [the chase](../chase.md) that it was part of.
+**Fix.** While it reads the destination's blocks, only they can show the arrival.
 
 **Cost.** Such a command leaves when the block comes, where a search might have been quicker.
 
-**Tests.** Expected to fail: `an_entity_that_is_followed_is_not_taken_for_the_forgery_that_keeps_it_out`.
+**Tests.** `an_entity_that_is_followed_is_not_taken_for_the_forgery_that_keeps_it_out`.

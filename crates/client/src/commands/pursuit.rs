@@ -162,6 +162,7 @@ impl Pursuit {
     pub fn on_lead(&mut self, lead: Lead, send: u64, is_followed: bool) -> Option<Reach> {
         let search = self.search.take()?;
         let is_near = search != Search::Everywhere;
+        let is_frozen = is_followed && matches!(self.place.basis, Basis::Released { .. });
         match lead {
             // The replicas that were asked have yet to play the release that we have read.
             Lead::Live(region, tick)
@@ -171,6 +172,10 @@ impl Pursuit {
             {
                 self.back_off(send);
             }
+            // The blocks will show its arrival. Until then this may be a forgery, which keeps it out.
+            Lead::Live(region, _) if is_frozen && region == self.place.region => {
+                self.back_off(send)
+            }
             Lead::Live(region, _) if self.holder() == Some(region) => {}
             Lead::Live(region, tick) => {
                 self.is_located = true;
@@ -178,7 +183,6 @@ impl Pursuit {
             }
             Lead::Released { source, to, tick } => {
                 self.is_located = false;
-                let is_frozen = is_followed && self.place.basis == Basis::Released { source };
                 if (self.place.source(), self.place.region) != (Some(source), to) {
                     // The further steps of an old trail are no sign that the entity is restless now.
                     let moves = if self.misses > 0 {

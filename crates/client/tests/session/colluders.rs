@@ -145,7 +145,6 @@ fn a_command_that_goes_to_where_a_forgery_was_retired_still_reaches_the_real_ent
 
 /// The client has read the truck's release to the west, which is slow to refuse it for the forgery's sake.
 #[test]
-#[should_panic(expected = "known issue A21")]
 fn an_entity_that_is_followed_is_not_taken_for_the_forgery_that_keeps_it_out() {
     let truck = vehicle(95, 20, Plan::Route(vec![at(150), at(50)].into()));
     let mut bench = Bench::new(row(2, vec![truck], |_| {}));
@@ -164,11 +163,7 @@ fn an_entity_that_is_followed_is_not_taken_for_the_forgery_that_keeps_it_out() {
     bench.run_ticks(40);
     bench.group(WEST).deaf_to.clear();
     assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
-    assert_eq!(
-        Vec::from_iter(bench.answers().map(|it| it.block.region())),
-        [MIDDLE; 2],
-        "known issue A21"
-    );
+    assert_eq!(Vec::from_iter(bench.answers().map(|it| it.block.region())), [MIDDLE; 2]);
 }
 
 #[test]
