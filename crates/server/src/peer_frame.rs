@@ -30,7 +30,9 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         return Class::Bulk;
     }
     match MessageKind::from(message) {
-        Vote | Outline | Polka | Rejoin | Doubt | Head | Editions | RoundTrip => Class::Votes,
+        Vote | Outline | Polka | Rejoin | Doubt | Head | Editions | RoundTrip | Holds => {
+            Class::Votes
+        }
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece | NoCheckpoint => {
             Class::Votes
         }
@@ -110,9 +112,8 @@ fn bytes_max(kind: MessageKind) -> usize {
     const SMALL: usize = 64 << 10;
     match kind {
         Vote | Polka | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
-        | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Offer | RoundTrip => {
-            SMALL
-        }
+        | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Offer | RoundTrip
+        | Holds => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX,
         Clock | Council | Editions => SMALL + BILL_BYTES_MAX,

@@ -2,6 +2,7 @@
 
 mod colluders;
 mod level;
+mod long_batches;
 mod merging;
 mod pauses;
 mod splitting;

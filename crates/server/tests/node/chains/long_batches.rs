@@ -1,0 +1,98 @@
+//! A crowd enters one region from another crew's, in a batch that reaches its servers at different times.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::Message;
+use baton_protocol::{
+    AgencyId, Entity, Kind, Link, Moment, Motion, Plan, Point, Rect, RegionId, ReplicaStatus,
+    SecretKey, Server, ServerId, Tick, Velocity, decode, encode, testing::Fixture,
+};
+use baton_server::{
+    Node, PeerFrame,
+    testing::{self, MemoryDisk, TestNet},
+};
+
+const CROWD: u64 = 600;
+const SOURCE: RegionId = RegionId(2);
+
+/// They all reach the border in the twentieth tick.
+fn crowd(region: RegionId, bounds: Rect) -> Vec<Entity> {
+    let (at, velocity) =
+        (Point { x: bounds.min.x + 2_050, y: 50_000 }, Velocity { x: -2_000, y: 0 });
+    let walker = Entity {
+        speed: 2_000,
+        plan: Plan::Coast(velocity),
+        motion: Motion { velocity, ..Motion::still(at, Tick(0)) },
+        ..Entity::still(Kind::Person, AgencyId(0), at)
+    };
+    vec![walker; if region == SOURCE { CROWD as usize } else { 0 }]
+}
+
+/// Servers 0 to 3 have the destination and its sibling, and server 0 leads them.
+struct Valley(TestNet<Node>);
+
+impl Valley {
+    fn new() -> Self {
+        let keys = Vec::from_iter((0..8).map(|n| SecretKey::from_seed([n; 32])));
+        let fixture = Fixture::with(3, 1, 1, crowd, |charter| {
+            for n in 4..8 {
+                let (key, address) = (keys[usize::from(n)].public(), format!("127.0.0.1:{n}"));
+                charter.servers.push(Server { agency: AgencyId(n - 4), key, address });
+            }
+            charter.regions[SOURCE.index()].servers = (4..8).map(ServerId).collect();
+        });
+        let fixture = Fixture { server_keys: keys, ..fixture };
+        Self(TestNet::new(fixture.world.clone(), |server| {
+            let disk = Arc::new(MemoryDisk::default());
+            testing::init_disk(&fixture, server, disk.clone());
+            testing::start(&fixture, server, disk, Moment(0)).unwrap()
+        }))
+    }
+
+    /// `is_lost` is given each message's sender and receiver.
+    fn run(&mut self, ms: u64, is_lost: impl Fn(u16, u16, &Message) -> bool) {
+        self.0.run_altering(Duration::from_millis(ms), |from, to, bytes| {
+            let Link::Server(to) = to else { return };
+            let mut frame = decode::<PeerFrame>(bytes).unwrap();
+            frame.envelopes.retain(|it| !is_lost(from.0, to.0, &it.message));
+            *bytes = encode(&frame).into();
+        });
+    }
+
+    /// The sibling's, and then the destination's.
+    fn of_both<T>(&self, read: impl Fn(&ReplicaStatus) -> T) -> Vec<T> {
+        self.0.machines[1].status().replicas.iter().map(read).collect()
+    }
+}
+
+#[test]
+fn no_region_waits_for_a_long_batch_that_half_its_crew_lacks() {
+    let mut valley = Valley::new();
+    valley.run(2_010, |_, to, it| (2..4).contains(&to) && matches!(it, Message::StreamSlice(_)));
+    assert_eq!(valley.of_both(|it| (it.tick, it.entities)), [(Tick(40), 0); 2]);
+    valley.run(1_000, |_, _, _| false);
+    assert_eq!(valley.of_both(|it| (it.entities, it.leader_changes)), [(0, 0), (CROWD, 0)]);
+}
+
+#[test]
+fn a_long_batch_that_all_have_costs_no_tick_though_a_liar_says_nothing_of_it() {
+    let mut valley = Valley::new();
+    valley.run(1_060, |from, _, it| from == 3 && matches!(it, Message::Holds { .. }));
+    assert_eq!(valley.of_both(|it| (it.tick, it.entities)), [(Tick(21), 0), (Tick(21), CROWD)]);
+}
+
+#[test]
+fn a_leader_that_is_told_less_than_its_mates_takes_what_they_forward_and_keeps_the_lead() {
+    let mut valley = Valley::new();
+    valley.run(1_500, |_, to, it| to == 0 && matches!(it, Message::Holds { .. }));
+    assert_eq!(valley.of_both(|it| (it.entities, it.leader_changes)), [(0, 0), (CROWD, 0)]);
+}
+
+#[test]
+fn word_of_a_long_batch_is_repeated_if_it_was_lost() {
+    let mut valley = Valley::new();
+    valley.run(1_500, |_, _, it| matches!(it, Message::Holds { .. }));
+    assert_eq!(valley.of_both(|it| it.entities), [0, 0]);
+    valley.run(300, |_, _, _| false);
+    assert_eq!(valley.of_both(|it| it.entities), [0, CROWD]);
+}
