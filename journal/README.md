@@ -94,6 +94,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [mutants](mutants.md): the tests are themselves tested, with planted bugs and mutation testing.
 - [model-checking](model-checking.md): the rules of the handoff, of rejoining, of proposing ahead and of changing a seat are searched exhaustively at a small size.
 - [council](council.md): the clock in one ordered log, with a lease and levelling; what it replaced, and the promises that were reworded.
+- [crews](crews.md): one chain for a patch's regions, why nobody joins or leaves it, and what it gained.
 - [council amendments](council-amendments.md): the council enacts amendments in place of region 0, and how a large bill reaches it.
 - [clock-model](clock-model.md): two models of the council, the four holes that trying to refute its rules found, and the limits that stay.
 - [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
