@@ -84,7 +84,7 @@ No second reader has checked these yet.
 | `a_forged_checkpoint_cannot_hide_behind_a_false_genesis` | `..._behind_a_false_state`. That decoy is no longer read, so there is a second that is |
 | a decoy block before the genesis was passed over | states are read first, so it begins the chain, and nothing is vouched for. One after the chain is passed over |
 | a recorder that had lost ticks failed with "this one ends here" | it exits with 3, and another test fills its gap |
-| the witness damaged `entries.bin`, and let the disk fill at its end | the largest part, and the newest |
+| the witness damaged `entries.bin`, and let the disk fill at its end | it damages the largest part. The disk fills within an index after a kill, or within a new part after a stop |
 
 Each planted bug of the old reader was carried over. Those whose tests are in the audit's crate were planted again, and caught.
 By hand, a recorder was killed, or given an I/O error, at each of its first writes and syncs with `strace`: after all 42 runs the audit passed, and had lost no tick.

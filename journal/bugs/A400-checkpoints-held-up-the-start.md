@@ -12,4 +12,4 @@
 
 **Cost.** A recorder that is catching up keeps fewer checkpoints, so those ticks take longer to show.
 
-**Tests.** `regions_take_turns_and_leave_the_link_to_those_that_have_not_begun`.
+**Tests.** `regions_take_turns_and_leave_the_link_to_those_that_have_not_begun`. The same run then recorded every region to the end.

@@ -2,6 +2,7 @@
 
 import resource
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -169,24 +170,33 @@ def direct_twice_at_once(stage, rng):
 
 
 def _files_of_clients(stage):
-    """A part that the second recorder must finish, and the player's."""
+    """A part that the second recorder appends to, and the player's file."""
     folder, recorder = stage.world.folder, stage.recorders[1]
-    parts = (folder / recorder.name).glob("crew-*.part")
+    parts = (folder / recorder.name).glob("*.part")
     return {
         recorder: max(parts, key=lambda it: it.stat().st_mtime_ns),
         stage.player: folder / f"first/injects/{stage.world.agencies[3]}/journal.jsonl",
     }
 
 
+def _stop_clients(stage, rng):
+    """Stops those two. Gives a size of file that each will soon pass."""
+    recorder, player, is_killed = stage.recorders[1], stage.player, rng.random() < 0.5
+    recorder.kill(signal.SIGKILL if is_killed else signal.SIGTERM)
+    player.kill()
+    sizes = {process: file.stat().st_size for process, file in _files_of_clients(stage).items()}
+    # One that was killed first adds an index to its parts. One that was stopped begins new ones.
+    room = sizes[recorder] + rng.randrange(60) if is_killed else rng.randrange(1500)
+    return {recorder: room, player: sizes[player] + rng.randrange(1500)}
+
+
 def fill_the_clients_disks(stage, rng):
     """A write of the recorder and of the player is cut short. Each must later go on."""
     await_health(stage)
-    files, children = _files_of_clients(stage), {}
+    rooms, children = _stop_clients(stage, rng), {}
     # As in `fill_the_disks`, they ignore SIGXFSZ and log to a pipe.
     options = {"restore_signals": False, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-    for process, file in files.items():
-        process.kill()
-        room = file.stat().st_size + rng.randrange(1500)
+    for process, room in rooms.items():
         children[process] = child = stage.baton.popen(process.line.split(), **options)
         resource.prlimit(child.pid, resource.RLIMIT_FSIZE, (room, room))
     _await(lambda: None not in [it.poll() for it in children.values()], seconds=5)
