@@ -50,7 +50,7 @@ One agency reported 60,000 cars every 0.6 s to 16 regions on four servers. The s
 
 - `field-feeds.toml`, with its other crowds cut to 42,000 and almost no commands or watchers, applied 99,300 a second and none failed. The error was 1 mm at p50 and 9.8 m at p99. The p99 of a report was 630 ms, while ticks themselves lagged by 218.
 - The whole scenario did not fit in what was left of that machine. In one run ticks lagged by 3.9 s at p99 and 22,800 reports a second were applied. In another the world had not drained by the end. **Its bounds are not shown to be met.**
-- `report_rate.py` spent 0.3 µs a report in Python, and its gateway about 3. It waits for each step, and reached 165,000 a second with 100,000 keys on 12 servers, and 149,000 with 200,000 on 16. **The aim of 250,000 was not reached there.**
+- `report_rate.py` spent 0.3 µs a report in Python, and its gateway about 3. It waits for each step, and reached 165,000 a second with 100,000 keys on 12 servers, 149,000 with 200,000 on 16, and 225,000 on 24 at a load of 60. **The aim of 250,000 was not reached there.**
 - With one crew of four paused for 20 s of 25, 80% of the reports were applied and the rest superseded. None failed.
 
 ## A test that was wrong

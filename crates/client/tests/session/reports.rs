@@ -195,17 +195,22 @@ fn a_key_whose_entity_was_retired_long_ago_gets_another() {
 #[test]
 fn a_key_gets_no_second_entity_though_every_search_misses_the_first() {
     let mut bench = long_after(None);
-    for lag_ticks in 0..12 {
+    for (lag_ticks, uplink_ms) in (0..48).map(|n| (2 * (n % 8), 180 + 50 * (n / 8))) {
         // It may be in the middle when the east is asked, and in the east when the middle is.
         let drive = Action::Drive { speed: 20_000, plan: Plan::Patrol(at(196), at(204)) };
         bench.report([parked("a", 196, bench.tick())]);
         bench.ask(|session, now| session.send(now, US, Order::Entity(EntityId(0), drive))).unwrap();
         bench.run_ticks(40 + lag_ticks);
+        assert!(bench.answers().any(|it| it.result.is_ok()), "it must be on patrol");
         bench.restart();
         bench.servers.iter_mut().for_each(|server| server.sees_nothing = true);
-        bench.group(MIDDLE).holds_lists_ms = 400;
-        assert_eq!(counts(bench.report([parked("a", 150, bench.tick())])), [1, 0, 0]);
-        bench.group(MIDDLE).holds_lists_ms = 0;
+        // With one of these delays, each round of the census takes one lap.
+        (bench.group(MIDDLE).holds_lists_ms, bench.uplink_ms) = (400, uplink_ms);
+        let ticket = bench.begin_report(US, vec![parked("a", 150, bench.tick())], 0);
+        bench.run_ticks(140);
+        (bench.group(MIDDLE).holds_lists_ms, bench.uplink_ms) = (0, 1);
+        bench.servers.iter_mut().for_each(|server| server.sees_nothing = false);
+        assert_eq!(bench.tally(ticket).failures, []);
         assert_eq!(bench.owners(), [MIDDLE]);
     }
 }
