@@ -44,10 +44,41 @@ A feed needs only a `Source` of checkpoints and blocks. The tests' source is a h
 
 Those shares are from `perf`, with a quarter of `field.toml`, on a machine with a load of 40 to 120. Its times were too noisy to give each change's gain in cores.
 
+## Figures
+
+[The manual](../docs/performance.md#reading-through-a-gateway) has those of `aec067f9`. The old reads, at `269953dc`, ran just before on the same quiet machine. There was time for only one run of each, and a second of the new small reads.
+
+| | before | after |
+| --- | --- | --- |
+| watches served, of 1,000 | 56 | 1,000 |
+| their p99 lag, ms | 13,747 | 71 |
+| find, p50 ms | 1,485, of two | 2.2, 1.8 |
+| a box of 200 m | 507, of five | 10.9, 8.0 |
+| one agency's aircraft in the whole world | 15,073, once | 35, 5.2 |
+| the first whole snapshot, s | 12.1, with `--timeout 55` | 12.5, 12.0. Later ones take 2.2 to 2.6 |
+
+The watches took 1.57 cores, of which the mirror alone is 0.58. That is twice the floor, and no function has over 5% of the profile.
+
+**The box missed its aim** of 5 ms more than "now". About half of all reads wait for a block, so a median is unsteady, and the benchmark does not yet separate that wait. In a world that stands still, a box took 2.0 ms of the gateway's CPU, and a find 1.1 to 1.2, each with its round trip.
+
+**Four times the size failed.** With 832 regions, 8 million entities and 8 cores for the gateway, the first snapshot had not come when the run was ended, after 135 s. The world itself was 2 to 6 ticks behind.
+The cause was not found. My guess is the client's one thread: by the profiles of smaller worlds it needs most of a core just to check the new blocks, and has little left for the old ones. Several reading clients behind one `Source` would test that.
+In worlds that stood still, on the busy machine, the mirror's own costs did grow in proportion:
+
+| entities | memory, MB | a whole snapshot: CPU, s | and memory, MB | the first load: CPU, s |
+| --- | --- | --- | --- | --- |
+| 2 million | 571 | 0.7 | 3 more | 3.5 |
+| 8 million | 2,153 | 2.8 to 3.0 | 100 more | 19 |
+
+## What it costs
+
+A region stays in the mirror for a minute after any read. So one snapshot of the whole world now costs a minute of all its blocks, and 1 GB for that long.
+After a restart, 250 resumed watches took 8 to 12 s to be level again, on the busy machine. In runs where the world itself was stalling, up to a sixth of them began anew with `reset`.
+
 ## Tests that changed
 
 The tests of pictures, departures, waits and densities keep their stories and assertions, on sheets that forget all they may before each tick. Those of late regions now drive real feeds, on Tokio's paused clock.
-Every planted bug was carried over. No second reader has checked these four yet:
+Every planted bug was carried over. One needed a new test, since retirements are now never forgotten early, and only releases can be. No second reader has checked these four yet:
 
 | test | it asserted | it asserts |
 | --- | --- | --- |

@@ -137,6 +137,13 @@ fn a_retirement_counts_though_it_is_heard_of_before_the_release_or_in_a_load() {
     }
 }
 
+#[test]
+fn a_later_release_counts_though_it_is_settled_before_the_earlier_is_heard_of() {
+    let story = Story::new().drive(5, HOME, UNHEARD).drive(10, UNHEARD, THIRD);
+    let story = Story { home_stalls: 3..25, ..story.drive(15, THIRD, FOURTH) };
+    assert_eq!(story.last_shown(&[HOME, UNHEARD, THIRD]), 24);
+}
+
 /// Colluders in the fourth region forge the truck's id, and retire it at tick 10.
 fn forged() -> Story {
     let story = Story::new();
