@@ -7,6 +7,7 @@ use crate::{
     Recording, Span,
     batches::{Batches, batches},
     digest::Digests,
+    proofs::Input,
     recording::Selection,
     region::Region,
     regions::Regions,
@@ -59,7 +60,7 @@ impl Cursor {
             for checked in batch.checked {
                 if self.lineages.take(&checked.input) {
                     self.regions.take(checked);
-                } else {
+                } else if matches!(checked.input, Input::Block(_)) {
                     self.unchained.push(checked.input.region());
                 }
             }
