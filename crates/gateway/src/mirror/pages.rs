@@ -16,7 +16,7 @@ use baton_protocol::{Entity, EntityId, Rect, RegionId, Tick};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::index::Row;
+use super::{index::Row, touches::Returning};
 use crate::filter::{Class, Filter};
 
 /// A page is kept for at least this long. It covers a reader's wait for a region that is late.
@@ -99,7 +99,7 @@ impl Pages {
     pub fn new(mirror: &Mirror, verdicts: &Verdicts) -> Self {
         let (pages, weight, gone) = Default::default();
         let mut all = Self { pages, oldest: mirror.tick(), weight, gone };
-        all.add(mirror, verdicts, Vec::new());
+        all.add(mirror, verdicts, Vec::new(), &Returning::default());
         all
     }
 
@@ -122,11 +122,19 @@ impl Pages {
     }
 
     /// Adds the page of the mirror's tick.
-    pub fn add(&mut self, mirror: &Mirror, verdicts: &Verdicts, changes: Vec<Change>) {
-        let places = changes.iter().zip(0..).flat_map(|(Change { before, after, .. }, place)| {
-            let before = before.iter().map(|row| Class::of(&row.entity));
-            before.chain(after.map(|(class, _)| class)).map(move |class| (class, place))
-        });
+    pub fn add(
+        &mut self,
+        mirror: &Mirror,
+        verdicts: &Verdicts,
+        changes: Vec<Change>,
+        returning: &Returning,
+    ) {
+        let places =
+            changes.iter().zip(0..).flat_map(|(Change { id, before, after, .. }, place)| {
+                let before = before.iter().map(|row| Class::of(&row.entity));
+                let before = before.chain(returning.get(id).copied());
+                before.chain(after.map(|(class, _)| class)).map(move |class| (class, place))
+            });
         let page = Page {
             tick: mirror.tick(),
             applied: Instant::now(),

@@ -87,11 +87,12 @@ impl Sheet {
     pub fn apply(&mut self, block: &VerifiedBlock) -> Result<(), Error> {
         let known = self.ledger.tick();
         for (tick, events) in block.ticks.iter().filter(|(tick, _)| known < *tick) {
-            let mut ids = Touches::returning(&self.ledger.mirror, events);
+            let returning = Touches::returning(&self.ledger.mirror, events);
+            let mut ids = Vec::from_iter(returning.keys().copied());
             self.ledger.apply_until(block, *tick)?;
             self.touches.list(&self.ledger.mirror, events, &mut ids);
             let changes = ids.into_iter().map(|id| self.refile(id)).collect();
-            self.pages.add(&self.ledger.mirror, &self.ledger.verdicts, changes);
+            self.pages.add(&self.ledger.mirror, &self.ledger.verdicts, changes, &returning);
         }
         Ok(())
     }

@@ -7,6 +7,12 @@ use baton_client::Mirror;
 use baton_protocol::{
     Budget, COMMAND_LIFETIME_TICKS_MAX, Entity, EntityId, Event, Status, Tick, Verdict,
 };
+use rustc_hash::FxHashMap;
+
+use crate::filter::Class;
+
+/// One that is released again in the same tick is live neither before nor after, so only this has its class.
+pub type Returning = FxHashMap<EntityId, Class>;
 
 pub struct Touches {
     /// Those that wait to set off, by the tick at which they will. Some may have had other orders since.
@@ -20,14 +26,14 @@ impl Touches {
     }
 
     /// Those that the events will bring back from a refused release. Call it before they are applied.
-    pub fn returning(mirror: &Mirror, events: &[Event]) -> Vec<EntityId> {
+    pub fn returning(mirror: &Mirror, events: &[Event]) -> Returning {
         let refused = events.iter().filter_map(|event| match *event {
             Event::Settled { to, number, verdict: Verdict::Refuse(_), .. } => {
                 mirror.release(to, number)
             }
             _ => None,
         });
-        refused.flat_map(|frozen| frozen.members()).map(|entity| entity.id).collect()
+        refused.flat_map(|frozen| frozen.members()).map(|it| (it.id, Class::of(it))).collect()
     }
 
     /// Adds those that have changed, come or gone in the tick which has just been applied, and sorts them.

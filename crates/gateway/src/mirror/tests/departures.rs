@@ -189,3 +189,24 @@ fn one_that_has_left_for_a_stale_region_is_shown_only_to_its_readers_and_as_stal
     assert_eq!(ticks_shown(&[HOME]), []);
     assert!(matches!(ticks_shown(&[HOME, UNHEARD])[..], [tick] if tick < Tick(8)));
 }
+
+#[test]
+fn a_watcher_is_told_of_a_change_between_a_refusal_and_a_new_release_in_the_same_tick() {
+    let story = Story::new();
+    let world = story.history.fixture.world.clone();
+    let (id, to, verdict) = (TRUCK, THIRD, Verdict::Refuse(Refusal::Full));
+    let named =
+        Entity { id, attributes: b"Engine"[..].into(), ..parked(world.region(HOME).bounds) };
+    let motion = named.motion;
+    let released = |number, tick| Event::Released { to, number, id, reached: Tick(tick), motion };
+    let story = story
+        .and(5, HOME, released(0, 5))
+        .and(10, HOME, Event::Settled { to, number: 0, id, verdict })
+        .and(10, HOME, Event::Changed(named.clone().into()))
+        .and(10, HOME, released(1, 10));
+    let (mut stage, mut table) = (Stage::default(), Table::new(&world, story.filter(&[HOME])));
+    let mut told_at = |tick| table.take(&stage.advance(tick, vec![story.deliver(HOME, tick)])).0;
+    (1..10).for_each(|tick| drop(told_at(tick)));
+    let told = told_at(10).into_iter().map(|it| (it.crossing_to, it.entity.attributes.clone()));
+    assert_eq!(Vec::from_iter(told), [(Some(to), named.attributes)]);
+}
