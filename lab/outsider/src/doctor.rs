@@ -98,6 +98,12 @@ pub const OF_ANY_WORLD: &[Trial] = &[
     ("a short certificate", Promise::Certified, |entries| {
         edit_block(entries, |block| Arc::make_mut(&mut block.commit).certificate.seals.truncate(2))
     }),
+    ("a crew's certificate that does not cover the header", Promise::Certified, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Block { block, .. } = fact else { return None };
+            Arc::make_mut(&mut block.commit).certificate.crew.as_mut()?.path.pop().map(drop)
+        })
+    }),
     ("a certificate of another round", Promise::Certified, |entries| {
         edit_block(entries, |block| Arc::make_mut(&mut block.commit).certificate.round.0 += 1)
     }),

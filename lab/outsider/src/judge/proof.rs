@@ -1,6 +1,6 @@
 //! Certificates, checked from their bytes with code and a signature library of this crate's own.
 
-use baton_protocol::{Commit, World};
+use baton_protocol::{Commit, Hash, World};
 use borsh::BorshSerialize;
 use ed25519_dalek::{Signature, VerifyingKey};
 use rustc_hash::FxHashSet;
@@ -28,6 +28,12 @@ pub fn hash(domain: Domain, value: &impl BorshSerialize) -> Digest {
     hash_bytes(domain, &borsh::to_vec(value).expect("writing to memory cannot fail"))
 }
 
+fn root_above(leaf: Digest, path: &[Hash]) -> Digest {
+    path.iter().fold(leaf, |node, sibling| {
+        hash(Domain::TreeNode, &(node.min(sibling.0), node.max(sibling.0)))
+    })
+}
+
 pub struct Proofs<'a> {
     world: &'a World,
     world_id: Digest,
@@ -50,23 +56,19 @@ impl<'a> Proofs<'a> {
         const DOUBT: &[u8; 32] = b"baton: this disk may be too old.";
         let (header, certificate) = (&*commit.header, &commit.certificate);
         let Some(edition) = self.world.edition_named(header.edition) else { return false };
-        let value = Some(hash(Domain::Header, header));
-        let vote = (
-            header.edition.0,
-            header.region.0,
-            header.height.0,
-            certificate.round.0,
-            PRECOMMIT,
-            value,
-        );
+        // A crew votes once, in its anchor's name, for the root of a tree of its regions' headers.
+        let (region, height, path) = match &certificate.crew {
+            Some(crew) => (crew.anchor, crew.height, &crew.path[..]),
+            None => (header.region, header.height, &[][..]),
+        };
+        let value = Some(root_above(hash(Domain::Header, header), path));
+        let vote = (header.edition.0, region.0, height.0, certificate.round.0, PRECOMMIT, value);
         let leaf = hash(Domain::Vote, &vote);
         let mut agencies = FxHashSet::default();
         for (seat, seal) in &certificate.seals {
             let Some(server) = edition.server_at(header.region, *seat) else { return false };
             let server = edition.server(server);
-            let root = seal.path.iter().fold(leaf, |node, sibling| {
-                hash(Domain::TreeNode, &(node.min(sibling.0), node.max(sibling.0)))
-            });
+            let root = root_above(leaf, &seal.path);
             let message = hash(Domain::Root, &(self.world_id, seal.sequence, root));
             if self.signed(server.key.0, message, seal.signature.0) {
                 agencies.insert(server.agency);
