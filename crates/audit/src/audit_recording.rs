@@ -10,6 +10,7 @@ use crate::{
     digest::Digests,
     log::{Site, region_list},
     regions::Regions,
+    rivals::compare_overlaps,
     vouched::Vouched,
 };
 
@@ -24,6 +25,7 @@ pub fn audit_recording<'a>(
     let replayed = Regions::new(world.clone(), regions.clone(), digests);
     let mut auditor = Auditor::of_regions(world.clone(), recording.coverage(), replayed);
     recording.notes().iter().for_each(|note| auditor.feed(note.clone()));
+    compare_overlaps(&recording, &mut auditor)?;
 
     let all = passes.iter().map(|pass| pass.ticks()).fold(Span::NONE, Span::joined_with);
     for (index, pass) in passes.into_iter().enumerate() {

@@ -44,6 +44,7 @@ mod region;
 mod regions;
 mod repeats;
 mod replay;
+mod rivals;
 mod schedules;
 mod served;
 mod span;

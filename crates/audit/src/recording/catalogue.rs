@@ -86,6 +86,23 @@ impl Catalogue {
         source.copied().filter(|(span, _)| span.start < tick)
     }
 
+    /// The parts with a region's tick that another has too, each from the first such tick to the last.
+    pub fn overlaps(&self) -> BTreeMap<PartId, Span> {
+        let mut overlaps = BTreeMap::new();
+        for (id, part) in self.parts.iter().enumerate() {
+            for (region, held) in &part.contents.blocks {
+                for (source, chosen) in self.sources(*region).iter().filter(|(_, it)| *it != id) {
+                    let shared = held.shared_with(*source);
+                    for part in [id, *chosen].into_iter().filter(|_| shared.ticks() > 0) {
+                        let ticks = overlaps.entry(part).or_insert(Span::NONE);
+                        *ticks = ticks.joined_with(shared);
+                    }
+                }
+            }
+        }
+        overlaps
+    }
+
     /// The states of these regions at any of these ticks, in order of part.
     pub fn states(&self, wanted: &Spans) -> Result<Vec<State>, RecordingError> {
         let meets = |region: &RegionId, span: Span| {

@@ -25,9 +25,21 @@ pub struct Selection {
     /// If this is set, all else in those ticks is read too: later checkpoints, what clients did, and the
     /// blocks of regions from this number on, which the world does not have.
     pub(super) strangers_from: Option<usize>,
+    /// Whether it is every part's copy of the blocks that several parts have.
+    pub(super) is_overlaps: bool,
 }
 
 impl Selection {
+    pub(super) fn new(states: Vec<State>, runs: Spans) -> Self {
+        let (until, after, strangers_from) = (Tick::NEVER, None, None);
+        Self { states, runs, until, after, strangers_from, is_overlaps: false }
+    }
+
+    /// Every part's copy of the blocks that several parts have, and the others in the same chunks.
+    pub fn overlaps() -> Self {
+        Self { is_overlaps: true, ..Self::new(Vec::new(), Spans::new()) }
+    }
+
     pub fn regions(&self) -> impl Iterator<Item = RegionId> {
         self.runs.keys().copied()
     }
@@ -49,13 +61,7 @@ impl Selection {
     /// Only those of one region's blocks that hold any of these ticks.
     pub fn blocks_of(&self, region: RegionId, ticks: Span) -> Self {
         let runs = self.runs.get(&region).map(|run| (region, run.shared_with(ticks)));
-        Self {
-            states: Vec::new(),
-            runs: runs.into_iter().collect(),
-            until: self.until,
-            after: None,
-            strangers_from: None,
-        }
+        Self { until: self.until, ..Self::new(Vec::new(), runs.into_iter().collect()) }
     }
 
     fn is_stranger(&self, region: RegionId) -> bool {
@@ -100,7 +106,7 @@ pub struct Reading {
 
 impl Reading {
     pub fn new(catalogue: Arc<Catalogue>, selection: Selection) -> Self {
-        let mut wanted = BTreeMap::new();
+        let mut wanted = if selection.is_overlaps { catalogue.overlaps() } else { BTreeMap::new() };
         if selection.strangers_from.is_some() {
             let start = selection.after.unwrap_or(Tick(0)).min(selection.ticks().start);
             let ticks = Span { start, end: selection.until };
@@ -194,7 +200,7 @@ impl Reading {
                 let Header { region, checkpoint, .. } = *proof.header;
                 return (subject == Subject::State(region, checkpoint.tick)).then_some(Tick(0));
             }
-            Entry::Block(block) => block.header(),
+            Entry::Block(block) if !self.selection.is_overlaps => block.header(),
             _ => return Some(Tick(0)),
         };
         let end = Span::of(header).end;

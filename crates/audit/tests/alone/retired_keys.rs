@@ -181,6 +181,24 @@ fn a_fork_that_retired_keys_could_have_forged_is_counted_as_lapsed_and_convicts_
 }
 
 #[test]
+fn a_rival_in_a_second_recording_is_a_fork_unless_it_is_uncertified_or_its_roster_has_changed() {
+    let found = |replaced, spoil: fn(&mut Arc<Commit>)| {
+        let story = retiring(20, replaced);
+        // It shares a tick with our second block, but not its height.
+        let rival = Header { height: Height(30), ..**story.block(WEST, 10).header() };
+        let mut rival = story.certify(rival, vec![Vec::new()]);
+        spoil(&mut rival.commit);
+        let (ours, theirs) = (story.record(&story.entries()), story.record(&[Entry::Block(rival)]));
+        let source = Source { others: &[theirs.path().into()], ..ours.path().into() };
+        let findings = audit_recording(story.fixture.world.detached(), source).unwrap();
+        Vec::from_iter(findings.violations.iter().map(|it| it.kind))
+    };
+    assert_eq!(found(0, |_| {}), [Breach::Fork]);
+    assert_eq!(found(1, |_| {}), [Breach::Uncheckable]);
+    assert_eq!([0, 1].map(|replaced| found(replaced, spoil_signature)), [[], []]);
+}
+
+#[test]
 fn the_vouched_blocks_are_those_of_the_recordings_own_chain_as_far_as_it_is_believed() {
     let story = retiring(20, 1);
     let decoy = [Entry::Block(retiring(END, 1).block(WEST, 20))];

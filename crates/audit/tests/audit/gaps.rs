@@ -6,7 +6,7 @@ use baton_audit::{
     Breach, Coverage, Entry, Findings, Recording, Source, Span, Timeline, TimelineError,
     audit_recording, custody,
 };
-use baton_protocol::{Entity, Event, Header, Point, RegionId, Tick, World};
+use baton_protocol::{Entity, Event, Header, Point, RegionId, Seat, Tick, World};
 use tempfile::TempDir;
 
 use crate::{
@@ -232,6 +232,35 @@ fn a_rival_chain_does_not_fill_a_gap() {
     let blocks =
         Vec::from_iter(doctor.entries.into_iter().filter(|it| matches!(it, Entry::Block(_))));
     assert!(audit_with(&ours, &passive(&blocks)).has(Breach::BrokenParent));
+}
+
+#[test]
+fn a_fork_between_two_whole_recordings_is_reported_however_they_are_joined() {
+    let region = RegionId(1);
+    for tick in [1, 63, 64, TICKS].map(Tick) {
+        let mut doctor = Doctor::new();
+        let ours = passive(&of_regions(&doctor.entries, |_| true));
+        let (_, block) = doctor.block(region, tick);
+        let Header { leader, first_tick, .. } = **block.header();
+        let header = Header { leader: Seat(leader.0 ^ 1), ..**block.header() };
+        block.commit = HONEST.fixture.certify(header).into();
+        doctor.certify_again(region);
+        let theirs = passive(&of_regions(&doctor.entries, |_| true));
+        assert!(audit_with(&ours, &ours).ok && audit_with(&theirs, &theirs).ok);
+
+        let apart = [audit_with(&ours, &theirs), audit_with(&theirs, &ours)];
+        for file in fs::read_dir(theirs.path()).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), ours.path().join(file.file_name())).unwrap();
+        }
+        for findings in apart.into_iter().chain([audit_recording(world(), ours.path()).unwrap()]) {
+            let [found] = &findings.violations[..] else { panic!("{findings:?}") };
+            assert_eq!(
+                (found.kind, found.region, found.tick),
+                (Breach::Fork, Some(region), Some(first_tick))
+            );
+            assert_eq!(findings.evidence[0].servers.len(), 3);
+        }
+    }
 }
 
 #[test]
