@@ -2,8 +2,9 @@
 
 use baton_protocol::{Entity, Name, Priority, Term};
 use unicase::UniCase;
+use unicode_normalization::UnicodeNormalization;
 
-/// An entity must pass each part that is not empty. Text matches in any letter case.
+/// An entity must pass each part that is not empty. Text is compared [`folded`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LabelFilter {
     /// Its [name](Entity::name) is one of these.
@@ -42,17 +43,33 @@ impl LabelFilter {
     }
 }
 
+/// The same for texts that differ only in letter case, in how an accent is encoded, or in whether an
+/// apostrophe is curly.
+pub fn folded(text: &str) -> String {
+    let plain = String::from_iter(text.nfd()).replace(['‘', '’'], "'");
+    UniCase::new(plain).to_folded_case().nfc().collect()
+}
+
 fn is_same(one: &str, other: &str) -> bool {
-    unicase::eq(one, other)
+    match (one.is_ascii(), other.is_ascii()) {
+        (true, true) => one.eq_ignore_ascii_case(other),
+        // A search reads every name in the world, and most differ before their first accent.
+        _ => !differ_in_ascii(one, other) && folded(one) == folded(other),
+    }
+}
+
+fn differ_in_ascii(one: &str, other: &str) -> bool {
+    let mut pairs =
+        one.bytes().zip(other.bytes()).take_while(|(a, b)| a.is_ascii() && b.is_ascii());
+    pairs.any(|(a, b)| !a.eq_ignore_ascii_case(&b))
 }
 
 fn has_part(name: &Name, part: &Name) -> bool {
-    // A search reads every name in the world, and most need no folded copy.
+    // Most names need no folded copy.
     if name.is_ascii() && part.is_ascii() {
         let mut windows = name.as_bytes().windows(part.len());
         return windows.any(|window| window.eq_ignore_ascii_case(part.as_bytes()));
     }
-    let folded = |text: &str| UniCase::new(text).to_folded_case();
     folded(name).contains(&folded(part))
 }
 
@@ -66,6 +83,19 @@ mod tests {
         let mut filter = LabelFilter::default();
         set(&mut filter);
         filter.admits(entity)
+    }
+
+    #[test]
+    fn a_name_matches_however_its_accents_and_apostrophes_were_typed() {
+        let spellings = ["Zoë O'Hill", "ZOE\u{308} O’HILL"];
+        for (given, asked) in spellings.into_iter().zip(spellings.into_iter().rev()) {
+            let still = Entity::still(Kind::Person, AgencyId(0), Point::default());
+            let medic = Entity { attributes: given.as_bytes().into(), ..still };
+            for (text, due) in [(asked, true), ("Zoe O'Hill", false)] {
+                assert_eq!(admits(&medic, |f| f.names = vec![text.parse().unwrap()]), due);
+                assert_eq!(admits(&medic, |f| f.search = text.parse().ok()), due);
+            }
+        }
     }
 
     #[test]

@@ -64,7 +64,7 @@ pub use client::{Blocks, Client, Fate, Found, Handoff, Patience, Reply};
 pub use clock::{ClockError, Time};
 pub use error::Error;
 pub use fetch::VerifiedCheckpoint;
-pub use label_filter::LabelFilter;
+pub use label_filter::{LabelFilter, folded};
 pub use listing::{Listed, Snapshot};
 pub use mirror::{Frozen, Mirror};
 pub use options::Options;

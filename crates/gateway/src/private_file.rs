@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use baton_setup::{Readers, make_folder};
+use baton_setup::{Readers, make_folder, read_text};
 use tempfile::NamedTempFile;
 
 use crate::StartError;
@@ -37,7 +37,7 @@ fn read(path: &Path) -> io::Result<String> {
     if fs::metadata(path)?.permissions().mode() & 0o006 != 0 {
         return Err(io::Error::other("every user can read or change this file: `chmod 600` it"));
     }
-    fs::read_to_string(path)
+    read_text(path).map_err(|error| io::Error::other(error.problem))
 }
 
 fn draft(path: &Path, content: &str) -> io::Result<NamedTempFile> {

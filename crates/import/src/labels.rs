@@ -8,10 +8,11 @@ use crate::{Cell, Row};
 
 pub fn label_of(row: &Row) -> Result<Label, String> {
     let name = row.text("name")?;
-    let name = match row.cell("attributes") {
+    let shortened = || Name::in_bytes(name.as_bytes());
+    let name = match (Name::unless_blank(&name), row.cell("attributes")) {
         // Its attributes will have the whole of it, so a long one loses nothing by being shortened.
-        Cell::Empty => Name::in_bytes(name.as_bytes()),
-        _ => Name::unless_blank(&name).map_err(|why| format!("name: {why}"))?,
+        (Err(LabelError::Length { .. }), Cell::Empty) if shortened().is_some() => shortened(),
+        (parsed, _) => parsed.map_err(|why| format!("name: {why}"))?,
     };
     let tags = match row.cell("tags") {
         Cell::List(tags) => parse("tags", &tags.join(","))?,

@@ -6,9 +6,9 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, bail};
+use baton_client::folded;
 use baton_protocol::{AgencyId, Checkpoint, Name, World, decode};
 use baton_setup::WorldFolder;
-use unicase::UniCase;
 
 use crate::order::Subject;
 
@@ -17,7 +17,8 @@ pub struct Names<'a> {
     agency: AgencyId,
     /// Its genesis is read when the first name is asked for, since most lists have none.
     unread: Option<&'a WorldFolder>,
-    bearers: HashMap<UniCase<String>, Vec<Subject>>,
+    /// By their folded names.
+    bearers: HashMap<String, Vec<Subject>>,
 }
 
 impl<'a> Names<'a> {
@@ -26,14 +27,14 @@ impl<'a> Names<'a> {
     }
 
     pub fn add(&mut self, name: &Name, bearer: Subject) {
-        self.bearers.entry(name.to_string().into()).or_default().push(bearer);
+        self.bearers.entry(folded(name)).or_default().push(bearer);
     }
 
     /// A row above that spawns it, or else the id of one of the agency's entities at the world's start.
     /// Rows come first, since a branch starts with what they have spawned in its parent.
     pub fn bearer_of(&mut self, name: &str) -> Result<Subject> {
         self.read_genesis()?;
-        let all = self.bearers.get(&name.to_owned().into()).into_iter().flatten();
+        let all = self.bearers.get(&folded(name)).into_iter().flatten();
         let (rows, ids): (Vec<_>, _) = all.partition(|it| matches!(it, Subject::Row(_)));
         match (&rows[..], &ids[..]) {
             ([only], _) | ([], [only]) => Ok((*only).clone()),

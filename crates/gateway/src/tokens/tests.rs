@@ -40,6 +40,17 @@ fn gateways_that_start_together_get_the_same_tokens() {
 }
 
 #[test]
+fn a_token_may_be_saved_with_a_byte_order_mark() {
+    let folder = tempfile::tempdir().unwrap();
+    let tokens = all(folder.path());
+    let text = format!("\u{feff}{}\r\n", tokens[0]);
+    for bytes in [text.encode_utf16().flat_map(u16::to_le_bytes).collect(), text.into_bytes()] {
+        fs::write(Role::View.file_in(folder.path()), bytes).unwrap();
+        assert_eq!(all(folder.path()), tokens);
+    }
+}
+
+#[test]
 fn a_token_that_is_short_odd_shared_or_exposed_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let (folder, [view, ..]) = (folder.path(), all(folder.path()));

@@ -185,6 +185,7 @@ fn a_label_is_read_apart_from_the_attributes() {
         (csv.replace("HIGH", "1"), ":2: priority: give low, normal, high or critical"),
         (csv.replace("reserve", "1;2;3;4;5;6;7;8"), ":2: tags: give at most 8"),
         (long.clone(), ":2: name: give 1 to 64 characters, not 65"),
+        (csv.replace("7", "7\0").replace("00ff", ""), ":2: name: it cannot have the character"),
     ] {
         assert_says(load_text("a.csv", text).unwrap_err(), cause);
     }
