@@ -194,12 +194,21 @@ impl Operators {
     }
 
     /// Fails unless the last bill is enacted, and every region has adopted all that it can. A chain
-    /// may be waiting for a newcomer that is dead or lies.
+    /// or the council may be waiting for a newcomer that is dead or lies.
     pub fn check_adopted(&self, servers: &[Server], judge: &Judge) -> Result<(), Failure> {
         let world = &self.stage.world;
-        let sits_in = judge.ledger.as_ref().map(|ledger| ledger.newest().next_edition);
-        let is_idle = sits_in == Some(world.edition().id());
-        require!(!is_idle || self.drafted.is_none(), "the council has not enacted a bill");
+        if let Some(entry) = judge.ledger.as_ref().map(|ledger| ledger.newest()) {
+            let (sits_in, sitting) = (entry.next_edition, entry.council(world));
+            let is_idle = sits_in == world.edition().id();
+            let is_awaited = |id: &ServerId| {
+                sitting.seat_of(*id).is_none() && may_never_come(&servers[id.index()])
+            };
+            require!(
+                is_idle || world.edition().council().servers().iter().any(is_awaited),
+                "the council still sits in edition {sits_in}"
+            );
+            require!(!is_idle || self.drafted.is_none(), "the council has not enacted a bill");
+        }
         for region in world.region_ids() {
             let adopted =
                 judge.chronicle.head(region).map_or(EditionId::FIRST, |it| it.header.edition);
@@ -219,12 +228,15 @@ impl Operators {
         !self.stage.is_impatient
             && clauses.any(|clause| match *clause {
                 Clause::Reseat { region: of, server, .. } if siblings.contains(&of) => {
-                    let server = &servers[server.index()];
-                    server.repute.has_lied || server.resumes == Moment::NEVER
+                    may_never_come(&servers[server.index()])
                 }
                 _ => false,
             })
     }
+}
+
+fn may_never_come(newcomer: &Server) -> bool {
+    newcomer.repute.has_lied || newcomer.resumes == Moment::NEVER
 }
 
 fn count_chains(world: &World) -> usize {

@@ -391,18 +391,26 @@ fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
     }
 }
 
+/// Panics if any take of these seeds fails with this symptom, on solo chains or on shared ones.
+fn seek(issue: &str, seeds: &[u64], symptom: &str) {
+    for chains in [SOLO_SEEDS, 0] {
+        for take in 0..TAKES {
+            for seed in seeds.iter().map(|it| chains + it) {
+                let why =
+                    retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
+                assert!(
+                    !why.contains(symptom),
+                    "known issue {issue}: take {take} of {seed}: {why}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue R30")]
 fn no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_need() {
-    for take in 0..TAKES {
-        for seed in [40_021_530, 7_007_673, 40_165_286, 88_000_290] {
-            let why = retake(SOLO_SEEDS + seed, AsDrawn, take)
-                .err()
-                .map(|it| it.to_string())
-                .unwrap_or_default();
-            assert!(!why.contains("was deposed"), "known issue R30: take {take} of {seed}: {why}");
-        }
-    }
+    seek("R30", &[40_021_530, 7_007_673, 40_165_286, 88_000_290], "was deposed");
 }
 
 #[test]
@@ -413,23 +421,13 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
 #[test]
 #[should_panic(expected = "known issue G303")]
 fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
-    for take in 0..TAKES {
-        for seed in [3_000_503_100_461, 3_000_503_100_317].map(|it| SOLO_SEEDS + it) {
-            let why =
-                retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
-            assert!(!why.contains("unanswered"), "known issue G303: take {take} of {seed}: {why}");
-        }
-    }
+    seek("G303", &[3_000_503_100_461, 3_000_503_100_317], "unanswered");
 }
 
 #[test]
 #[should_panic(expected = "known issue G305")]
 fn a_pause_costs_no_honest_leader_its_lead() {
-    for take in 0..TAKES {
-        let why = retake(SOLO_SEEDS + 10_503_120_789, AsDrawn, take).err();
-        let why = why.map(|it| it.to_string()).unwrap_or_default();
-        assert!(!why.contains("was deposed"), "known issue G305: take {take}: {why}");
-    }
+    seek("G305", &[10_503_120_789], "was deposed");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use baton_audit::{
     Coverage, Entry, Findings, Recorder, Recording, RecordingProblem, Span, Timeline,
     TimelineError, audit_recording,
 };
-use baton_protocol::{AgencyId, Tick, World, encode, encoded_len};
+use baton_protocol::{AgencyId, FORMAT, Tick, World, encode, encoded_len, testing::Fixture};
 use tempfile::TempDir;
 
 use crate::story::{Story, WEST, handoff};
@@ -45,6 +45,13 @@ fn folder(bytes: &[u8]) -> TempDir {
 
 fn audit(bytes: &[u8]) -> Result<Findings, RecordingProblem> {
     audit_recording(world(), folder(bytes).path()).map_err(|error| error.problem)
+}
+
+fn refusal_to_go_on(bytes: &[u8]) -> RecordingProblem {
+    let dir = folder(bytes);
+    let refusal = Recorder::resume(&world(), dir.path()).err().unwrap();
+    assert_eq!(fs::read(dir.path().join("entries.bin")).unwrap(), bytes, "it is left as it is");
+    refusal.problem
 }
 
 #[test]
@@ -87,6 +94,30 @@ fn a_passive_recording_that_is_cut_anywhere_gives_its_whole_entries_and_says_so(
 }
 
 #[test]
+fn a_file_of_another_world_or_format_is_refused() {
+    let whole = finished(Coverage::Passive, &[NOTE]);
+    let error = audit_recording(Fixture::grid(1, 1, 1).world, folder(&whole).path()).unwrap_err();
+    assert!(matches!(error.problem, RecordingProblem::OtherWorld(id) if id == world().id()));
+    let frames = whole.strip_prefix(b"baton recording 8\n").unwrap();
+    for theirs in [1, 300] {
+        let bytes = [format!("baton recording {theirs}\n").as_bytes(), frames].concat();
+        let due =
+            format!("it uses format {theirs}, and this version of Baton uses format {FORMAT}");
+        assert_eq!(audit(&bytes).unwrap_err().to_string(), due);
+        assert_eq!(refusal_to_go_on(&bytes).to_string(), due);
+    }
+}
+
+#[test]
+fn whoever_says_that_damage_was_never_synced_has_it_counted_all_the_same() {
+    let mut unsynced = frames(&[NOTE; 1_000]);
+    unsynced[12] ^= 1;
+    let bytes = [&file(Coverage::Passive, &[], 0)[..], &unsynced].concat();
+    let Findings { cut_short, unread_bytes, .. } = audit(&bytes).unwrap();
+    assert_eq!((cut_short, unread_bytes), (true, unsynced.len() as u64));
+}
+
+#[test]
 fn zeros_in_place_of_what_was_synced_are_damage_but_the_ticks_before_them_can_be_shown() {
     let mut entries = handoff().until(20).entries();
     let sound = OPENING_BYTES + frames(&entries).len();
@@ -94,8 +125,8 @@ fn zeros_in_place_of_what_was_synced_are_damage_but_the_ticks_before_them_can_be
     let mut bytes = file(Coverage::Passive, &frames(&entries), 0);
     bytes[sound..].fill(0);
     assert!(matches!(audit(&bytes), Err(RecordingProblem::Damaged(at)) if at == sound as u64));
+    assert!(matches!(refusal_to_go_on(&bytes), RecordingProblem::Damaged(_)));
     let dir = folder(&bytes);
-    assert!(Recorder::resume(&world(), dir.path()).is_err());
     let mut timeline = Timeline::open(world(), dir.path()).unwrap();
     assert_eq!(timeline.at(Tick(20)).unwrap().owned().count(), 2);
     assert!(matches!(timeline.at(Tick(21)), Err(TimelineError::Recording(_))));
