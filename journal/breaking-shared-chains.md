@@ -49,6 +49,14 @@ Upgraded and split worlds still have a chain for each region, so a test that sta
 | the simulator's `may_wait` | Weaker, and rightly: a region now waits for its siblings' newcomers too. | |
 | the known issues' solo seeds | **Wrong.** Only the judge's world was made solo, and the servers ran shared chains. | Mended. G303 and G305 now try many takes, as R30 does. G303 shows on shared chains too. |
 
+Another reader, who had written none of them, then judged the simulator's changes:
+
+| change | verdict |
+| --- | --- |
+| Who has voted, and which blocks honest seats have backed (`6ce788a8`) | As strict. A vote is for every part of its block, and it counts only for the siblings of its own edition. On solo chains nothing changes. |
+| `may_wait` (`8b09175a`) | No wider than one chain needs. Only a dead or lying newcomer of a sibling, in the very next amendment, is an excuse, and never in an impatient world. |
+| The expected failures of G303, G305 and R30 | Fifty takes are stricter than one, with the same seeds and symptoms. But they ran on solo chains alone, so a fix that missed the default layout would have passed. **Mended:** they seek on both. |
+
 ## Left open
 
 - Seed 20003000000000010 failed once, and again in its take 5 after other changes: 20 s after the healing, the council had not enacted a bill. It had just moved, and had

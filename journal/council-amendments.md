@@ -69,3 +69,16 @@ The third is the one to build.
 | Two tests of `amend submit`'s exit code 3, which paused the world | the same | A pause no longer holds a bill up, so they stop two servers. |
 | `status_reaches_servers_that_have_moved_though_its_folder_lacks_the_amendments` compared two saved files byte for byte. | It compares their bills. | Two servers may hold the votes of different quorums. |
 | The simulator took a wiped server for sound once it voted in all the seats that it knew of. | It must also know which council sits. | It miscounted its own faults. In seed 2000000000011 a wiped leaver had the amendments and no entry yet, so it knew of no seat. A second disk of that council was then wiped, which is more than f. |
+
+### A second reader's verdicts
+
+| test | verdict |
+| --- | --- |
+| The count of sound seats | **Sound: the old count was wrong.** Two wiped seats of the sitting council are more than f. No limit or demand changed, and a wiped server is only held faulty until it has an entry of that council. 149 seeds with amendments still had 217 wipes and 412 changes of council. Operators have the same guard, since `amend status` is not whole until the council has moved. |
+| The clerk's forgeries | **Weaker, and mended.** It no longer asserted that a refused record leaves the edition as it was. |
+| 100 regions, now 900 | Stricter. |
+| The pause and the replaced liar | As strict: the faults and the last assertions are the same. The state that it used to pass through can no longer arise. |
+| Exit code 3 of a bill that may yet be enacted | As strict, with the same codes and words. |
+| Exit code 3 of one that cannot be sent again | The same. |
+| The saved amendment | **Weaker, and mended.** Any proof would have passed. The folder's amendments must now verify. |
+| Not listed: the simulator's `check_adopted` | **Weaker, and mended.** A clerk that had not adopted needed a dead or lying newcomer as its excuse. A council that had not moved needed none, so a bill could wait for ever. It now needs the same excuse. None of 270 seeds with amendments failed by that. |

@@ -71,9 +71,9 @@ No recorder has run beside a world of four times the size, or of the full size.
 Promise 55 was: "A recording has no gaps, can be read after a crash, and goes on when the same command is run again." It held because a recorder that
 had lost ticks gave up, and so lost the rest of the exercise too. It now allows a marked gap where the servers have dropped the ticks.
 
-## Tests that changed
+A second reader found that this goes no further than going on after a gap needs. Ticks that the servers keep must still be recorded, any other gap must be marked, and the rest is word for word.
 
-No second reader has checked these yet.
+## Tests that changed
 
 | before | now |
 | --- | --- |
@@ -89,3 +89,20 @@ No second reader has checked these yet.
 Each planted bug of the old reader was carried over. Those whose tests are in the audit's crate were planted again, and caught.
 By hand, a recorder was killed, or given an I/O error, at each of its first writes and syncs with `strace`: after all 42 runs the audit passed, and had lost no tick.
 GeoPandas 1.2 and GDAL 3.13 opened an export of 2 million entities, and one of events. The tests use neither on Parquet.
+
+### A second reader's verdicts
+
+| test | verdict |
+| --- | --- |
+| Faults in parts | As strict. The joined test of power cuts asserts the exact tick, where one of the three had only a least count. |
+| Faults in the old file | **Weaker, and mended.** `format8.rs` had lost another world, another format, damage that is passed off as unsynced, and that a refusal to go on names the damage and leaves the file alone. |
+| A cut at any byte | Stricter. |
+| Going on with an older recording | Stricter: the file must not change, and the audit must pass. |
+| `Spoilt`, and going back | Stricter: it names the region and the tick. `TooEarly` is still asserted before the first checkpoint, and ticks in any order are compared with a replay from genesis. |
+| A false state | As strict for the old decoy, and it has one more. |
+| A decoy block | As strict about what is vouched for. A recording that begins with the decoy now gives nothing, which its maker could bring about anyway. |
+| Lost ticks | As strict, under the new promise. The second test checks the mark and the counts. |
+| The witness's damage | **Narrower,** since it never hits the notes. `damage_to_a_passive_recording_never_passes_for_a_cut` changed each byte of each part, and now also leaves out each of the first half. |
+| The witness's full disk | The same verdicts, in two places for one. As before, nothing demands that the limit is met. |
+
+That reader also found [A450](bugs/A450-a-fork-between-two-recordings.md).

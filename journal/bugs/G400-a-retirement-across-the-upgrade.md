@@ -18,3 +18,4 @@ Other commands of format 8 were signed for several regions at once, and have no 
 
 **Tests.** `a_retirement_that_was_under_way_in_format_8_retires_no_second_entity_with_the_same_id`, on real processes, and `a_retirement_of_an_earlier_session_is_recalled_and_never_sent_again`.
 `a_player_that_was_killed_retires_no_second_entity_with_the_same_id` now stages its earlier run with `send`, and asserts the same.
+Another reader found it as strict. The earlier copy has the same id, which is now asserted, and applies in the same region. The player finds it by that id. The first test sends a true copy of format 8.

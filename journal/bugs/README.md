@@ -126,6 +126,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A70](A70-records-refill-too-fast.md): A small `records_max` refilled many times as fast as it says
 - [A71](A71-a-replaced-client-runs-on.md): After the clock was set back, the player's old client could run on for good
 - [A400](A400-checkpoints-held-up-the-start.md): A recorder's later checkpoints kept other regions from beginning
+- [A450](A450-a-fork-between-two-recordings.md): The audit passed two recordings that held the two sides of a fork
+- [A451](A451-names-as-people-type-them.md): A name could be dropped from a load, or match no filter
 - [A420](A420-first-bugs-of-reports.md) to A422: The first bugs of position reports
 - [A440](A440-a-layer-hid-that-it-was-a-sample.md): A GeoJSON layer did not say that it was a sample
 - [A441](A441-the-audit-ignored-a-spawns-extras.md): The audit passed a plain spawn whose entity had a key
