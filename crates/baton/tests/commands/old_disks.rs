@@ -131,17 +131,13 @@ fn files(shell: &Shell) -> Vec<PathBuf> {
     entries.map(|entry| entry.unwrap().path()).collect()
 }
 
-/// The mates that have seen its last votes are stopped, and its anchor stays, as in a snapshot.
-#[test]
-fn a_snapshot_is_found_out_with_no_mate_to_tell() {
-    let mut shell = world();
-    let _other_volume = move_counter(&mut shell);
-    let mut servers = start(&shell);
+/// Server 0 starts on a snapshot after a clean stop and a reboot of all, and must notice that by itself.
+fn expose_a_snapshot(shell: &Shell, servers: &mut Servers) {
     servers.stop(0);
-    let logs = || files(&shell).into_iter().filter(|it| it.to_string_lossy().contains("/log-"));
+    let logs = || files(shell).into_iter().filter(|it| it.to_string_lossy().contains("/log-"));
     let snapshot = Vec::from_iter(logs().map(|path| (fs::read(&path).unwrap(), path)));
     servers.serve(0);
-    await_progress(&shell);
+    await_progress(shell);
     ALIVE.into_iter().for_each(|server| servers.stop(server));
     logs().for_each(|path| fs::remove_file(path).unwrap());
     snapshot.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
@@ -150,11 +146,41 @@ fn a_snapshot_is_found_out_with_no_mate_to_tell() {
     servers.serve(0);
     let log = fs::read_to_string(shell.path("server-0.log")).unwrap();
     assert!(log.contains("the disk is older than this server's counter"), "{log}");
+}
+
+/// The mates that have seen its last votes are stopped, and its anchor stays, as in a snapshot.
+#[test]
+fn a_snapshot_is_found_out_with_no_mate_to_tell() {
+    let mut shell = world();
+    let _other_volume = move_counter(&mut shell);
+    let mut servers = start(&shell);
+    expose_a_snapshot(&shell, &mut servers);
     for path in files(&shell).into_iter().chain([shell.path("data/server-0")]) {
         let mode = path.metadata().map_or(0, |it| it.permissions().mode());
         assert_eq!(mode & 0o077, 0, "others can read {}", path.display());
     }
     (1..4).for_each(|server| servers.serve(server));
+    assert_eq!(all_voting(&shell)["evidence"], json!([]));
+}
+
+/// Its three mates are doubtful then, and too few to readmit it.
+#[test]
+fn with_the_default_counter_a_snapshot_is_found_out_and_only_its_mates_are_to_be_trusted() {
+    let shell = world();
+    let mut servers = start(&shell);
+    expose_a_snapshot(&shell, &mut servers);
+    (1..4).for_each(|server| servers.serve(server));
+    eventually(|| {
+        let status = shell.run("status --json").json();
+        let named = Vec::from_iter(list(&status["halted_by_doubt"]).iter().map(|it| &it["server"]));
+        (json!(named) == json!([1, 2, 3])).then_some(())
+    });
+    for server in 1..4 {
+        servers.stop(server);
+        shell.ok(&format!("trust-disk --moved {}", key(server)));
+        servers.serve(server);
+    }
+    await_progress(&shell);
     assert_eq!(all_voting(&shell)["evidence"], json!([]));
 }
 
