@@ -1,6 +1,7 @@
 """Position reports and keys, through Python and HTTP."""
 
 import contextlib
+import json
 import threading
 import urllib.error
 
@@ -144,3 +145,15 @@ def test_reports_are_refused_while_the_clock_stands_still(make_world):
         director.join()
         assert ours.report(key=["7", "8"], x_m=3, y_m=3) == baton.Tally(applied=2)
         assert list(ours.snapshot().x_m) == [3, 3]
+
+
+def test_the_command_line_shows_what_was_reported(world, ours):
+    tick = ours.tick_due()
+    sent = {"key": ["shown"], "x_m": 500, "y_m": 500, "altitude_m": 310.5, "heading_deg": 90}
+    ours.report(sent, tick=tick)
+    [entity] = keyed(ours, "shown").id
+    listed = json.loads(world.run("snapshot", "--json"))["entities"]
+    found = json.loads(world.run("where", entity, "--json"))["entity"]
+    expected = {"key": "shown", "report_tick": tick, "altitude_m": 310.5, "heading_deg": 90}
+    for shown in (next(it for it in listed if it["id"] == entity), found):
+        assert {part: shown.get(part) for part in expected} == expected

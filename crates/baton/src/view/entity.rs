@@ -28,6 +28,10 @@ pub struct EntityView {
     r#type: Option<String>,
     priority: &'static str,
     tags: Vec<String>,
+    key: Option<String>,
+    report_tick: Option<Tick>,
+    altitude_m: Option<f64>,
+    heading_deg: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -52,7 +56,7 @@ impl EntityView {
             None if *is_set_aside => StatusView::SetAside,
             None => entity.status.into(),
         };
-        let label = &entity.extras.label;
+        let (label, fix) = (&entity.extras.label, entity.extras.fix);
         Self {
             id: entity.id,
             kind: entity.kind,
@@ -68,6 +72,10 @@ impl EntityView {
             r#type: label.r#type.as_deref().map(String::from),
             priority: label.priority.word(),
             tags: label.tags.to_strings(),
+            key: entity.extras.key.as_deref().map(String::from),
+            report_tick: fix.map(|fix| fix.tick),
+            altitude_m: fix.and_then(|fix| fix.altitude).map(metres),
+            heading_deg: fix.and_then(Fix::heading_deg),
         }
     }
 }
