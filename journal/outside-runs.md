@@ -500,6 +500,19 @@ An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix 
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
 With the recall that replaced that wait, the same run holds every promise.
 
+## A second reader's verdicts on the tests of counters
+
+The reader wrote none of these changes. None hides lost data or a wrong answer. Each stops asking for a recovery with no operator in one case, which `limits.md` names.
+
+| change | verdict |
+| --- | --- |
+| The witness's `old_disk_in_a_power_cut` runs `trust-disk --moved`, after [O30](bugs/O30-an-old-disk-in-a-power-cut-of-all.md) | **Weaker for promise 30, and as strict for the rest.** The test changed and the product did not, so the second run of seed 90001 does not show that promise 30 holds as it was first worded. The excuse is narrow: f = 1, all lost power, the old disk still waits to rejoin after 5 s, and only servers that `baton status` names are trusted. A halt that the status does not name still fails. The round would not notice if the status named the old disk too. |
+| `421108f7`: the test of a clean stop and a reboot keeps its counters on another volume | **As strict on the mechanism, for a narrower promise.** Its steps and assertions are the same. With the default counter, the old test demanded what the commit fixes: that reboot cannot be told from a snapshot of the volume. A new test plays the same steps with the default, and demands doubt, and recovery once the fourth server is back. The unit tests moved likewise, and a new one covers the data's own volume. |
+| `25fc2a48`: so does `a_snapshot_is_found_out_with_no_mate_to_tell` | **Weaker, until a test was added.** No test on real processes was left in which the default counter exposes a snapshot. With the default, its steps now end in O30's halt, after a *clean* reboot, and no test showed that. |
+
+The reader added `with_the_default_counter_a_snapshot_is_found_out_and_only_its_mates_are_to_be_trusted`, which plays the old steps. The snapshot must be exposed, the status must name just the other three, and trusting them must end the halt with no evidence.
+It passes. No test is expected to fail for O30, since that counts as a limit of the design.
+
 ## The stopped player of seeds 72001, 81000 and 81003
 
 After a halt, a `set` row stayed `sent`, and no later row was played. In each run that row's last line in the player's journal is a copy that waits for its entity.
