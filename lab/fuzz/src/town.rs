@@ -20,6 +20,7 @@ pub const ROGUE: ServerId = ServerId(3);
 pub const CLIENT: Link = Link::Client { agency: AgencyId(3), connection: 0 };
 
 /// Two regions on one group, with cars that cross at once and checkpoints that come soon.
+/// Each has a chain of its own, or there would be no stream slices to mutate.
 pub static TOWN: LazyLock<Fixture> = LazyLock::new(|| {
     let mut town = Fixture::with(2, 1, 1, entities, |charter| {
         charter.regions[1].first_leader = Seat(3);
@@ -30,7 +31,7 @@ pub static TOWN: LazyLock<Fixture> = LazyLock::new(|| {
     let mut world = World::new(town.world.to_charter()).unwrap();
     let keys = town.server_keys.iter_mut().chain(&mut town.agency_keys);
     baton_protocol::testing::use_stand_in_signatures(&mut world, keys);
-    Fixture { world: Arc::new(world), ..town }
+    Fixture { world: Arc::new(world), ..town }.solo()
 });
 
 fn entities(region: RegionId, _: Rect) -> Vec<Entity> {
