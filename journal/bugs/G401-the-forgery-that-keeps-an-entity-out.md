@@ -12,4 +12,6 @@
 
 **Cost.** Such a command leaves when the block comes, where a search might have been quicker.
 
+**What the fix broke.** In seed 2000000000026 a queue waited for ever. Another queue for the same entity had moved their shared place, so the notice of the arrival was dropped. Each queue that waits is now told by its own place.
+
 **Tests.** `an_entity_that_is_followed_is_not_taken_for_the_forgery_that_keeps_it_out`.

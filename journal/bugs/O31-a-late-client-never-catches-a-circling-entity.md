@@ -31,4 +31,7 @@ It needs no liar and no load. These are the ticks that one command took in made-
 | 50 | 20 | 51 | 74 | 125 | 518 | 218 | - |
 | 60 | 20 | 56 | 74 | 140 | 152 | - | - |
 
-**Tests.** `a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel`, which is expected to fail.
+The simulator has shown the same with no corner, in about one seed of 3,000. In 20000000700010261 an entity, probably a rider, comes back every nine ticks, and no notice shows it leave. So no copy ever waits for it.
+In 700000275 one is refused every 25 ticks. The chase is given up before a copy that waits can be sent, and each pinned copy ends with the stay. Seed 2000700010288 also ends with commands unanswered, and was not traced.
+
+**Tests.** `commands_catch_an_entity_that_is_refused_at_a_border_again_and_again` and `a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel`, which are expected to fail.

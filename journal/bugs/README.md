@@ -43,6 +43,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L405](L405-a-newcomer-was-not-shown-the-split.md): A newcomer was not shown the block that seated it
 - [L406](L406-a-leaver-with-some-siblings-never-asked.md): A leaver that kept only some siblings never found out that it had left
 - [L407](L407-a-closing-that-only-a-liar-could-prove.md): A chain halted for good at a closing whose certificate only a liar held
+- [L408](L408-a-merge-behind-a-dead-newcomer.md): An upgraded world's regions stood still while one of their crew waited for a newcomer
 
 ## Storage and health
 

@@ -209,11 +209,17 @@ impl Operators {
             );
             require!(!is_idle || self.drafted.is_none(), "the council has not enacted a bill");
         }
+        let adopted_by =
+            |region| judge.chronicle.head(region).map_or(EditionId::FIRST, |it| it.header.edition);
         for region in world.region_ids() {
-            let adopted =
-                judge.chronicle.head(region).map_or(EditionId::FIRST, |it| it.header.edition);
+            let adopted = adopted_by(region);
+            // It waits for the regions that are to share its chain, of which it is one.
+            let is_awaited = |it: &RegionId| {
+                adopted_by(*it) <= adopted && self.may_wait(*it, adopted_by(*it), servers)
+            };
+            let next = world.edition_named(adopted.next());
             require!(
-                adopted == world.edition().id() || self.may_wait(region, adopted, servers),
+                next.is_none_or(|next| next.siblings(region).iter().any(is_awaited)),
                 "region {region} has adopted only edition {adopted}"
             );
         }

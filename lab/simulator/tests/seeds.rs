@@ -419,6 +419,23 @@ fn worlds_outlast_the_same_attacks_on_the_least_links_that_they_must_have() {
 }
 
 #[test]
+fn regions_play_on_while_one_that_is_to_join_them_waits_for_a_dead_newcomer() {
+    pass([30_002_000_700_000_283, 30_002_000_700_010_112, 30_002_000_700_010_203]);
+}
+
+#[test]
+#[should_panic(expected = "known issue O31")]
+fn commands_catch_an_entity_that_is_refused_at_a_border_again_and_again() {
+    for take in 0..TAKES {
+        for seed in [20_000_000_700_010_261, 700_000_275] {
+            let why =
+                retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
+            assert!(!why.contains("unanswered"), "known issue O31: take {take} of {seed}: {why}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue G303")]
 fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
     seek("G303", &[3_000_503_100_461, 3_000_503_100_317], "unanswered");

@@ -133,21 +133,31 @@ impl Errands {
     }
 
     /// Moves an entity as a block says, if it is one that we have had to do with.
-    pub fn track(&mut self, id: EntityId, change: impl FnOnce(Place) -> Option<Place>) {
+    ///
+    /// A queue that awaits its arrival is told of that even if another queue has since put the entity
+    /// elsewhere, because nothing else would end that wait.
+    pub fn track(&mut self, id: EntityId, change: impl Fn(Place) -> Option<Place>) {
         let Some(known) = self.places.get_mut(id) else { return };
-        let Some(mut place) = change(known.place) else { return };
-        // Its arrival may have been read already, and then only a search will show it.
-        if let Basis::Released { source } = place.basis
-            && self.watches.played(place.region) > place.tick
-        {
-            place = place.crossing(source, place.region);
-        }
-        known.place = place;
+        let change = |before: Place| {
+            change(before).map(|place| match place.basis {
+                // Its arrival may have been read already, and then only a search will show it.
+                Basis::Released { source } if self.watches.played(place.region) > place.tick => {
+                    place.crossing(source, place.region)
+                }
+                _ => place,
+            })
+        };
+        let moved = change(known.place);
+        known.place = moved.unwrap_or(known.place);
         if std::mem::take(&mut known.may_have_queues) {
             for (key, errand) in self.errands.range_mut(keys_of(id)) {
-                errand.pursuit.on_news(place, self.agenda.send);
-                self.agenda.stir(*key, &mut errand.entry);
                 known.may_have_queues = true;
+                let own = Some(errand.pursuit.place);
+                let awaited = own.filter(|it| matches!(it.basis, Basis::Released { .. }));
+                if let Some(place) = moved.or_else(|| change(awaited?)) {
+                    errand.pursuit.on_news(place, self.agenda.send);
+                    self.agenda.stir(*key, &mut errand.entry);
+                }
             }
         }
     }
