@@ -34,4 +34,8 @@ It needs no liar and no load. These are the ticks that one command took in made-
 The simulator has shown the same with no corner, in about one seed of 3,000. In 20000000700010261 an entity, probably a rider, comes back every nine ticks, and no notice shows it leave. So no copy ever waits for it.
 In 700000275 one is refused every 25 ticks. The chase is given up before a copy that waits can be sent, and each pinned copy ends with the stay. Seed 2000700010288 also ends with commands unanswered, and was not traced.
 
+The outsider's own test, with seed 1, has met it too: 20 breaches of P7, and a command that took 345 ticks. A vehicle that laps a corner in 25 ticks was turned round.
+For 120 ticks the client awaited it from the old side, while it came in four times from the other, and blocks were at most four ticks late. Each new command joined that run,
+and `Pursuit::may_come_by` does not count an arrival from another side against it. The later tries came while regions were up to 2.5 s late, on a very busy machine.
+
 **Tests.** `commands_catch_an_entity_that_is_refused_at_a_border_again_and_again` and `a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel`, which are expected to fail.
