@@ -3,7 +3,11 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 15 runs on `269953dc`: 11 of the witness and 4 of the outsider, on four cores, beside other work on the same disk. The witness's had 391 faults and 50,238 acknowledged commands.
+The latest check had 23 runs on four commits up to `c05d2169`: 19 of the witness and 4 of the outsider, on 4 to 12 cores, beside other work on the same disk. The witness's had 1,262 faults and 111,275 acknowledged commands.
+20 held, among them all 7 on `c05d2169`, and one had no verdict. In one [a pause named too early a tick](bugs/O51-a-late-pause-names-a-tick-that-has-passed.md), and in one a command was held up. None showed lost data.
+The programs of `a5463298` had the fix of O50 too.
+
+The check before crews had 15 runs on `269953dc`: 11 of the witness and 4 of the outsider, on four cores, beside other work on the same disk. The witness's had 391 faults and 50,238 acknowledged commands.
 12 held. [Both of the outsider's with f = 2](#the-outsider-with-f--2) failed by commands that were held up, and one of the witness's by a halt. None showed lost data or a wrong answer.
 
 The check before it had 8 runs on `47069f53`: 6 of the witness and 2 of the outsider. All held, through 209 faults and 41,494 acknowledged commands in the witness's runs.
@@ -495,10 +499,50 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 269953dc | witness | 90003 | `--seconds 180` | held, 7 rounds |
 | 269953dc | witness | 90005 | `--seconds 180` | held, 5 rounds |
 | 269953dc | outsider | 18406 | `--duration 60` | held |
+| 469945ad | witness | 92000 | `--seconds 180` | held, 8 rounds |
+| 469945ad | witness | 92002 | `--seconds 180`, and `--only` for `move_a_seat`, `add_a_server`, `pause_in_an_amendment`, `pause_and_step`, `cut_the_power`, `lose_a_disk_in_an_amendment` | held, 13 rounds |
+| 469945ad | witness | 92101 | `--seconds 60`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew`, `nothing` | **no verdict**: the added check took it that a gateway always shows a priority |
+| 469945ad | witness | 92101 | `--seconds 90`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew`, `nothing`, `stop_clients` | held, 9 rounds |
+| 628a6ef4 | witness | 92102 | `--seconds 150`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew` | held, 9 rounds |
+| 628a6ef4 | witness | 92105 | `--seconds 150`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew` | held, 9 rounds |
+| 628a6ef4 | witness | 92104 | `--seconds 150`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew`, `cut_the_power`, `cut_the_power_with_f_dead`, `lie_through_an_amendment`, `change_speed` | held, 8 rounds |
+| 628a6ef4 | witness | 92001 | `--seconds 150`, and `--only` for `cut_the_power`, `cut_the_power_with_f_dead`, `old_disk_in_a_power_cut` | held, 7 rounds |
+| 628a6ef4 | witness | 92003 | `--seconds 180` | held, 5 rounds |
+| 628a6ef4 | witness | 92103 | `--seconds 150 --crowd 1500`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew`, `change_speed`, `old_disk_in_place`, `resume_a_watch` | held, 6 rounds |
+| a5463298 | outsider | 18502 | `--duration 60` | held |
+| a5463298 | witness | 92009 | `--seconds 180` | held, 8 rounds |
+| a5463298 | witness | 92006 | `--seconds 180` | **broke 41** ([O51](bugs/O51-a-late-pause-names-a-tick-that-has-passed.md)) at the last pause |
+| a5463298 | witness | 92007 | `--seconds 150`, and `--only` for `pause_and_step`, `change_speed`, `direct_twice_at_once`, `amend_while_cut_off`, `wrong_clocks_on_f_servers`, `empty_disk_in_a_pause`, `replace_mates_in_an_absence` | held, 8 rounds |
+| a5463298 | witness | 92010 | `--seconds 150`, and `--only` for `cut_the_power`, `cut_the_power_with_f_dead`, `old_disk_in_a_power_cut`, `cut_the_clients_power`, `fill_the_clients_disks` | held, 8 rounds |
+| a5463298 | outsider | 18501 | `--duration 60`, f = 2 | **broke P7** once: a command was not answered while the lies lasted. That fits [O31](bugs/O31-a-late-client-never-catches-a-circling-entity.md), and also a bug that `a64dedfb` then fixed. It was not traced |
+| c05d2169 | outsider | 18503 | `--duration 60` | held |
+| c05d2169 | witness | 92011 | `--seconds 180` | held, 10 rounds |
+| c05d2169 | witness | 92107 | `--seconds 150`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew`, `cut_the_power`, `pause_and_step` | held, 7 rounds |
+| c05d2169 | outsider | 18507 | `--duration 60`, f = 2 | held |
+| c05d2169 | witness | 92012 | `--seconds 150` | held, 9 rounds |
+| c05d2169 | witness | 92014 | `--seconds 150`, and `--only` for `pause_and_step`, `replace_a_server`, `cut_the_power`, `old_disk_in_a_power_cut`, `flood_with_commands` | held, 7 rounds |
+| c05d2169 | witness | 92110 | `--seconds 150`, [with crews that split](#crews-that-split-and-join), and `--only` for `split_a_crew`, `lie_with_a_retired_key`, `ask_in_a_pause` | held, 7 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
 With the recall that replaced that wait, the same run holds every promise.
+
+## Crews that split and join
+
+These were tried on real processes, by scripts that are not in the repository.
+
+**A round added to the witness,** `split_a_crew`, moves one region's seat, empties a mate's disk, and kills a gateway and a recorder, in any order. Most also pause the world, and some then step it.
+Keyed reports went through a gateway that was killed often. Two more users relabelled vehicles that circled a corner, and held 2,585 reads by name or tag, of now and of past ticks, against their acknowledgements.
+All seven runs that came to a verdict held, with both audits. In two, the export was compared between both recordings and their union, and was the same to the byte.
+
+**Twenty branches** were made from two of the killed recorders' recordings. In each, six keys were reported and removed: each had one entity and then none, and the branch's audit passed.
+In ten, the keys were also seen to keep their entities. The first ten could not show that, because of [O50](bugs/O50-the-command-line-shows-no-keys.md).
+One try before them failed: `628a6ef4` finds 407 violations in a recording with keys that `469945ad` made, and passes itself. Neither was released. It is inferred that `3622e707`, which changed what a region keeps of a key, is the cause.
+
+**Seven stored worlds of format 8 were upgraded, 23 times in all.** A server was killed within 0.6 s of its start. At the first new tick, one was killed for 5 s, or eight were in turn, or all at once, or one lost its disk. Then the recorder was killed.
+Twelve times, a seat had also been moved before the resume, so that a crew joined and split at once. All passed the checks of `tests/stored_checks.py` for standing and going on, and 12 of the 23 were on `c05d2169`.
+Whether a kill fell within the very block that joins was not looked at.
+Sixteen more tries had no verdict, by the script's errors: seven moved a seat to a server that was not running, which was rightly refused, eight misread `amend status`, and one was stopped.
 
 ## A second reader's verdicts on the tests of counters
 
