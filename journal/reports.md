@@ -37,7 +37,7 @@ The top bit of the kind's byte says that extras follow, so a plain entity keeps 
 
 ## Figures
 
-Each is one run of the development build, on 32 shared cores whose load was 85 to 195. So trust the CPU times and the bytes, and not the waits.
+But for the last table, each is one run of the development build, on 32 shared cores whose load was 85 to 195. So trust the CPU times and the bytes, and not the waits.
 
 One agency reported 60,000 cars every 0.6 s to 16 regions on four servers. The same cars on their own plans are subtracted. 92,300 reports a second were applied, since the first 60,000 births used up the one patch's budget.
 
@@ -49,9 +49,21 @@ One agency reported 60,000 cars every 0.6 s to 16 regions on four servers. The s
 | written to all four disks | 150 bytes | |
 
 - `field-feeds.toml`, with its other crowds cut to 42,000 and almost no commands or watchers, applied 99,300 a second and none failed. The error was 1 mm at p50 and 9.8 m at p99. The p99 of a report was 630 ms, while ticks themselves lagged by 218.
-- The whole scenario did not fit in what was left of that machine. In one run ticks lagged by 3.9 s at p99 and 22,800 reports a second were applied. In another the world had not drained by the end. **Its bounds are not shown to be met.**
+- The whole scenario did not fit in what was left of that machine. In one run ticks lagged by 3.9 s at p99 and 22,800 reports a second were applied. In another the world had not drained by the end.
 - `report_rate.py` spent 0.3 µs a report in Python, and its gateway about 3. It waits for each step, and reached 165,000 a second with 100,000 keys on 12 servers, 149,000 with 200,000 on 16, and 225,000 on 24 at a load of 60. **The aim of 250,000 was not reached there.**
 - With one crew of four paused for 20 s of 25, 80% of the reports were applied and the rest superseded. None failed.
+
+`field-feeds.toml` with all its crowds ran once for 25 s, in a release build of `628a6ef4` on 32 idle cores ([the method](crews.md#method)). It passed its audit, and **missed four bounds**.
+
+| | measured | bound |
+| --- | --- | --- |
+| reports applied | all 2,500,000, at 100,000 a second | 95,000 a second: met |
+| error of a position, p50/p99 | 0.001/9.6 m | 0.5/25: met |
+| report, p50/p99 | 297/362 ms | p99 300: **missed** |
+| handoff, p50/p99 | 39/100 ms, and 89/149 for the transfer | p99 110: met |
+| command, p50/p99 | 153/205 ms | p99 200: **missed** |
+| cores of the servers | 7.46 | 5: **missed** |
+| MB/s | 37.8: 11.7 between servers, 19.9 to clients and 6.3 from them | 36: **missed** |
 
 ## A test that was wrong
 
