@@ -1,6 +1,6 @@
 # O51. A pause that the council decides late names a tick that the regions have passed
 
-**State:** open, with no test yet
+**State:** open
 
 **Found by.** The witness, in seed 92006, at its last pause. No fault was being played, but the machine's disk was busy: 110 slow writes and syncs in those seconds had a median of 222 ms.
 
@@ -27,3 +27,6 @@ Start the clock, and compare the tick of `baton clock pause` with that of `baton
 | 700 ms | all of its 10 s | It named no tick, and said that the outcome was unknown |
 
 **A fix, not tried.** When the decision comes after the pause's time, the command could wait until the regions stand, and name their tick.
+Their committed ticks alone do not show that they stand: votes that were signed before the pause was heard can still commit a block. So servers would have to tell the furthest tick that they have voted for.
+
+**Test.** `a_pause_that_is_decided_late_is_not_confirmed_at_a_tick_that_a_region_has_passed`, which is expected to fail.
