@@ -1,6 +1,6 @@
 # O30. A power cut halts a group of four if one disk comes back old, though every server is up
 
-**State:** a limit of the design
+**State:** open
 
 **Found by.** The witness, in seed 90001, in the first run of its power cuts.
 
@@ -12,3 +12,5 @@ Nothing was lost. Promise 30 says that no operator is needed, and only one serve
 **What changed.** The limits now name this case, and the list of promises names both. The product is the same: `baton status` names the right servers, though its first advice is to bring back one that is missing.
 The witness's round now vouches for the other disks, only at f = 1 and only if the old one has been exposed. Otherwise it still demands that the world recovers unaided. [A second reader](../outside-runs.md#a-second-readers-verdicts-on-the-tests-of-counters) found that weaker for promise 30, and as strict otherwise.
 Since `421108f7`, a clean reboot of all halts the group in the same way, unless the counters are on another volume than the data.
+
+**Test.** `a_power_cut_after_which_one_disk_is_old_needs_no_operator`, which is expected to fail.

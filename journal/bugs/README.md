@@ -480,7 +480,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting
 - [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
 - [O21](O21-an-arrival-taken-for-a-refusal.md): A client took a late notice of an arrival for a refusal, and waited for the wrong neighbour
-- [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old (a limit)
+- [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old (open)
 - [O31](O31-a-late-client-never-catches-a-circling-entity.md): A client whose copies take a second never catches an entity that circles a corner (open)
 - [O50](O50-the-command-line-shows-no-keys.md): The command line shows no key, altitude or heading
 - [O51](O51-a-late-pause-names-a-tick-that-has-passed.md): A pause that the council decides late names a tick that the regions have passed (open)

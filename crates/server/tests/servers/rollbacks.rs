@@ -494,6 +494,20 @@ fn a_power_cut_with_a_dead_mate_halts_the_group_until_it_is_back_or_the_operator
 }
 
 #[test]
+#[should_panic(expected = "known issue O30")]
+fn a_power_cut_after_which_one_disk_is_old_needs_no_operator() {
+    let mut group = Group::new();
+    let old = group.copy_disk(D);
+    group.run_ms(1_000, |_, _| false);
+    let cut = group.status(A).tick;
+    *group.disks[D.index()].files() = old;
+    group.lose_power(&[A, B, C, D]);
+    group.run_ms(30_000, |_, _| false);
+    let tick = group.status(A).tick;
+    assert!(tick > cut.plus(50), "known issue O30: the group stands at {tick}, from {cut}");
+}
+
+#[test]
 fn an_operators_word_holds_only_until_the_server_votes() {
     let mut group = Group::new();
     group.cut_off = vec![C];
