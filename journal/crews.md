@@ -103,7 +103,15 @@ Half of `field`'s bytes now go to clients. These are medians in MB/s, of the rel
 | | bystanders' p99 | | 1,599 |
 
 From `8f1dcfa9` to `628a6ef4`, the bystanders' p99 in `overrun` fell from 664 to 195. In `field-stampede` it rose from 169 to 245, and the stampede's own rose from 301 to 631.
-Waiting for holders may explain both, but it was not measured by itself.
+The guess was that waiting for holders explains both. In `field-stampede` it does not seem to, and the cause of that rise is not known.
+These are four pairs of runs without it (`0221d13c`) and with it (`f426a146`). In the last two, the virtual machine waited 204 to 373 s for its cores, against under 4 s in the first two.
+
+| pair | handoff p99 | transfer p99 | bystanders' tick lag, p99 | longest stall | leader changes |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 565, 465 | 582, 512 | 347, 295 | 395, 285 | 3, 3 |
+| 2 | 523, 393 | 549, 430 | 223, 246 | 421, 226 | 3, 3 |
+| 3 | 10,550, 10,322 | 10,524, 10,292 | 611, 512 | 576, 1,017 | 3, 9 |
+| 4 | 4,286, 3,125 | 4,279, 3,116 | 573, 478 | 647, 512 | 7, 3 |
 
 ### The bounds
 
