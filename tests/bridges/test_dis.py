@@ -73,11 +73,11 @@ class Simulator:
 def simulator():
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp:
         simulator = Simulator(udp)
-        beating = threading.Thread(target=simulator.keep_beating)
+        beating = threading.Thread(target=simulator.keep_beating, daemon=True)
         beating.start()
         yield simulator
         simulator.stopped.set()
-        beating.join()
+        beating.join(PATIENCE_S)
 
 
 def vector(record):
@@ -205,5 +205,8 @@ def test_bad_packets_are_counted_and_a_restart_leaves_only_what_is_still_heard(
 
 
 def test_it_has_no_address_of_its_own(tmp_path):
-    refused = subprocess.run([BATON, "bridge", "dis"], cwd=tmp_path, capture_output=True, text=True)
+    command = [BATON, "bridge", "dis"]
+    refused = subprocess.run(
+        command, cwd=tmp_path, capture_output=True, text=True, timeout=PATIENCE_S
+    )
     assert (refused.returncode, "--listen" in refused.stderr) == (2, True)

@@ -73,11 +73,17 @@ def truth(scenario):
     }
 
 
-def start(world, address, *arguments, **pipes):
-    bridge = subprocess.Popen([PROGRAMS / "baton-sumo", "--gateway", address, *arguments], **pipes)
-    world.cleanup.enter_context(bridge)
+def start(world, address, *arguments, program=(PROGRAMS / "baton-sumo",)):
+    with (world.folder.parent / "sumo.log").open("a") as log:
+        bridge = subprocess.Popen([*program, "--gateway", address, *arguments], stderr=log)
+    world.cleanup.callback(bridge.wait, PATIENCE_S)
     world.cleanup.callback(bridge.kill)
     return bridge
+
+
+def said(world, pattern):
+    log = world.folder.parent / "sumo.log"
+    return eventually(lambda: re.search(pattern, log.read_text()), f"{pattern} in {log}")
 
 
 def run(*arguments):
@@ -189,8 +195,8 @@ def test_a_scenario_that_is_past_can_be_played_from_now(world, gateway, scenario
     assert (late.returncode, "give --from-now" in late.stderr) == (1, True)
 
     before_s = now(gateway) / TICK_HZ
-    bridge = start(world, gateway.address, scenario, "--from-now", stderr=subprocess.PIPE)
-    offset_s = float(next(it for it in bridge.stderr if b"--offset=" in it).partition(b"=")[2])
+    start(world, gateway.address, scenario, "--from-now")
+    offset_s = float(said(world, r"--offset=(.+)\n")[1])
     assert before_s <= BEGIN_S - offset_s <= now(gateway) / TICK_HZ + 1
     assert_true_to(truth, traffic_from(gateway, 0), offset_s)
 
@@ -216,12 +222,24 @@ def test_a_scenario_that_ends_leaves_nothing(make_world, scenario):
     traffic_from(gateway, 0)
     bridge.kill()
     world.run("clock", "pause")
+    # A bridge says that the world is paused only if its gateway knows that when it starts.
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
     end = ["--", "--end", str(BEGIN_S + now(gateway) // TICK_HZ + 3)]
-    bridge = start(world, gateway.address, scenario, *end, stderr=subprocess.PIPE)
-    assert any(b"the world is paused" in line for line in bridge.stderr)
+    bridge = start(world, gateway.address, scenario, *end)
+    said(world, "the world is paused")
     world.run("clock", "resume")
     assert bridge.wait(PATIENCE_S) == 0
     assert traffic(gateway) == {}
+
+
+@pytest.mark.parametrize("stop", ["SIGTERM", "SIGINT"])
+def test_a_signal_inside_grpc_ends_the_bridge_and_its_files(make_world, scenario, tmp_path, stop):
+    world, output = make_world(), tmp_path / "fcd.xml"
+    program = sys.executable, Path(__file__).with_name("stopped_inside_grpc.py"), stop
+    arguments = scenario, "--", "--fcd-output", output
+    assert start(world, world.gateway().address, *arguments, program=program).wait(PATIENCE_S) == 0
+    said(world, "stopped. Its entities stay")
+    assert len(ElementTree.parse(output).getroot()) > 0
 
 
 def test_what_cannot_be_played_is_refused_with_its_cause(make_world, scenario):
@@ -259,12 +277,14 @@ def test_the_manuals_five_commands_put_cars_in_a_world(scenario, tmp_path):
 
     def keys():
         command = [BATON, "snapshot", "--world", tmp_path / "town", "--json"]
-        said = subprocess.run(command, capture_output=True, text=True).stdout
+        said = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S).stdout
         return {json.loads(key).removeprefix("sumo/") for key in re.findall(r'"sumo/.*?"', said)}
 
     try:
         eventually(lambda: keys() >= STAYING, "the cars")
+        os.killpg(shell.pid, signal.SIGTERM)
+        shell.wait(PATIENCE_S)
     finally:
         with suppress(ProcessLookupError):
-            os.killpg(shell.pid, signal.SIGTERM)
-        shell.wait()
+            os.killpg(shell.pid, signal.SIGKILL)
+        shell.wait(PATIENCE_S)

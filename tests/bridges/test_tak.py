@@ -47,7 +47,7 @@ class Taky:
 
     def kill(self):
         self.process.kill()
-        self.process.wait()
+        self.process.wait(PATIENCE_S)
 
     def bridge(self, world, *more, name="server.test", authority=None, agency="agency-1"):
         tls = ["--tls-cert", self.folder / "bridge.crt", "--tls-key", self.folder / "bridge.key"]

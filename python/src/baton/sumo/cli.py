@@ -2,12 +2,14 @@
 
 import argparse
 import math
+import os
 import re
 import signal
 import sys
 import time
 from contextlib import closing
 from pathlib import Path
+from typing import NoReturn
 
 from ..errors import BatonError, UnavailableError
 from ..gateway import Gateway, connect
@@ -117,12 +119,23 @@ def run(args: argparse.Namespace) -> None:
             play(scenario, gateway, args)
 
 
+def stop(*_: object) -> NoReturn:
+    """Leaves at once. An exception could land inside gRPC, and leave its lock held for good."""
+    try:
+        Scenario.close()
+        # The signal may have come in the middle of a write to `sys.stderr`.
+        os.write(2, b"stopped. Its entities stay: start it again to go on, or give --clear\n")
+    finally:
+        os._exit(0)
+
+
 def main() -> None:
     args = arguments(sys.argv[1:])
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, stop)
+    # A shell has its background jobs ignore Ctrl-C.
+    if signal.getsignal(signal.SIGINT) != signal.SIG_IGN:
+        signal.signal(signal.SIGINT, stop)
     try:
         run(args)
     except (BatonError, ScenarioError, OSError) as error:
         sys.exit(f"error: {error}")
-    except KeyboardInterrupt:
-        say("stopped. Its entities stay: start it again to go on, or give --clear")

@@ -50,9 +50,11 @@ class Scenario:
         self.step_s: float = libsumo.simulation.getDeltaT()
         self.corners: Points = np.array(libsumo.simulation.getNetBoundary())
 
-    def close(self) -> None:
-        """Finishes the files that the scenario writes."""
-        libsumo.close()
+    @staticmethod
+    def close() -> None:
+        """Finishes the files that the scenario writes, if one is loaded."""
+        if libsumo.isLoaded():
+            libsumo.close()
 
     @property
     def next_time_s(self) -> float:
