@@ -10,10 +10,12 @@ import sys
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 
-from lab.suite.timing import LOGS, Outcome, conclude, log_of, run, show
+from lab.suite.timing import LOGS, SLOWNESS, Outcome, conclude, log_of, run, show
 
 # After this long with no news, say what is still running, so that a run that hangs shows where.
 SILENCE_S = 180
+# Longer than the deadlines of the tests and programs in a part, which can say more of a hang.
+DEADLINE_S = 45 * 60 * SLOWNESS
 
 
 @dataclass(frozen=True)
@@ -46,10 +48,10 @@ PARTS = {
 }
 
 
-def run_part(name: str) -> Outcome:
+def run_part(name: str, deadline_s: float) -> Outcome:
     nice = ["nice", "-n", "15"] if PARTS[name].yields else []
     done = [f"--old-file={it}" for it in PARTS if it != name]
-    return run(name, [*nice, "make", "--no-print-directory", *done, name])
+    return run(name, [*nice, "make", "--no-print-directory", *done, name], deadline_s)
 
 
 def with_needs(names: list[str]) -> list[str]:
@@ -64,7 +66,7 @@ def last_line(name: str) -> str:
     return log_of(name).read_text(errors="replace").rstrip().rpartition("\n")[2]
 
 
-def run_parts(names: list[str]) -> dict[str, Outcome]:
+def run_parts(names: list[str], deadline_s: float) -> dict[str, Outcome]:
     """The outcome of each part that could be run."""
     waiting = list(names)
     running: dict[Future[Outcome], str] = {}
@@ -77,7 +79,7 @@ def run_parts(names: list[str]) -> dict[str, Outcome]:
                     continue
                 print(f"==== started {name}", flush=True)
                 waiting.remove(name)
-                running[pool.submit(run_part, name)] = name
+                running[pool.submit(run_part, name, deadline_s)] = name
             if not running:
                 return outcomes
             ended, _ = wait(running, SILENCE_S, FIRST_COMPLETED)
@@ -95,12 +97,14 @@ def run_parts(names: list[str]) -> dict[str, Outcome]:
 def main() -> None:
     parser = argparse.ArgumentParser(description="Runs the parts of `make test` side by side.")
     parser.add_argument("parts", nargs="*", help="by default, all")
-    asked = parser.parse_args().parts or list(PARTS)
+    parser.add_argument("--deadline", type=float, default=DEADLINE_S, help="seconds for each part")
+    options = parser.parse_args()
+    asked = options.parts or list(PARTS)
     if unknown := [it for it in asked if it not in PARTS]:
         parser.error(f"there is no part {unknown[0]}. There are: {' '.join(PARTS)}")
     names = with_needs(asked)
     shutil.rmtree(LOGS, ignore_errors=True)
-    outcomes = run_parts(names)
+    outcomes = run_parts(names, options.deadline)
     passed = conclude(outcomes.values())
     for name in names:
         if name not in outcomes:

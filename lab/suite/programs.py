@@ -11,9 +11,10 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab.suite.timing import ROOT, conclude, run, show
+from lab.suite.timing import ROOT, SLOWNESS, conclude, run, show
 
 BUILT = ROOT / "target" / "test-build.json"
+DEADLINE_S = 25 * 60 * SLOWNESS
 
 # These only compute, in made-up time, so a busy machine makes them slower and nothing else.
 # The longest come first.
@@ -71,13 +72,17 @@ def built() -> list[Program]:
 def main() -> None:
     parser = argparse.ArgumentParser(description="Runs one group of the Rust test programs.")
     parser.add_argument("group", choices=AT_ONCE)
-    group = parser.parse_args().group
+    parser.add_argument("--deadline", type=float, default=DEADLINE_S, help="seconds for each")
+    options = parser.parse_args()
+    group = options.group
     programs = [it for it in built() if it.group == group]
     if not programs:
         sys.exit(f"{BUILT} lists no test program of the group {group}")
     programs.sort(key=lambda it: (it.rank, it.name))
     with ThreadPoolExecutor(AT_ONCE[group]) as pool:
-        runs = [pool.submit(run, it.name, [it.path], it.folder) for it in programs]
+        runs = [
+            pool.submit(run, it.name, [it.path], options.deadline, it.folder) for it in programs
+        ]
         try:
             for ended in as_completed(runs):
                 if ended.result().passed:

@@ -1,14 +1,19 @@
-"""Runs one command with its output in a file, and says what it cost."""
+"""Runs one command with its output in a file and a deadline, and says what it cost."""
 
 import os
+import re
 import subprocess
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from lab.suite.leftovers import Offspring
+
 ROOT = Path(__file__).resolve().parents[2]
 LOGS = ROOT / "target" / "test-logs"
+# Deadlines are for 16 cores or more. A smaller machine gets as much longer as it needs.
+SLOWNESS = max(1.0, 16 / len(os.sched_getaffinity(0)))
 
 
 @dataclass(frozen=True)
@@ -27,20 +32,43 @@ def log_of(name: str) -> Path:
     return LOGS / f"{name}.log"
 
 
-def run(name: str, command: Sequence[str], folder: Path = ROOT) -> Outcome:
+def run(name: str, command: Sequence[str], deadline_s: float, folder: Path = ROOT) -> Outcome:
+    """It fails if it is still running after `deadline_s`. It leaves no process behind."""
     LOGS.mkdir(parents=True, exist_ok=True)
     began = time.monotonic()
+    offspring, is_overdue = Offspring(), False
     with log_of(name).open("w") as log:
         child = subprocess.Popen(
-            command, cwd=folder, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            command,
+            cwd=folder,
+            env=offspring.environment,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
         )
-    _, status, usage = os.wait4(child.pid, 0)
+    while not (ended := os.wait4(child.pid, os.WNOHANG))[0]:
+        if is_overdue := time.monotonic() > began + deadline_s:
+            offspring.kill()
+        time.sleep(0.02)
+    offspring.kill()
+    _, status, usage = ended
     child.returncode = os.waitstatus_to_exitcode(status)
-    if child.returncode < 0:
-        with log_of(name).open("a") as log:
+    with log_of(name).open("a") as log:
+        if is_overdue:
+            print(f"\nIt passed its deadline of {deadline_s:.0f} s.", file=log)
+            for test in unfinished_tests(log_of(name).read_text(errors="replace")):
+                print(f"HUNG {test}", file=log)
+        elif child.returncode < 0:
             print(f"\nIt was ended by signal {-child.returncode}.", file=log)
     wall_s = time.monotonic() - began
     return Outcome(name, child.returncode == 0, wall_s, usage.ru_utime + usage.ru_stime)
+
+
+def unfinished_tests(output: str) -> list[str]:
+    """Those that a Rust test program has called slow, and given no verdict on."""
+    slow = re.findall(r"^test (\S+) has been running for over", output, re.MULTILINE)
+    ended = re.findall(r"^test (\S+) .*\.\.\. \w", output, re.MULTILINE)
+    return [it for it in slow if it not in ended]
 
 
 def show(outcome: Outcome) -> None:
