@@ -1,4 +1,4 @@
-.PHONY: build guided web map demo bench bench-readers planted mutants fuzz outsider witness test test-venv test-build \
+.PHONY: build package guided web map demo bench bench-readers planted mutants fuzz outsider witness test test-venv test-build \
 	test-lints test-docs test-product test-planted test-web test-simulated test-processes test-clients test-bridges test-witness test-outsider
 
 # `make build PROFILE=dist` builds for a package, into target/dist.
@@ -8,6 +8,14 @@ PROFILE = release
 build: map
 	cargo build --profile $(PROFILE) --locked --package baton
 	cargo build --profile $(PROFILE) --locked --package baton-lab
+
+# One file in target/package, with all that an agency installs. It needs Node, and Python's venv.
+# `make package PROFILE=release` is four times as quick to build.
+package: PROFILE = dist
+package: web
+	@python3 -c 'import ensurepip' 2>/dev/null || { echo "The wheel needs Python 3.11 or later, with its venv"; exit 1; }
+	cargo build --profile $(PROFILE) --locked --package baton
+	python3 deploy/package.py $(or $(CARGO_TARGET_DIR),target)/$(PROFILE:dev=debug)/baton target/package
 
 # target/guided/baton, whose servers take 11 to 15% less CPU. It is not the default because it needs two
 # more builds, LLVM's tools, and 40 servers run as root. Use it where cores are short. See journal/cold-code.md.
@@ -23,11 +31,13 @@ map:
 		echo "SKIPPED the map: it needs Node 20.19 or later, and npm's registry"; test -z "$$CI"; \
 	}
 
-web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src) $(wildcard web/*.html web/*.js web/*.json)
+web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src web/public) $(wildcard web/*.html web/*.js web/*.json)
 	cd web && npm run --silent build
 
 web/node_modules/.package-lock.json: web/package-lock.json
-	@command -v npm >/dev/null || { echo "Node is not installed: the map needs 20.19 or later"; exit 1; }
+	@found=$$(node --version 2>/dev/null); printf '%s\n' v20.19 "$$found" | sort -CV || \
+		{ echo "The map needs Node 20.19 or later, and this machine has $${found:-none}"; exit 1; }
+	@command -v npm >/dev/null || { echo "The map needs npm, which is not installed"; exit 1; }
 	cd web && npm ci --loglevel=error
 
 # With `CI=true`, a test that lacks a tool or a right fails, so that it cannot be skipped unnoticed.
@@ -56,9 +66,9 @@ test-lints: test-venv
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo clippy --package baton --locked -- -D warnings
 	@if test -e .venv/installed; then set -ex; \
-		.venv/bin/ruff check tests python lab/witness lab/suite lab/readers; \
-		.venv/bin/ruff format --check tests python lab/witness lab/suite lab/readers; \
-		.venv/bin/mypy --strict --explicit-package-bases lab/suite; \
+		.venv/bin/ruff check deploy tests python lab/witness lab/suite lab/readers; \
+		.venv/bin/ruff format --check deploy tests python lab/witness lab/suite lab/readers; \
+		.venv/bin/mypy --strict --explicit-package-bases lab/suite deploy; \
 		.venv/bin/mypy --strict --explicit-package-bases --ignore-missing-imports lab/readers; \
 		cd python; ../.venv/bin/mypy; \
 	fi
@@ -83,10 +93,14 @@ test-simulated test-processes test-outsider: test-build
 	python3 -m lab.suite.programs $(@:test-%=%)
 
 # Third-party clients against a running cluster. Each test that is skipped says what it lacks.
-# Only two files run at once, since their servers share a disk with those of `test-processes`.
+# Most of them wait for a world's clock. But only a few files run at once, since their servers share
+# a disk with those of `test-processes`, and their browsers draw on the CPU.
+CLIENT_FILES = $$(test $$(nproc) -ge 16 && echo 4 || echo 2)
+
 test-clients: test-build test-venv
 	@if test -e .venv/installed; then \
-		.venv/bin/pytest -q -rsfE --durations 10 --numprocesses 2 --dist loadfile tests --ignore tests/bridges; \
+		.venv/bin/pytest -q -rsfE --durations 10 --numprocesses $(CLIENT_FILES) --dist loadfile --no-loadscope-reorder \
+			tests --ignore tests/bridges; \
 	fi
 
 # Each bridge against programs that others wrote.
@@ -116,7 +130,7 @@ demo: build
 	target/$(PROFILE)/baton-lab demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
-# Those from `field` on imitate links with real packets, and need root: see docs/scenarios.md.
+# Those from `field` on imitate links with real packets, and need root: see scenarios/README.md.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
 	field field-stampede relief reinforcements field-siege field-rogue overrun brownout two-days \
 	field-f2 field-far field-feeds one-border starved bad-days
@@ -136,7 +150,8 @@ bench-readers: build .venv/installed
 # Tests the tests: each bug in lab/planted/*.toml must be caught. `make planted BUG="part of its name"`
 # tries one, and `AREA=protocol` those of one file. See lab/planted/plant.py. Needs Python 3.11.
 planted:
-	python3 -m lab.planted.plant $(if $(AREA),--area $(AREA)) $(if $(JOBS),--jobs $(JOBS)) "$(BUG)"
+	python3 -m lab.planted.plant $(if $(AREA),--area $(AREA)) $(if $(JOBS),--jobs $(JOBS)) \
+		$(if $(TREES),--trees $(TREES)) $(if $(RESUME),--resume) "$(BUG)"
 
 # Builds nothing: every planted bug must still fit the source, and every test that it names exist.
 test-planted:

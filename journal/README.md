@@ -1,11 +1,12 @@
 # The journal
 
 Each entry records a decision: the problem, the options with their measurements, and the choice. Entries are history, so they keep
-the words and paths of their time. The [glossary](../docs/glossary.md) translates the old words.
+the words and paths of their time. [Old words](old-words.md) translates them.
 
 ## Protocol
 
 - [commit-protocol](commit-protocol.md): a crossing is a two-party commit on certified streams, and the destination's verdict decides it.
+- [shapes](shapes.md): polygons and lines that are kept in entities, and counts by zone.
 - [labels](labels.md): an entity's name, type, priority and tags, and samples that no agency can take over.
 - [reports](reports.md): position reports ride in one command, and an entity's extras cost a plain one nothing.
 - [keys](keys.md): a key's home binds it to one id, and a census proves an entity gone.
@@ -17,6 +18,8 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [polka](polka.md): a leader proposes the next height before the last is committed, and where the rest of a distant handoff's time went.
 - [two-heights](two-heights.md): replicas prevote the next height too, so that a late group catches up.
 - [whole-exercise](whole-exercise.md): 800 servers at twelve sites on capped links, and what stops them.
+- [figures-of-older-code](figures-of-older-code.md): real links, recordings and the gateway, as last measured.
+- [full-size](full-size.md): crews and the one vote on 800 servers, and searches whose cost grew with the square of that.
 - [release-ahead](release-ahead.md): an entity is released in its last tick inside a region, which hides a tick of its handoff.
 - [one-signature](one-signature.md): a server signs one Merkle root for each flush, and not each vote.
 - [say-less](say-less.md): frames are packed beneath Borsh, with multiproofs and a memory for each connection, and not compressed.
@@ -43,6 +46,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [floods](floods.md): why floods got leaders replaced; time slices, and a share of the link.
 - [traffic](traffic.md): votes go first, bulk is paced by their delay, and what is over a limit waits.
 - [stampedes](stampedes.md): where a crowd's time goes, and a window that grows under any delay short of its target.
+- [bad-leaders](bad-leaders.md): what a slow leader, a censor and a forger cost a stampede, step by step.
 - [short-of-cpu](short-of-cpu.md): what a late tick costs, and how long a late block may be.
 - [heavy-frames](heavy-frames.md): long frames go in pieces that others overtake, and give way first, so a stampede's readers hold up nobody else.
 - [border-window](border-window.md): each border paces its releases by how long they take to settle, so a crowd that the links cannot carry waits there.
@@ -80,6 +84,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [tables](tables.md): one reader for loads, populations and event lists, in any format.
 - [injects-and-loads](injects-and-loads.md): signed loads go into genesis, and an inject is written down before it is sent.
 - [map](map.md): the live map polls for what is on the screen, and shows density when that is too much.
+- [directing-from-the-map](directing-from-the-map.md): names, counts by zone, orders and a base map, with nothing fetched from another host.
 
 ## Testing
 
@@ -94,6 +99,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [planning-liars](planning-liars.md): liars set up a state in order to exploit it, and each forgery is wrong in one way only.
 - [breaking-shared-chains](breaking-shared-chains.md): what broke the chain that a patch shares, the liars that had stopped acting on it, and verdicts on the tests that it changed.
 - [scripted-tests](scripted-tests.md): short scripts guard against regressions, because seeds drift when formats change.
+- [planted](planted.md): a run of all the planted bugs was made cheap, and found 18 that their tests missed.
 - [mutants](mutants.md): the tests are themselves tested, with planted bugs and mutation testing.
 - [model-checking](model-checking.md): the rules of the handoff, of rejoining, of proposing ahead and of changing a seat are searched exhaustively at a small size.
 - [council](council.md): the clock in one ordered log, with a lease and levelling; what it replaced, and the promises that were reworded.
@@ -106,11 +112,13 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [one-tick](one-tick.md): crews and the one vote in turn with the release, with every run and each bound.
 - [one-vote](one-vote.md): four seats precommit without a polka, why the leader waits to be seconded, and what had leaned on the polka.
 - [one-vote-model](one-vote-model.md): the model of the one vote, the liars that aim at it, what reading found, and how it differs from the published two-step protocol.
+- [final-pause](final-pause.md): why a pause is final only on the word of all four seats, and what a restart forgets.
 - [clock-model](clock-model.md): two models of the council, the four holes that trying to refute its rules found, and the limits that stay.
 - [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
 - [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.
 - [outside-runs](outside-runs.md): every run of the witness and the outsider, with its commit, seed and result.
 - [changed-tests-leaders](changed-tests-leaders.md): a second reader found five tests as strict as before the fixes that changed them.
+- [changed-tests-last](changed-tests-last.md): a second reader on the last tests that changed before format 9 was released.
 - [changed-tests-accounts](changed-tests-accounts.md): a second reader on the tests that accounts changed found several weaker, and a liar that could lead for ever.
 - [changed-tests-consensus](changed-tests-consensus.md): a second reader on the tests that the fixes of long heights and of the loan changed.
 - [bugs/](bugs/README.md): one file for each bug that was found in `b7cb232` or later, with its state.
@@ -136,8 +144,11 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [cold-code](cold-code.md): small savings, seven trials within one run, and the profile-guided build that beat them all.
 - [remaining-costs](remaining-costs.md): what a server pays once its regions share a chain, what each saving gained, and how far the roofline is.
 - [quick-loop](quick-loop.md): the tests run side by side, and fat link-time optimisation is only for packages.
+- [metrics](metrics.md): where a server can time a handoff, and what that leaves out.
+- [package](package.md): one archive for an agency, and what `cargo install` lacks.
 - [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.
 - [machines](machines.md): real partitions and power cuts, on twelve machines.
 - [replay](replay.md): a recording feeds the gateway's mirror, and each request names its own time.
 - [recordings-in-parts](recordings-in-parts.md): recordings are compressed, indexed and shared out, and read on every core.
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
+- [first-reading](first-reading.md): what stopped a first reader of the short manual, and attacks on pauses and shapes.

@@ -5,7 +5,7 @@
 Judging leaders had bred 46 bugs, and seven were open: C23, L21, L39, L40, L51, L52 and G305. A replica blamed its leader by refusing a block. With f liars, one honest refusal then fails the round,
 so every replica had to be right by itself, and needed an excuse for each delay that an honest leader can have. Each excuse served a liar too. `e413bbb5` has that design, and [its journal](judging-leaders.md) the reasons.
 
-[The new rule](../docs/leaders.md) charges all lateness, and moves the lead without a failed round.
+[The new rule](../docs/design/protocol.md#who-leads) charges all lateness, and moves the lead without a failed round.
 
 ## What differs from the first plan
 

@@ -1,7 +1,7 @@
 # Amendments: how seats change hands
 
 **The problem.** A world's members were fixed by its charter. A destroyed server could come back only with its old key, and a stolen key could
-never be put out of use. [`docs/members.md`](../docs/members.md) states the whole design. This is why it is that one.
+never be put out of use. [`docs/design/protocol.md`](../docs/design/protocol.md#changing-the-members) states the whole design. This is why it is that one.
 
 ## The design
 

@@ -50,3 +50,11 @@ Only on a crowded machine, with a debug build, and once each. Neither scenario h
 Another run of the move alone had four failed rounds, as many as it has steps. The cause was not traced.
 
 830 seeds of the simulator found [M500](bugs/M500-a-claim-outlived-its-allowance.md) and [M501](bugs/M501-a-new-key-waits-for-a-newcomer.md). Two runs of the witness, with 45 amendments, broke no promise.
+
+## The manual, followed once
+
+Four agencies with two servers each ran 16 regions on real processes, each agency in its own folder. A script typed the manual's commands, and `yes` at each question.
+It lent and recalled a truck, and made 15 amendments: quotas, a new key, a lost key, an admission, a replacement with a new key behind it, an expulsion, a relocation, a steward, a spare, a move, an address, and one signed as a file.
+Each took effect, and both retired keys that were tried were turned away. A folder with only the first world file then audited the recording, 1,986 ticks, and every promise that it checks had held. The world had seven entities, and no faults but a late newcomer.
+
+A command under a retired key ends with "too few servers answer to tell what time it is". Only the warnings before that name the cause.

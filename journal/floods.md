@@ -50,3 +50,53 @@ their clients on a fifth. There the same kinds of bound were missed before the c
 - At f = 3, three agencies could use up the rate at which honest servers forward commands. A censoring leader is replaced after 2 ticks, but with their help it was still there after 200.
   Each agency had half of the rate. It now has one part in f+1, and the censor lasts 2 ticks again.
 - A vehicle full of large riders cannot fill a batch, as we had written that it could.
+
+## What the attacks cost on real processes
+
+The two tables below were recorded at `ad500a6` and `8c58803`, before the present traffic control.
+
+With all its floods at once, this is what it took from the worst honest `baton serve` of 4 replicas, in runs of 10 s with a release build.
+`floods.md` says how. The lag is that of the regions with honest leaders.
+
+| attack | runs | % of a core | peak RSS, MB | sent to it, MB/s | p99 tick lag, ms | worst, ms | honest leaders replaced |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all floods, on one server | 5 | 28 to 35 | 72 | 32 to 57 | 4 to 10 | 55 | 0 |
+| all floods, on every server | 5 | 29 to 39 | 68 | 27 to 50 | 20 to 44 | 158 | 0 |
+| two agencies' floods on one server, at f = 2 | 10 | 58 to 77 | 97 | 39 to 73 to each | 11 to 42 | 57 | 0 |
+
+The next table is older still, from before there were turns and a limit in bytes. Asking for checkpoints from a server and from clients at once drew 164 MB/s without that limit, and 27 with it.
+It is what attacks with one agency's keys took from the worst honest `baton serve`, in 10 s on an 8-core virtual machine with an
+optimised debug build. `second-attack.md` says how. CPU figures differ up to twofold between machines.
+
+| attack | replicas | % of a core | peak RSS, MB | disk, MB/s | sent to it, MB/s | p99 tick lag, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 4 | 4 | 30 | 0.4 | 0 | 1 |
+| its server sends junk that is slow to decode | 4 | 22 | 46 | 0.5 | 0 | 1 |
+| its server asks for checkpoints | 4 | 16 | 38 | 0.4 | 50 | 1 |
+| its clients ask for checkpoints | 4 | 24 | 48 | 0.4 | 115 | 1 |
+| none | 64 | 9 | 40 | 6.4 | 3 | 3 |
+| its clients ask for the status | 64 | 18 | 44 | 6.4 | 30 | 3 |
+| its clients keep every mempool filling with long commands | 64 | 19 | 108 | 20.2 | 7 | 4 |
+| it gives long commands to a leader alone | 64 | 11 | 56 | 13.2 | 5 | 3 |
+| it gives commands to all but the leader | 64 | 15 | 106 | 12.0 | 2 | 3 |
+| **all at once, on every server** | 64 | 50 | 90 | **39.1** | 69 | 55 |
+
+Floods of bytes, connections and handshakes took up to 17% of a core and 105 MB from a process that had only the transport in it
+(`transport-rate-limits.md`).
+
+- **It can delay a vote by one message at a time.** A turn ends only between messages, and the worst junk that we made takes 3 ms to decode and 7 MB of memory. A packed frame of empty items may take about 12 ms, and its sender pays for all of that.
+  On virtual machines whose host supplies memory when it is first touched, that one message took up to 37 ms. A leader's credit is 30 ms, so on such a
+  machine a flood may still get one replaced, though none was in the 20 runs above.
+- **It can draw all of the link that others leave.** Subscribers' new blocks and what a server needs in order to vote are limited only by the CPU that they take, and by
+  the pacer, which gives each agency its turn when the link is full. Thirty subscribers to a region with blocks of 200 KB were sent 120 MB/s
+  (`server/tests/hostile/link_share.rs`).
+- Its replica can slow a client by sending it huge frames, since a client does not limit what it reads. Frames of 60 MiB took a whole core and 127 MB
+  from a client of four regions, and raised its p99 tick lag from 1 ms to 232 and 254 ms, in two runs.
+
+The next three were measured on real nodes in made-up time (`server/tests/hostile/measured.rs`).
+
+- Its leader can hold every command back for one tick. One that held them for two was replaced.
+- When its mates are overloaded, by its own flood or otherwise, the lead goes round, and its server gets turns. One that proposed 20 to 330 ms late led for at most 34 ticks of 200,
+  where every server read its sockets only every 70 to 170 ms.
+- Commands that it gives to an honest leader alone must be asked for, which adds a round trip to one block. The leader then sends the agency's short lists unasked for 30 s. With some in every tick, the worst tick lag rose from
+  15 to 35 ms at a round trip of 30 ms, and from 35 to 115 ms at 70 ms. The leader was not replaced.

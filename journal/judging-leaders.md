@@ -128,3 +128,54 @@ We first looked for a design in which a leader names only what its mates are kno
   worst case would be the same, and a replica cannot see the lists in its leader's other regions.
 - **There are more rules than before, and not fewer.** Each of those above answers a seed that failed.
 - **Why an equivocating agency stalled regions for 1 s at full size** was probably the flood of proofs ([`succession.md`](succession.md)). That is not proven.
+
+## What outlived this design, at `066d6f8d`
+
+[Accounts](accounts.md) replaced the judging. The wait before a round fails, and the check for censorship, stayed as follows.
+
+**What is measured.** Heartbeats give the *round trip* to the group, and the *delay* that queues add to it (`group/src/peers.rs`). They are too few to show a sudden change, so a replica
+that finds its leader overdue also sends a *probe*, which each mate echoes from behind its inputs (`group/src/probes.rs`). Each measure is that of the mate that completes a quorum.
+So f liars cannot raise it, nor bring it below what some honest mate shows.
+
+**The wait.** After a block is expected it gets an *allowance* of 10 ms, a quarter of the round trip, twice the delay, and twice the time by which probes are overdue. Then it gets a *credit*
+of 30 ms, a probe's round trip or eight delays, whichever is most. So no deadline comes while a quorum's echoes are missing.
+
+- A replica that lacks inputs adds a round trip, and a second for every 2 MB that the leader's link must carry if all its mates lack them. Missing commands count as 512 KB, or 384 KB from f = 3 on,
+  since their agency can fill that link from other regions. That comes to 0.8 s, 1.5 s at f = 2, and 0.58 f seconds from f = 3 on.
+- An heir that is further off than most mates gets the difference instead, up to that much.
+- Our own pause starts the wait afresh, up to five times in a round. So does a restart, or being a second behind, with half a second more.
+- If we have missed the proposal, any mate that has it sends it with its echo.
+- A block that was built by the clock's previous schedule is waited for as long as 40 ticks last in real time. Any other that runs ahead of the clock is refused.
+- Each leader that fails within 2 s of another doubles the credit, up to five times. It halves again every 2 s.
+- Nobody waits for an input that an earlier block has held, nor for a leader that has been caught in a forgery.
+
+**Unequal distances.** A leader proposes a round trip ahead, or half of one in a group of four. But a distant mate's is longer, and a liar can lengthen anybody's to that by being slow to it.
+So a replica whose mates are not all equally far tells them its round trip (`group/src/distances.rs`). Round trips within an eighth of each other count as equal.
+
+- A replica proposes and prevotes for the longest round trip that f+1 mates have, if that is longer than its own. One of those is honest.
+- It expects a leader to plan only for the leader's own round trip, and for what 2f+1 of the leader's mates have. If the leader is honest, f+1 honest ones have told it that. If it lies, the other liars are too few to bring that below an honest member's.
+- It lets a leader plan for as much as f of the leader's mates have, which for the same reason is no more than an honest member's.
+- In round 0 it waits for votes as long as the furthest mate needs, leaving out the leader and f-1 others. Otherwise a liar's vote for no block would end the round before that mate's could come.
+  This and the wait for a mate that is still getting commands add 0.8 s at most to a height (1.5 s at f = 2).
+
+**The next seat.** The seats follow each other in a circle of more than f, so liars that let their rounds fail soon pass the lead to an honest one (`group/src/succession.rs`).
+A round in which 2f+1 have prevoted for no block ends there, without waiting for precommits. The next seat does not wait even for that: it proposes as it gives up, so its block
+arrives with the votes that end round 0. It never gets further ahead than that one round, so the votes that it repeats still let its mates follow.
+In an heir's first 10 s, the last f seats that handed over lose their rounds of the first lap, so none gets the lead straight back by making its heir fail.
+A proven liar's round is given up at once, while some seat with a clean record could lead. A seat that has itself just failed does not count, for 10 s, so it is not waited for twice.
+No seat counts for 10 s once a proven liar has ended two heights within 20 s, each after a whole lap had failed.
+A replica with a clean record counts itself, so a server that has lied is shown the proof with the heartbeats.
+
+### Censorship
+
+When a block leaves out an input that has had time to reach the leader, the replica forwards it to the group, and then probes. The leader's echo is its receipt.
+A block that comes more than an allowance after that, and has room for the input but leaves it out, costs the whole budget (`group/src/mempool/wait.rs`).
+A block is **unfair**, and refused at once, if it repeats commands, exceeds an agency's share, or gives a region fewer ticks than its siblings though it has room.
+
+1. **A censor cannot choose when it is judged.** A block counts as arriving no sooner than an honest leader could have built it, and not before the previous height began.
+2. **Every honest replica that votes gets the input.** And f agencies cannot use up the rate at which a replica forwards another's.
+3. **It gains nothing by withholding its echo.** It is charged from a quorum's echoes on.
+4. **It has no other excuse.** Each agency has its own share of a block, and the leader keeps room for what each mate forwards (`group/src/mempool/room.rs`).
+
+So the input waits for about five blocks. An agency can also give commands to an honest leader alone, so that mates must ask for them. The leader then sends that agency's short lists with its
+proposals, and its long lists rest.

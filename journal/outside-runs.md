@@ -1,9 +1,12 @@
 # Runs of the outside checkers
 
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
-The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
+The commit is that of the `baton` under test. Promises are numbered as in [the list](../lab/promises.md). Add new runs at the end.
 
-The latest check had 19 runs, 6 on `1754ce76` and 13 on `b42098a4`: 13 of the witness, all with gRPC, and 6 of the outsider, on eight cores that other work shared. The witness's had 604 faults and 83,477 acknowledged commands.
+The latest check had 22 runs on `a952620e`: 19 of the witness and 3 of the outsider, six at once on 12 to 16 cores, beside other work on the same disk and at first on four of those cores.
+21 held. In one [a region stood for 10 s](bugs/O83-seven-rounds-failed-under-attack.md). The runs that led up to it found O80 to O82.
+
+The check of accounts had 19 runs, 6 on `1754ce76` and 13 on `b42098a4`: 13 of the witness, all with gRPC, and 6 of the outsider, on eight cores that other work shared. The witness's had 604 faults and 83,477 acknowledged commands.
 15 held. On the first commit a proven liar led once, and [commands were late](#the-late-commands-of-seed-18702) in one run. On the second, [wrong clocks put the world ahead](bugs/O70-clocks-set-back-put-the-world-ahead.md) in one, and one met an error of the witness. None showed lost data or a wrong answer.
 
 The check before the one vote had 9 runs on `e413bbb5`: 6 of the witness and 3 of the outsider, on four cores, beside other work on the same disk. The witness's had 273 faults and 48,924 acknowledged commands.
@@ -558,10 +561,91 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | b42098a4 | witness | 96024 | `--seconds 150 --only admit_and_expel --only lie_through_an_amendment --only lie`, f = 2 | **reported 31 and 74 broken**, by an error of the witness ([O72](bugs/O72-the-witness-missed-an-admission.md)) |
 | b42098a4 | outsider | 18705 | `--duration 60`, f = 2 | held |
 | b42098a4 | witness | 96024 | `--seconds 150 --only admit_and_expel --only lie_through_an_amendment --only lie`, f = 2 | held, 7 rounds, with a trial mend of O72 in the witness |
+| b42098a4 | witness | 97001 | `--seconds 180` | held, 7 rounds |
+| b42098a4 | witness | 97002 | `--seconds 180` | held, 9 rounds |
+| b42098a4 | witness | 97100 | `--seconds 60 --only change_a_steward --only relocate_a_region --only nothing`, on shared cores | held, 9 rounds |
+| b42098a4 | witness | 97103 | `--seconds 150 --only change_a_steward --only relocate_a_region`, on shared cores | held, 13 rounds |
+| b42098a4 | witness | 97003 | `--seconds 180` | held, 8 rounds |
+| b42098a4 | witness | 97004 | `--seconds 180`, f = 2 | held, 5 rounds |
+| b42098a4 | outsider | 18801 | `--duration 60`, f = 2 | **broke P7 and L3**, 154 and 130 times: [O31](#f--2-on-four-cores) |
+| b42098a4 | witness | 97005 | `--seconds 180` | held, 12 rounds |
+| b42098a4 | witness | 97006 | `--seconds 180` | held, 9 rounds |
+| b42098a4 | witness | 97007 | `--seconds 180` | held, 7 rounds |
+| b42098a4 | witness | 97008 | `--seconds 180` | held, 8 rounds |
+| b42098a4 | outsider | 18802 | `--duration 60` | **broke G9** once, probably by [O80](bugs/O80-a-search-needs-a-shunned-server.md) |
+| b42098a4 | witness | 97009 | `--seconds 180`, f = 2 | held, 8 rounds |
+| b42098a4 | witness | 97010 | `--seconds 180` | held, 10 rounds |
+| b42098a4 | witness | 97011 | `--seconds 180` | **broke 16** once. In `starve`, regions were up to 4 s late, and each try missed an aircraft that crosses every 8 ticks. It applied 1.3 s after its timeout. That is [O31](bugs/O31-a-late-client-never-catches-a-circling-entity.md), with no corner |
+| b42098a4 | witness | 97012 | `--seconds 180` | held, 9 rounds |
+| b42098a4 | outsider | 18803 | `--duration 60` | held |
+| b42098a4 | witness | 97013 | `--seconds 180` | held, 11 rounds |
+| b42098a4 | witness | 97014 | `--seconds 180`, f = 2 | held, 8 rounds |
+| b42098a4 | witness | 97015 | `--seconds 180` | held, 8 rounds |
+| b42098a4 | witness | 97016 | `--seconds 180` | held, 11 rounds |
+| b42098a4 | outsider | 18804 | `--duration 60`, f = 2 | **broke P7**, 251 times: [O31](#f--2-on-four-cores) |
+| a2e8ba3d | witness | 97017 | `--seconds 180` | held, 7 rounds |
+| a2e8ba3d | witness | 97018 | `--seconds 180` | held, 8 rounds |
+| a2e8ba3d | witness | 97019 | `--seconds 180`, f = 2 | held, 6 rounds |
+| a2e8ba3d | witness | 97020 | `--seconds 180` | held, 4 rounds |
+| a2e8ba3d | witness | 96017 | `--seconds 150 --only wrong_clocks_on_f_servers --only wrong_clocks_on_many_servers --only starve --only old_disk_in_place --only lose_too_many_disks` | held, 6 rounds |
+| a2e8ba3d | outsider | 18805 | `--duration 60` | **broke G9** once: [O80](bugs/O80-a-search-needs-a-shunned-server.md) |
+| a2e8ba3d | witness | 97021 | `--seconds 180` | held, 9 rounds |
+| a2e8ba3d | witness | 97022 | `--seconds 180` | held, 8 rounds |
+| a2e8ba3d | witness | 97023 | `--seconds 180` | held, 10 rounds |
+| a2e8ba3d | witness | 97024 | `--seconds 180`, f = 2 | held, 7 rounds |
+| a2e8ba3d | outsider | 18806 | `--duration 60` | held |
+| a2e8ba3d | witness | 97025 | `--seconds 180` | held, 10 rounds |
+| a2e8ba3d | witness | 97026 | `--seconds 180` | held, 7 rounds |
+| a2e8ba3d | witness | 97027 | `--seconds 180` | held, 8 rounds |
+| a2e8ba3d | witness | 97028 | `--seconds 180` | held, 7 rounds |
+| 22a5e3ed | witness | 97201 | `--seconds 180` | held, 7 rounds |
+| 22a5e3ed | witness | 97202 | `--seconds 180` | **broke 72** once, by a wrong count: [O81](bugs/O81-a-report-counted-for-anothers-effect.md) |
+| 22a5e3ed | witness | 97203 | `--seconds 180` | held, 8 rounds |
+| 22a5e3ed | witness | 97204 | `--seconds 180`, f = 2 | held, 8 rounds |
+| 22a5e3ed | outsider | 18810 | `--duration 60`, f = 2 | **broke P7 and L3**, 62 and 60 times: [O31](#f--2-on-four-cores) |
+| 22a5e3ed | witness | 97205 | `--seconds 180` | held, 9 rounds |
+| 22a5e3ed | witness | 97206 | `--seconds 180` | held, 7 rounds |
+| 22a5e3ed | witness | 97207 | `--seconds 180` | held, 6 rounds |
+| 22a5e3ed | witness | 97208 | `--seconds 180` | held, 8 rounds |
+| b42098a4 | outsider | 18801 | `--duration 60`, f = 2, on 23 shared cores, to measure what it needs | held |
+| b42098a4 | outsider | 18802 | `--duration 60`, with disks in memory, twice, to log whom the gateway shuns | held. The second run had that log: the shunning of successive liars overlaps |
+| 22a5e3ed | outsider | 18811 | `--duration 60` | **reported P7 and C4 broken**, probably by an error of the outsider ([O82](bugs/O82-the-outsider-counts-ended-waits.md)) |
+| 6d053f9f | witness | 97209 | `--seconds 180`, f = 2 | held, 9 rounds |
+| 6d053f9f | witness | 97210 | `--seconds 180` | held, 8 rounds |
+| 6d053f9f | witness | 97211 | `--seconds 180` | held, 12 rounds |
+| 6d053f9f | witness | 97212 | `--seconds 180` | held, 5 rounds |
+| a952620e | outsider | 18821 | `--duration 60` | held |
+| a952620e | witness | 97301 | `--seconds 180` | held, 9 rounds |
+| a952620e | witness | 97302 | `--seconds 180` | held, 7 rounds |
+| a952620e | witness | 97303 | `--seconds 180` | held, 8 rounds |
+| a952620e | witness | 97304 | `--seconds 180`, f = 2 | held, 7 rounds |
+| a952620e | witness | 97305 | `--seconds 180` | held, 6 rounds |
+| a952620e | outsider | 18822 | `--duration 60`, f = 2 | **broke P7** once: a region stood for 10 s ([O83](bugs/O83-seven-rounds-failed-under-attack.md)) |
+| a952620e | witness | 97306 | `--seconds 180` | held, 8 rounds |
+| a952620e | witness | 97307 | `--seconds 180` | held, 8 rounds |
+| a952620e | witness | 97308 | `--seconds 180` | held, 7 rounds |
+| a952620e | witness | 97309 | `--seconds 180`, f = 2 | held, 8 rounds |
+| a952620e | witness | 97310 | `--seconds 180` | held, 8 rounds |
+| a952620e | outsider | 18823 | `--duration 60` | held |
+| a952620e | witness | 97311 | `--seconds 180` | held, 6 rounds |
+| a952620e | witness | 97312 | `--seconds 180` | held, 5 rounds |
+| a952620e | witness | 97313 | `--seconds 180` | held, 7 rounds |
+| a952620e | witness | 97314 | `--seconds 180`, f = 2 | held, 7 rounds |
+| a952620e | witness | 97316 | `--seconds 180` | held, 4 rounds |
+| a952620e | witness | 97317 | `--seconds 180` | held, 8 rounds |
+| a952620e | witness | 97318 | `--seconds 180` | held, 7 rounds |
+| a952620e | witness | 97319 | `--seconds 180`, f = 2 | held, 6 rounds |
+| a952620e | witness | 97320 | `--seconds 180` | held, 9 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
 With the recall that replaced that wait, the same run holds every promise.
+
+## f = 2 on four cores
+
+Seeds 18801, 18804 and 18810 had half the cores that the outsider asks for. In the last two those were measured, and were all but wholly busy. Given more, the besieged world of 18801 alone took 4.3 cores.
+Regions were up to 6 s late. In each world the late commands were for a handful of entities, and those that were traced circled a corner or were refused again and again.
+That is [O31](bugs/O31-a-late-client-never-catches-a-circling-entity.md). All were answered in the end.
 
 ## The late commands of seed 18702
 
@@ -626,7 +710,7 @@ It is inferred that such late servers bore those pauses, as in [C23](bugs/C23-a-
 **L3.** 51 commands were not answered while the lies lasted. 50 were one client's, for one vehicle: [O21](bugs/O21-an-arrival-taken-for-a-refusal.md). The other was for another agency's restless entity: [G205](bugs/G205-a-wait-for-another-agencys-entity.md).
 
 **H5.** Region 1 had stood for 12 s, and was catching up in blocks of 40 ticks. At tick 1327 it answered `Missed` to a command for an entity that had been there since before tick 1081. The next copy had its true answer 0.4 s later.
-By [the region's rules](../docs/region.md#3-commands) that can only have been a waiting copy whose `until` had passed, which is answered so. A client can make one: it ends a wait 70 ticks after the last word of a crossing, and dates a list up to 20 ticks ahead.
+By [the region's rules](../docs/design/region.md#3-commands) that can only have been a waiting copy whose `until` had passed, which is answered so. A client can make one: it ends a wait 70 ticks after the last word of a crossing, and dates a list up to 20 ticks ahead.
 The outsider is not shown copies, and allows `Missed` only of an entity that is absent or new. So this is inferred.
 Since `aeda9600` a client's wait lasts a long block beyond its list's date. The judge was not changed.
 

@@ -40,8 +40,24 @@ The longest single test is the outsider's, at 204 s.
 - **Ports.** The Rust tests claim a block of ports by listening on its first. The Python tests only looked whether a port was free, and so would have taken
   one from a server that was down on purpose. They now make the same claim. The witness and the evacuation example choose below that range.
 - **A sane load.** Real servers share one disk, and too many make each other late ([W59](bugs/W59-drills-held-each-other-up.md)). So their Rust programs still take turns,
-  with only two files of Python tests and the witness's self-test beside them. All that only computes runs at `nice 15`.
+  with only a few files of Python tests and the witness's self-test beside them. All that only computes runs at `nice 15`.
   A new test program takes its turn with the real ones, unless its package is listed as simulated.
+
+## Four files of Python tests
+
+As tests were added, a cold `.ci/run` on 32 idle cores came to 19.8 minutes. Its longest path was the build, then the Python tests (12 minutes, two files at once), and then the outsider (3).
+On a machine with a load of 40 to 100 those tests' times added up to 1,419 s, which is twice 12 minutes too. So they wait for clocks, and not for cores.
+
+| Python tests, on the busy machine | time, s |
+| --- | --- |
+| two files at once, worked out from that sum | 710 or more |
+| four, in pytest-xdist's order, which puts the files with the most tests first | 456 |
+| four, the longest first, with the package's tests added and the Rust tests on real processes beside them | 431 |
+
+Every test passed in both runs. More workers would gain little: `test_council.py` alone takes 274 s, and the Rust tests on real processes take about 530 s with four threads,
+or by their longest tests at least 230 s with 32. Each worker also adds servers to the one disk. With fewer than 16 cores there are still two.
+
+Two tests in `test_feeds.py` take a minute each, which is their gateway's timeout. That is part of what they test, so it stays. The outsider still runs alone, since a busy machine keeps it from a verdict.
 
 ## Not taken
 

@@ -51,7 +51,7 @@ would use any number of cores, but needs a world in memory for each, and cannot 
 
 ## Measured
 
-[The page on performance](../docs/performance.md#recordings) has the figures from a quiet machine, at `8f1dcfa9`. The aim was an audit at 60 times real time on 16 cores, and it
+[Another entry](figures-of-older-code.md#recordings) has the figures from a quiet machine, at `8f1dcfa9`. The aim was an audit at 60 times real time on 16 cores, and it
 **ran at 58**. Of its CPU, an eighth is the kernel's, and the rest of the profile is flat. The recording was meant to be an hour, and time ran out at 44 minutes.
 Signatures are about a twentieth of it.
 

@@ -35,7 +35,7 @@ a busy machine's answer stale, and the second would try a gap for ever.
 
 ## Figures
 
-[The manual](../docs/performance.md#recordings) has the times. What the map draws comes within 2 s. A search of all of `field.toml` does not: it builds the whole mirror, and no function has over 6% of the profile.
+[Another entry](figures-of-older-code.md#recordings) has the times. What the map draws comes within 2 s. A search of all of `field.toml` does not: it builds the whole mirror, and no function has over 6% of the profile.
 An export of that tick took 5.9 s and 12.8 s of CPU on the same busy machine, and takes 1.1 s on a quiet one. The replay was not timed on a quiet one, nor on an hour of `field.toml`.
 
 The cache of chunks first had 256 MB. I had guessed that a crew's regions read in step, but their checkpoints are staggered, so a whole minute of every crew is wanted at once.

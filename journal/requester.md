@@ -54,3 +54,24 @@ Not built: taking a small checkpoint in place of heavy blocks, and catching up o
 ## Not done
 
 `Want`, the rebroadcast of votes, and the client's older blocks, offers and searches still have their own rules for repeats. So a replica that lacks a block with a polka still gets a copy from every mate.
+
+## When a client leaves its replica, at `066d6f8d`
+
+A client asks further replicas for a block that is late. Beyond a burst, it asks for second copies of at most an eighth of a region's bytes (`client/src/feed/hedge_budget.rs`).
+It does so only while the stream is less than a second behind the clock, so no long backlog is sent twice. More than 250 ms behind, a further replica is first asked for one block.
+
+What a server has sent cannot be called back, so a client asks for a backlog a *window* at a time (`Request::Window`). The window begins at 16 blocks, times the speed of a fast clock, and holds as many more as came in the last second,
+up to 2,048. So it doubles with every one or two round trips until the link is full, and then queues on it for about a second. Servers that answer only after seconds get up to four (`client/src/feed/pace.rs`).
+
+Readers of one client that are far behind its foremost in a region share a second subscription, in turns of 256 blocks, or more in a fast world. One that only trails the foremost gives way after 16 ticks. It follows the same rules, but never races.
+
+Further behind, or with that budget used up, it asks the replicas only how far they are, ten times a second at most (`client/src/feed/inquiry.rs`). In a stall none is ahead, and in an overload the answers are as slow as the blocks.
+It also asks twice a second while no block is due, as in a pause, since the group may have missed the pause or the client the resume.
+
+| what the answers show | what the client does |
+| --- | --- |
+| f+1 replicas have each said three times that they are ahead, over at least 400 ms (2 s if blocks are long and slow), and the stream has neither got there nor read four times as fast as the clock | It leaves its replica for the next seat that is ahead. That one is asked for one block, and for the rest once this has come, so what was on its way is not asked for again. |
+| its replica has gone past the next block | The same, at once. That is also how the f+1 witnesses of an outlived roster's blocks are found. |
+| the next seat refuses | It goes on to the one after, and not back to the replica that it has left. |
+| fewer than f+1 say that they are ahead, ten times in a row | It asks those as well, and keeps its replica. So a liar can have only itself asked for blocks. |
+| more than f replicas have been left in 30 s, and so an honest one was too slow | Until a block is punctual, any gain on the group is enough, a replica gets 8 s, and there are no races. After each 1.2 s without gain another is asked for one block, and for the rest if that comes first. |

@@ -2,7 +2,7 @@
 
 **The problem.** The evacuation sent 142 MB/s, and its busiest agency 117 Mbit/s. On twelve machines with links of 100 Mbit/s its p99 handoff was
 23 s. Of those bytes Merkle paths were 47, events 38, signatures 22, headers 11, votes and input hashes 8, stream heads 6, and commands, releases
-and verdicts 6. Each signature reached the same receiver 8.5 times. [Packing](../docs/packing.md) describes what was built.
+and verdicts 6. Each signature reached the same receiver 8.5 times. [Packing](../crates/protocol/src/packing.rs) describes what was built.
 
 ## Designs that lost before anything was built
 
@@ -71,7 +71,7 @@ A prevote or precommit takes 14 bytes before its share of a signature, where it 
 
 ## Summaries
 
-Two of every five copies of a block went to commanders, which dropped all but the answers and the crossings. They now read [summaries](../docs/packing.md#summaries) (`48d8cac`).
+Two of every five copies of a block went to commanders, which dropped all but the answers and the crossings. They now read [summaries](../crates/protocol/src/summary.rs) (`48d8cac`).
 On twelve real machines `field` then sent 14.0 MB/s to clients, where it had sent 18.1 and 17.8, and 32.7 MB/s in all, where it had sent 36.7 and 36.4. The busiest agency sent 24 Mbit/s, and not 28 or 29.
 The servers took 5.1 cores before and after. We had hoped for fewer, but hashing and packing the summaries seem to cost what the bytes save. The run after was 45 s long, and those before 15 s.
 

@@ -2,7 +2,7 @@
 
 **The problem.** On twelve machines with 100 Mbit/s links the calm evacuation had a p99 handoff of 23 s and 428 leader changes, because votes waited
 behind bulk in the agencies' routers. And 45 mechanisms limited, queued or retried, many of them patches on another's dropping. Dropping had made two bugs:
-one valid head cost its sender its votes, and an `Unsubscribe` was lost for good. [`docs/traffic.md`](../docs/traffic.md) describes what was built.
+one valid head cost its sender its votes, and an `Unsubscribe` was lost for good. [`docs/design/architecture.md`](../docs/design/architecture.md#inside-a-server) describes what was built.
 
 ## The designs that lost before Baton was touched
 
@@ -115,3 +115,42 @@ They asserted a drop, a refund or a threshold that no longer exists. The two bug
 | `node/subscribers.rs` | under 100 old blocks in one step, and none in the next | under 100 for each of four agencies, and under 100 in the next |
 | `transport/tests`, order | frames of every size in one order | the same, with the empty ones first and the others marked as bulk |
 | `transport/tests` | a frame was dropped when too long or when the queue was full; a pause was for an agency | the link is closed, and shows no gap; a pause is for a connection |
+
+## The pacer's and the shares' numbers, at `066d6f8d`
+
+- **Measuring** (`transport/src/delay.rs`). Stamps ride with the votes. The rise in their one-way delay over its recent minimum is the queue,
+  so clocks need not agree. A path without votes gets a stamp for each 16 KiB of bulk.
+- **The law** (`transport/src/pace.rs`). A flow slows down while the queue is over its target, which is 4 ms for a large flow and up to 40 ms for a
+  small one. So the large give way first, and a tick's ordinary traffic leaves at once. A flow that has met no queue may send
+  128 KB at once and 6 MB/s, and doubles that in each round trip. One that has met a queue lately grows more warily, and only while it is held back.
+- **Who keeps to which queue** (`transport/src/endpoint/writing.rs`):
+
+  | this flow | keeps to the queue on | so that |
+  | --- | --- | --- |
+  | the bulk to one server | that path | the receiver's link does not fill |
+  | all heavy frames | our own link | they give way before ordinary traffic does |
+  | all clients' downloads | our own link | they start at 1 MB/s and double in about 500 ms, since many may begin at once |
+  | all bulk, with agencies in turn | our own link, with a higher target | many small frames do not fill it either |
+
+- **Reading.** If the queue *toward* us grows 15 ms longer than honest senders would let it, we read each agency only as fast as it should have sent
+  (`transport/src/endpoint/paths.rs`).
+- **Liars.** Our own link's queue is the (f+1)th shortest that the mates of other agencies show, so f of them can neither hide it nor invent it. A liar
+  decides only the pace of its own path, and that gets it no more than its turn.
+
+All work for others is paid for by an agency (`server/src/traffic/shares.rs`). Work is counted and not timed, so a server that is short
+of CPU blames nobody for it.
+
+| an agency pays for | % of a core |
+| --- | --- |
+| reading its servers' votes, which they divide among them | 8 |
+| reading its servers' bulk | 12 + 8f |
+| reading its clients' commands and questions | 4 |
+| sending its servers what they need in order to vote | 6 |
+| sending its clients new blocks | 15 |
+| answering its clients' questions, and their downloads | 15, and at most 10 MB/s |
+| its servers' downloads | 10, and at most 15 MB/s |
+
+Each of these is served for a **turn** of 1 ms. Those who want more get further turns one after another, and only while the server
+has no vote to send. Within a share, the agency's connections take turns too.
+
+Beneath these, the transport has shares of its own for reading and decrypting bytes, 13% in all, and for handshakes (`transport/src/bounds.rs`).

@@ -40,3 +40,28 @@ entity draws 10,000 commands a second, which cost 2.6 MB/s in one region. That w
 
 **What is left.** A region cannot know what an agency does in other regions. So one that fills every region and saves for minutes can cause a stampede in all of them
 at once. `motion_bytes_per_tick` bounds that, and [`limits.md`](../docs/limits.md) has what it costs.
+
+## What an agency could cost within its quotas, before `b7cb232`
+
+- **It can spend its quotas in every region, and its allowance in every patch.** That is 0.4 MB/s of work for each replica of a server, and 6.3 MB/s for each
+  of the server's patches. A server has one patch if the world's servers make whole groups, and otherwise up to 3f+1. Under the lie `bloat`, the worst honest server of `siege.toml`, with
+  8 replicas, wrote 8.2 MB/s and took 0.26 cores and 144 MB. On links of 100 Mbit/s the world kept up, but the p99 handoff reached 0.5 s (`lending.md`).
+
+  A patient agency first fills a region to its quotas. That costs each replica of it this much, if it gets the whole allowance (`cargo run -p baton-region --example greed`,
+  on a loaded machine; the bytes are before packing):
+
+  | | events and inputs, MB/s | checkpoints, MB/s | cores | memory, MB |
+  | --- | --- | --- | --- | --- |
+  | for the 15 s in which it spends what it has saved | 26 | | 1.0 | 130 |
+  | for ever | 5.2 | 1.5 | 0.17 | 241 |
+
+- **Savings are each region's own, so it can cause a stampede in every region at once**, after minutes of saving. A server with 20 replicas would fall behind while that lasts,
+  and so would a link of 100 Mbit/s. A world that expects no stampede should lower `motion_bytes_per_tick`.
+- **A region does not choose what its neighbours send it,** so it can be made to take in their motion budgets as well as its own, and the allowance of each patch that it touches.
+  Four neighbours that were full of the agency's entities sent one region 16 MB/s in the 10 s in which they spent their savings, which took 0.05 cores at most to execute
+  (`cargo run -p baton-region --example influx`).
+
+- **Its entities can take half of a border's room:** 4 of 8 open releases, and 4,096 of a batch's 8,192 (`region/tests/region/quotas.rs`). Vehicles with 128 riders of 4 KB each
+  take no more. One of them got into a batch under the default quotas, and two with none, and another agency's entity crossed in the same tick (`region/tests/region/riders.rs`).
+- **Once a vehicle has invited it,** its people can fill all 128 seats and grow, so that one crossing costs the vehicle's agency 3.1 MB of its motion budget. That lasts until the host sets them down (the same file).
+  As guests they can also take their agency beyond its quotas in a region, by as much as their host has spare there.

@@ -31,12 +31,24 @@ BATON = os.environ.get("BATON") or str(ROOT / "target" / "debug" / "baton")
 BATON_LAB = str(Path(shutil.which(BATON) or BATON).with_name("baton-lab"))
 MAP = ROOT / "web" / "dist"
 IN_SOFTWARE = ["--use-angle=swiftshader", "--enable-unsafe-swiftshader"]
+SCREENS = {
+    "desk": {"viewport": {"width": 1280, "height": 800}},
+    "tablet": {"viewport": {"width": 768, "height": 1024}, "has_touch": True, "is_mobile": True},
+}
 # Long, because it bounds only how long a failing test takes.
 PATIENCE_S = 60
+LONGEST = """council feeds clock demo map_directing impostors evacuation python map stored_worlds
+    guide map_truths package"""
 PORT_BLOCK = 64
 PORT_CLAIMS = contextlib.ExitStack()
 
 T = TypeVar("T")
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The longest files go first, so that none is still running when the other workers are done."""
+    ranks = {f"test_{name}": rank for rank, name in enumerate(LONGEST.split())}
+    items.sort(key=lambda item: ranks.get(item.path.stem, len(ranks)))
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -255,7 +267,7 @@ def gateway(world: World) -> Gateway:
 
 
 @pytest.fixture
-def page() -> Iterator[Page]:
+def page(request: pytest.FixtureRequest) -> Iterator[Page]:
     """A tab in headless Chromium, which draws in software. An error on the page fails the test.
 
     It takes any certificate, as if each had been imported. `page.context.browser` gives others.
@@ -263,9 +275,10 @@ def page() -> Iterator[Page]:
     if not (MAP / "index.html").exists():
         lacking("the map is not built: run `make web`")
     browser = need(os.environ.get("CHROMIUM", "chromium"))
+    screen = SCREENS[getattr(request, "param", "desk")]
     with sync_playwright() as playwright:
         chromium = playwright.chromium.launch(executable_path=browser, args=IN_SOFTWARE)
-        tab = chromium.new_page(viewport={"width": 1280, "height": 800}, ignore_https_errors=True)
+        tab = chromium.new_page(**screen, ignore_https_errors=True)
         tab.set_default_timeout(PATIENCE_S * 1000)
         expect.set_options(timeout=PATIENCE_S * 1000)
         errors = []

@@ -5,26 +5,13 @@ import re
 import shutil
 import socket
 import subprocess
-import urllib.request
 
 import pytest
 
-from conftest import BATON, PATIENCE_S, ROOT, Process, eventually, need
+from conftest import BATON, ROOT, Process, eventually
+from operating import check, scrape
 
 DEPLOY = ROOT / "deploy"
-
-
-def check(program: str, *arguments: object, given: str = "") -> str:
-    line = [need(program), *map(str, arguments)]
-    done = subprocess.run(line, input=given, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
-    return done.stdout + done.stderr
-
-
-def scrape(url: str) -> str:
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(url, timeout=PATIENCE_S) as response:
-        return response.read().decode()
 
 
 @pytest.fixture(scope="module")

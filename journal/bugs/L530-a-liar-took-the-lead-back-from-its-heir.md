@@ -16,4 +16,4 @@ At first the 10 s counted from each seat's own handover. Two liars of seven wait
 
 **Tests.** `a_leader_does_not_get_the_lead_back_by_making_its_heir_fail`, and `lab/drill/tests/leaders/returning.rs`.
 
-**Attacked.** Two liars in neighbouring places of the succession can still take turns: [L561](L561-two-liars-take-turns-to-lead.md).
+**Attacked.** Two liars in neighbouring places of the succession could still take turns. The rule of [L561](L561-two-liars-take-turns-to-lead.md) has replaced this one.

@@ -10,4 +10,7 @@
 
 **Fix.** It asks until it is told an edition. The same seed then held on the same programs.
 
-**Tests.** None.
+A second reader found that the fix also waited so inside each try for the enactment, whose clock then ran on through the faults. An outage of over 20 s could have drawn a false complaint of promise 30.
+It now waits only for the first edition.
+
+**Tests.** `_proposes_after_a_failed_status` in `lab/witness/selftest.py`, which fails on the old code.

@@ -14,7 +14,7 @@ In 3000077015006 a reader is told, truly, that a tick is no longer kept. That wo
 Yet the reader also missed several such spells on links with no delay. It left a replica that was catching up alone for up to 400 ms, even after a restart. A test in made-up time showed that this alone loses a reader its place.
 
 **Fix.** See those bugs. For the last, a rest begins at 50 ms again on each new connection, and grows by a quarter where it doubled. Asking every 50 ms for good was tried, and would be eight times the load.
-The simulator's two gaps are left, so a storm may still cut off a reader that the judge holds to be connected.
+The simulator's two gaps were closed later, as told below.
 
 **Cost.** A client asks a replica that is catching up about seven more times in the first two seconds of each connection.
 
@@ -33,3 +33,7 @@ Unrelated changes then steered the seed away, so the gap is still open.
 It failed again after [direct sending](../direct-sending.md) dropped the fixed wait: a client is told of tick 600, after 68 starts of servers in about 3 s.
 The observer was 133 to 233 ticks behind, yet counted as safe in each blackout, and was given new delays then. That first gap is now closed, and the seed passes.
 The mend also steers the seed, so that proves little, and the second gap is still open.
+
+It failed again after [O70](O70-clocks-set-back-put-the-world-ahead.md)'s fix, and was traced. The commander was 39 ticks behind, which is just safe. Its region then played 120 ticks in 0.24 s, while 0.5 to 2.3 s of delayed frames stood on each of its links.
+That is the second gap, and it is now closed: when a client begins to be spared delays, those under way end too, in order. The judge is unchanged, and so is the condition for sparing.
+`frames_that_were_delayed_before_a_peril_hold_up_none_after_it` tests it. This steers the seed too. [A second reader](../changed-tests-last.md) found it sound, though the storm is milder.

@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, how it was fixed, what the fix cost and which tests show it. Its part *Attacked* says what a second reader tried.
 Its line *Found by* says who found the bug: a reader, or the checker or test that showed it. Where nobody wrote that down, it says so.
-A bug's name is a letter for its area and a number. It is fixed unless its line says otherwise, and [the README](../../README.md#known-issues) describes what is left.
+A bug's name is a letter for its area and a number. It is fixed unless its line says otherwise, and [the README](../../docs/known-issues.md) describes what is left.
 Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
 ## Consensus and old disks
@@ -175,7 +175,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L530](L530-a-liar-took-the-lead-back-from-its-heir.md): A liar could take the lead straight back from its heir
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands (**open**)
 - [L560](L560-a-proven-liar-was-named-heir.md): A proven liar was named as heir
-- [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead (**open**)
+- [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead
 - [L61](L61-halted-for-a-mate-on-a-small-link.md): A group with f liars halted until a mate on a small link had caught up (**open**: a case of known issue R30)
 
 ## Clients, the gateway and the tools
@@ -303,6 +303,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G400](G400-a-retirement-across-the-upgrade.md): A retirement that was under way in format 8 could take both entities of a forged id
 - [G401](G401-the-forgery-that-keeps-an-entity-out.md): A client that followed an entity took the forgery in its destination for it
 - [G500](G500-dis-parameters.md): One datagram could end a DIS bridge
+- [G630](G630-a-lent-entitys-card.md): The map said that a lent entity was commanded by its lender
 - [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
 - [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
 - [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
@@ -409,7 +410,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M281](M281-an-excuse-from-servers-with-no-seat.md): Servers with no seat switched off one of the simulator's checks
 - [M282](M282-paused-before-the-regions-had-heard.md): A client said `paused` before any honest server had heard of the pause
 - [M500](M500-a-claim-outlived-its-allowance.md): A claim outlived its allowance, and the audit accused an honest region
-- [M501](M501-a-new-key-waits-for-a-newcomer.md): A new key waits behind a newcomer that never comes (**open**)
+- [M501](M501-a-new-key-waits-for-a-newcomer.md): A new key waits behind a newcomer that never comes
 - [M530](M530-an-old-key-in-the-same-poll.md): A retired key could keep a link, and read on
 - [M531](M531-a-borrowers-repeats.md): A borrower's repeated command could apply twice, or be told that it had no right
 - [M532](M532-a-report-superseded-by-itself.md): A report that had applied was counted as superseded
@@ -500,10 +501,18 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [O31](O31-a-late-client-never-catches-a-circling-entity.md): A client whose copies take a second never catches an entity that circles a corner (open)
 - [O50](O50-the-command-line-shows-no-keys.md): The command line shows no key, altitude or heading
 - [O51](O51-a-late-pause-names-a-tick-that-has-passed.md): A pause that the council decides late names a tick that the regions have passed
+- [C600](C600-a-liar-moves-a-final-pause.md): A liar could move a pause that had been called final
+- [C620](C620-no-erasure-at-the-quota.md): An agency at its quota cannot erase a shape (open)
+- [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited (open)
+- [C622](C622-shapes-count-as-entities.md): Shapes count as entities (open)
 - [O60](O60-a-checkpoint-beyond-the-last-block.md): The audit skipped a checkpoint that lay beyond the last block
-- [O70](O70-clocks-set-back-put-the-world-ahead.md): Clocks that are set back put the world ahead for good (open)
-- [O71](O71-a-proven-liar-leads-after-a-failed-heir.md): A proven liar leads when an heir fails, though a clean seat could (open)
+- [O70](O70-clocks-set-back-put-the-world-ahead.md): Clocks that are set back put the world ahead for good
+- [O71](O71-a-proven-liar-leads-after-a-failed-heir.md): A proven liar leads when an heir fails, though a clean seat could
 - [O72](O72-the-witness-missed-an-admission.md): The witness took an admission that it had never proposed for enacted
+- [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent (open)
+- [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
+- [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max` (open)
+- [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack (open)
 
 ## Setting up, overload and the map
 

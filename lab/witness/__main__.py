@@ -21,6 +21,7 @@ from . import (
     pileups,
     power_cuts,
     record,
+    regions,
     splits,
     strains,
     verdict,
@@ -79,7 +80,8 @@ def play(
 
 def main():
     kinds = operations, hardships, strains, mishaps, errands, pileups, splits, power_cuts
-    names = [it.__name__ for rounds in (*kinds, agencies, disturbances) for it in rounds.WEIGHTS]
+    kinds += agencies, regions, disturbances
+    names = [it.__name__ for rounds in kinds for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(
         "folder", type=Path, help="a new folder for the world, its logs and the record"
@@ -96,9 +98,9 @@ def main():
         "--only",
         action="append",
         default=[],
-        choices=[*names, "reports"],
+        choices=[*names, "reports", "loans", "shapes"],
         metavar="NAME",
-        help=f"repeatable: {', '.join(names)}; or reports, which adds those to the load",
+        help=f"repeatable: {', '.join(names)}; or, as more load, reports, loans or shapes",
     )
     parser.add_argument(
         "--crowd",

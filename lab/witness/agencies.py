@@ -3,31 +3,41 @@
 import shutil
 
 from . import operations
+from .stage import Stage
 
 FIRST_SEED = 95_000  # lower seeds keep the plans that they drew before these rounds existed
 
 
-def _agree(stage, change, proposer=None):
-    """The founders approve it. A proposal is lost if the council restarts, and is made again."""
+def edition(stage: Stage) -> int | None:
+    return stage.operate("amend status --timeout 3").value.get("edition")
+
+
+def await_edition(stage: Stage) -> int:
+    def told() -> list[int]:  # in a list, since edition 0 is an answer too
+        return [it] if (it := edition(stage)) is not None else []
+
+    return stage.eventually(74, "status of the amendments", told)[0]
+
+
+def propose(stage: Stage, change: str, proposer: str | None = None) -> None:
+    """The founders approve it, until one of them fails."""
     founders = [f"--world operator --agency {it}" for it in stage.world.agencies]
+    proposal = stage.baton.run(f"amend propose {change} {proposer or founders[0]} --json")
+    for founder in founders if proposal.ok else []:
+        if not stage.baton.run(f"amend approve {proposal.value['id']} --no-wait {founder}").ok:
+            break
 
-    def edition():
-        def status():
-            told = stage.operate("amend status --timeout 3").value
-            return "edition" in told and told
 
-        return stage.eventually(74, "status of the amendments", status)["edition"]
+def agree(stage: Stage, change: str, proposer: str | None = None) -> None:
+    """A proposal is lost if the council restarts, and is made again."""
 
-    def is_enacted():
-        if edition() > before:
-            return True
-        proposal = stage.baton.run(f"amend propose {change} {proposer or founders[0]} --json")
-        for founder in founders if proposal.ok else []:
-            if not stage.baton.run(f"amend approve {proposal.value['id']} --no-wait {founder}").ok:
-                break
-        return False
+    def is_enacted() -> bool:
+        now = edition(stage)
+        if now == before:
+            propose(stage, change, proposer)
+        return now is not None and now > before
 
-    before = edition()
+    before = await_edition(stage)
     stage.eventually(74, f"enactment of `{change}`", is_enacted)
     stage.record.add("amendment", change=change)
 
@@ -56,19 +66,19 @@ def admit_and_expel(stage, rng):
         f"enrol {name} --name {name}" + (f" --server 127.0.0.1:{port}" if port else "")
     )
     shutil.copy(world.folder / "operator/world.toml", home)
-    _agree(stage, f"admit {name}/{name}.card.toml")
+    agree(stage, f"admit {name}/{name}.card.toml")
     key = f"{name}/keys/{name}.server-0.key"
     server = port and operations.start_newcomer(stage, name, key, port)
     operations.await_whole(stage)
     _command(stage, name)
 
-    _agree(stage, f"quota {name} --entities-max 7")
-    _agree(stage, f"rekey {name}", proposer=f"--world {name}")
+    agree(stage, f"quota {name} --entities-max 7")
+    agree(stage, f"rekey {name}", proposer=f"--world {name}")
     operations.await_whole(stage)
     _command(stage, name)
     _try_the_key(stage, f"{name}/keys/{name}.key")
 
-    _agree(stage, f"expel {name} --heir {rng.choice(world.agencies)}")
+    agree(stage, f"expel {name} --heir {rng.choice(world.agencies)}")
     operations.await_whole(stage)
     for key in home.glob("keys/*.key"):
         _try_the_key(stage, key.relative_to(world.folder))

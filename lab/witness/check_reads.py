@@ -20,6 +20,9 @@ def _difference(history, entity, tick, place=True):
     shown = tuple(entity[it] for it in ("region", "hops", "mark", "vehicle", "agency"))
     if shown != truth:
         return f"entity {entity['id']} is shown as {shown}, and is {truth}"
+    loan = history.loan(entity["id"], tick)
+    if tuple(entity.get("loan", loan)) != loan:
+        return f"entity {entity['id']} is shown with the loan {entity['loan']}, and has {loan}"
     if place and math.dist(entity["place"], row[4:]) > 0.01:
         return f"entity {entity['id']} is shown at {entity['place']}, and is at {row[4:]}"
 

@@ -56,6 +56,8 @@ def check_moved_pauses(record: Record, complain: Complain) -> None:
     for it in record["moved_pause"]:
         if it["keeps_a_quorum"]:
             complain(41, f"the pause at tick {it['told']} moved to {it['tick']} for no fault", it)
+        elif it.get("was_final"):
+            complain(41, f"a pause at {it['told']} named no region, and moved to {it['tick']}", it)
         _check_lease(it, it["tick"] - it["told"], complain)
 
 

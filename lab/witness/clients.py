@@ -30,6 +30,7 @@ def entity_seen(it):
         "agency": it["agency"],
         "mark": bytes.fromhex(it["attributes"]).decode(),
         "vehicle": it.get("vehicle"),
+        "loan": [it.get("offered_to"), it.get("lent_to")],
         "is_crossing": (it.get("state") or it["status"]) == "crossing",
         "place": it.get("at_m") or [it["x_m"], it["y_m"]],
     }
@@ -191,6 +192,7 @@ class GatewayUser(Client):
             entries.append(
                 {"verb": verb, "entity": entity, "mark": mark, "order": next(self.order)}
                 | ({"seen": fields} if verb == "retire" and fields else {})
+                | ({"to": fields["agency"]} if verb == "offer" else {})
             )
         starts, sent = self.gateway.starts, self.record.now()
         for entry, answer in zip(entries, self.deliver(commands), strict=True):

@@ -513,6 +513,12 @@ def play_on_beyond_the_lease(record):
     return 40
 
 
+def move_a_pause_that_was_called_final(record):
+    moved = {"at": 1, "told": 9, "tick": 10, "speed": 1, "keeps_a_quorum": False, "was_final": True}
+    record["moved_pause"].append(moved)
+    return 41
+
+
 def move_a_pause_that_every_group_had(record):
     moved = {"at": 1, "told": 9, "tick": 10, "speed": 1, "keeps_a_quorum": True}
     record["moved_pause"].append(moved)
@@ -705,6 +711,7 @@ DOCTORINGS = [
     name_no_group_that_missed_a_pause,
     play_on_beyond_the_lease,
     move_a_pause_that_every_group_had,
+    move_a_pause_that_was_called_final,
     leave_a_region_ahead,
     answer_no_snapshot_after_a_split,
     put_off_a_command_after_a_split,

@@ -1,10 +1,12 @@
 """What truly happened: the subscribers' events, replayed by the handoff rules H1 to H6 of
-docs/region.md.
+docs/design/region.md.
 """
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from itertools import pairwise
+
+from . import loans
 
 
 class History:
@@ -36,11 +38,24 @@ class History:
         )  # for each entity, the commands that took effect by (region, tick)
         self.holders = defaultdict(list)  # the entities that each key has had
         self.reported = defaultdict(list)  # for each entity, (tick, event)
+        # For each vehicle that may be lent, the (tick, agency) of each command that took effect.
+        self._effects = {it["entity"]: [] for it in record["command"] if it["user"] == "lender"}
         self._frozen, self._command_ids, self._closed = set(), {}, defaultdict(list)
         for tick in range(1, self.last + 1):
             for region, blocks in self.blocks.items():
                 for event in blocks.get(tick, {}).get("events", ()):
                     getattr(self, "_on_" + event["event"], self._on_other)(region, tick, event)
+        if record["drawing"]:
+            self._forget_pieces()
+        self.loans = {
+            entity: loans.replay(
+                [it for it in record["command"] if it["entity"] == entity],
+                effects,
+                entity in self.retired,
+            )
+            for entity, effects in self._effects.items()
+            if effects
+        }
 
         # The export has what the events do not show. For each tick:
         # id -> (region, hops, mark, vehicle, x, y).
@@ -55,6 +70,12 @@ class History:
             return None
         changes = self.owners[entity]
         return changes[bisect_right(changes, tick, key=lambda it: it[0]) - 1][1:]
+
+    def loan(self, entity: int, tick: int) -> loans.Loan:
+        """At the end of a tick."""
+        steps = self.loans.get(entity, [])
+        count = bisect_right(steps, tick, key=lambda it: it.tick)
+        return steps[count - 1].loan if count else loans.Loan()
 
     def existing(self, tick):
         """All but the crowd."""
@@ -104,6 +125,12 @@ class History:
                     it,
                 )
 
+    def _forget_pieces(self) -> None:
+        """Shapes are kept in fires that no read may show. Nobody else spawns one."""
+        for entity in [it for it, tick in self.born.items() if tick and self.kind[it] == "fire"]:
+            for table in (self.born, self.owners, self.applied, self.retired):
+                table.pop(entity, None)
+
     def _expect_live(self, region, tick, entity, what):
         owner = self.owner(entity, tick)
         if owner is None or owner[0] != region or entity in self._frozen:
@@ -131,7 +158,9 @@ class History:
             self._command_ids[command] = region, tick
             if (entity := event["outcome"]["applied"]) is not None:
                 self.applied[entity][region, tick] += 1
-                if self.agency.get(entity, event["agency"]) != event["agency"]:
+                if entity in self._effects:
+                    self._effects[entity].append((tick, event["agency"]))
+                elif self.agency.get(entity, event["agency"]) != event["agency"]:
                     self.complain(
                         18, f"{event['agency']} commanded another's entity {entity} at tick {tick}"
                     )

@@ -52,7 +52,7 @@ def pause_and_step(stage, rng):
         elif now["tick"] > last:
             stage.record.add(
                 "moved_pause", told=last, tick=now["tick"], speed=now["speed"],
-                keeps_a_quorum=stage.keeps_a_quorum,
+                keeps_a_quorum=stage.keeps_a_quorum, was_final=clock.get("unreached") == [],
             )  # fmt: skip
             last = now["tick"]
         ticks = rng.choice([1, 3, 20])

@@ -16,12 +16,15 @@ from . import (
     agencies,
     clients,
     disturbances,
+    drawers,
     errands,
     hardships,
+    lenders,
     mishaps,
     operations,
     pileups,
     power_cuts,
+    regions,
     reporters,
     splits,
     strains,
@@ -54,6 +57,7 @@ class Play:
         self.world = World(baton, SHAPES[seed % len(SHAPES)], first_port, crowd, self.rng("world"))
         self.stage = Stage(self.world, self.record)
         self.subscribers, self.users, self.failures = [], [], []
+        self.borrower = None
 
     def rng(self, purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -125,6 +129,12 @@ class Play:
             users.append(self.python.PythonWatcher(stage, self.rng("python"), "python"))
         if self.seed >= reporters.FIRST_SEED or "reports" in self.only:
             users += self.reporters()
+        if self.seed >= lenders.FIRST_SEED or "loans" in self.only:
+            lender = lenders.Lender(stage, self.rng("lender"), world.gateways[0])
+            self.borrower = lenders.Borrower(stage, self.rng("borrower"), world.gateways[1], lender)
+            users += [lender, self.borrower]
+        if self.seed >= drawers.FIRST_SEED or "shapes" in self.only:
+            users.append(drawers.Drawer(stage, self.rng("drawer"), "drawer"))
         self.users = [self.in_background(it.run) for it in users]
 
     def reporters(self):
@@ -180,7 +190,7 @@ class Play:
         weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
         if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
             weights.pop(hardships.fill_the_disks, None)
-        for rounds in (strains, mishaps, errands, pileups, splits, power_cuts, agencies):
+        for rounds in (strains, mishaps, errands, pileups, splits, power_cuts, agencies, regions):
             weights |= rounds.WEIGHTS if are_drawn(rounds, self.seed, self.only) else {}
         return weights
 
@@ -193,6 +203,8 @@ class Play:
 
     def goes_on(self, ends):
         lacks_commands = self.record.counts["command"] < self.commands_min
+        if self.commands_min and self.borrower and self.record.now() < ends + HANG_S:
+            lacks_commands |= not self.borrower.commanded
         return (self.record.now() < ends or lacks_commands) and not self.failures
 
     def play_rounds(self):
@@ -356,9 +368,12 @@ class Play:
         return sorted({row[0] for rows in ticks.values() for row in rows})
 
     def trace_custody(self, entities):
-        """Asks for the owners of one loaded aircraft, which crosses often, and of some others."""
+        """Asks for the owners of one loaded aircraft, which crosses often, and of some others,
+        among them the first few that were lent.
+        """
         others = self.rng("custody").sample(entities, min(len(entities), CUSTODY_SAMPLE))
-        for entity in self.stage.loaded[:1] + others:
+        lent = self.borrower.commanded[:CUSTODY_SAMPLE] if self.borrower else []
+        for entity in self.stage.loaded[:1] + others + [it for it in lent if it in entities]:
             ran = self.baton.run(f"custody {entity} recording --world first --json")
             self.record.add(
                 "custody",
@@ -366,6 +381,10 @@ class Play:
                 code=ran.code,
                 error=ran.error[-300:],
                 owners=[[it["since"], it["region"]] for it in ran.value.get("owners", [])],
+                loans=[
+                    [it["proof"]["tick"], it["offered_to"], it["lent_to"]]
+                    for it in ran.value.get("loans", [])
+                ],
                 retired=(ran.value.get("retired") or {}).get("tick"),
                 until=ran.value.get("until"),
             )

@@ -49,7 +49,7 @@ def _seen(entity_id, it):
         "vehicle": None if pd.isna(it.vehicle) else int(it.vehicle),
         "is_crossing": it.state == "crossing",
         "place": [float(it.x_m), float(it.y_m)],
-    }
+    } | ({"loan": [it.offered_to, it.lent_to]} if isinstance(it, baton.Entity) else {})
 
 
 def _plan(plan):

@@ -16,11 +16,14 @@ import threading
 from pathlib import Path
 from types import SimpleNamespace
 
+from . import agencies, verdict
 from . import record as records
-from . import verdict
 from .__main__ import play
 from .doctorings import DOCTORINGS, OF_PYTHON, break_off
+from .doctorings_of_rights import OF_RIGHTS
+from .doctorings_of_shapes import OF_SHAPES
 from .play import Play
+from .processes import Ran
 
 # The world plays on until it has this many, so a busy machine gives as much to doctor.
 COMMANDS_MIN = 1000
@@ -61,6 +64,29 @@ def spoilt_records(text):
             yield name, records.read(file)
 
 
+def _proposes_after_a_failed_status(edition: int) -> bool:
+    """O72: `baton amend status` fails at first, and later once more. The change is still made."""
+    editions, lines = iter([None, edition, None, edition, edition + 1]), []
+
+    def status(_: str) -> Ran:
+        told = next(editions)
+        return Ran(2, [], "", "") if told is None else Ran(0, [{"edition": told}], "", "")
+
+    def run(line: str) -> Ran:
+        lines.append(line.split()[1])
+        return Ran(0, [{"id": "1"}], "", "")
+
+    stage = SimpleNamespace(
+        operate=status,
+        baton=SimpleNamespace(run=run),
+        eventually=lambda _, __, attempt: next(filter(None, iter(attempt, object()))),
+        world=SimpleNamespace(agencies=["fire"]),
+        record=SimpleNamespace(add=lambda *_, **__: None),
+    )
+    agencies.agree(stage, "quota fire")
+    return lines == ["propose", "approve"] and not list(editions)
+
+
 def _passes(record):
     with contextlib.redirect_stdout(io.StringIO()):
         return verdict.report(record) == 0
@@ -79,7 +105,7 @@ def main():
             args.folder,
             seed=1,
             seconds=12,
-            only=["none", "nothing", "reports"],
+            only=["none", "nothing", "reports", "loans", "shapes"],
             with_splits=False,
             commands_min=COMMANDS_MIN,
             with_python=True,
@@ -90,7 +116,7 @@ def main():
     has_python = any(it["watcher"] == "python" for it in records.read(file)["update"])
     if not has_python:
         print("SKIPPED the doctorings of the Python package's answers: the record has none")
-    for doctor in DOCTORINGS + (OF_PYTHON if has_python else []):
+    for doctor in DOCTORINGS + OF_RIGHTS + OF_SHAPES + (OF_PYTHON if has_python else []):
         record = records.read(file)
         promise = doctor(record)
         new = [it for it in verdict.judge(record)[promise] if it not in before[promise]]
@@ -107,6 +133,9 @@ def main():
         is_caught = any(verdict.gaps(record)) and not _passes(record)
         print(f"{'caught' if is_caught else 'MISSED'}: no verdict if {name}")
         missed += not is_caught
+    if not all(map(_proposes_after_a_failed_status, [0, 4])):
+        print("MISSED: an amendment that was never proposed passes for enacted")
+        missed += 1
     if gap := next(verdict.gaps(records.read(file)), None):
         print(f"MISSED: the record as it is gets no verdict: {gap}")
         missed += 1

@@ -1,5 +1,5 @@
 """Checks a whole record, and says which promises broke. The numbers are those of
-docs/promise-list.md.
+lab/promises.md.
 """
 
 from collections import Counter, defaultdict
@@ -7,10 +7,13 @@ from collections import Counter, defaultdict
 from . import (
     check_commands,
     check_errands,
+    check_loans,
     check_operating,
     check_power_cuts,
     check_reads,
+    check_regions,
     check_reports,
+    check_shapes,
     check_splits,
     check_strains,
     check_unknowns,
@@ -40,6 +43,9 @@ def judge(record):
         check_unknowns.check(record, history, complain)
         check_reads.check(record, history, complain)
         check_reports.check(record, history, complain)
+        check_loans.check(record, history, complain)
+        check_regions.check(record, complain)
+        check_shapes.check(record, history, complain)
         check_operating.check(record, history, complain)
         check_strains.check(record, history, complain)
         check_errands.check(record, complain)
@@ -106,8 +112,16 @@ def gaps(record):
         it["answer"].get("applied") for it in record["keys_answered"]
     ):
         yield "no report was applied"
+    elif "lender" in {it["user"] for it in record["command"]} and not _loans(record):
+        yield "no loan was accepted"
+    elif record["drawing"] and not any(it["checksums"] for it in record["shapes"]):
+        yield "no shape was read"
     elif all("code" in it for it in record["read"]):
         yield "no read was answered"
+
+
+def _loans(record):
+    return sum((it["verb"], it["outcome"]) == ("accept", "applied") for it in record["command"])
 
 
 def summary(record):
@@ -125,7 +139,8 @@ def summary(record):
         f"{outcomes['applied']} commands applied, {outcomes['failed']} failed and "
         f"{outcomes['unknown']} unknown; "
         f"{sum('code' not in it for it in record['read'])} reads, {len(record['update'])} "
-        f"updates of watches, {handoffs} handoffs"
+        f"updates of watches, {handoffs} handoffs, {_loans(record)} loans, "
+        f"{len(record['shapes'])} reads of shapes"
     )
 
 

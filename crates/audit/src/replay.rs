@@ -1,5 +1,5 @@
 //! One region's entities, rebuilt from its certified events. Each event is checked against
-//! `docs/region.md`, as far as that region's own history can tell. Whatever needs a neighbour's
+//! `docs/design/region.md`, as far as that region's own history can tell. Whatever needs a neighbour's
 //! history or a client's records is passed out as [`Facts`].
 //!
 //! An event that breaks a rule is reported and then applied all the same, where it can be, so that
@@ -99,7 +99,7 @@ impl Replay {
         let region = checkpoint.region;
         let reserved = checkpoint.appendix.keys.vacancies.iter();
         let reserved = reserved.filter(|(_, it)| matches!(it, Vacancy::Reserved { .. }));
-        let named = checkpoint.header.as_ref().map_or(EditionId::FIRST, |it| it.next_edition());
+        let named = checkpoint.header.as_ref().map_or(EditionId::FIRST, |it| it.next_terms());
         let mut replay = Self {
             edition: named.min(world.edition().id()),
             region,
@@ -131,7 +131,7 @@ impl Replay {
         replay
     }
 
-    /// Goes on by the edition of the next block, which has been verified.
+    /// Goes on by the terms of the next block, which has been verified.
     pub fn follow(&mut self, edition: EditionId) {
         let before = std::mem::replace(&mut self.edition, edition);
         if before != edition {

@@ -15,6 +15,7 @@ mod names;
 mod player;
 mod playhead;
 mod report;
+mod stager;
 mod syntax;
 mod turn;
 mod waiting;

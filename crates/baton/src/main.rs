@@ -4,6 +4,7 @@ mod as_signed;
 mod blueprint;
 mod commands;
 mod connection;
+mod deed;
 mod injects;
 mod labels;
 mod loads;

@@ -161,12 +161,12 @@ impl Reporter {
     ) {
         let Self { world, tracks, batches, searches, .. } = self;
         let mut replies = replies.into_iter().peekable();
-        for (row, SentRow { slot, report }) in (0..).zip(rows) {
+        for (row, SentRow { slot, report, sent_for }) in (0..).zip(rows) {
             let reply = replies.next_if(|(of, _)| *of == row);
             tracks.change(*slot, world, |track| {
                 if (track.agency, track.activity) != (id.agency, Activity::Sent(id.number)) {
                     if let (Some(report), None) = (report, reply) {
-                        track.on_applied_unawaited(*report, batches);
+                        track.on_applied_unawaited(*report, *sent_for, batches);
                     }
                     return;
                 }

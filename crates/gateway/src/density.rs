@@ -12,6 +12,7 @@ use std::{
 use baton_client::{Client, Mirror};
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
+use baton_shapes::is_piece;
 use serde::Serialize;
 
 use crate::{filter::Filter, mirror::Picture, seen::Seen, work::blocking};
@@ -123,7 +124,7 @@ impl Count {
         let share = |at: i32, min: i32, max: i32| {
             ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)) as u16
         };
-        let here = mirror.entities().chain(mirror.set_aside());
+        let here = mirror.entities().filter(|it| !is_piece(it)).chain(mirror.set_aside());
         let here = here.map(|entity| (entity.kind, mirror.position(entity)));
         let crossing = mirror.frozen().flat_map(|frozen| {
             frozen.members().map(|entity| (entity.kind, mirror.frozen_position(frozen)))

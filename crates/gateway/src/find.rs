@@ -13,6 +13,7 @@ use crate::{
     filter::Filter,
     gateway::Origin,
     mirror::Listing,
+    question::Question,
     replay::Replay,
     seen::Seen,
     vantage::Vantage,
@@ -32,7 +33,7 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
     let tick = playhead.as_ref().map(|it| it.first());
     let (id, lead) = match (request.id, request.filter) {
         (id, None) => (incoming::entity("id", id)?, None),
-        (None, filter) => only_one(gateway, Filter::new(gateway.world(), filter)?, tick)
+        (None, filter) => only_one(gateway, Question::new(gateway.world(), filter)?, tick)
             .await
             .map(|it| (it.entity.id, Some(it.region)))?,
         _ => return Err(Code::Invalid.because("filter: give it or an id, and not both")),
@@ -66,8 +67,8 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
 }
 
 /// The one entity that passes the filter at that tick, or else now.
-async fn only_one(gateway: &Gateway, filter: Filter, tick: Option<Tick>) -> Result<Seen> {
-    let picture = gateway.exact(&filter, tick).await?;
+async fn only_one(gateway: &Gateway, question: Question, tick: Option<Tick>) -> Result<Seen> {
+    let (picture, filter) = question.exact(gateway, tick).await?;
     let (turn, tick) = (gateway.drawings.take(1, gateway.timeout).await?, picture.tick());
     let ((some, passed), _turn) =
         blocking(move || (picture.entities(&filter, NAMESAKES_LISTED), turn)).await;

@@ -3,7 +3,7 @@
 //! Work is priced in bytes, at about what it makes a replica write to its log. Each agency has two
 //! token buckets in each region, so that entities which have used up its budget for motion can
 //! still be told to stop. It also has one allowance for all the regions of a patch, which is lent
-//! to the buckets that run low. `docs/region.md` has the rules.
+//! to the buckets that run low. `docs/design/region.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,21 @@ impl Quotas {
     pub fn exceeded_by(&self, holding: Holding) -> Option<Quota> {
         let too_many = (holding.entities > self.entities_max.into()).then_some(Quota::EntitiesMax);
         too_many.or((holding.bytes > self.held_bytes_max.into()).then_some(Quota::HeldBytesMax))
+    }
+
+    /// The part of each quota that is in use, from 0 to 1. For a rate, that is the part of its bucket
+    /// that is empty, which is none while the agency spends no more than it gains.
+    pub fn used_by(&self, holding: Holding, account: &Account) -> [(Quota, f64); 5] {
+        let part = |used: i64, of: i64| (used as f64 / of as f64).clamp(0.0, 1.0);
+        let spent = |left: i64, of: i64| part(of - left, of);
+        let records = account.records.min(account.arriving_records);
+        [
+            (Quota::EntitiesMax, part(holding.entities as i64, self.entities_max.into())),
+            (Quota::HeldBytesMax, part(holding.bytes as i64, self.held_bytes_max.into())),
+            (Quota::RecordsMax, spent(records, self.records_max.into())),
+            (Quota::CommandBytesPerS, spent(account.commands, self.command_burst())),
+            (Quota::MotionBytesPerS, spent(account.motion, self.motion_burst(holding))),
+        ]
     }
 
     /// The part of a holding that does not fit.

@@ -8,6 +8,38 @@
 //! The regions add up their claims along a tree of their borders: each tells a neighbour the sum on
 //! its own side. That travels in the streams, so no leader has a say in it, and it costs nothing
 //! while no bucket is low.
+//!
+//! # The exact rule
+//!
+//! Each budget has a *claim* on the allowance, which is zero at genesis. At the end of a tick, the
+//! first line that fits changes it:
+//!
+//! | the budget | its claim |
+//! | --- | --- |
+//! | is used up | becomes the whole allowance |
+//! | holds less than 3 s of its rate, or has less than half of `motion_bytes_per_tick` left of its peak | doubles, to at least a 32nd of the allowance and at most all of it |
+//! | is more than 1 s of its rate short of its burst, and claims no more than an eighth of the allowance | doubles likewise, but to at most an eighth |
+//! | otherwise, in a tick that is a multiple of `tick_hz` | halves, or ends if that leaves less than a 32nd |
+//!
+//! A tick begins with a `Lent` event for each budget that is lent anything, in order of agency. It
+//! is lent its claim divided by `tick_hz`. If the agency's claims in the whole patch come to more
+//! than the allowance, each is first scaled down so that they do not.
+//!
+//! The regions add up their claims along a tree of their borders. It is the breadth-first search of
+//! the patch, in order of id, from the region whose id is the middle one. A batch on a border of
+//! the tree has `claims`: for an agency, the sum on the sender's side. It is sent when that sum
+//! changes, and once a second by a region that has claims of its own. A region that consumes a
+//! batch with claims, whose place in the stream is a multiple of 16, sends a batch back even if
+//! that is empty. Claims from beyond a severed border are forgotten. No claims go to a neighbour
+//! that has left 2,048 batches unacknowledged. In the tick in which that number falls below 2,048,
+//! it is sent every agency's sum, even one of zero.
+//!
+//! A claim that rises is lent at once, and reaches the other regions a tick or so later for each
+//! border. So for those ticks a patch may lend more than the allowance.
+//!
+//! Neighbours must agree on the patches and adopt at different times, so the patches stay those of
+//! the charter. A server that is given seats in many patches may therefore do more work for one
+//! agency than its quotas suggest.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -38,6 +38,7 @@ pub fn run(data: &[u8]) {
             time_us,
             next_edition: entry.next_edition,
             frontier: frontier.map(frontier_at),
+            overrun: frontier.unwrap_or_default(),
             motion: motion.map(|motion| TOWN.agree(motion)),
             ..Agenda::default()
         };

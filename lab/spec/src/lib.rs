@@ -8,6 +8,7 @@ pub mod chains;
 pub mod clock;
 pub mod copies;
 pub mod council;
+pub mod final_pause;
 pub mod handoff;
 pub mod old_disk;
 pub mod one_vote;

@@ -1,42 +1,42 @@
 /** All that the page knows and has been asked to show, kept up to date from the gateway. */
 
 import { computed, effect, signal } from "@preact/signals";
-import { getJson, type Poll, poll, Refusal, request } from "../gateway/http";
-import {
-  type Density,
-  type Found,
-  KINDS,
-  type Kind,
-  type Status,
-  type World,
-} from "../gateway/types";
+import { getJson, poll, Refusal, request } from "../gateway/http";
+import { type Density, KINDS, type Kind, type Status, type World } from "../gateway/types";
 import { decodeView, type View } from "../gateway/view";
 import { conditions, holds, liars } from "./condition";
 import { fitsAsEntities } from "./detail";
+import { Freshness } from "./freshness";
 import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
 import { contact, type Incident, incidents } from "./incidents";
+import { Names } from "./names";
 import { atShown, type Cue, Playhead } from "./playhead";
 import { Reckoning } from "./reckoning";
 import { Search } from "./search";
+import { Selection } from "./selection";
+import { Shapes } from "./shapes";
+import { Tallies } from "./tallies";
 import { extended, type Trail } from "./trails";
 
 const STATUS_EVERY_MS = 500;
 const VIEW_EVERY_MS = 250;
 const DENSITY_EVERY_MS = 1000;
-/** Finding an entity costs its region a snapshot, so it is done seldom unless the view shows news. */
-const FOUND_EVERY_MS = 5000;
-/** What has not been renewed for this long is shown as stale. */
-const FRESH_MS = 3000;
 const VIEW_LIMIT = 40_000;
 const DENSITY_CELL_PX = 7;
 const DENSITY_CELLS_MAX = 512;
 const LOG_LINES = 100;
-export const HANDOFFS_SHOWN = 5;
 
 export interface Camera {
   /** What is on the screen, in metres. */
   box: Box;
   metresPerPixel: number;
+}
+
+/** What a click on the map is for, while it is not for selecting. */
+export interface Tool {
+  advice: string;
+  pick: (metres: Pair) => void;
+  cancel: () => void;
 }
 
 export class Picture {
@@ -52,10 +52,15 @@ export class Picture {
   // See journal/map.md.
   readonly wantsDensity = signal(false);
   readonly wantsTrails = signal(true);
-  readonly selected = signal<number | null>(null);
-  /** The longitude and latitude that the camera was last sent to. */
-  readonly destination = signal<Pair | null>(null);
+  readonly selection: Selection;
+  readonly chosenRegion = signal<number | null>(null);
+  readonly tool = signal<Tool | null>(null);
+  /** The point or the box, in degrees, that the camera was last sent to. */
+  readonly destination = signal<Pair | Box | null>(null);
   readonly search = new Search();
+  readonly names = new Names();
+  readonly shapes: Shapes;
+  readonly tallies = new Tallies();
 
   readonly status;
   readonly log = signal<Incident[]>([]);
@@ -63,11 +68,7 @@ export class Picture {
   readonly reckoning = signal<Reckoning | null>(null);
   readonly density = signal<Density | null>(null);
   readonly trails = signal<Trail[]>([]);
-  readonly found = signal<Found | null>(null);
   readonly viewProblem = signal<string | null>(null);
-  readonly foundProblem = signal<string | null>(null);
-  /** Why `found` may lack handoffs that the servers have: they are awaited, or cannot be read. */
-  readonly handoffsProblem = signal<string | null>(null);
 
   private readonly statusAge = new Freshness();
   private readonly viewAge = new Freshness();
@@ -82,8 +83,8 @@ export class Picture {
   private readonly unheard = computed(() => this.reckoning.value?.view.staleRegions.join() ?? "");
   /** It changes when the selected entity's owner or state does, or a replay jumps. */
   private readonly sighting = computed(() => {
-    const [id, reckoning] = [this.selected.value, this.reckoning.value];
-    if (id === null) return null;
+    const [id, reckoning] = [this.selection.id.value, this.reckoning.value];
+    if (id === null) return "";
     const row = reckoning?.rowOf(id) ?? -1;
     return `${id} ${reckoning?.view.region[row]} ${reckoning?.view.state[row]} ${this.playhead?.scene.value}`;
   });
@@ -104,6 +105,8 @@ export class Picture {
   ) {
     this.projection = new Projection(world);
     this.playhead = world.recording ? new Playhead(world, world.recording) : null;
+    this.selection = new Selection(this.playhead);
+    this.shapes = new Shapes(world);
     this.status = signal(status);
     const news = incidents(earlier?.status.peek() ?? null, status);
     this.log.value = [...news, ...(earlier?.log.peek() ?? [])].slice(0, LOG_LINES);
@@ -112,10 +115,13 @@ export class Picture {
       this.logContact(),
       this.search.follow(this.playhead),
       effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity())),
-      this.selected.subscribe(() => {
-        this.found.value = this.foundProblem.value = null;
-      }),
-      effect(() => this.follow(this.sighting.value)),
+      this.shapes.follow(this.playhead),
+      this.tallies.follow(this.shapes, this.playhead, world.tick_hz),
+      this.selection.follow(this.sighting),
+      this.names.follow(
+        () => this.reckoning.peek() && (this.screen()?.filter ?? null),
+        this.playhead,
+      ),
     ];
   }
 
@@ -170,7 +176,7 @@ export class Picture {
     const before = isContinued ? this.trails.peek() : [];
     this.trails.value =
       view && this.wantsTrails.peek()
-        ? extended(before, view, view.tick / this.world.tick_hz, this.selected.peek())
+        ? extended(before, view, view.tick / this.world.tick_hz, this.selection.id.peek())
         : [];
   }
 
@@ -186,6 +192,15 @@ export class Picture {
       this.reckoning.value = null;
       this.extendTrails(null, false);
     });
+  }
+
+  /** The part of the world that is on the screen, if any is, and the query for what is drawn there. */
+  private screen(): { camera: Camera; filter: string } | null {
+    const [camera, kinds] = [this.camera.peek(), this.kinds.peek()];
+    const box = camera && overlap(camera.box, boxOf(this.world.bounds));
+    if (!box || box[0] === box[2] || box[1] === box[3] || kinds.length === 0) return null;
+    const parts = [`bbox_m=${box}`, `kind=${kinds}`, this.search.viewQuery.peek()];
+    return { camera: { ...camera, box }, filter: parts.filter(Boolean).join("&") };
   }
 
   /** Keeps asking for the part of the world that is on the screen. `take` gets null if none is. */
@@ -204,16 +219,8 @@ export class Picture {
       everyMs,
       ask: async () => {
         cue = this.playhead?.cue(performance.now());
-        const [camera, kinds] = [this.camera.peek(), this.kinds.peek()];
-        const box = camera && overlap(camera.box, boxOf(this.world.bounds));
-        if (!box || box[0] === box[2] || box[1] === box[3] || kinds.length === 0) return null;
-        const filter = [
-          `bbox_m=${box}`,
-          `kind=${kinds}`,
-          this.search.viewQuery.peek(),
-          cue && `at=${cue.tick}`,
-        ];
-        return ask(filter.filter(Boolean).join("&"), { ...camera, box });
+        const screen = this.screen();
+        return screen && ask(screen.filter + (cue ? `&at=${cue.tick}` : ""), screen.camera);
       },
       take: show,
       fail: (error) => {
@@ -223,61 +230,5 @@ export class Picture {
         this.viewProblem.value = isUnrecorded ? "Not recorded" : error.message;
       },
     });
-  }
-
-  /** The entity is asked for by itself, since its handoffs also need the regions that it has left. */
-  private follow(sighting: string | null) {
-    if (sighting === null) return;
-    const id = this.selected.peek();
-    const find = (handoffs: number) =>
-      getJson<Found>(`v1/entities/${id}?handoffs=${handoffs}${atShown(this.playhead)}`);
-    let stopHandoffs: (() => void) | undefined;
-    const take = (found: Found) => {
-      const before = this.found.peek();
-      const isKnown = before?.entity.hops === found.entity.hops;
-      this.found.value = isKnown ? { ...found, handoffs: before.handoffs } : found;
-      this.foundProblem.value = null;
-      if (!isKnown) this.handoffsProblem.value = found.entity.hops > 0 ? "Looking for them…" : null;
-      if (this.handoffsProblem.peek()) stopHandoffs ??= poll(handoffs);
-    };
-    const handoffs: Poll<Found> = {
-      everyMs: FOUND_EVERY_MS,
-      ask: () => find(HANDOFFS_SHOWN),
-      take: (found) => {
-        this.found.value = found;
-        this.handoffsProblem.value = null;
-        stopHandoffs?.();
-        stopHandoffs = undefined;
-      },
-      fail: (error) => {
-        this.handoffsProblem.value = `They cannot be read now: ${error.message}`;
-      },
-    };
-    const fail = (error: Error) => {
-      this.foundProblem.value = error.message;
-    };
-    const stop = poll({ everyMs: FOUND_EVERY_MS, ask: () => find(0), take, fail });
-    return () => {
-      stop();
-      stopHandoffs?.();
-    };
-  }
-}
-
-/** Goes stale by itself, so that a request that hangs counts the same as one that fails. */
-class Freshness {
-  readonly isFresh = signal(true);
-  private timer?: ReturnType<typeof setTimeout>;
-
-  constructor() {
-    this.renew();
-  }
-
-  renew() {
-    clearTimeout(this.timer);
-    this.isFresh.value = true;
-    this.timer = setTimeout(() => {
-      this.isFresh.value = false;
-    }, FRESH_MS);
   }
 }

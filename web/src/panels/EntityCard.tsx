@@ -2,51 +2,87 @@
 
 import type { Certificate, Entity, Found, Server } from "../gateway/types";
 import { agencyCss } from "../map/palette";
-import { HANDOFFS_SHOWN, type Picture } from "../model/picture";
-import { capitalised, count, exerciseTime, figure } from "../model/words";
+import type { Picture } from "../model/picture";
+import { HANDOFFS_SHOWN } from "../model/selection";
+import { capitalised, count, exerciseTime, figure, nameOf, position } from "../model/words";
+import { Card } from "./Card";
+import { EntityOrders } from "./EntityOrders";
 import { KindSymbol } from "./Legend";
 import { AgencyTag, ServerTag } from "./ServerTag";
 
-export function EntityCard({ picture }: { picture: Picture }) {
-  const [id, found] = [picture.selected.value, picture.found.value];
+const RIDERS_NAMED = 6;
+
+const commanderOf = ({ agency, lent_to }: Entity) => lent_to ?? agency;
+const carries = ({ kind }: Entity) => kind === "vehicle" || kind === "aircraft";
+
+export function EntityCard({ picture, takesOrders }: { picture: Picture; takesOrders: boolean }) {
+  const { selection } = picture;
+  const [id, found, problem] = [selection.id.value, selection.found.value, selection.problem.value];
   if (id === null) return null;
   const close = () => {
-    picture.selected.value = null;
+    selection.id.value = null;
   };
   const entity = found?.entity;
-  const isLive =
-    entity && !picture.foundProblem.value && picture.conditions.value[entity.region] === "ok";
-  const hasColour = entity?.kind === "vehicle" || entity?.kind === "aircraft";
-  return (
-    <section class="entity">
-      <div class="name">
-        {entity && (
-          <KindSymbol
-            kind={entity.kind}
-            colour={hasColour ? agencyCss(picture.world, entity.agency) : undefined}
-          />
-        )}
-        <div>
-          <h3>{found ? (found.name ?? capitalised(found.entity.kind)) : "Asking its region…"}</h3>
-          <p>
-            id {id}
-            {entity &&
-              isLive &&
-              ` · ${doing(entity)} at ${exerciseTime(picture.world, entity.tick)}`}
-          </p>
-        </div>
-        <button type="button" aria-label="Close" onClick={close}>
-          ×
-        </button>
+  const isLive = entity && !problem && picture.conditions.value[entity.region] === "ok";
+  const heading = (
+    <>
+      {entity && (
+        <KindSymbol
+          kind={entity.kind}
+          colour={carries(entity) ? agencyCss(picture.world, entity.agency) : undefined}
+        />
+      )}
+      <div>
+        <h3>{found ? (found.name ?? capitalised(found.entity.kind)) : "Asking its region…"}</h3>
+        <p>
+          id {id}
+          {entity && isLive && ` · ${doing(entity)} at ${exerciseTime(picture.world, entity.tick)}`}
+        </p>
       </div>
+    </>
+  );
+  return (
+    <Card key={id} class="entity" isLoading={!found} {...{ heading, close }}>
       {entity && <Label entity={entity} />}
       {entity && !isLive && (
         <p class="problem">Stale: as it was at {exerciseTime(picture.world, entity.tick)}.</p>
       )}
-      {picture.foundProblem.value && <p class="problem">{picture.foundProblem.value}</p>}
+      {problem && <p class="problem">{problem}</p>}
+      {entity && <CameraButtons {...{ picture, entity }} />}
+      {entity && takesOrders && commanderOf(entity) === picture.world.agency && (
+        <EntityOrders {...{ picture, entity }} />
+      )}
       {found && <Custody picture={picture} found={found} />}
-    </section>
+    </Card>
   );
+}
+
+function CameraButtons({ picture, entity }: { picture: Picture; entity: Entity }) {
+  const { isFollowed } = picture.selection;
+  const goTo = () => {
+    const drawnAt = picture.reckoning.peek()?.placeOf(entity.id, performance.now());
+    picture.destination.value = picture.projection.degrees(drawnAt ?? [entity.x_m, entity.y_m]);
+  };
+  const toggle = () => {
+    isFollowed.value = !isFollowed.value;
+    if (isFollowed.value) goTo();
+  };
+  return (
+    <div class="controls">
+      <button type="button" onClick={goTo}>
+        Go to
+      </button>
+      <button type="button" aria-pressed={isFollowed.value} onClick={toggle}>
+        Follow
+      </button>
+    </div>
+  );
+}
+
+function aboard(riders: Entity[] | null): string {
+  if (!riders) return "not known";
+  const names = riders.slice(0, RIDERS_NAMED).map(nameOf).join(", ");
+  return names ? `${riders.length}: ${names}${riders.length > RIDERS_NAMED ? ", …" : ""}` : "none";
 }
 
 function Label({ entity: { type, priority, tags = [] } }: { entity: Entity }) {
@@ -92,13 +128,22 @@ function Custody({
   const gone = picture.playhead
     ? "`baton custody` finds the older ones."
     : "The servers no longer keep older ones. `baton custody` finds them in a recording.";
-  const why = picture.handoffsProblem.value ?? (areGone && gone);
+  const why = picture.selection.handoffsProblem.value ?? (areGone && gone);
   return (
     <>
       <dl>
+        <dt>Position</dt>
+        <dd class="position">{position([entity.lon, entity.lat])}</dd>
+        {carries(entity) && (
+          <>
+            <dt>Riders</dt>
+            <dd class="riders">{aboard(picture.selection.riders.value)}</dd>
+          </>
+        )}
         <dt>Commanded by</dt>
         <dd class="commander">
-          <AgencyTag picture={picture} agency={entity.agency} />
+          <AgencyTag picture={picture} agency={commanderOf(entity)} />
+          {entity.lent_to && <small>, on loan from {entity.agency}</small>}
         </dd>
         <dt>Owned by</dt>
         <dd class="owner">

@@ -3,7 +3,7 @@
 import { type Entity, type EntityFeatures, PRIORITIES } from "../gateway/types";
 import type { Picture } from "../model/picture";
 import type { Field } from "../model/search";
-import { capitalised, figure, regionNames } from "../model/words";
+import { figure, nameOf, regionNames } from "../model/words";
 import { AgencyTag } from "./ServerTag";
 
 export function SearchPanel({ picture }: { picture: Picture }) {
@@ -55,13 +55,13 @@ export function SearchPanel({ picture }: { picture: Picture }) {
 
 function Match({ picture, entity }: { picture: Picture; entity: Entity }) {
   const choose = () => {
-    picture.selected.value = entity.id;
+    picture.selection.id.value = entity.id;
     picture.destination.value = [entity.lon, entity.lat];
   };
   return (
     <li>
       <button type="button" onClick={choose}>
-        <bdi>{entity.name ?? `${capitalised(entity.kind)} ${entity.id}`}</bdi>
+        <bdi>{nameOf(entity)}</bdi>
         <bdi class="quiet">{entity.type}</bdi>
         <AgencyTag picture={picture} agency={entity.agency} />
       </button>

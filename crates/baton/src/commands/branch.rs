@@ -59,6 +59,10 @@ pub struct Branch {
     /// We have lost our keys, and with them the means to check the parent. We know it by its id
     #[arg(long)]
     keys_lost: bool,
+    /// The parent's id, as the other agencies know it. --keys-lost needs it if an amendment, and no
+    /// --card, has given us our new key
+    #[arg(long, value_name = "ID")]
+    parent: Option<Hash>,
     #[command(flatten)]
     output: Output,
 }
@@ -75,6 +79,11 @@ impl Branch {
         let folder = new_folder(&self.out)?;
         let recording = self.recording.open()?;
         let (parent, parent_folder) = (recording.world.clone(), recording.home.clone());
+        ensure!(
+            self.parent.is_none_or(|id| id == parent.id()),
+            "the recording's world has the id {}, which is not that of --parent",
+            parent.id()
+        );
         // The branch would be linked to them, and `baton check` would take their marks for ours.
         let sent_keys = WorldFolder::new(&self.recording.folder).keys_folder();
         ensure!(
@@ -114,7 +123,9 @@ impl Branch {
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
         let enrolled = parent_folder.enrolled()?;
-        let mut has_new_keys = enrolled.iter().any(|card| has_replaced_a_lost_key(card, &parent));
+        // Whoever has forged a parent can amend it with our card, so there only its id vouches for it.
+        let mut has_new_keys = self.parent.is_some()
+            && enrolled.iter().any(|card| has_replaced_a_lost_key(card, &parent));
         for path in &self.cards {
             let gives_us_keys = put_card(&Card::read(path)?, &mut charter, &enrolled);
             has_new_keys |= gives_us_keys.with_context(|| path.display().to_string())?;
@@ -133,7 +144,8 @@ impl Branch {
             Ok(()) => folder.mark_branch(&world)?,
             Err(why) => tracing::warn!(
                 "the branch will not pass `baton check`: {why:#}. If we have enrolled again since \
-                 the parent was made, make the branch anew with --keys-lost"
+                 the parent was made, make the branch anew with --keys-lost, and with our --card or \
+                 the id that the other agencies know as --parent"
             ),
         }
         injects::inherit((&parent, &parent_folder), (&world, &folder), timeline.recording())?;

@@ -38,7 +38,9 @@ pub struct BridgeCommand {
     /// Serve Prometheus metrics at /metrics, to anyone who can reach this
     #[arg(long, global = true, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
-    // Off by default, as the gateway's is, and for the reasons that `commands/gateway.rs` gives.
+    // With this the bridge ends with its parent, even if that is killed. It is off because a service
+    // has no input, and would stop at once. Turn it on when a program starts the bridge with a pipe.
+    // No journal entry discusses it.
     /// Also stop when standard input ends
     #[arg(long, global = true, hide = true)]
     until_end_of_input: bool,

@@ -114,6 +114,7 @@ impl Inject {
                 ))?;
             }
         }
+        player.finish();
         let fate = |row: &injects::Inject| player.journal().history().fates.get(&row.number);
         if let Some(row) = rows.iter().find(|row| matches!(fate(row), Some(Fate::Unknown { .. }))) {
             bail!(OutcomeUnknown(format!("row {} may have taken effect", row.number)));

@@ -3,9 +3,11 @@
 //! A row that is under way may expire and be sent anew, and rows for different entities may be
 //! answered in any order. So a row leaves only when the earlier rows that bear on it have ended.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use baton_client::folded;
 use baton_protocol::*;
+use baton_shapes::Revision;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
@@ -21,12 +23,20 @@ pub struct EarlierRows {
     boarded: BTreeSet<Subject>,
     /// The numbers of the spawns that they name, and that have not been sent.
     awaited: BTreeSet<String>,
+    /// By folded name, the place of the first row that draws or erases a shape.
+    shapes: BTreeMap<String, usize>,
 }
 
 impl EarlierRows {
     pub fn add(&mut self, order: &Order) {
         self.commanded.extend(commanded_by(order));
         self.boarded.extend(boarded_by(order));
+    }
+
+    /// Adds the row at this place, and returns whether it is the first for all its shapes.
+    pub fn claim_shapes(&mut self, place: usize, revision: &Revision) -> bool {
+        let claims = revision.names().map(|name| *self.shapes.entry(folded(name)).or_insert(place));
+        claims.filter(|first| *first != place).count() == 0
     }
 
     pub fn await_spawn(&mut self, number: &str) {

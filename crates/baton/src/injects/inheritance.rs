@@ -40,8 +40,13 @@ pub fn inherit(
             journal.send(&row, &written, &command)?;
             journal.end(&row, fate)?;
         }
-        // What an earlier branch had skipped is in this one's past too.
-        fates.retain(|_, fate| matches!(fate, Fate::Skipped { before: Some(_), .. }));
+        // What an earlier branch had skipped is in this one's past too. A revision may have been
+        // rejected before its command was sent.
+        fates.retain(|_, fate| match *fate {
+            Fate::Skipped { before, .. } => before.is_some(),
+            Fate::Rejected { tick, .. } => tick <= first,
+            Fate::Applied { .. } | Fate::Unknown { .. } => false,
+        });
         fates.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
     }
     Ok(())

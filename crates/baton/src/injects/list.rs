@@ -9,7 +9,10 @@ use baton_setup::{FileError, WorldFolder};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use super::{History, Syntax, names::Names};
-use crate::order::{Subject, Verb};
+use crate::{
+    deed::{Deed, ShapeFiles, Typed},
+    order::{Subject, Verb},
+};
 
 const NUMBER_BYTES_MAX: usize = 32;
 
@@ -60,7 +63,7 @@ pub struct Inject {
     pub description: String,
     /// The command as it is written.
     pub command: String,
-    pub verb: Verb,
+    pub deed: Deed,
 }
 
 impl Inject {
@@ -72,9 +75,9 @@ impl Inject {
 
 #[derive(Parser)]
 #[command(no_binary_name = true, disable_help_flag = true, disable_help_subcommand = true)]
-struct Typed {
+struct Cell {
     #[command(subcommand)]
-    verb: Verb,
+    typed: Typed,
 }
 
 pub fn read_list(
@@ -84,8 +87,9 @@ pub fn read_list(
     history: &History,
 ) -> Result<EventList, FileError> {
     let (rows, notes, places) = Default::default();
-    let (parser, names) = (Typed::command(), Names::new(world, folder, agency));
-    let mut list = List { world, agency, history, parser, rows, notes, places, names };
+    let (parser, names) = (Cell::command(), Names::new(world, folder, agency));
+    let files = ShapeFiles::new(path.parent().unwrap_or(path));
+    let mut list = List { world, agency, history, parser, rows, notes, places, names, files };
     let columns = read_table(path, &LAYOUT, |row| list.add(row).map_err(|it| format!("{it:#}")))?;
     Ok(EventList { rows: list.rows, notes: list.notes, columns })
 }
@@ -95,7 +99,7 @@ fn is_row(line: &Row) -> bool {
     let cell = |column| line.text(column).unwrap_or_default().to_lowercase();
     let has_when =
         Syntax::Shell.when(&cell("time")).is_ok() || yes_or_no(&cell("cue")) == Some(true);
-    let has_verb = cell("command").split_whitespace().next().is_none_or(Verb::has_subcommand);
+    let has_verb = cell("command").split_whitespace().next().is_none_or(Typed::has_subcommand);
     is_number(&cell("number")) && has_when && has_verb
 }
 
@@ -131,6 +135,7 @@ struct List<'a> {
     /// Of `rows`, by number.
     places: HashMap<String, usize>,
     names: Names<'a>,
+    files: ShapeFiles,
 }
 
 impl List<'_> {
@@ -143,7 +148,7 @@ impl List<'_> {
         if command.is_empty() {
             for column in ["description", "cue", "time"] {
                 ensure!(
-                    !cell(column).is_ok_and(|text| self.read_command(&text).is_ok()),
+                    !cell(column).is_ok_and(|text| self.is_command(&text)),
                     "{column}: this is a command, and the row has none. Move it, or reword the note"
                 );
             }
@@ -159,18 +164,18 @@ impl List<'_> {
         let on_cue = yes_or_no(&cell("cue")?).context("cue: must be yes, no or empty")?;
         let time = Some(cell("time")?).filter(|time| !(on_cue && time.is_empty()));
         let due = time.as_deref().map(tick).transpose().context("time")?;
-        let (verb, order) = self.read_command(&command).context("command")?;
+        let (deed, order) = self.read_command(&command).context("command")?;
         // What has been sent stands, though a region may have had another steward since.
         if !self.history.sent.contains_key(&number) {
-            self.check(&order).context("command")?;
+            order.iter().try_for_each(|order| self.check(order)).context("command")?;
         }
-        if let Order::Spawn(spawn) = &order
+        if let Some(Order::Spawn(spawn)) = &order
             && let Some(name) = spawn.label.name_or(&spawn.attributes)
         {
             self.names.add(&name, Subject::Row(number.clone()));
         }
         self.places.insert(number.clone(), self.rows.len());
-        self.rows.push(Inject { line, number, due, on_cue, description, command, verb });
+        self.rows.push(Inject { line, number, due, on_cue, description, command, deed });
         Ok(())
     }
 
@@ -178,21 +183,32 @@ impl List<'_> {
         self.places.get(number).map(|place| &self.rows[*place])
     }
 
-    fn read_command(&mut self, text: &str) -> Result<(Verb, Order)> {
+    /// Any words after `erase` would do as names, so a note may begin with that.
+    fn is_command(&mut self, text: &str) -> bool {
+        let erases = |deed: &Deed| matches!(deed, Deed::Revision(revision) if revision.erases());
+        self.read_command(text).is_ok_and(|(deed, _)| !erases(&deed))
+    }
+
+    /// Only a revision comes with no order.
+    fn read_command(&mut self, text: &str) -> Result<(Deed, Option<Order>)> {
         let matches = self.parser.try_get_matches_from_mut(self.history.syntax.words(text)?);
-        let Typed { mut verb } =
-            matches.and_then(|it| Typed::from_arg_matches(&it)).map_err(|error| {
+        let Cell { typed } =
+            matches.and_then(|it| Cell::from_arg_matches(&it)).map_err(|error| {
                 // The rest of the message is about the command line.
                 let message = error.to_string();
                 let problem = message.trim_start_matches("error:").split("\n\n").next();
                 anyhow!(Vec::from_iter(problem.unwrap_or_default().split_whitespace()).join(" "))
             })?;
+        let mut verb = match typed.into_deed(self.world, self.agency, &mut self.files)? {
+            Deed::Order(verb) => verb,
+            revision => return Ok((revision, None)),
+        };
         verb.settle_names(|name| self.names.bearer_of(name))?;
         let any_id = |number: &str| match self.row(number) {
-            Some(Inject { verb: Verb::Spawn { .. }, .. }) => Ok(EntityId::default()),
+            Some(Inject { deed: Deed::Order(Verb::Spawn { .. }), .. }) => Ok(EntityId::default()),
             _ => bail!("@{number} must name a row above that spawns"),
         };
-        Ok((verb.clone(), verb.into_order(self.world, any_id)?))
+        Ok((Deed::Order(verb.clone()), Some(verb.into_order(self.world, any_id)?)))
     }
 
     /// Finds what a region would reject whatever its state.

@@ -1,4 +1,4 @@
-//! A reading as Prometheus metrics. `deploy/alerts.yml` depends on these names.
+//! A reading as Prometheus metrics. The alerts and the dashboard in `deploy` depend on these names.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use baton_transport::now;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, core::Collector};
 use strum::IntoEnumIterator;
 
-use super::{http::Page, reading::Reading};
+use super::{http::Page, meters::Meters, reading::Reading};
 use crate::{
     output::word,
     view::{agency_name, blame_for},
@@ -21,7 +21,13 @@ struct Metrics<'a> {
     world: &'a Arc<World>,
 }
 
-pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy: bool) -> Page {
+pub fn page(
+    world: &Arc<World>,
+    me: ServerId,
+    meters: &Meters,
+    reading: Option<&Reading>,
+    healthy: bool,
+) -> Page {
     let registry = Registry::new_custom(Some("baton_server".into()), None).expect(VALID);
     let metrics = Metrics { registry, world };
     let info = metrics.gauge("info", "Which server this is", &["server", "agency", "world"]);
@@ -34,11 +40,14 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
         metrics.regions(reading);
         metrics.stalls(&reading.status);
         metrics.throttles(&reading.status);
+        metrics.quota_use(reading);
         metrics.recorders(&reading.status);
         metrics.borders(&reading.status);
         metrics.full_links(&reading.status);
         metrics.incidents(reading);
+        reading.status.replicas.iter().for_each(|it| _ = meters.list_region(it.region));
     }
+    meters.collectors().into_iter().for_each(|it| metrics.registry.register(it).expect(VALID));
     Page::of_metrics(&metrics.registry)
 }
 
@@ -104,6 +113,15 @@ impl Metrics<'_> {
                 let labels = [region.to_string(), agency_name(self.world, *agency), word(quota)];
                 gauge.with_label_values(&labels).set(throttled.contains(throttle).into());
             }
+        }
+    }
+
+    fn quota_use(&self, reading: &Reading) {
+        let help = "The part in use, in the region where that is largest. \
+                    For a rate, the part of the saved budget that is spent";
+        let gauge = self.gauge("quota_used_ratio", help, &["agency", "quota"]);
+        for ((agency, quota), part) in &reading.quota_use {
+            gauge.with_label_values(&[agency_name(self.world, *agency), word(quota)]).set(*part);
         }
     }
 

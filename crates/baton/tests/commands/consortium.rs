@@ -80,7 +80,7 @@ fn an_agency_joins_with_a_server_and_inherits_from_one_that_is_expelled() {
     shell.ok(&format!("enrol parks --name parks --server localhost:{}", shell.port() + 4));
     post(&shell, "parks", "fire", "parks.card.toml");
     post(&shell, "fire", "parks", "world.toml");
-    shell.fails("status -w parks", "no key of any of its agencies");
+    shell.fails("status -w parks", "parks/world.toml has no key of any of its agencies");
     let admission = agree(&shell, "admit fire/parks.card.toml", &["fire", "health"]);
     assert!(admission["does"][0].as_str().unwrap().starts_with("admits parks, with the key"));
     let waiting = shell.json("amend list -w police");
@@ -166,7 +166,15 @@ fn a_key_and_a_quota_are_changed_and_an_agency_joins_with_no_server() {
     assert_eq!(audit(&shell, recorder, &last)["commands"]["applied"], 6);
     shell.ok("branch kept again --at 1 -w fire");
     shell.ok("check again");
-    shell.ok("branch kept rescued --at 1 -w anew --keys-lost");
+    // All that this folder has given out is its card, so it could be shown just this by a forger.
+    let rescue = "--at 1 -w anew --keys-lost";
+    shell.ok(&format!("branch kept unknown {rescue}"));
+    shell.fails("check unknown", "no branch that we have made");
+    let another = shell.json("init another")["id"].take();
+    let [parent, another] = [shell.json("check fire")["id"].take(), another]
+        .map(|id| format!("{rescue} --parent {}", id.as_str().unwrap()));
+    shell.fails(&format!("branch kept forged {another}"), "not that of --parent");
+    shell.ok(&format!("branch kept rescued {parent}"));
     shell.ok("check rescued");
     shell.fails("status -w again --key stolen.key", "not the key of any agency");
 }

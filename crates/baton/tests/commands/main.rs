@@ -24,6 +24,7 @@ mod privacy;
 mod recordings;
 mod relay;
 mod servers;
+mod shapes;
 mod shell;
 mod stall_checks;
 mod stalls;

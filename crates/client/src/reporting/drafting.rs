@@ -3,6 +3,7 @@
 use baton_protocol::{Bulletin, EntityId, Tick, encoded_len};
 
 use super::{
+    batches::RowId,
     track::Outgoing,
     tracks::{Lane, Slot, Tracks},
     tuning::{BULLETIN_BYTES_FULL, SEND_ROWS_MAX},
@@ -16,6 +17,8 @@ pub(super) struct SentRow {
     pub slot: Slot,
     /// If it is a report: of which entity, and from which tick.
     pub report: Option<(EntityId, Tick)>,
+    /// The caller's row that it serves.
+    pub sent_for: Option<RowId>,
 }
 
 #[derive(Default)]
@@ -27,15 +30,17 @@ pub(super) struct Draft {
 }
 
 pub(super) fn draft(lane: Lane, tracks: &mut Tracks, now: Tick, tick_hz: u32) -> Vec<Draft> {
-    let next = || tracks.pop(lane).map(|(slot, track)| (track.take_row(now, tick_hz), slot));
+    let next = || {
+        tracks.pop(lane).map(|(slot, track)| (track.take_row(now, tick_hz), slot, track.sent_for))
+    };
     let mut rows = Vec::from_iter(std::iter::from_fn(next).take(SEND_ROWS_MAX));
     // Steps must come first, and ids pack best in rising order.
-    rows.sort_by_key(|((row, _), _)| match row {
+    rows.sort_by_key(|((row, _), ..)| match row {
         Outgoing::Step(_) => None,
         Outgoing::Report(id, _) => Some(*id),
     });
     let mut drafts = Vec::<Draft>::new();
-    for ((row, not_before), slot) in rows {
+    for ((row, not_before), slot, sent_for) in rows {
         if drafts.last().is_none_or(|last| last.bytes >= BULLETIN_BYTES_FULL) {
             drafts.push(Draft::default());
         }
@@ -45,12 +50,12 @@ pub(super) fn draft(lane: Lane, tracks: &mut Tracks, now: Tick, tick_hz: u32) ->
             Outgoing::Step(step) => {
                 draft.bytes += encoded_len(&step).max(REPORT_BYTES);
                 draft.bulletin.steps.push(step);
-                draft.rows.push(SentRow { slot, report: None });
+                draft.rows.push(SentRow { slot, sent_for, report: None });
             }
             Outgoing::Report(id, report) => {
                 draft.bytes += REPORT_BYTES;
                 draft.bulletin.reports.push((id, report));
-                draft.rows.push(SentRow { slot, report: Some((id, report.fix.tick)) });
+                draft.rows.push(SentRow { slot, sent_for, report: Some((id, report.fix.tick)) });
             }
         }
     }

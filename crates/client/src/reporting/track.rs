@@ -77,8 +77,9 @@ pub(super) struct Track {
     after: Tick,
     /// The newest statement that the world is known to have.
     reached: Option<Rank>,
-    /// The rank of the first wish, when the last row left.
+    /// The rank of the first wish, and the caller's row that made it, when the last row left.
     sent: Option<Rank>,
+    pub sent_for: Option<RowId>,
     /// The last report that left, and whether it is the one that the entity follows.
     report: Option<(PositionReport, bool)>,
 }
@@ -98,6 +99,7 @@ impl Track {
             after: Tick(0),
             reached: None,
             sent: None,
+            sent_for: None,
             report: None,
         }
     }
@@ -146,6 +148,7 @@ impl Track {
     /// The row for its [destination](Self::destination), and the first tick that may take it.
     pub fn take_row(&mut self, now: Tick, tick_hz: u32) -> (Outgoing, Tick) {
         self.sent = self.wishes.first().and_then(Statement::rank);
+        self.sent_for = self.wishes.first_row();
         let timely = self.sent.map_or(Tick(0), |it| it.tick.minus(REPORT_AHEAD_SECONDS * tick_hz));
         if let Some(&Statement::Position { report, .. }) = self.wishes.first() {
             self.report = Some((report, false));
@@ -189,13 +192,18 @@ impl Track {
     pub fn on_applied(&mut self, tick: Tick, batches: &mut Batches) {
         (self.seen, self.tries, self.heard_rumour) = (self.seen.max(tick), 0, false);
         self.report.iter_mut().for_each(|(_, is_followed)| *is_followed = true);
-        self.reach(self.sent, true, batches);
+        self.reach(self.sent, self.sent_for, batches);
     }
 
     /// The same for a report that it had stopped waiting for, since the entity seemed to be elsewhere.
-    pub fn on_applied_unawaited(&mut self, (id, tick): (EntityId, Tick), batches: &mut Batches) {
+    pub fn on_applied_unawaited(
+        &mut self,
+        (id, tick): (EntityId, Tick),
+        row: Option<RowId>,
+        batches: &mut Batches,
+    ) {
         if self.id() == Some(id) {
-            self.reach(Some(Rank { tick, is_removal: false }), true, batches);
+            self.reach(Some(Rank { tick, is_removal: false }), row, batches);
         }
     }
 
@@ -217,13 +225,13 @@ impl Track {
                 self.standing = Standing::Unborn(id)
             }
             (RowReply::Bound { id, revives_from }, _) => {
-                self.reach(removal_before(revives_from), false, batches);
+                self.reach(removal_before(revives_from), None, batches);
                 (self.standing, self.seen, self.tries) =
                     (Standing::At(id, birth_region(id, world)), Tick(0), 0);
             }
             (RowReply::Free { revives_from }, _) => {
                 self.standing = Standing::Free;
-                self.reach(removal_before(revives_from), true, batches);
+                self.reach(removal_before(revives_from), self.sent_for, batches);
             }
             (_, Standing::At(id, _) | Standing::Unborn(id)) => {
                 self.standing = Standing::At(id, region);
@@ -252,7 +260,7 @@ impl Track {
             }
             RowReply::Superseded => {
                 let sent = self.sent.into_iter();
-                sent.for_each(|rank| self.wishes.reach(rank, false, batches));
+                sent.for_each(|rank| self.wishes.reach(rank, None, batches));
             }
             RowReply::Unborn => self.standing = Standing::Unborn(id),
             RowReply::Removed(_) => self.on_gone(id, self.sent, tick),
@@ -306,9 +314,9 @@ impl Track {
         }
     }
 
-    fn reach(&mut self, rank: Option<Rank>, is_ours: bool, batches: &mut Batches) {
+    fn reach(&mut self, rank: Option<Rank>, applied: Option<RowId>, batches: &mut Batches) {
         self.reached = self.reached.max(rank);
-        rank.into_iter().for_each(|rank| self.wishes.reach(rank, is_ours, batches));
+        rank.into_iter().for_each(|rank| self.wishes.reach(rank, applied, batches));
     }
 }
 

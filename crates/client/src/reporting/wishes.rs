@@ -27,6 +27,11 @@ impl Wishes {
         self.0.first().map(|wish| &wish.statement)
     }
 
+    /// The row that made the first statement.
+    pub fn first_row(&self) -> Option<RowId> {
+        self.0.first().map(|wish| wish.row)
+    }
+
     pub fn add(&mut self, statement: Statement, row: RowId) {
         let rank = statement.rank();
         match self.0.last_mut().filter(|last| last.statement.rank().is_some() == rank.is_some()) {
@@ -39,13 +44,13 @@ impl Wishes {
         }
     }
 
-    /// The world has a statement of this rank. It is that of one of our rows, if `is_ours`.
-    pub fn reach(&mut self, reached: Rank, mut is_ours: bool, batches: &mut Batches) {
+    /// The world has a statement of this rank. `applied` is the row that made it, if that is one of ours.
+    pub fn reach(&mut self, reached: Rank, applied: Option<RowId>, batches: &mut Batches) {
         let Some(wish) = self.0.first_mut().filter(|it| it.statement.rank().is_some()) else {
             return;
         };
         let mut ends = |row, rank| {
-            if rank == Some(reached) && std::mem::take(&mut is_ours) {
+            if rank == Some(reached) && applied == Some(row) {
                 batches.end(row, Ending::Applied);
             } else if rank <= Some(reached) {
                 batches.end(row, Ending::Superseded);

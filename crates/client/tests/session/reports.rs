@@ -298,3 +298,24 @@ fn a_report_counts_as_applied_though_its_entity_was_sought_while_it_waited() {
         assert_eq!(counts(bench.tally(ticket)), [1, 0, 0], "after {stall_ms} ms");
     }
 }
+
+/// The witness's seed 97202.
+#[test]
+fn of_two_reports_from_one_tick_the_one_that_took_effect_counts_as_applied() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, Tick(1))]);
+    bench.group(WEST).is_stalled = true;
+    let tickets = [(20, 2), (30, 2), (40, 3)].map(|(x_m, tick)| {
+        let ticket = bench.begin_report(US, vec![parked("a", x_m, Tick(tick))], 0);
+        bench.run_ms(200);
+        ticket
+    });
+    bench.group(WEST).is_stalled = false;
+    let told = tickets.map(|ticket| counts(bench.tally(ticket)));
+    let places = bench.group(WEST).events().filter_map(|(_, event)| match event {
+        Event::Reported(it) => Some(it.motion.from),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(places), [10, 20, 40].map(at));
+    assert_eq!(told, [[1, 0, 0], [0, 0, 1], [1, 0, 0]]);
+}

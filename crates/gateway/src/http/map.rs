@@ -29,6 +29,7 @@ use crate::{
     gateway::Origin,
     mirror::{PATIENCE, Picture, nearly},
     params::Params,
+    question::Question,
     seen::Seen,
     vantage::Vantage,
     work::blocking,
@@ -52,10 +53,16 @@ pub fn backdrop<S: Clone + Send + Sync + 'static>(given: Option<Value>) -> Metho
 }
 
 pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response> {
-    let filter = Filter::new(gateway.world(), params.filter()?)?;
+    let question = Question::new(gateway.world(), params.filter()?)?;
     let limit = params.count("limit", VIEW_LIMIT_MAX)?.unwrap_or(VIEW_LIMIT_DEFAULT) as usize;
     let vantage = gateway.vantage(params.at(gateway.world())?, None)?;
     params.finish()?;
+    let filter = match question.names_shapes() {
+        true => {
+            question.filter_by(gateway.world(), &gateway.sight_shapes(&vantage).await?.atlas)?
+        }
+        false => question.filter,
+    };
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     let regions = &filter.regions;
     let (picture, unheard) = match &vantage {
@@ -66,7 +73,7 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
             }
             Err(_) => (as_it_stands(&gateway, client, &filter).await, regions.clone()),
         },
-        Vantage::Replayed(playhead) => (gateway.replayed(playhead, &filter).await?, Vec::new()),
+        Vantage::Replayed(playhead) => (gateway.replayed(playhead, regions).await?, Vec::new()),
     };
     let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let bytes = blocking(move || {

@@ -10,7 +10,7 @@ use std::{mem, sync::Arc};
 
 use baton_protocol::*;
 
-use super::{LoneLock, is_proposal, vote_set::is_first_prevote};
+use super::{LoneLock, backing::Backing, is_proposal, vote_set::is_first_prevote};
 use crate::{
     effect::{Effect, LogRecord},
     tuning::HEIGHTS_RESERVED,
@@ -25,6 +25,7 @@ pub struct LoggedVotes {
     /// How we precommitted in round 0, if that was at once. It stays if a later lock replaces that one.
     pub(crate) lone: Option<Box<LoneLock>>,
     pub(crate) heard: Vec<SignedVote>,
+    pub(crate) backing: Backing,
     /// Our prevote at the next height, which had not begun.
     ahead: Option<Vote>,
     /// The height of our newest vote which is known to be on disk.
@@ -147,18 +148,20 @@ impl LoggedVotes {
 
     /// Marks the reserved heights as ones where we may have proposed before the restart. Call it at
     /// start-up, once the whole log has been noted.
-    pub(crate) fn recovered(self) -> Self {
+    pub(crate) fn recovered(mut self) -> Self {
         let reserved = if self.rested == Some(self.highest()) { 0 } else { HEIGHTS_RESERVED };
-        Self {
-            in_doubt: (self.highest() > Height(0)).then(|| self.highest().plus(reserved)),
-            ..self
-        }
+        let in_doubt = (self.highest() > Height(0)).then(|| self.highest().plus(reserved));
+        self.backing.forget_up_to(in_doubt.unwrap_or_default());
+        self.backing.recall_rest(self.rested.unwrap_or_default());
+        Self { in_doubt, ..self }
     }
 
     /// Gives up the reserved slots after `tip`, if they are unused. A leader that is switched off in
-    /// a pause can then propose when the world resumes, and so keeps the lead.
-    pub(crate) fn rest(&mut self, turn: &mut Turn, tip: Height) {
-        if (self.height, self.highest()) == (tip, tip)
+    /// a pause can then propose when the world resumes, and so keeps the lead. And any replica can still
+    /// say that it has backed nothing after that block's `last_tick`.
+    pub(crate) fn rest(&mut self, turn: &mut Turn, tip: Height, last_tick: Tick) {
+        if self.highest() <= tip
+            && !self.backing.may_pass(last_tick)
             && tip > self.rested.unwrap_or_default()
             && !self.may_have_proposed(tip.next(), Round(0))
         {
@@ -253,5 +256,15 @@ mod tests {
             logged.note(&LogRecord::Vote(Vote { edition, kind: VoteKind::Precommit, ..ahead }));
             assert_eq!(logged.votes.contains(&ahead), stands);
         }
+    }
+
+    #[test]
+    fn a_restart_doubts_the_height_of_its_last_vote_and_all_that_the_vote_reserves() {
+        let header = Header { height: Height(5), ..Header::default() };
+        let mut logged = LoggedVotes::default();
+        logged.note(&LogRecord::Vote(testing::Fixture::grid(1, 1, 1).certify(header).vote()));
+        let logged = logged.recovered();
+        let doubted = (5..50).filter(|it| logged.may_have_proposed(Height(*it), Round(0)));
+        assert_eq!(Vec::from_iter(doubted), Vec::from_iter(5..=5 + HEIGHTS_RESERVED));
     }
 }

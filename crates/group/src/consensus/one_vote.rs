@@ -1,7 +1,7 @@
 //! Among four seats, round 0 needs no polka: a follower precommits the leader's block as it prevotes it.
 //!
 //! Prevotes guard against a leader that proposes two blocks. Such a leader is the only liar, so its
-//! followers can settle the matter in a later round. `docs/tendermint.md` has the argument.
+//! followers can settle the matter in a later round. `docs/design/protocol.md` has the argument.
 
 use baton_protocol::{Hash, Round, Vote, VoteKind};
 

@@ -1,4 +1,4 @@
-//! The prices of `docs/region.md`. Regions and the audit share them, so only this can check them.
+//! The prices of the quotas. Regions and the audit share them, so only this can check them.
 
 use baton_protocol::*;
 
@@ -43,6 +43,24 @@ fn an_entity_holds_80_bytes_and_its_attributes_and_waypoints() {
         Quotas { entities_max, held_bytes_max, ..Quotas::LIFTED }.admits(all)
     };
     assert_eq!([admits(3, 279), admits(2, 279), admits(3, 278)], [true, false, false]);
+}
+
+#[test]
+fn the_use_of_a_quota_is_what_is_held_or_spent_and_never_beyond_0_or_1() {
+    let quotas = Quotas {
+        entities_max: 40,
+        held_bytes_max: 1_220,
+        records_max: 10,
+        command_bytes_per_s: 25,
+        motion_bytes_per_s: 500,
+        ..Quotas::LIFTED
+    };
+    let used = |[records, arriving_records, commands, motion]: [i64; 4]| {
+        let account = Account { ids_left: 0, records, arriving_records, commands, motion };
+        quotas.used_by(Holding { entities: 4, bytes: 244 }, &account).map(|(_, part)| part)
+    };
+    assert_eq!(used([7, 9, 60, 2_000]), [0.1, 0.2, 0.3, 0.4, 0.5]);
+    assert_eq!(used([9, 2, -1, 4_001]), [0.1, 0.2, 0.8, 1.0, 0.0]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What the last tick of a block does if the block adopts an amendment.
+//! What the last tick of a block does if the block gives the region new terms.
 
 use baton_protocol::Edition;
 

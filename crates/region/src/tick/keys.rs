@@ -1,4 +1,24 @@
 //! The steps by which a key gets an entity, and loses it. The region keeps U1, and clients U2 and U3.
+//!
+//! - `LookUp`: `Bound` or `Free`, with the key's `revives_from`, which never falls while the key is
+//!   remembered. This and the next two are `Malformed` except in the key's *home*: the region whose
+//!   number is the key's hash modulo the number of regions.
+//! - `Bind`: Binds a free key, unless the step's tick is before its `revives_from`, and replies as
+//!   `LookUp`. But `Expired` if that tick is over 6,000 ago, and `OverQuota` if the agency has
+//!   `entities_max` keys bound here.
+//! - `Unbind`: Frees a key that is bound to that id, or puts off a free key's `revives_from`, as
+//!   far as the tick after the horizon. That is a record. It replies as `LookUp`.
+//! - `Reserve`: `Reserved`, with the region's next id. That is a record. `OverQuota` if the agency
+//!   has no id left, or no room for an entity.
+//! - `Create`: For an id that is `Unborn`: `Created`, `Spawned` and its report. Or it cancels the
+//!   reservation, as `Malformed`, `OverQuota`, or `Gone` if its point is in another region. `Live`
+//!   for an id that is.
+//! - `Find`: `Live`.
+//! - `Remove`: `Superseded` if the entity has a later report. Otherwise `Removed`, and the events
+//!   of a `Retire`. It cancels the reservation of an id that is `Unborn`.
+//!
+//! A step that needs a record, or a `Remove`, is `Busy` where a `Retire` would be. A release that
+//! holds a reserved id is `Invalid`.
 
 use baton_protocol::{
     Action, AgencyId, BINDING_AGE_TICKS_MAX, Binding, COMMAND_LIFETIME_TICKS_MAX, Creation,

@@ -1,4 +1,35 @@
 //! Position reports. The newest wins, and one beyond a border leaves the rest to the handoff.
+//!
+//! A *bulletin* is a command for one region that holds *rows*: steps for keys, and then position
+//! reports. It leaves no record, since a row may be repeated without harm. It is `Malformed` if it
+//! is empty or for another region, and otherwise `Applied`. Then each step gets a `Replied`, and so
+//! does each report that is not applied.
+//!
+//! The *horizon* is 2 s after now. A report is out of range if its tick is past the horizon, or its
+//! heading is not under 360°.
+//!
+//! | for a row that names an id | reply |
+//! | --- | --- |
+//! | a report out of range, or a `Remove` past the horizon | `Malformed` |
+//! | not live here, and in an open release | `Crossing(to)` |
+//! | not live here, and reserved for this agency | `Unborn` |
+//! | not live here, and removed, retired or cancelled here in the last `COMMAND_LIFETIME_TICKS_MAX` ticks | `Gone`, with `revives_from`: the tick after the removal's own or after the retirement, or else 0 |
+//! | not live here | `NotHere` |
+//! | another agency's | `WrongAgency` |
+//!
+//! | then, for a report | |
+//! | --- | --- |
+//! | the entity has a report from that tick or later | `Superseded` |
+//! | it is a rider | `Impossible` |
+//! | it would grow past `held_bytes_max` | `OverQuota` |
+//! | otherwise | `Reported` |
+//!
+//! A reported entity has the plan `Stop` and the speed of its velocity. Its motion starts now, from
+//! the point in the world nearest to where the report puts it now, which may be in any region. It
+//! ends 15 s after the report's tick, or in its last tick inside the world. If that is not after
+//! now, the entity is still. It is `Free`, so its wake hands it towards its place, one border at a
+//! time. But one that waits at a border, and is still reported beyond that border, keeps its status
+//! and its place in the queue.
 
 use baton_protocol::{
     AgencyId, Bulletin, COAST_SECONDS, COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, Extras, Motion,

@@ -9,6 +9,8 @@ use super::Scenario;
 pub struct Feed {
     pub crowd: String,
     pub every_s: f64,
+    // This shows what a simulator's step costs. It is off because trackers do not report in step.
+    // Turn it on when the feed stands for a simulator. No journal entry discusses the default.
     /// All report in one tick. Otherwise they are spread evenly.
     #[serde(default)]
     pub together: bool,

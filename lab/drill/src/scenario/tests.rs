@@ -47,8 +47,9 @@ fn error(more: &str, sets: &[&str]) -> String {
 #[test]
 fn every_scenario_in_the_project_is_sound() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let read = |entry: std::io::Result<fs::DirEntry>| Scenario::read(&entry.unwrap().path(), &[]);
-    let scenarios = Vec::from_iter(fs::read_dir(folder).unwrap().map(read));
+    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = files.filter(|path| !path.ends_with("README.md"));
+    let scenarios = Vec::from_iter(files.map(|path| Scenario::read(&path, &[])));
     assert!(scenarios.len() >= 8);
     let errors = Vec::from_iter(scenarios.into_iter().filter_map(|it| Some(it.err()?.to_string())));
     assert_eq!(errors, [""; 0]);
@@ -56,7 +57,7 @@ fn every_scenario_in_the_project_is_sound() {
 
 #[test]
 fn the_documented_example_is_sound() {
-    let page = include_str!("../../../../docs/scenarios.md");
+    let page = include_str!("../../../../scenarios/README.md");
     let (_, rest) = page.split_once("```toml\n").unwrap();
     let (example, _) = rest.split_once("```").unwrap();
     assert_eq!(Scenario::parse(Path::new("example"), example, &[]).unwrap().faults.len(), 1);

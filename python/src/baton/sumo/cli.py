@@ -56,6 +56,8 @@ def arguments(words: list[str]) -> argparse.Namespace:
     add("--clear", action="store_true", help="only remove the entities that a bridge has left")
     add = parser.add_mutually_exclusive_group().add_argument
     add("--extent", action="store_true", help="only print the options that `baton init` needs")
+    # This saves playing the scenario up to the exercise's time. It is off because a restart would
+    # then begin it again. Turn it on to add traffic in mid-exercise. See journal/bridges.md.
     add("--from-now", action="store_true", help="begin the scenario now, and not with the exercise")
     add("--offset", type=seconds, metavar="S", help="SUMO's time at the start of the exercise")
     add = parser.add_argument

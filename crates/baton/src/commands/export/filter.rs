@@ -7,6 +7,7 @@ use baton_audit::Owned;
 use baton_client::LabelFilter;
 use baton_protocol::{AgencyId, EntityId, Kind, Point, Rect, RegionId, World};
 use baton_setup::Projection;
+use baton_shapes::is_piece;
 
 use crate::{
     connection::agency_named,
@@ -108,6 +109,7 @@ impl Filter {
             && self.passes_agency(Some(entity.agency))
             && self.area.is_none_or(|area| area.contains(*position))
             && self.label.admits(entity)
+            && !is_piece(entity)
     }
 
     /// For an event that is about a whole region, or about an agency there.

@@ -3,7 +3,25 @@
 //! They grow with the round, in case the last ones were too short. But rounds also fail for want of a
 //! vote, and the group must then go on soon after that vote can be had. So a wait stays short if the votes
 //! show that more time would not help, and timeouts begin to grow anew when a seat comes back after an
-//! absence. `docs/liveness.md` says why every honest replica is still waited for long enough in the end.
+//! absence.
+//!
+//! A seat is *absent* if it has not voted for a lap. The wait for a proposer cannot help if it has
+//! prevoted for no block in its own round, in this lap or the last. The wait for votes cannot help
+//! once every seat that is not absent has cast its vote. And the wait for an absent proposer grows
+//! only with the number of rounds in which it has voted late. No rule passes over an honest replica
+//! for ever:
+//!
+//! - Its wait for its own proposal always grows, so in the end it never prevotes for no block in
+//!   its own round.
+//! - It keeps voting, however late: if it has not for a lap, it prevotes for no block in the round
+//!   from which it leaps. So if it keeps being absent, the wait for it grows without bound.
+//! - Its mates then wait for its proposal in full, so in the end they get one in every lap.
+//! - It is then never absent, so they wait for its votes in full.
+//!
+//! So a group that was halted for an hour commits within 3 s, whether the missing server returns or
+//! the liar relents. Only a server that has sent late votes at this height is waited for longer,
+//! since it may be honest and slow. `server/tests/long_halts.rs` shows that the servers' memory and
+//! work level off meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -59,7 +59,7 @@ impl Solo {
     }
 
     pub fn locate(&self, id: EntityId) -> Option<Sighting> {
-        self.only().locate(id)
+        self.only().locate(&[id]).next().map(|(_, sighting)| sighting)
     }
 }
 

@@ -68,6 +68,7 @@ fn an_upgrade_is_finished_after_a_power_loss_at_any_write_and_no_server_starts_b
         let founded = upgrade(&rig, disk);
         let upgraded = rig.on(disk.after_power_loss());
         assert_eq!(upgraded.store.clock_entry(), Some(&founded));
+        assert_eq!(upgraded.store.overrun(), Tick(2 * STEP_TICKS));
         assert_eq!(
             [WEST, COUNCIL].map(|it| upgraded.store.fence(it)),
             [Fence::Above(Height(0)); 2]
@@ -89,6 +90,18 @@ fn an_upgrade_gives_no_vote_to_a_disk_that_may_have_lost_one() {
     rejoining.flush();
     upgrade(&rejoining, &rejoining.disk);
     assert_eq!(rejoining.after_power_loss().store.fence(COUNCIL), Fence::Forgotten);
+}
+
+#[test]
+fn a_disk_is_blank_only_once_every_group_has_forgotten_its_votes() {
+    for groups in [[COUNCIL, WEST, EAST], [WEST, EAST, COUNCIL]] {
+        let mut rig = Rig::new();
+        for group in groups {
+            assert!(!rig.store.is_blank(), "{group} still has its votes");
+            rig.store.append(group, &LogRecord::Fence(Fence::Forgotten));
+        }
+        assert!(rig.store.is_blank());
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use baton_protocol::{AgencyId, Budget, CommandId, RegionId, World, encoded_len};
 use super::Step;
 use crate::promise::Promise;
 
-/// What `docs/region.md` charges for a list, with twice the bytes that are not its commands.
+/// What a region charges for a list, with twice the bytes that are not its commands.
 const LIST_COST: i64 = 256 + 2 * 20;
 const COMMAND_COST: i64 = 64;
 /// A copy of a command may name an `after` that the first did not.
