@@ -184,6 +184,18 @@ def test_a_command_that_a_pause_overtakes_does_not_hold_its_caller(make_world):
     eventually(lambda: director.snapshot().empty, "the command to take effect")
 
 
+def test_taks_markers_are_not_dated_back_to_the_pause_when_the_world_resumes(make_world):
+    world = make_world("--grid", "1x1", "--tick-hz", 5)
+    gateway, director = directed(world)
+    director.send(TRUCK)
+    paused = director.clock.pause().tick
+    eventually(lambda: gateway.json("/v1/entities.geojson")["tick"] == paused, "the pause's tick")
+    stale, _ = eventually(lambda: "STALE" not in (it := cot(gateway))[1] and it, "a marker")
+    # The pause's tick stays the newest for two seconds more.
+    director.clock.resume(speed=0.1)
+    assert eventually(lambda: "running" in (it := cot(gateway))[1] and it, "the resume")[0] >= stale
+
+
 def test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped(make_world):
     world = make_world("--outage", 5, "--grid", "1x1")
     gateway, director = directed(world)

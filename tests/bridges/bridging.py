@@ -1,6 +1,7 @@
 """What the tests of `baton bridge` share. Every address in them is on loopback."""
 
 import re
+import time
 import urllib.request
 
 from conftest import PATIENCE_S, Process, eventually
@@ -17,11 +18,14 @@ class Bridge(Process):
                 self.address = ("127.0.0.1", int(line.rpartition(":")[2]))
         self.metrics = line.split()[-1]
 
-    def received(self):
-        """How many packets have had each outcome."""
+    def counts(self):
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with direct.open(self.metrics, timeout=PATIENCE_S) as page:
-            counts = re.findall(r'received_total{outcome="(\w+)"} (\d+)', page.read().decode())
+            return page.read().decode()
+
+    def received(self):
+        """How many packets have had each outcome."""
+        counts = re.findall(r'received_total{outcome="(\w+)"} (\d+)', self.counts())
         return {outcome: int(count) for outcome, count in counts}
 
 
@@ -38,3 +42,19 @@ def entity(gateway, key, such_that=bool):
 
 def report(gateway, **columns):
     assert gateway.json("/v1/reports", columns)["failures"] == []
+
+
+def resume_after_an_outage(world, gateway, outage_s):
+    """Returns the tick that the clock has gone back to."""
+    for server in world.servers.values():
+        server.kill()
+    time.sleep(outage_s + 3)
+    world.start_servers()
+
+    def interruption():
+        now = gateway.json("/v1/time")
+        return now["clock"]["phase"] == "interrupted" and now
+
+    reached = eventually(interruption, "the interruption")["tick_due"]
+    world.run("clock", "resume")
+    return reached

@@ -24,14 +24,14 @@ FROZEN, DEACTIVATED = 1 << 21, 1 << 23
 LON, LAT = 150.105, -33.495
 
 
-def tanker(number, lon=LON, speed=0, algorithm=2, appearance=0, exercise=1, domain=2):
+def tanker(number, lon=LON, speed=0, algorithm=2, appearance=0, exercise=1, domain=2, marking=None):
     """It is at 900 m, banked, and bound 60 degrees east of north."""
     pdu, data = EntityStatePdu(), io.BytesIO()
     pdu.pduType, pdu.protocolFamily, pdu.exerciseID = 1, 1, exercise
     pdu.pduStatus, pdu.capabilities, pdu.entityAppearance = 0, 0, appearance
     pdu.entityID.siteID, pdu.entityID.applicationID, pdu.entityID.entityID = 17, 23, number
     pdu.entityType.entityKind, pdu.entityType.domain, pdu.entityType.country = 1, domain, 13
-    pdu.marking.setString(f"Bomber {number}")
+    pdu.marking.setString(marking or f"Bomber {number}")
     pdu.deadReckoningParameters.deadReckoningAlgorithm = algorithm
     at, turn, v = pdu.entityLocation, pdu.entityOrientation, pdu.entityLinearVelocity
     place = GEOMETRY.llarpy2ecef(*np.radians([LAT, lon]), 900, *np.radians([25, 0, 60]))
@@ -50,9 +50,9 @@ def with_length(pdu):
 class Simulator:
     """It repeats each datagram of `beats` to its address, as a simulator does its heartbeats."""
 
-    def __init__(self, udp):
+    def __init__(self, udp, port=0):
         self.udp, self.beats, self.stopped = udp, {}, threading.Event()
-        udp.bind(("127.0.0.1", 0))
+        udp.bind(("127.0.0.1", port))
         udp.settimeout(PATIENCE_S)
         self.address = f"127.0.0.1:{udp.getsockname()[1]}"
 
@@ -202,6 +202,25 @@ def test_bad_packets_are_counted_and_a_restart_leaves_only_what_is_still_heard(
     Bridge(world, "dis", "--listen", address)
     eventually(lambda: by_key(gateway).keys() == {"dis/17:23:1", "distant"}, "the leftover to go")
     assert by_key(gateway)["dis/17:23:1"]["id"] == first["id"]
+
+
+def test_a_marking_keeps_its_last_sign(make_world, simulator):
+    world = make_world()
+    gateway, bridge = world.gateway(), Bridge(world, "dis", "--listen", "127.0.0.1:0")
+    markings = ["Crew A+", "Engine (17)", "Crew A-    ", "Ann\0rubbish"]
+    simulator.beats = {tanker(n, marking=it): bridge.address for n, it in enumerate(markings)}
+    names = [entity(gateway, f"dis/17:23:{n}")["name"] for n in range(4)]
+    assert names == ["Crew A+", "Engine (17)", "Crew A-", "Ann"]
+
+
+def test_a_simulator_that_comes_up_after_the_bridge_is_told_of_the_start(make_world):
+    world, port = make_world(waits=True), free_ports()
+    bridge = Bridge(world, "dis", "--send", f"127.0.0.1:{port}")
+    eventually(lambda: "sent_bytes_total 0" not in bridge.counts(), "a PDU that nobody hears")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp:
+        simulator = Simulator(udp, port)
+        world.run("clock", "start")
+        simulator.next(StartResumePdu)
 
 
 def test_it_has_no_address_of_its_own(tmp_path):

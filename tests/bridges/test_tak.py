@@ -105,6 +105,12 @@ def position(uid, code="a-f-G-U-C", stale=600, **track):
     return event
 
 
+def deletion(uid):
+    event = position("any", "t-x-d-d")
+    ElementTree.SubElement(event.find("detail"), "link", uid=uid)
+    return event
+
+
 def test_entities_reach_a_phone_as_an_exercise_through_a_pause_and_the_servers_restart(
     make_world, taky, loop
 ):
@@ -151,9 +157,7 @@ def test_phones_positions_come_in_and_nothing_goes_back_the_way_that_it_came(
         phone.next(name)
     assert phone.callsigns == {"Ours", "Later", "Last"}
 
-    delete = position("any", "t-x-d-d")
-    ElementTree.SubElement(delete.find("detail"), "link", uid="Drone")
-    phone.send(delete)
+    phone.send(deletion("Drone"))
 
     def both_have_gone():
         # On a busy machine so brief an event may be stale when it comes, and then changes nothing.
@@ -162,6 +166,23 @@ def test_phones_positions_come_in_and_nothing_goes_back_the_way_that_it_came(
         return by_key(gateway).keys() == {"ours", "Later", "Last"}
 
     eventually(both_have_gone, "one to be deleted and one to go stale")
+
+
+def test_markers_that_were_deleted_or_dropped_stay_so_when_their_old_events_come_again(
+    make_world, taky, loop
+):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    markers = [position("deleted"), position("dropped")]
+    phone.send(*markers)
+    eventually(lambda: len(by_key(gateway)) == 2, "the markers")
+    dropped = position("dropped")
+    dropped.set("stale", dropped.get("start"))
+    phone.send(deletion("deleted"), dropped)
+    eventually(lambda: not by_key(gateway), "both to go")
+    phone.send(*markers, position("last"))
+    entity(gateway, "tak/last")
+    assert (by_key(gateway).keys(), bridge.received().get("late")) == ({"tak/last"}, 2)
 
 
 def test_each_direction_can_be_had_alone(make_world, taky, loop):

@@ -8,8 +8,18 @@ use baton_protocol::{Kind, Label};
 pub struct Heard {
     /// What its sender calls the thing.
     pub id: String,
+    pub stamp: Stamp,
     /// `None` if the thing is gone.
     pub sighting: Option<Sighting>,
+}
+
+/// When a packet was sent, by its sender's clock. It only puts one thing's packets in order.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stamp {
+    /// `came_us` is by the servers' clocks.
+    Utc { sent_us: i64, came_us: i64 },
+    /// Microseconds. The hour may have begun at any time, such as when the sender started.
+    PastTheHour(i64),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -22,8 +32,6 @@ pub struct Sighting {
     pub heading_deg: Option<f64>,
     pub kind: Kind,
     pub label: Label,
-    /// By its sender's clock, so it only puts that sender's packets in order.
-    pub stamp_us: i64,
     /// The thing is gone if no more is heard of it for this long.
     pub lifetime: Duration,
 }

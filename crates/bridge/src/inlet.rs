@@ -7,13 +7,15 @@ use std::{
 };
 
 use baton_client::{Client, KeyRow, RowFailure};
-use baton_gateway::{Gateway, Selection};
+use baton_gateway::{Beat, Gateway, Selection};
 use tokio::time::sleep;
 
-use crate::{Dropped, Heard, beat::Beat, metrics::Metrics, stopwatch::Stopwatch, tracks::Tracks};
+use crate::{Dropped, Heard, metrics::Metrics, stopwatch::Stopwatch, tracks::Tracks};
 
 const GLANCE: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_secs(1);
+/// A rejection may pass too, as when a quota is raised or a rider alights, but seldom soon.
+const RETRY_REJECTED: Duration = Duration::from_secs(5);
 /// By now the last reports of an earlier bridge have made their entities.
 const ADOPTION_DELAY: Duration = Duration::from_secs(3);
 
@@ -50,13 +52,9 @@ impl Inlet {
     }
 
     pub fn hear(&self, heard: Result<Heard, Dropped>) {
-        let take = |Heard { id, sighting }| {
+        let take = |Heard { id, stamp, sighting }| {
             let key = format!("{}{id}", self.prefix).parse().map_err(|_| Dropped::Malformed)?;
-            let Some(sighting) = sighting else {
-                lock(&self.tracks).lose(&key);
-                return Ok(());
-            };
-            lock(&self.tracks).see(key, sighting, self.now())
+            lock(&self.tracks).hear(key, stamp, sighting, self.now())
         };
         self.metrics.count_received(heard.and_then(take));
     }
@@ -98,16 +96,16 @@ impl Inlet {
             Ok(tally) => tally.failures.into_iter().collect(),
             Err(error) => (0..).zip(vec![RowFailure::Unsent(error.into()); rows.len()]).collect(),
         };
-        let mut again = Vec::new();
+        let now = self.now();
         for (place, row) in rows.into_iter().enumerate() {
             self.metrics.count_report(failures.get(&place));
+            let mut tracks = lock(&self.tracks);
             match failures.get(&place) {
-                None | Some(RowFailure::Rejected(_)) => lock(&self.tracks).settle(&row),
-                Some(_) => again.push(row),
+                None => tracks.on_confirmed(&row, now, RETRY),
+                Some(RowFailure::Rejected(_)) => tracks.on_failed(&row, now + RETRY_REJECTED),
+                Some(_) => tracks.on_failed(&row, now + RETRY),
             }
         }
-        sleep(RETRY).await;
-        again.into_iter().for_each(|row| lock(&self.tracks).say_again(row));
     }
 
     /// It goes on until it has seen every region.
@@ -123,7 +121,7 @@ impl Inlet {
                     lock(&self.tracks).adopt(key, grace);
                 }
                 if present.stale.is_empty() {
-                    return;
+                    return lock(&self.tracks).finish_adopting();
                 }
             }
         }

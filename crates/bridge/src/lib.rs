@@ -5,15 +5,15 @@
 //!   thing, and the `inlet` reports it by the exercise's clock.
 //! - **Out,** each reads the mirror of a [`Gateway`](baton_gateway::Gateway) that serves nobody else.
 
-mod beat;
 mod bridge;
 pub mod dis;
 mod heard;
 mod inlet;
 mod metrics;
+mod order;
 mod stopwatch;
 pub mod tak;
 mod tracks;
 
 pub use bridge::{Bridge, StartError};
-pub use heard::{Dropped, Heard, Sighting};
+pub use heard::{Dropped, Heard, Sighting, Stamp};

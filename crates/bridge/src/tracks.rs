@@ -1,4 +1,6 @@
-//! The things that a bridge follows, and what the world has yet to be told of each. It has no IO.
+//! What a bridge's source last said of each thing, and whether the world has that yet. It has no IO.
+//!
+//! No row is kept. Each is dated as it leaves, so it suits the clock after any halt or outage.
 //!
 //! Senders move in wall time, and the world in exercise time. So a velocity is divided by the
 //! clock's speed, and nothing ages while the clock stands still.
@@ -6,23 +8,27 @@
 use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
 use baton_client::{KeyRow, Statement};
+use baton_gateway::Beat;
 use baton_protocol::{
     Attributes, COAST_SECONDS, EntityKey, Fix, Point, PositionReport, SPEED_MAX, Tick, Velocity,
     World,
 };
 use baton_setup::{Projection, centidegrees, metres, millimetres};
 
-use crate::{Dropped, Sighting, beat::Beat};
+use crate::{Dropped, Sighting, Stamp, order::Order};
 
 const TRACKS_MAX: usize = 100_000;
-/// A stamp that is further back than this was not overtaken: its sender's clock has begun again.
-const OVERTAKEN_US: i64 = 5_000_000;
+/// For how long a thing is taken to go on as it was last seen to.
+const COAST: Duration = Duration::from_secs(COAST_SECONDS as u64);
 /// In exercise time. With a fast clock, an entity would otherwise stand still between two packets.
 const RENEWAL_SECONDS: u32 = COAST_SECONDS * 2 / 3;
 
 pub struct Tracks {
     world: Arc<World>,
     all: HashMap<EntityKey, Track>,
+    order: Order,
+    /// Until then, a key with no track may have an entity that an earlier bridge left.
+    has_adopted_all: bool,
     /// That of the last beat.
     speed: f64,
 }
@@ -34,48 +40,54 @@ struct Track {
     expires: Option<Duration>,
     /// The newest, and when it came.
     sighting: Option<(Sighting, Duration)>,
-    unsaid: Option<Unsaid>,
+    /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
+    owes_removal: bool,
+    /// When its next row leaves. `None` if the world has been told all.
+    due: Option<Duration>,
+    /// The tick of its last row.
     last_said: Option<Tick>,
-}
-
-enum Unsaid {
-    Sighting,
-    Removal,
-    Again(Statement),
+    /// The latest tick of all its rows before that.
+    said_before: Option<Tick>,
 }
 
 impl Tracks {
     pub fn new(world: Arc<World>) -> Self {
-        Self { world, all: HashMap::new(), speed: 1.0 }
+        let order = Order::new(TRACKS_MAX);
+        Self { world, all: HashMap::new(), order, has_adopted_all: false, speed: 1.0 }
     }
 
-    pub fn see(&mut self, key: EntityKey, seen: Sighting, now: Duration) -> Result<(), Dropped> {
-        let last_us =
-            self.all.get(&key).and_then(|track| Some(track.sighting.as_ref()?.0.stamp_us));
-        if last_us.is_some_and(|last| (1..OVERTAKEN_US).contains(&(last - seen.stamp_us))) {
+    /// With no sighting, the thing is gone.
+    pub fn hear(
+        &mut self,
+        key: EntityKey,
+        stamp: Stamp,
+        sighting: Option<Sighting>,
+        now: Duration,
+    ) -> Result<(), Dropped> {
+        if self.order.is_overtaken(&key, stamp, now) {
             return Err(Dropped::Late);
         }
-        match report(&self.world, &seen, 0.0, Tick(0), 1.0) {
-            Ok(_) if self.all.len() >= TRACKS_MAX && !self.all.contains_key(&key) => {
-                Err(Dropped::TooMany)
+        let is_followed = self.all.contains_key(&key);
+        let has_room = is_followed || self.all.len() < TRACKS_MAX;
+        let (live, outcome) = match sighting {
+            None => (None, Ok(())),
+            Some(seen) if seen.lifetime.is_zero() => {
+                (None, if is_followed { Ok(()) } else { Err(Dropped::Late) })
             }
-            Ok(_) => {
-                let track = self.all.entry(key).or_default();
-                track.expires = Some(now + seen.lifetime);
-                (track.sighting, track.unsaid) = (Some((seen, now)), Some(Unsaid::Sighting));
-                Ok(())
-            }
-            Err(why) => {
-                if why == Dropped::OutsideTheWorld {
-                    self.lose(&key);
-                }
-                Err(why)
-            }
+            Some(seen) => match report(&self.world, &seen, 0.0, Tick(0), 1.0) {
+                Ok(_) if has_room => (Some(seen), Ok(())),
+                Ok(_) => return Err(Dropped::TooMany),
+                Err(why @ Dropped::OutsideTheWorld) => (None, Err(why)),
+                Err(why) => return Err(why),
+            },
+        };
+        self.order.note(key.clone(), stamp, now);
+        if let Some(seen) = live {
+            self.all.entry(key).or_default().see(seen, now);
+        } else if is_followed || (has_room && !self.has_adopted_all) {
+            self.all.entry(key).or_default().end(now);
         }
-    }
-
-    pub fn lose(&mut self, key: &EntityKey) {
-        self.all.get_mut(key).into_iter().for_each(Track::end);
+        outcome
     }
 
     /// Takes on an entity that an earlier bridge left.
@@ -83,64 +95,86 @@ impl Tracks {
         self.all.entry(key).or_insert(Track { expires: Some(expires), ..Track::default() });
     }
 
-    /// Each call needs a later tick than the last, since only a later tick supersedes.
+    pub fn finish_adopting(&mut self) {
+        self.has_adopted_all = true;
+    }
+
+    /// Each call needs another tick than the last, since only a later tick supersedes.
     pub fn rows(&mut self, now: Duration, beat: Beat) -> Vec<KeyRow> {
         let is_new_speed = mem::replace(&mut self.speed, beat.speed) != beat.speed;
         let renewal_ticks = RENEWAL_SECONDS * self.world.tick_hz();
         let is_outdated = |said: Tick| is_new_speed || beat.tick.since(said) >= renewal_ticks;
         let row = |(key, track): (&EntityKey, &mut Track)| {
             if track.expires.is_some_and(|expires| expires <= now) {
-                track.end();
-            } else if track.is_moving(now) && track.last_said.is_some_and(is_outdated) {
-                track.unsaid = Some(Unsaid::Sighting);
+                track.end(now);
             }
-            let statement = match track.unsaid.take()? {
-                Unsaid::Sighting => {
-                    let (seen, heard) = track.sighting.clone()?;
-                    let lead_s = now.as_secs_f64() - (heard + beat.age).as_secs_f64();
-                    let report = report(&self.world, &seen, lead_s, beat.tick, beat.speed).ok()?;
-                    let Sighting { kind, label, .. } = seen;
-                    Statement::Position { report, kind, attributes: Attributes::default(), label }
-                }
-                Unsaid::Removal => Statement::Removal(beat.tick),
-                Unsaid::Again(statement) => statement,
-            };
-            track.last_said = tick_of(&statement);
+            let is_due = track.due.is_some_and(|due| due <= now)
+                || track.last_said > Some(beat.tick)
+                || (track.is_moving(now) && track.last_said.is_some_and(is_outdated));
+            let statement = is_due.then(|| track.say(&self.world, now, beat))??;
             Some(KeyRow { key: key.clone(), statement })
         };
         self.all.iter_mut().filter_map(row).collect()
     }
 
-    /// The world has answered this row, for good or ill.
-    pub fn settle(&mut self, row: &KeyRow) {
-        if self.with_last_word(row).is_some_and(|track| track.expires.is_none()) {
-            self.all.remove(&row.key);
+    /// If the clock has gone back, an older row with a later tick may have won, or may yet. Then the
+    /// thing is said again after `retry`, until the clock has passed that tick.
+    pub fn on_confirmed(&mut self, row: &KeyRow, now: Duration, retry: Duration) {
+        let Some(track) = self.with_last_word(row) else { return };
+        if track.last_said <= track.said_before {
+            track.due.get_or_insert(now + retry);
+        }
+        if matches!(row.statement, Statement::Removal(_)) {
+            if track.sighting.is_some() {
+                (track.owes_removal, track.due) = (false, Some(now));
+            } else if track.due.is_none() {
+                self.all.remove(&row.key);
+            }
         }
     }
 
-    pub fn say_again(&mut self, row: KeyRow) {
-        if let Some(track) = self.with_last_word(&row) {
-            track.unsaid = Some(Unsaid::Again(row.statement));
+    pub fn on_failed(&mut self, row: &KeyRow, retry_at: Duration) {
+        if let Some(track) = self.with_last_word(row) {
+            track.due.get_or_insert(retry_at);
         }
     }
 
     fn with_last_word(&mut self, row: &KeyRow) -> Option<&mut Track> {
-        let track = self.all.get_mut(&row.key)?;
-        (track.unsaid.is_none() && track.last_said == tick_of(&row.statement)).then_some(track)
+        self.all.get_mut(&row.key).filter(|track| track.last_said == tick_of(&row.statement))
     }
 }
 
 impl Track {
     fn is_moving(&self, now: Duration) -> bool {
-        self.expires.and(self.sighting.as_ref()).is_some_and(|(seen, heard)| {
-            seen.at != seen.a_second_on && now < *heard + Duration::from_secs(COAST_SECONDS.into())
-        })
+        let shown = self.sighting.as_ref().filter(|_| !self.owes_removal);
+        shown.is_some_and(|(seen, heard)| seen.at != seen.a_second_on && now < *heard + COAST)
     }
 
-    fn end(&mut self) {
-        if self.expires.take().is_some() {
-            self.unsaid = Some(Unsaid::Removal);
+    fn see(&mut self, seen: Sighting, now: Duration) {
+        (self.expires, self.sighting) = (Some(now + seen.lifetime), Some((seen, now)));
+        if !self.owes_removal {
+            self.due = Some(now);
         }
+    }
+
+    fn end(&mut self, now: Duration) {
+        (self.expires, self.sighting) = (None, None);
+        if !mem::replace(&mut self.owes_removal, true) {
+            self.due = Some(now);
+        }
+    }
+
+    fn say(&mut self, world: &World, now: Duration, beat: Beat) -> Option<Statement> {
+        self.due = None;
+        self.said_before = self.said_before.max(self.last_said.replace(beat.tick));
+        if self.owes_removal {
+            return Some(Statement::Removal(beat.tick));
+        }
+        let (seen, heard) = self.sighting.clone()?;
+        let lead_s = now.as_secs_f64() - (heard + beat.age).as_secs_f64();
+        let report = report(world, &seen, lead_s, beat.tick, beat.speed).ok()?;
+        let Sighting { kind, label, .. } = seen;
+        Some(Statement::Position { report, kind, attributes: Attributes::default(), label })
     }
 }
 
@@ -171,11 +205,13 @@ fn report(
     point(x, y).filter(|at| world.bounds().contains(*at)).ok_or(Dropped::OutsideTheWorld)?;
     // It stops at the edge of the world, as its entity would.
     let (far, cut) = (world.bounds().max, |it: f64, far: i32| it.clamp(0.0, metres(far - 1)));
-    let at = point(cut(x + east * lead_s, far.x), cut(y + north * lead_s, far.y));
+    let gone_s = lead_s.min(COAST.as_secs_f64());
+    let at = point(cut(x + east * gone_s, far.x), cut(y + north * gone_s, far.y));
     let at = at.ok_or(Dropped::Malformed)?;
     let is_possible = east.hypot(north) * 1e3 <= f64::from(SPEED_MAX);
     let velocity = pair(east / speed, north / speed).filter(|_| is_possible);
     let velocity = velocity.map(|(x, y)| Velocity { x, y }).ok_or(Dropped::Malformed)?;
+    let velocity = if gone_s < lead_s { Velocity { x: 0, y: 0 } } else { velocity };
     let altitude = seen.altitude_m.map(|it| millimetres(it).ok_or(Dropped::Malformed));
     let fix =
         Fix { tick, altitude: altitude.transpose()?, heading: seen.heading_deg.map(centidegrees) };

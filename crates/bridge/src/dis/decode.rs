@@ -3,7 +3,7 @@
 //! `dis-rs` is handed the fixed part of one Entity State PDU at a time, and nothing else. It reads any
 //! bytes that are left over as more PDUs, and some of its other parsers can be made to panic.
 
-use std::{iter, mem, time::Duration};
+use std::{iter, mem, ops::Range, time::Duration};
 
 use baton_protocol::{LabelParts, Name};
 use dis_rs::{
@@ -17,7 +17,7 @@ use super::{
     earth::{self, Vector},
     types,
 };
-use crate::{Dropped, Heard, Sighting};
+use crate::{Dropped, Heard, Sighting, Stamp};
 
 /// The standard's default: 2.4 heartbeats of five seconds.
 pub const TIMEOUT: Duration = Duration::from_secs(12);
@@ -28,6 +28,8 @@ const ENTITY_STATE_BYTES: usize = 144;
 /// Where an Entity State PDU says how many variable parameters follow it.
 const PARAMETER_COUNT_AT: usize = 19;
 const PARAMETER_BYTES: usize = 16;
+/// It is read here, since `dis-rs` cuts off a marking's last signs.
+const MARKING: Range<usize> = 129..140;
 
 /// One result for each PDU of a bundle. A wrong length loses the rest, which counts as one.
 pub fn decode(datagram: &[u8], us: Identity) -> impl Iterator<Item = Result<Heard, Dropped>> {
@@ -62,7 +64,8 @@ fn decode_pdu(bytes: &[u8], us: Identity) -> Result<Heard, Dropped> {
     }
     match without_parameters(bytes).and_then(|fixed| dis_rs::parse(&fixed).ok()?.pop()) {
         Some(Pdu { header, body: PduBody::EntityState(state) }) => {
-            heard(&state, header.timestamp.to_duration(), us)
+            let stamp = Stamp::PastTheHour(header.timestamp.to_duration().as_micros() as i64);
+            heard(&state, name_in(&bytes[MARKING]), stamp, us)
         }
         _ => Err(Dropped::Malformed),
     }
@@ -74,7 +77,19 @@ fn without_parameters(pdu: &[u8]) -> Option<[u8; ENTITY_STATE_BYTES]> {
     (pdu.len() >= ENTITY_STATE_BYTES + count * PARAMETER_BYTES).then_some(fixed)
 }
 
-fn heard(state: &EntityState, stamp: Duration, us: Identity) -> Result<Heard, Dropped> {
+fn name_in(marking: &[u8]) -> Option<Name> {
+    let text = String::from_utf8_lossy(marking);
+    // Some simulators leave rubbish after the marking's end.
+    let is_padding = |it: char| it.is_control() || it == char::REPLACEMENT_CHARACTER;
+    Name::in_bytes(text.split('\0').next()?.trim_end_matches(is_padding).as_bytes())
+}
+
+fn heard(
+    state: &EntityState,
+    name: Option<Name>,
+    stamp: Stamp,
+    us: Identity,
+) -> Result<Heard, Dropped> {
     let SimulationAddress { site_id, application_id } = state.entity_id.simulation_address;
     if (site_id, application_id) == (us.site, us.application)
         || types::is_marked(state.alternative_entity_type)
@@ -83,14 +98,12 @@ fn heard(state: &EntityState, stamp: Duration, us: Identity) -> Result<Heard, Dr
     }
     let id = format!("{site_id}:{application_id}:{}", state.entity_id.entity_id);
     if u32::from(&state.entity_appearance) & DEACTIVATED != 0 {
-        return Ok(Heard { id, sighting: None });
+        return Ok(Heard { id, stamp, sighting: None });
     }
     let Location { x_coordinate, y_coordinate, z_coordinate } = state.entity_location;
     let location = [x_coordinate, y_coordinate, z_coordinate];
     let (at, altitude_m) = earth::geodetic(location);
-    // Some simulators leave rubbish after the marking's end.
-    let marking = state.entity_marking.marking_string.split('\0').next().unwrap_or_default();
-    let (name, r#type) = (Name::in_bytes(marking.as_bytes()), types::term_of(state.entity_type));
+    let r#type = types::term_of(state.entity_type);
     let sighting = Sighting {
         at,
         a_second_on: earth::geodetic(earth::moved(location, velocity(state), 1.0)).0,
@@ -98,10 +111,9 @@ fn heard(state: &EntityState, stamp: Duration, us: Identity) -> Result<Heard, Dr
         heading_deg: Some(earth::heading_deg(state.entity_orientation, at)),
         kind: types::kind_of(state.entity_type).ok_or(Dropped::Irrelevant)?,
         label: LabelParts { name, r#type, ..LabelParts::default() }.into(),
-        stamp_us: stamp.as_micros() as i64,
         lifetime: TIMEOUT,
     };
-    Ok(Heard { id, sighting: Some(sighting) })
+    Ok(Heard { id, stamp, sighting: Some(sighting) })
 }
 
 fn velocity(state: &EntityState) -> Vector {

@@ -3,7 +3,7 @@
 use std::{io::ErrorKind, time::Duration};
 
 use baton_client::Time;
-use baton_gateway::{Present, Seen, Selection};
+use baton_gateway::{Beat, Present, Seen, Selection};
 use baton_protocol::{Fix, Point, Velocity, World};
 use baton_setup::{Projection, metres};
 use tokio::{net::UdpSocket, time::sleep};
@@ -13,7 +13,7 @@ use super::{
     roster::{Roster, State},
     types,
 };
-use crate::{beat::Beat, metrics::Metrics};
+use crate::metrics::Metrics;
 
 const ROUND: Duration = Duration::from_millis(200);
 /// A receiver's socket holds about 250 datagrams by default, so they leave in short bursts.
@@ -64,7 +64,14 @@ impl Outlet {
     /// What cannot be sent is made up for by the next heartbeat.
     async fn send(&self, pdus: impl IntoIterator<Item = impl AsRef<[u8]>>) {
         for (count, pdu) in (1..).zip(pdus) {
-            match self.socket.send(pdu.as_ref()).await {
+            let sent = match self.socket.send(pdu.as_ref()).await {
+                // That was said of an earlier PDU, and this one has not left.
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                    self.socket.send(pdu.as_ref()).await
+                }
+                sent => sent,
+            };
+            match sent {
                 Ok(bytes) => self.metrics.sent_bytes.inc_by(bytes as u64),
                 // Nobody is listening yet.
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused => {}

@@ -11,7 +11,7 @@ use quick_xml::{
     events::{BytesStart, Event},
 };
 
-use crate::{Dropped, Heard, Sighting};
+use crate::{Dropped, Heard, Sighting, Stamp};
 
 /// The elements that are read, each with its parent.
 const WANTED: [(&str, &str); 5] = [
@@ -31,17 +31,15 @@ pub fn decode(xml: &[u8], now_us: i64) -> Result<Heard, Dropped> {
     let needed = |element, name| fields.text(element, name).ok_or(Dropped::Malformed);
     let code = needed("event", "type")?;
     let id = needed(if code == DELETE { "link" } else { "event" }, "uid")?.to_owned();
+    let stamp = Stamp::Utc { sent_us: fields.time_us("time").unwrap_or(now_us), came_us: now_us };
     if id.starts_with(COT_UID_PREFIX) {
         return Err(Dropped::Echo);
     } else if code == DELETE {
-        return Ok(Heard { id, sighting: None });
+        return Ok(Heard { id, stamp, sighting: None });
     }
     let kind = kind_of(code).ok_or(Dropped::Irrelevant)?;
     let sighting = sighting(&fields, kind, now_us).ok_or(Dropped::Malformed)?;
-    if sighting.lifetime.is_zero() {
-        return Err(Dropped::Late);
-    }
-    Ok(Heard { id, sighting: Some(sighting) })
+    Ok(Heard { id, stamp, sighting: Some(sighting) })
 }
 
 fn kind_of(code: &str) -> Option<Kind> {
@@ -67,8 +65,10 @@ fn sighting(fields: &Fields, kind: Kind, now_us: i64) -> Option<Sighting> {
     let step = Point { x: millimetres(east * speed)?, y: millimetres(north * speed)? };
     let name = fields.text("contact", "callsign").and_then(|it| Name::in_bytes(it.as_bytes()));
     let r#type = fields.text("event", "type")?.parse().ok();
+    // This is how a sender cancels a track.
+    let is_dropped = fields.time_us("start").is_some_and(|start_us| stale_us <= start_us);
     // A sender whose clock is ahead gets no longer than it has asked for.
-    let lifetime_us = stale_us - now_us.max(stamp_us);
+    let lifetime_us = if is_dropped { 0 } else { stale_us - now_us.max(stamp_us) };
     Some(Sighting {
         at,
         a_second_on: Projection::new(at).lon_lat(step),
@@ -76,7 +76,6 @@ fn sighting(fields: &Fields, kind: Kind, now_us: i64) -> Option<Sighting> {
         heading_deg,
         kind,
         label: LabelParts { name, r#type, ..LabelParts::default() }.into(),
-        stamp_us,
         lifetime: Duration::from_micros(lifetime_us.try_into().unwrap_or_default()),
     })
 }

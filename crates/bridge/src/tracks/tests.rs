@@ -1,11 +1,12 @@
 use std::time::Duration;
 
 use baton_client::{KeyRow, Statement};
+use baton_gateway::Beat;
 use baton_protocol::{EntityKey, Kind, Label, Point, Tick, testing::Fixture};
 use baton_setup::Projection;
 
-use super::{TRACKS_MAX, Tracks};
-use crate::{Dropped, Sighting, beat::Beat};
+use super::{TRACKS_MAX, Tracks, tick_of};
+use crate::{Dropped, Sighting, Stamp};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -18,7 +19,7 @@ fn key() -> EntityKey {
 }
 
 /// It goes east at 10 m/s.
-fn sighting(tracks: &Tracks, x_m: i32, stamp_s: i64) -> Sighting {
+fn sighting(tracks: &Tracks, x_m: i32) -> Sighting {
     let projection = Projection::new(tracks.world.origin());
     let place = |x_m: i32| projection.lon_lat(Point { x: x_m * 1_000, y: 50_000 });
     Sighting {
@@ -28,18 +29,29 @@ fn sighting(tracks: &Tracks, x_m: i32, stamp_s: i64) -> Sighting {
         heading_deg: None,
         kind: Kind::Aircraft,
         label: Label::BLANK,
-        stamp_us: stamp_s * 1_000_000,
         lifetime: 12 * SECOND,
     }
 }
 
+fn stamp(seconds: i64) -> Stamp {
+    Stamp::PastTheHour(seconds * 1_000_000)
+}
+
+fn lose(tracks: &mut Tracks, stamp_s: i64) -> Result<(), Dropped> {
+    tracks.hear(key(), stamp(stamp_s), None, Duration::ZERO)
+}
+
 fn see(tracks: &mut Tracks, x_m: i32, stamp_s: i64) -> Result<(), Dropped> {
-    tracks.see(key(), sighting(tracks, x_m, stamp_s), Duration::ZERO)
+    tracks.hear(key(), stamp(stamp_s), Some(sighting(tracks, x_m)), Duration::ZERO)
 }
 
 /// At one tick a second.
 fn rows(tracks: &mut Tracks, tick: u32) -> Vec<KeyRow> {
     tracks.rows(tick * SECOND, Beat { tick: Tick(tick), age: Duration::ZERO, speed: 1.0 })
+}
+
+fn confirm(tracks: &mut Tracks, row: &KeyRow) {
+    tracks.on_confirmed(row, Duration::ZERO, SECOND);
 }
 
 fn removal(tick: u32) -> KeyRow {
@@ -87,9 +99,9 @@ fn a_silent_thing_is_removed_until_the_world_confirms_it() {
     assert_eq!(rows(&mut tracks, 11), []);
     assert_eq!(rows(&mut tracks, 12), [removal(12)]);
     assert_eq!(rows(&mut tracks, 13), []);
-    tracks.say_again(removal(12));
-    assert_eq!(rows(&mut tracks, 14), [removal(12)]);
-    tracks.settle(&removal(12));
+    tracks.on_failed(&removal(12), 14 * SECOND);
+    assert_eq!(rows(&mut tracks, 14), [removal(14)]);
+    confirm(&mut tracks, &removal(14));
     assert!(tracks.all.is_empty());
 }
 
@@ -100,9 +112,10 @@ fn a_thing_that_leaves_the_world_and_comes_back_outlives_its_removal() {
     assert_eq!(see(&mut tracks, -20, 1), Err(Dropped::OutsideTheWorld));
     assert_eq!(rows(&mut tracks, 1), [removal(1)]);
     see(&mut tracks, 20, 2).unwrap();
+    confirm(&mut tracks, &removal(1));
     assert_eq!(rows(&mut tracks, 2).len(), 1);
-    tracks.say_again(removal(1));
-    tracks.settle(&removal(1));
+    tracks.on_failed(&removal(1), SECOND);
+    confirm(&mut tracks, &removal(1));
     tracks.adopt(key(), SECOND);
     assert_eq!(rows(&mut tracks, 11), []);
     assert_eq!(rows(&mut tracks, 12), [removal(12)]);
@@ -112,14 +125,17 @@ fn a_thing_that_leaves_the_world_and_comes_back_outlives_its_removal() {
 fn an_absurd_packet_leaves_the_last_good_one_in_place() {
     let mut tracks = tracks();
     see(&mut tracks, 20, 0).unwrap();
-    let good = sighting(&tracks, 70, 1);
+    let good = sighting(&tracks, 70);
     for bad in [
         Sighting { at: [f64::NAN; 2], ..good.clone() },
         Sighting { a_second_on: [good.at[0] + 1.0, good.at[1]], ..good.clone() },
         Sighting { altitude_m: Some(1e9), ..good.clone() },
         Sighting { heading_deg: Some(f64::INFINITY), ..good.clone() },
     ] {
-        assert_eq!(tracks.see(key(), bad, Duration::ZERO), Err(Dropped::Malformed));
+        assert_eq!(
+            tracks.hear(key(), stamp(1), Some(bad), Duration::ZERO),
+            Err(Dropped::Malformed)
+        );
     }
     let said = rows(&mut tracks, 0).remove(0).statement;
     assert!(matches!(said, Statement::Position { report, .. } if report.at.x == 20_000));
@@ -129,8 +145,94 @@ fn an_absurd_packet_leaves_the_last_good_one_in_place() {
 fn a_flood_of_new_ids_does_not_shut_out_one_that_is_followed() {
     let mut tracks = tracks();
     see(&mut tracks, 20, 0).unwrap();
-    let seen = sighting(&tracks, 20, 0);
-    let mut flood = |n: &usize| tracks.see(n.to_string().parse().unwrap(), seen.clone(), SECOND);
+    let seen = sighting(&tracks, 20);
+    let mut flood = |n: &usize| {
+        tracks.hear(n.to_string().parse().unwrap(), stamp(0), Some(seen.clone()), SECOND)
+    };
     assert_eq!((1..=TRACKS_MAX).find(|n| flood(n) == Err(Dropped::TooMany)), Some(TRACKS_MAX));
     assert_eq!(see(&mut tracks, 30, 1), Ok(()));
+}
+
+#[test]
+fn a_sighting_that_has_failed_is_dated_anew_and_goes_no_further_than_its_entity_would() {
+    let mut tracks = tracks();
+    let a_second_on = sighting(&tracks, 22).at;
+    let walker = Sighting { a_second_on, lifetime: 9_000 * SECOND, ..sighting(&tracks, 20) };
+    tracks.hear(key(), stamp(0), Some(walker), Duration::ZERO).unwrap();
+    let first = rows(&mut tracks, 1).remove(0);
+    tracks.on_failed(&first, 3 * SECOND);
+    assert_eq!(rows(&mut tracks, 2), []);
+    let made = rows(&mut tracks, 7_000);
+    let Statement::Position { report, .. } = made[0].statement else { panic!("{made:?}") };
+    assert_eq!((report.at.x, report.velocity.x, report.fix.tick), (50_000, 0, Tick(7_000)));
+}
+
+#[test]
+fn when_the_clock_goes_back_a_thing_is_said_at_once_and_until_no_older_row_can_win() {
+    for is_gone in [false, true] {
+        let mut tracks = tracks();
+        see(&mut tracks, 20, 0).unwrap();
+        assert_eq!(rows(&mut tracks, 5).len(), 1);
+        if is_gone {
+            lose(&mut tracks, 1).unwrap();
+        }
+        let said = (3..9).filter_map(|tick| {
+            let row = rows(&mut tracks, tick).pop()?;
+            assert_eq!(row == removal(tick), is_gone);
+            confirm(&mut tracks, &row);
+            tick_of(&row.statement)
+        });
+        assert_eq!(Vec::from_iter(said), [3, 4, 5, 6].map(Tick));
+    }
+}
+
+#[test]
+fn an_id_that_is_used_again_waits_until_its_old_entity_has_gone() {
+    let mut tracks = tracks();
+    see(&mut tracks, 20, 0).unwrap();
+    lose(&mut tracks, 1).unwrap();
+    see(&mut tracks, 30, 2).unwrap();
+    assert_eq!(rows(&mut tracks, 1), [removal(1)]);
+    see(&mut tracks, 40, 3).unwrap();
+    assert_eq!(rows(&mut tracks, 2), []);
+    tracks.on_failed(&removal(1), SECOND);
+    assert_eq!(rows(&mut tracks, 3), [removal(3)]);
+    confirm(&mut tracks, &removal(3));
+    let said = rows(&mut tracks, 4).remove(0).statement;
+    assert!(matches!(said, Statement::Position { report, .. } if report.at.x == 80_000));
+}
+
+#[test]
+fn an_unknown_thing_is_removed_only_while_an_earlier_bridge_may_have_left_it() {
+    let mut tracks = tracks();
+    lose(&mut tracks, 0).unwrap();
+    tracks.adopt(key(), 300 * SECOND);
+    assert_eq!(rows(&mut tracks, 1), [removal(1)]);
+    confirm(&mut tracks, &removal(1));
+    tracks.finish_adopting();
+    lose(&mut tracks, 1).unwrap();
+    assert_eq!(rows(&mut tracks, 2), []);
+}
+
+#[test]
+fn removals_overtake_and_are_overtaken_also_across_the_hour() {
+    let mut tracks = tracks();
+    see(&mut tracks, 20, 3_598).unwrap();
+    assert_eq!(lose(&mut tracks, 3_597), Err(Dropped::Late));
+    lose(&mut tracks, 0).unwrap();
+    assert_eq!(rows(&mut tracks, 1), [removal(1)]);
+    confirm(&mut tracks, &removal(1));
+    assert_eq!(see(&mut tracks, 20, 3_599), Err(Dropped::Late));
+}
+
+#[test]
+fn an_older_event_is_late_at_any_age_unless_the_newest_was_from_a_clock_that_was_ahead() {
+    let mut tracks = tracks();
+    let sent_and_came = [(100, 100), (70, 101), (99, 900), (36_000, 901), (902, 902)];
+    let outcomes = sent_and_came.map(|(sent_s, came_s): (u32, u32)| {
+        let [sent_us, came_us] = [sent_s, came_s].map(|it| i64::from(it) * 1_000_000);
+        let seen = Some(sighting(&tracks, 20));
+        tracks.hear(key(), Stamp::Utc { sent_us, came_us }, seen, came_s * SECOND).is_ok()
+    });
+    assert_eq!(outcomes, [true, false, false, true, true]);
 }

@@ -8,7 +8,7 @@ use baton_setup::{ExerciseTime, Projection, wall_time};
 use quick_xml::escape::escape;
 
 use super::symbols::cot_type;
-use crate::api;
+use crate::{api, beat::played_us};
 
 const STALE_US: i64 = 10_000_000;
 /// What every event's `uid` begins with, by which a bridge knows one that comes back.
@@ -29,7 +29,8 @@ pub fn entity(
     // TAK goes by the wall clock. While the world stands still its newest tick is still the truth,
     // so markers must not expire.
     let stands = !now.phase.is_running() && !is_stale;
-    let start_us = if stands { now.unix_us } else { schedule.due_us(tick).min(now.unix_us) };
+    let began_us = played_us(schedule, world.tick_hz(), tick).start;
+    let start_us = if stands { now.unix_us } else { began_us.min(now.unix_us) };
     let callsign = escape(entity.name.clone().unwrap_or_else(|| format!("{} {id}", kind())));
     // Rounded first, since a course must be under 360.
     let course = (vx_mps.atan2(*vy_mps).to_degrees() * 10.0).round() as i32;

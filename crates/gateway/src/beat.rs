@@ -1,6 +1,6 @@
-//! How the present tick stands to wall time, which is what the other side of a bridge goes by.
+//! How the present tick stands to wall time, which is what TAK and DIS go by.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use baton_protocol::{Schedule, Tick};
 
@@ -13,15 +13,20 @@ pub struct Beat {
 }
 
 impl Beat {
-    /// It is reckoned back from the next tick, since a pause or another speed may lie behind this one.
     pub fn at(schedule: &Schedule, tick_hz: u32, unix_us: i64) -> Self {
         let tick = schedule.tick_at(unix_us);
         let speed = schedule.speed_at(tick.plus(1)).as_f64();
-        let tick_us = (1e6 / speed / f64::from(tick_hz)) as i64;
-        let began_us = schedule.due(tick.plus(1)).map_or(schedule.due_us(tick), |it| it - tick_us);
-        let age_us = unix_us.saturating_sub(began_us).clamp(0, tick_us);
-        Self { tick, age: Duration::from_micros(age_us.unsigned_abs()), speed }
+        let Range { start, end } = played_us(schedule, tick_hz, tick);
+        Self { tick, age: Duration::from_micros(unix_us.clamp(start, end).abs_diff(start)), speed }
     }
+}
+
+/// The wall time for which the clock runs with this tick as its newest. It is reckoned back from the
+/// next tick, since a pause or another speed may lie behind this one.
+pub(crate) fn played_us(schedule: &Schedule, tick_hz: u32, tick: Tick) -> Range<i64> {
+    let tick_us = (1e6 / schedule.speed_at(tick.plus(1)).as_f64() / f64::from(tick_hz)) as i64;
+    let began_us = schedule.due(tick.plus(1)).map_or(schedule.due_us(tick), |it| it - tick_us);
+    began_us..began_us.saturating_add(tick_us)
 }
 
 #[cfg(test)]
