@@ -7,11 +7,11 @@ import signal
 import sys
 import threading
 
-from baton.gateway import Gateway
+from baton import reports
 from baton.sumo import cli
 
 stop = signal.Signals[sys.argv.pop(1)]
-report, release = Gateway.report, threading.Condition.__exit__
+report, release = reports.send, threading.Condition.__exit__
 is_reporting, is_held = threading.Event(), threading.Lock()
 
 
@@ -33,6 +33,6 @@ def release_after_the_signal(condition, *error):
 # The tests may be a background job, which ignores it.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 is_held.acquire()
-Gateway.report = report_once_the_lock_is_held
+reports.send = report_once_the_lock_is_held
 threading.Condition.__exit__ = release_after_the_signal
 cli.main()

@@ -12,6 +12,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
+from bridging import resume_after_an_outage
 from pyproj import Geod
 
 from conftest import BATON, PATIENCE_S, ROOT, eventually, free_ports
@@ -91,8 +92,8 @@ def run(*arguments):
     return subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
 
 
-def traffic(gateway):
-    entities = gateway.json("/v1/snapshot")["entities"]
+def traffic(gateway, query=""):
+    entities = gateway.json(f"/v1/snapshot{query}")["entities"]
     ours = [it for it in entities if it["key"].startswith("sumo/")]
     by_key = {it["key"].removeprefix("sumo/"): it for it in ours}
     assert len(by_key) == len(ours)
@@ -112,6 +113,10 @@ def traffic_from(gateway, tick):
 
 def now(gateway):
     return gateway.json("/v1/time")["tick_due"]
+
+
+def phase(gateway):
+    return gateway.json("/v1/time")["clock"]["phase"]
 
 
 def assert_true_to(truth, seen, offset_s=BEGIN_S):
@@ -215,6 +220,75 @@ def test_it_goes_on_from_a_state_that_sumo_saved(make_world, scenario, truth, tm
     assert all(before[key]["id"] == after[key]["id"] for key in STAYING)
 
 
+def test_a_saved_state_with_people_who_wait_ends_when_the_whole_scenario_does(scenario, tmp_path):
+    ride = '<ride from="ab" to="bc" lines="L"/>'
+    people = (f'<person id="{n}" depart="0" departPos="45">{ride}</person>' for n in range(3))
+    cars = (f'<trip id="{n}" depart="{400 + 150 * n}" from="ab" to="bc"/>' for n in range(3))
+    (tmp_path / "r.xml").write_text(f"""<routes>{"".join(people)}
+        <vehicle id="bus" depart="20" line="L"><route edges="ab bc"/>
+        <stop edge="ab" endPos="50" duration="5"/><stop edge="bc" duration="5"/></vehicle>
+        {"".join(cars)}</routes>""")
+    play = """if True:
+        import sys
+        from baton.sumo.scenario import Scenario
+        scenario = Scenario(sys.argv[1], sys.argv[2:])
+        while not scenario.is_over and scenario.next_time_s < 2_000:
+            scenario.step()
+        print(scenario.next_time_s)"""
+
+    def end_s(options):
+        options = f"-r r.xml --begin 0 --verbose false --default.speeddev 0 {options}"
+        command = [sys.executable, "-c", play, scenario, *options.split()]
+        return float(subprocess.check_output(command, cwd=tmp_path, timeout=PATIENCE_S))
+
+    whole_s = end_s("--save-state.times 10 --save-state.files s.xml --save-state.transportables")
+    assert 700 < whole_s < 900
+    assert end_s("--load-state s.xml") == pytest.approx(whole_s, abs=5)
+
+
+def test_after_an_outage_the_traffic_goes_on_from_the_tick_that_was_reached(
+    make_world, scenario, truth
+):
+    world = make_world("--outage", 10)
+    gateway = world.gateway()
+    # Its calls fail soon, so they do not hold it back.
+    start(world, world.gateway("--timeout", 2).address, scenario, "--tolerance-m", "0")
+    traffic_from(gateway, TICK_HZ)
+    reached = resume_after_an_outage(world, gateway, 10)
+    traffic_from(gateway, reached + 8 * TICK_HZ)
+    # The first of these has a step that was kept, and the second one that SUMO was held back from.
+    for seconds in (4, 8):
+        seen = traffic(gateway, f"?tick={reached + seconds * TICK_HZ}")
+        assert_true_to(truth, seen)
+        assert max(it["report_tick"] for it in seen.values()) > reached + (seconds - 2) * TICK_HZ
+
+
+def test_a_halted_group_holds_up_no_report_or_sweep_in_a_sound_one(make_world, scenario):
+    world = make_world("--servers", 8)
+    # So a call with a row for the halted group is never answered.
+    gateway = world.gateway("--timeout", 10 * PATIENCE_S)
+    bridge = start(world, gateway.address, scenario)
+    traffic_from(gateway, 0)
+    bridge.kill()
+    gateway.json("/v1/reports", {"key": "sumo/vehicle/left", "x_m": 5, "y_m": 5})
+    for number in (6, 7):
+        world.servers[number].kill()
+
+    def is_halted():
+        return any(it["health"] == "no_quorum" for it in gateway.json("/v1/status")["regions"])
+
+    eventually(is_halted, "the halt")
+    start(world, gateway.address, scenario, "--tolerance-m", "0", "--", "--step-length", "0.1")
+    ticks = set()
+
+    def goes_on():
+        seen = [it["properties"] for it in gateway.json("/v1/entities.geojson")["features"]]
+        ticks.add(max((it["report_tick"] for it in seen), default=0))
+        return len(ticks) > 20 and all(it["key"] != "sumo/vehicle/left" for it in seen)
+
+    eventually(goes_on, "twenty steps and a sweep")
+
+
 def test_a_scenario_that_ends_leaves_nothing(make_world, scenario):
     world = make_world()
     gateway = world.gateway()
@@ -223,7 +297,7 @@ def test_a_scenario_that_ends_leaves_nothing(make_world, scenario):
     bridge.kill()
     world.run("clock", "pause")
     # A bridge says that the world is paused only if its gateway knows that when it starts.
-    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    eventually(lambda: phase(gateway) == "paused", "the pause")
     end = ["--", "--end", str(BEGIN_S + now(gateway) // TICK_HZ + 3)]
     bridge = start(world, gateway.address, scenario, *end)
     said(world, "the world is paused")

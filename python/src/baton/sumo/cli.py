@@ -11,6 +11,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NoReturn
 
+from ..clock import Time
 from ..errors import BatonError, UnavailableError
 from ..gateway import Gateway, connect
 from .notices import say, warn
@@ -88,10 +89,14 @@ def connect_soon(address: str | None) -> Gateway:
     return connect(address)
 
 
+def tell_of_a_wait(now: Time) -> None:
+    if now.phase != "running":
+        say(f"the world is {now.phase.replace('_', ' ')}: waiting for its clock")
+
+
 def play(scenario: Scenario, gateway: Gateway, args: argparse.Namespace) -> None:
     bridge = Bridge(gateway, args.name, args.tolerance_m)
-    if (began := bridge.now()).phase != "running":
-        say(f"the world is {began.phase.replace('_', ' ')}: waiting for its clock")
+    tell_of_a_wait(began := bridge.now())
     offset_s = scenario.next_time_s if args.offset is None else args.offset
     if args.from_now:
         offset_s -= math.ceil(bridge.wait_for(0) / gateway.world.tick_hz)
@@ -107,7 +112,9 @@ def play(scenario: Scenario, gateway: Gateway, args: argparse.Namespace) -> None
 def run(args: argparse.Namespace) -> None:
     if args.clear:
         with connect_soon(args.gateway) as gateway:
-            Bridge(gateway, args.name, args.tolerance_m).clear()
+            bridge = Bridge(gateway, args.name, args.tolerance_m)
+            tell_of_a_wait(bridge.now())
+            bridge.clear()
     elif args.extent:
         with closing(Scenario(args.scenario, [*QUIET, *args.for_sumo])) as scenario:
             print(extent(scenario))

@@ -49,6 +49,9 @@ class Scenario:
             libsumo.start(["sumo", "--configuration-file", str(config), *options])
         self.step_s: float = libsumo.simulation.getDeltaT()
         self.corners: Points = np.array(libsumo.simulation.getNetBoundary())
+        # SUMO leaves those who wait for a ride out of its count of what is still to happen. If they
+        # come from a saved state it subtracts them twice, and the count stays short by that many.
+        self._uncounted = sum(map(_waits_for_a_ride, libsumo.person.getIDList()))
 
     @staticmethod
     def close() -> None:
@@ -65,7 +68,8 @@ class Scenario:
     def is_over(self) -> bool:
         if (end_s := libsumo.simulation.getEndTime()) >= 0:
             return bool(self.next_time_s >= end_s)
-        return not libsumo.simulation.getMinExpectedNumber()
+        expected = libsumo.simulation.getMinExpectedNumber() + self._uncounted
+        return bool(expected <= 0) and not libsumo.vehicle.getIDCount()
 
     def step(self) -> None:
         with self._plainly():
@@ -108,6 +112,11 @@ class Scenario:
             yield
         except (libsumo.TraCIException, libsumo.FatalTraCIError) as error:
             raise ScenarioError(f"SUMO cannot play {self._config}: {error}") from None
+
+
+def _waits_for_a_ride(person: str) -> bool:
+    rides = libsumo.person.getStage(person).type == libsumo.STAGE_DRIVING
+    return bool(rides) and not libsumo.person.getVehicle(person)
 
 
 def _table(rows: Iterator[tuple[float, ...]], width: int) -> NDArray[np.float64]:

@@ -1,84 +1,86 @@
 """Brings the world into line with the newest step, without making SUMO wait for it.
 
-No report is sent twice, since the next step says all that it did. A removal that is lost, or that
-an earlier bridge never sent, is made up for by a *sweep*: a snapshot shows which keys are left.
+No report is sent twice, since the next step says all that it did. A removal is sent with each step
+until it is confirmed. What an earlier bridge left is found by a *sweep*: a snapshot of our keys.
 """
 
 import time
-from collections.abc import Callable, Set
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from collections.abc import Set
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from ..errors import BatonError, ForbiddenError, NotRunningError
 from ..gateway import Gateway
-from ..tally import Tally
-from .notices import warn
+from ..v1.report_pb2 import Removals, Reports
+from .calls import Calls, attempt
 from .rows import Step
 
-# A newer step supersedes the rows that wait for a halted region, so a few calls are enough.
-CALLS_MAX = 6
 SWEEP_EVERY_S = 20
 RETRY_S = 1
 
 
 class Sender:
     def __init__(self, gateway: Gateway, prefix: str, tolerance_m: float) -> None:
-        self._gateway, self._prefix, self._tolerance_m = gateway, prefix, tolerance_m
-        self._threads = ThreadPoolExecutor(CALLS_MAX + 2)
-        self._calls: set[Future[bool]] = set()
+        self._gateway, self._prefix, line = gateway, prefix, gateway._line
+        self._reports = Calls(line, line.stub.Report, lambda: Reports(tolerance_m=tolerance_m))
+        self._removals = Calls(line, line.stub.Remove, Removals)
         self._keys: Set[str] = frozenset()
-        self._sweeping: Future[bool] | None = None
-        self._swept_at = 0.0
+        self._gone: dict[str, int] = {}
+        """Keys that may still have an entity, each with the tick from which it should have none."""
+        self._sweeper = ThreadPoolExecutor(1)
+        self._sweeping: Future[set[str] | None] | None = None
+        self._swept: Set[int] = frozenset()
+        self._sweep_at = 0.0
 
-    def send(self, step: Step) -> None:
-        patience_s = None if len(self._calls) >= CALLS_MAX else 0
-        ended, self._calls = wait(self._calls, patience_s, FIRST_COMPLETED)
-        for call in ended:
-            call.result()
-        self._calls.add(self._start(lambda: self._report(step)))
-        if gone := self._keys - step.keys:
-            self._calls.add(self._start(lambda: self._remove(gone, step.tick)))
-        self._keys = step.keys
-        if self._is_sweep_due():
-            self._sweeping = self._start(lambda: self._remove(self._live() - step.keys, step.tick))
-            self._swept_at = time.monotonic()
+    def send(self, step: Step, sound_regions: Set[int]) -> None:
+        self._reports.take_answers()
+        self._reports.start(step.columns | {"tick": step.tick})
+        self._forget_the_removed()
+        gone = (self._keys | self._sweep(sound_regions)) - step.keys
+        gone_before = {key: tick for key, tick in self._gone.items() if key not in step.keys}
+        self._keys, self._gone = step.keys, dict.fromkeys(gone, step.tick) | gone_before
+        if self._gone:
+            self._removals.start({"key": list(self._gone), "tick": step.tick})
 
-    def clear(self, tick: int) -> bool:
+    def clear(self, tick: int, sound_regions: Set[int]) -> bool:
         """Removes every entity, even one that is still being made. False if that is unconfirmed."""
-        return _attempt(lambda: self._remove(self._live() | set(self._keys), tick))
 
-    def _is_sweep_due(self) -> bool:
+        def remove(keys: Set[str]) -> bool:
+            return attempt(lambda: self._gateway.remove(keys, tick=tick)) is not None
+
+        known = self._keys | self._gone.keys()
+        if len(sound_regions) < len(self._gateway.world.regions):
+            remove(known | (self._live(sound_regions) or set()))
+        live = self._live()
+        return remove(known | (live or set())) and live is not None
+
+    def _forget_the_removed(self) -> None:
+        for columns, tally in self._removals.take_answers():
+            for key in set(columns["key"]) - {failure.key for failure in tally.failures}:
+                if key in self._gone and self._gone[key] <= columns["tick"]:
+                    del self._gone[key]
+
+    def _sweep(self, regions: Set[int]) -> Set[str]:
+        """The keys that a sweep has just found. A region that has come back is swept at once."""
+        now = time.monotonic()
         if self._sweeping is None:
-            return True
-        if not self._sweeping.done():
-            return False
-        rest_s = SWEEP_EVERY_S if self._sweeping.result() else RETRY_S
-        return time.monotonic() >= self._swept_at + rest_s
+            if regions and (now >= self._sweep_at or regions - self._swept):
+                self._sweeping, self._swept = self._sweeper.submit(self._live, regions), regions
+        elif self._sweeping.done():
+            live, self._sweeping = self._sweeping.result(), None
+            self._sweep_at = now + (RETRY_S if live is None else SWEEP_EVERY_S)
+            return live or set()
+        return set()
 
-    def _start(self, call: Callable[[], Tally]) -> Future[bool]:
-        return self._threads.submit(_attempt, call)
+    def _live(self, regions: Set[int] = frozenset()) -> set[str] | None:
+        """Our keys in these regions, or by default in all. None if they cannot be read."""
+        gateway, ours = self._gateway, [self._gateway.world.agency]
 
-    def _report(self, step: Step) -> Tally:
-        return self._gateway.report(
-            step.columns, tick=step.tick, tolerance_m=self._tolerance_m, check=False
-        )
+        def read() -> list[str | None]:
+            if len(regions) in (0, len(gateway.world.regions)):
+                return list(gateway.snapshot(agencies=ours).key.dropna())
+            # A snapshot is quicker, but waits for a halted region that a car is crossing to.
+            with gateway.watch(regions=regions, agencies=ours, patience_s=0) as watch:
+                return [entity.key for entity in next(watch).changed]
 
-    def _remove(self, keys: Set[str], tick: int) -> Tally:
-        return self._gateway.remove(keys, tick=tick, check=False)
-
-    def _live(self) -> set[str]:
-        keys = self._gateway.snapshot(agencies=[self._gateway.world.agency]).key.dropna()
-        return {key for key in keys if key.startswith(self._prefix)}
-
-
-def _attempt(call: Callable[[], Tally]) -> bool:
-    """Whether every row took effect. It raises only what no later call can get past."""
-    try:
-        call().check()
-    except ForbiddenError:
-        raise
-    except NotRunningError:
-        return False
-    except BatonError as error:
-        warn(type(error), ". ".join([str(error), *getattr(error, "__notes__", [])]))
-        return False
-    return True
+        if (keys := attempt(read)) is None:
+            return None
+        return {key for key in keys if key and key.startswith(self._prefix)}
