@@ -109,7 +109,7 @@ def test_a_killed_gateway_and_two_that_race_leave_one_entity_for_each_key(world,
     doomed, other = world.gateway(), world.gateway()
 
     def until_killed():
-        with contextlib.suppress(baton.UnavailableError), baton.connect(doomed.address) as line:
+        with contextlib.suppress(baton.OutcomeUnknownError), baton.connect(doomed.address) as line:
             line.report(key=keys, x_m=places[0, 0], y_m=places[0, 1])
 
     with ours.watch() as watch:

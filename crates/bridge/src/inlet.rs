@@ -94,7 +94,7 @@ impl Inlet {
         let reply = self.client.report(rows.clone(), 0, self.gateway.timeout());
         let failures: HashMap<_, _> = match reply.await {
             Ok(tally) => tally.failures.into_iter().collect(),
-            Err(error) => (0..).zip(vec![RowFailure::Unsent(error.into()); rows.len()]).collect(),
+            Err(failure) => (0..).zip(vec![failure.into(); rows.len()]).collect(),
         };
         let now = self.now();
         for (place, row) in rows.into_iter().enumerate() {

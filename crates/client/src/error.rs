@@ -86,6 +86,25 @@ pub enum Error {
     Stopped,
 }
 
+/// Why a request that would change the world has no answer, and whether it may have done so all the
+/// same. The reason alone does not tell.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// Nothing that was sent for it has acted, or still can.
+    #[error("{0}")]
+    NoEffect(Error),
+    /// It may have taken effect, or may yet.
+    #[error("{0}")]
+    Unknown(Error),
+}
+
+/// The reason, for a caller that does the same either way.
+impl From<Failure> for Error {
+    fn from((Failure::NoEffect(why) | Failure::Unknown(why)): Failure) -> Self {
+        why
+    }
+}
+
 /// Not `#[from]`, which would make it a cause too, and so have it printed twice.
 impl From<ScheduleError> for Error {
     fn from(why: ScheduleError) -> Self {

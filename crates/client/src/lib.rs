@@ -64,7 +64,7 @@ mod verdicts;
 
 pub use client::{Blocks, Client, Fate, Found, Handoff, Patience, Reply, fetch_admission};
 pub use clock::{ClockError, Time};
-pub use error::Error;
+pub use error::{Error, Failure};
 pub use fetch::VerifiedCheckpoint;
 pub use label_filter::{LabelFilter, folded};
 pub use listing::{Listed, Snapshot};

@@ -5,6 +5,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use baton_client::Failure;
 use baton_protocol::{Phase, Rejection};
 use serde_json::json;
 
@@ -137,6 +138,17 @@ impl From<baton_client::Error> for Error {
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,
         };
         code.because(error)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::NoEffect(why) => why.into(),
+            Failure::Unknown(why) => {
+                Code::Unknown.because(format!("it may have taken effect: {why}"))
+            }
+        }
     }
 }
 

@@ -38,7 +38,7 @@ class UnavailableError(BatonError, ConnectionError):
 
 
 class OutcomeUnknownError(BatonError):
-    """A command or a change of the clock may have taken effect, or may yet: do not repeat it."""
+    """It may have taken effect, or may yet. Repeat only what has a key."""
 
     ticket: str | None = None
     """What `Gateway.look_up` takes, if the gateway may yet learn what became of the command."""

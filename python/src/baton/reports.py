@@ -4,11 +4,20 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Set, ValuesView
 from typing import Any
 
+import grpc
 import numpy as np
 from numpy.typing import NDArray
 
 from .entities import encode_kind
-from .errors import InvalidError, encoding, error_for, plainly
+from .errors import (
+    InvalidError,
+    OutcomeUnknownError,
+    encoding,
+    error_for,
+    from_call,
+    is_gateways_word,
+    plainly,
+)
 from .labels import encode_priority
 from .line import Line
 from .tally import Failure, Tally
@@ -51,16 +60,28 @@ def send(line: Line, call: Any, blank: Callable[[], Message], given: Mapping[str
                 f"{name}: give one value, or one for each of the {len(keys)} keys, "
                 f"not {len(values)}"
             )
+    # Encoded first, so that nothing is sent if a cell is bad.
+    parts = list(_parts(columns, blank))
+    # An empty table goes first, so that a gateway which was never reached is not taken for dead.
+    with plainly(line.address):
+        call(blank(), metadata=line.metadata)
     tally = Tally()
     unanswered: deque[tuple[int, Any]] = deque()
     try:
-        with plainly(line.address):
-            for first, message in _parts(columns, blank):
-                unanswered.append((first, call.future(message, metadata=line.metadata)))
-                if len(unanswered) == PARTS_UNANSWERED_MAX:
-                    _add(tally, keys, *unanswered.popleft())
-            while unanswered:
+        for first, message in parts:
+            unanswered.append((first, call.future(message, metadata=line.metadata)))
+            if len(unanswered) == PARTS_UNANSWERED_MAX:
                 _add(tally, keys, *unanswered.popleft())
+        while unanswered:
+            _add(tally, keys, *unanswered.popleft())
+    except grpc.RpcError as error:
+        # The refusal of one part says nothing of the others.
+        if is_gateways_word(error) and len(parts) == 1:
+            raise from_call(error, line.address) from None
+        raise OutcomeUnknownError(
+            f"the gateway at {line.address} has not answered for every row, so they may have "
+            f"taken effect, or may yet. Sending them again is safe: {error.details()}"
+        ) from None
     finally:
         for _, future in unanswered:
             future.cancel()

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use baton_client::{Answer, Client, Error, Issued, Reply};
+use baton_client::{Answer, Client, Error, Failure, Issued, Reply};
 use baton_protocol::{CommandId, RegionId, Rejection, Tick};
 
 use super::inquiry::{Finding, Inquiry, find_answer, is_only_copy, may_hide_success};
@@ -26,19 +26,21 @@ pub struct Waiter {
 
 impl Waiter {
     /// For a command that this run has sent.
-    pub fn await_answer(&self, id: CommandId, reply: &Reply<Answer>) -> Result<Ending> {
+    pub fn await_answer(&self, id: CommandId, reply: &Reply<Answer, Failure>) -> Result<Ending> {
         loop {
             return Ok(match self.client.wait_for_answer(id, reply, SEARCH_PATIENCE) {
-                Err(Error::TimedOut(_)) => continue,
+                Err(Failure::Unknown(Error::TimedOut(_))) => continue,
                 Ok(Answer { result: Err(Rejection::Expired), .. })
-                | Err(Error::NotRunning(_) | Error::MayBeRunning(_)) => Ending::NoEffect,
+                | Err(Failure::NoEffect(Error::NotRunning(_) | Error::MayBeRunning(_))) => {
+                    Ending::NoEffect
+                }
                 Ok(Answer { tick, result, .. }) => Ending::Answered((tick, result)),
                 // No region rejects a command for an entity whose retirement it has forgotten.
-                Err(Error::NotFound(_)) => {
+                Err(Failure::NoEffect(Error::NotFound(_))) => {
                     Ending::Answered((self.client.time().tick, Err(Rejection::Retired)))
                 }
-                Err(Error::Trimmed { .. }) => Ending::Unread,
-                Err(error) => return Err(error.into()),
+                Err(Failure::Unknown(Error::Trimmed { .. })) => Ending::Unread,
+                Err(failure) => return Err(Error::from(failure).into()),
             });
         }
     }

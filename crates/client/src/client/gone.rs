@@ -33,13 +33,13 @@ impl Client {
     pub fn wait_for_answer(
         &self,
         id: CommandId,
-        reply: &Reply<Answer>,
+        reply: &Reply<Answer, Failure>,
         timeout: Duration,
-    ) -> Result<Answer, Error> {
+    ) -> Result<Answer, Failure> {
         let deadline = now().steady + timeout;
         loop {
             match reply.wait_for(Self::SEARCH_AFTER.min(deadline - now().steady)) {
-                Err(Error::TimedOut(_)) if now().steady < deadline => {}
+                Err(Failure::Unknown(Error::TimedOut(_))) if now().steady < deadline => {}
                 ended => return ended,
             }
             if self.give_up_if_gone(id, deadline - now().steady) {

@@ -1,46 +1,56 @@
 //! The caller's ends of the client's requests. Each serves threads and async tasks alike.
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{marker::PhantomData, pin::Pin, sync::Arc, time::Duration};
 
 use baton_protocol::RegionId;
 use flume::{Receiver, RecvTimeoutError};
 
-use crate::{Error, News, Patience, VerifiedBlock};
+use crate::{Error, Failure, News, Patience, VerifiedBlock};
 
-/// One result to come: [`wait`](Self::wait) for it, or `.await` it.
+/// One result to come: [`wait`](Self::wait) for it, or `.await` it. A read fails with an [`Error`],
+/// and a request that would change the world with a [`Failure`].
 #[must_use]
-pub struct Reply<T> {
+pub struct Reply<T, E = Error> {
     news: Result<Receiver<News>, Error>,
     pick: fn(News) -> Option<T>,
+    fails_with: PhantomData<fn() -> E>,
 }
 
-impl<T> Reply<T> {
+impl<T, E: From<Failure>> Reply<T, E> {
     pub(super) fn new(news: Result<Receiver<News>, Error>, pick: fn(News) -> Option<T>) -> Self {
-        Self { news, pick }
+        Self { news, pick, fails_with: PhantomData }
     }
 
     /// Blocks until the request ends. A request that was given a timeout always ends.
-    pub fn wait(self) -> Result<T, Error> {
-        open(self.news?.recv().map_err(|_| Error::Stopped)?, self.pick)
+    pub fn wait(self) -> Result<T, E> {
+        self.open(self.news()?.recv().map_err(|_| Error::Stopped))
     }
 
     /// Blocks for at most `timeout`. The request itself goes on, so this can be tried again.
-    pub fn wait_for(&self, timeout: Duration) -> Result<T, Error> {
-        let news = self.news.as_ref().map_err(Error::clone)?;
-        open(receive(news, timeout, &[])?, self.pick)
+    pub fn wait_for(&self, timeout: Duration) -> Result<T, E> {
+        self.open(receive(self.news()?, timeout, &[]))
     }
 
     /// Awaits the result. If that is cancelled the request goes on, so this can be tried again.
-    pub async fn recv(&self) -> Result<T, Error> {
-        let news = self.news.as_ref().map_err(Error::clone)?;
-        open(news.recv_async().await.map_err(|_| Error::Stopped)?, self.pick)
+    pub async fn recv(&self) -> Result<T, E> {
+        self.open(self.news()?.recv_async().await.map_err(|_| Error::Stopped))
+    }
+
+    fn news(&self) -> Result<&Receiver<News>, Failure> {
+        self.news.as_ref().map_err(|refusal| Failure::NoEffect(refusal.clone()))
+    }
+
+    fn open(&self, received: Result<News, Error>) -> Result<T, E> {
+        open(received.map_err(Failure::Unknown)?, self.pick)
     }
 
     /// Whether a wait would end at once.
     pub fn has_ended(&self) -> bool {
         !self.news.as_ref().is_ok_and(|news| news.is_empty() && !news.is_disconnected())
     }
+}
 
+impl<T> Reply<T> {
     /// As [`wait`](Self::wait), for a request whose timeout is what was left of `patience`. Such a
     /// request says itself what it was still waiting for.
     pub(super) fn wait_unless_cancelled(self, patience: &Patience) -> Result<T, Error> {
@@ -55,8 +65,8 @@ impl<T> Reply<T> {
     }
 }
 
-impl<T: 'static> IntoFuture for Reply<T> {
-    type Output = Result<T, Error>;
+impl<T: 'static, E: From<Failure> + 'static> IntoFuture for Reply<T, E> {
+    type Output = Result<T, E>;
     type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
 
     fn into_future(self) -> Self::IntoFuture {
@@ -117,9 +127,12 @@ fn unless_late(received: Result<News, Error>) -> Option<Result<News, Error>> {
     Some(received).filter(|it| !matches!(it, Err(Error::TimedOut(_))))
 }
 
-fn open<T>(news: News, pick: fn(News) -> Option<T>) -> Result<T, Error> {
+fn open<T, E: From<Failure>>(news: News, pick: fn(News) -> Option<T>) -> Result<T, E> {
     match news {
-        News::Failed(_, error) | News::Unknown(_, error) | News::Unsent(_, error) => Err(error),
+        News::Unsent(_, why) | News::Failed(_, why @ Error::Schedule(_)) => {
+            Err(Failure::NoEffect(why).into())
+        }
+        News::Unknown(_, why) | News::Failed(_, why) => Err(Failure::Unknown(why).into()),
         news => Ok(pick(news).expect("a request gets news of its own kind")),
     }
 }

@@ -6,7 +6,7 @@ use baton_protocol::{
 };
 
 use super::tuning::BULLETIN_BYTES_FULL;
-use crate::{Error, Receipt};
+use crate::{Error, Failure, Receipt};
 
 /// One row of a batch: what its agency now says of one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -127,6 +127,15 @@ pub enum RowFailure {
     Unsent(Box<Error>),
     #[error("no region confirmed it in time, and it may yet take effect: sending it again is safe")]
     Unknown,
+}
+
+impl From<Failure> for RowFailure {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::NoEffect(why) => Self::Unsent(why.into()),
+            Failure::Unknown(_) => Self::Unknown,
+        }
+    }
 }
 
 fn reason(rejection: Rejection) -> String {

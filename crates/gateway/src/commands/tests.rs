@@ -8,12 +8,16 @@ use tokio::time::timeout;
 use super::*;
 
 /// Of a world whose servers are all down.
-pub fn client() -> Client {
+fn fixture() -> Fixture {
     let nowhere = |charter: &mut baton_protocol::Charter| {
         let ports = charter.servers.iter_mut().zip(1..);
         ports.for_each(|(server, port)| server.address = format!("127.0.0.1:{port}"));
     };
-    let fixture = Fixture::with(1, 1, 1, |_, _| Vec::new(), nowhere);
+    Fixture::with(1, 1, 1, |_, _| Vec::new(), nowhere)
+}
+
+pub fn client() -> Client {
+    let fixture = fixture();
     Client::connect(fixture.world.clone(), &fixture.agency_keys[0]).unwrap()
 }
 
@@ -69,4 +73,20 @@ async fn a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at
     assert_eq!(room.available_permits(), UNANSWERED_MAX - COMMANDS_MAX);
     let all = timeout(Duration::from_secs(60), room.acquire_many(UNANSWERED_MAX as u32)).await;
     assert!(all.is_ok(), "the room was never given back");
+}
+
+#[tokio::test]
+async fn a_retired_key_leaves_what_was_taken_in_doubt_and_has_the_rest_refused() {
+    use baton_protocol::{AgencyId, Amendment, Clause, SecretKey, Verifier};
+
+    let (gateway, fixture) = (Gateway::new(client(), Duration::from_secs(60)), fixture());
+    let retire = || Ok(Instruction::Order(Order::Entity(EntityId(0), Action::Retire)));
+    let earlier = gateway.issue(retire());
+    let rekey = Clause::Rekey { agency: AgencyId(0), key: SecretKey::from_seed([60; 32]).public() };
+    let bill = fixture.bill(Amendment::to(fixture.world.edition(), vec![rekey]), &[0, 1, 2, 3]);
+    Verifier::new(gateway.client().unwrap().world().clone()).learn(fixture.enact(bill)).unwrap();
+    gateway.client().unwrap().ask_for_frontier();
+    assert_eq!(told(gateway.await_answer(earlier, Instant::now()).await).code, "unknown");
+    let later = gateway.issue(retire());
+    assert_eq!(told(gateway.await_answer(later, Instant::now()).await).code, "forbidden");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_client::{Answer, Error, Issued, Reply};
+use baton_client::{Answer, Error, Failure, Issued, Reply};
 use baton_protocol::*;
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -43,7 +43,7 @@ pub fn command(stage: &Stage, board: &Board, n: usize) {
     });
 }
 
-fn collect(pending: &mut Vec<(Issued, Reply<Answer>)>, orders: &mut Orders) {
+fn collect(pending: &mut Vec<(Issued, Reply<Answer, Failure>)>, orders: &mut Orders) {
     pending.retain(|(issued, reply)| match reply.wait_for(Duration::ZERO) {
         Ok(answer) => {
             let (result, tick) = (answer.result, answer.tick);
@@ -54,7 +54,7 @@ fn collect(pending: &mut Vec<(Issued, Reply<Answer>)>, orders: &mut Orders) {
             }
             false
         }
-        Err(error) => matches!(error, Error::TimedOut(_)),
+        Err(error) => matches!(error, Failure::Unknown(Error::TimedOut(_))),
     });
 }
 
