@@ -5,7 +5,6 @@ use baton_protocol::{RegionId, Tick};
 use super::{
     agenda,
     outbox::Load,
-    places::Basis,
     pursuit::Pursuit,
     queue::{Dates, Queue, Route, Unread, named_region},
     watch::{Present, RegionWatches},
@@ -40,16 +39,7 @@ impl Errand {
     /// Ends the copies that the blocks which have been read leave no way to take effect.
     pub fn end_copies(&mut self, watches: &RegionWatches) -> Vec<Unread> {
         let Some(Route { region, .. }) = self.queue.route() else { return Vec::new() };
-        let (mut unread, place) =
-            (self.queue.end_expired(watches.read(region)), self.pursuit.place);
-        if let Basis::Followed { source, released } = place.basis
-            && source == region
-            && watches.read(region) >= released
-            && watches.has_followed(place.region, place.tick)
-        {
-            unread.extend(self.queue.end_ambush(watches.played(place.region)));
-        }
-        unread
+        self.queue.end_expired(watches.read(region))
     }
 
     fn waits_in_vain(&self, watches: &RegionWatches) -> bool {
@@ -107,7 +97,7 @@ impl Errand {
 
     /// Whether the first commands must let the others pass, since they wait for a region where the
     /// entity is not. An entity that takes a command elsewhere is another, or has left that region, so
-    /// the order holds.
+    /// the order holds. If it comes back to a copy that waits, the later command's counter keeps that out.
     pub fn must_give_way(&self, present: Present, watches: &RegionWatches) -> bool {
         let is_overdue = |valid_from: Tick| valid_from.plus(OVERDUE_TICKS) <= present.due;
         let is_in_the_way = match self.queue.head() {

@@ -20,11 +20,10 @@ pub(super) enum Basis {
     /// Nothing says that it is there.
     Guess,
     Live,
-    /// Blocks have shown its release by `source` at tick `released`, then its arrival, and no command
-    /// for it since. So it is no rider, and the region's blocks will show when it leaves.
+    /// Blocks have shown a release by `source`, then an arrival, and no command for it since. So it is no
+    /// rider, and the region's blocks will show when it leaves. It may have been anywhere in between.
     Followed {
         source: RegionId,
-        released: Tick,
     },
     /// A block of `source` has shown its release, at the place's tick.
     Released {
@@ -78,9 +77,7 @@ impl Place {
     /// The same for a notice that it has arrived, or is back after a refusal.
     pub fn after_entry(self, region: RegionId, tick: Tick) -> Option<Self> {
         let basis = match self.basis {
-            Basis::Released { source } if source != region => {
-                Basis::Followed { source, released: self.tick }
-            }
+            Basis::Released { source } if source != region => Basis::Followed { source },
             _ => Basis::Live,
         };
         (self.may_be_in(region) && tick > self.tick).then_some(Self { region, tick, basis })

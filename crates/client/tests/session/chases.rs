@@ -1,10 +1,11 @@
-//! A chase keeps its commands' order and answers, and no region that the entity has left holds it up.
+//! A chase keeps its commands' order and answers, and only a region that has a copy holds it up.
 
 use baton_protocol::*;
 
 use crate::{
     commands::{TRUCK, set},
     fake::*,
+    one_copy::lists,
 };
 
 const RETIRE: Order = Order::Entity(TRUCK, Action::Retire);
@@ -35,15 +36,108 @@ fn halted_behind_a_chase(crossings: usize, uplink_ms: u64) -> (Bench, Vec<Comman
     (bench, ids)
 }
 
+/// The middle's blocks do not show that the truck was never back in the west.
 #[test]
-fn a_chase_does_not_wait_for_a_halted_region_that_its_entity_has_left() {
+fn a_chase_waits_for_a_halted_region_only_if_a_copy_may_be_waiting_there() {
+    let mut held_up = 0;
     for (crossings, uplink_ms) in (9..40).step_by(2).flat_map(|n| [(n, 110), (n, 300)]) {
         let (mut bench, ids) = halted_behind_a_chase(crossings, uplink_ms);
         bench.run_ticks(15);
         bench.group(MIDDLE).deaf_to.clear();
+        if waits_in_the_west_until(&bench).is_some() {
+            bench.run_ticks(COMMANDS_LIFETIME_TICKS.into());
+            held_up += usize::from(bench.answers().count() < ids.len());
+            bench.group(WEST).is_stalled = false;
+        }
         assert!(bench.finish() < COMMANDS_LIFETIME_TICKS);
         bench.assert_applied(&ids);
     }
+    assert!(held_up > 0, "no copy was left waiting");
+}
+
+/// The last tick at which a copy of an unanswered command may take effect in the west.
+fn waits_in_the_west_until(bench: &Bench) -> Option<Tick> {
+    let copies = lists(bench).into_iter().filter(|it| it.region == WEST).flat_map(|it| &it.list);
+    let open = copies.filter(|copy| bench.answers().all(|it| it.id.number != copy.number));
+    let until = |copy: &Command| match copy.order {
+        Order::Awaiting { until, .. } => Some(until),
+        _ => None,
+    };
+    open.filter_map(until).max()
+}
+
+/// Another client gives an order in the middle.
+fn meddle(bench: &mut Bench, order: Order) {
+    let tick = bench.tick().next();
+    let (valid_from, valid_until, client) = (tick, tick.plus(100), ClientId(tick.0.into()));
+    let list = vec![Command { number: 1, after: None, valid_from, valid_until, order }];
+    let agency = match list[0].order {
+        Order::Close { .. } => bench.fixture.world.edition().steward(MIDDLE),
+        _ => US,
+    };
+    let commands = Commands { region: MIDDLE, agency, client, tick, list };
+    bench.group(MIDDLE).offer(Hashed::new(commands), 0);
+    bench.run_ticks(2);
+}
+
+/// The middle refuses the truck, which no notice tells, and accepts it later. In between the truck is
+/// back in the west, which the client does not hear.
+#[test]
+fn a_copy_that_a_refusal_has_woken_unseen_is_not_sent_again() {
+    let mut woken = 0;
+    for crossings in (9..16).step_by(2) {
+        let (mut bench, ids) = halted_behind_a_chase(crossings, 300);
+        // No search is answered in time to give that away.
+        bench.uplink_ms = 3_000;
+        meddle(&mut bench, Order::Close { region: MIDDLE, kinds: Kinds::from_iter(Kind::ALL) });
+        let halted = bench.group(WEST).region.tip().tick;
+        (bench.group(WEST).is_stalled, bench.group(WEST).is_hidden) = (false, true);
+        bench.group(MIDDLE).deaf_to.clear();
+        bench.run_ticks(1);
+        meddle(&mut bench, Order::Close { region: MIDDLE, kinds: Kinds::default() });
+        bench.run_ticks(30);
+        bench.uplink_ms = 300;
+        bench.run_ticks(120);
+        woken += usize::from(bench.groups[WEST.index()].events().any(|(tick, event)| {
+            tick > halted && matches!(event, Event::Answered { outcome: Outcome::Applied(_), .. })
+        }));
+        bench.group(WEST).is_hidden = false;
+        bench.finish();
+        let results = Vec::from_iter(bench.answers().map(|it| (it.id, it.result)));
+        assert_eq!(results, Vec::from_iter(ids.iter().map(|id| (*id, Ok(Some(TRUCK))))));
+        assert_eq!(applied_for(&bench, ids[0].client), ids);
+    }
+    assert!(woken > 0, "no copy was woken");
+}
+
+fn applied_for(bench: &Bench, client: ClientId) -> Vec<CommandId> {
+    let applied = bench.history().into_iter().filter(|it| matches!(it.2, Outcome::Applied(_)));
+    applied.map(|(_, id, _)| id).filter(|id| id.client == client).collect()
+}
+
+/// The truck is sent back to the west before the wait there has run out.
+#[test]
+fn an_abandoned_copy_that_waits_in_a_halted_region_undoes_no_later_command() {
+    let mut stranded = 0;
+    for (crossings, away_ticks) in (9..24).step_by(2).flat_map(|n| [(n, 45), (n, 120)]) {
+        let (mut bench, ids) = halted_behind_a_chase(crossings, 300);
+        bench.group(MIDDLE).deaf_to.clear();
+        ids.iter().for_each(|id| bench.ask(|session, _| session.abandon(*id)));
+        bench.run_ticks(away_ticks - 20);
+        let later = bench.send(set(TRUCK)).id;
+        bench.run_ticks(20);
+        match waits_in_the_west_until(&bench) {
+            Some(until) if until > bench.tick() => stranded += 1,
+            _ => assert!(bench.answers().any(|it| it.id == later), "it is held up for nothing"),
+        }
+        let back = Action::Drive { plan: Plan::Goto(at(50)), speed: 200_000 };
+        meddle(&mut bench, Order::Pinned(TRUCK, back));
+        bench.run_ticks(5);
+        bench.group(WEST).is_stalled = false;
+        bench.finish();
+        assert!(applied_for(&bench, later.client).is_sorted(), "a command was overtaken");
+    }
+    assert!(stranded > 0, "no copy was left waiting");
 }
 
 /// Each copy's stay ends before its answer can come.

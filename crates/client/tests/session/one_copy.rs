@@ -11,7 +11,7 @@ use crate::{
     schedules::say,
 };
 
-fn lists(bench: &Bench) -> Vec<&Commands> {
+pub fn lists(bench: &Bench) -> Vec<&Commands> {
     let frames = bench.requests.iter().filter_map(|request| match request {
         (ServerId(1), Request::Commands(frame)) => Some(frame),
         _ => None,
