@@ -19,6 +19,7 @@ mod pace;
 mod position;
 mod region;
 mod source;
+mod streams;
 mod subscription;
 
 use std::collections::BTreeMap;

@@ -7,7 +7,7 @@ use std::mem;
 
 use baton_protocol::*;
 
-use super::pace::Pace;
+use super::{pace::Pace, streams::Streams};
 use crate::{connection::Connection, servers::Servers};
 
 /// See [`Request::Window`].
@@ -51,7 +51,14 @@ impl Source {
     }
 
     /// Sends the request, once on each connection.
-    pub fn ask(&mut self, now: Now, from: Option<Tick>, is_whole: bool, servers: &mut Servers) {
+    pub fn ask(
+        &mut self,
+        now: Now,
+        from: Option<Tick>,
+        is_whole: bool,
+        streams: &mut Streams,
+        servers: &mut Servers,
+    ) {
         if mem::replace(&mut self.is_whole, is_whole) != is_whole && self.awaited.is_none() {
             self.renew();
         }
@@ -62,6 +69,7 @@ impl Source {
             None => Request::SubscribeToSummaries { region, from },
         });
         if self.asked != asked {
+            streams.on_request(self.server, awaited.or(from));
             let present = servers.schedule().tick_at(now.unix_us);
             let allowed = self.pace.window(now, servers);
             let backlog = from.filter(|from| awaited.is_none() && from.plus(allowed) < present);

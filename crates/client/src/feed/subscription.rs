@@ -18,6 +18,7 @@ use super::{
     lag::Lag,
     position::Position,
     source::Source,
+    streams::Streams,
 };
 use crate::{
     present::RollCall,
@@ -338,9 +339,9 @@ impl Subscription {
     }
 
     /// Sends the requests that have not gone yet.
-    pub fn ask(&mut self, now: Now, is_whole: bool, servers: &mut Servers) {
+    pub fn ask(&mut self, now: Now, is_whole: bool, streams: &mut Streams, servers: &mut Servers) {
         for request in &mut self.requests {
-            request.source.ask(now, self.position.next, is_whole, servers);
+            request.source.ask(now, self.position.next, is_whole, streams, servers);
         }
     }
 
