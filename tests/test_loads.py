@@ -79,11 +79,9 @@ def load_parquet(folder, columns, compression="snappy"):
     return done.stderr if done.returncode else ""
 
 
-def test_parquet_that_is_compressed_in_another_way_is_told_what_to_use(tmp_path):
-    for compression in ("uncompressed", "snappy", "zstd"):
+def test_parquet_is_read_however_it_is_compressed(tmp_path):
+    for compression in ("uncompressed", "snappy", "zstd", "gzip", "lz4", "brotli"):
         assert load_parquet(tmp_path, "'Ann' as name", compression) == ""
-    for compression in ("gzip", "lz4", "brotli"):
-        assert "with snappy or zstd" in load_parquet(tmp_path, "'Ann' as name", compression)
 
 
 def test_an_infinite_number_in_parquet_is_not_taken_for_an_empty_cell(tmp_path):

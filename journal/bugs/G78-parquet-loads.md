@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Tests.** `test_an_infinite_number_in_parquet_is_not_taken_for_an_empty_cell`, `test_parquet_that_is_compressed_in_another_way_is_told_what_to_use`.
+**Tests.** `test_an_infinite_number_in_parquet_is_not_taken_for_an_empty_cell`. Since [T709](T709-ordinary-files-were-refused.md), those compressions are read.
 
 **Attacked.** Some thirty files from DuckDB were loaded, with both infinities, floats, decimals, huge integers, dates, infinite timestamps, lists and other compressions. Each was read rightly, or refused with its reason.

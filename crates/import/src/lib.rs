@@ -9,4 +9,6 @@ mod table;
 
 pub use entities::Importer;
 pub use population::read_population;
-pub use table::{Cell, Column, ColumnsRead, Layout, Lookalike, Row, check_crs, read_table};
+pub use table::{
+    Cell, Column, ColumnsRead, Layout, Lookalike, Row, as_shown, check_crs, read_table,
+};

@@ -7,6 +7,7 @@ mod csv_file;
 mod geojson;
 mod geometry;
 mod header;
+mod heading;
 mod layout;
 mod notation;
 mod open_document;
@@ -21,6 +22,7 @@ pub use cell::Cell;
 pub use columns_read::ColumnsRead;
 pub use crs::check as check_crs;
 pub use layout::{Column, Layout, Lookalike};
+pub use notation::as_shown;
 pub use row::Row;
 
 /// What becomes of each row. An error is given its file and line.

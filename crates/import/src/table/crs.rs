@@ -3,10 +3,10 @@
 use serde_json::Value;
 
 /// WGS 84, and the national systems in degrees that are within 4 m of it: ETRS89, NAD83,
-/// NAD83(CSRS), GDA94, GDA2020, NZGD2000, SIRGAS 2000, JGD2011 and RGF93.
-const AS_WGS_84: [&str; 13] = [
+/// NAD83(CSRS), GDA94, GDA2020, NZGD2000, SIRGAS 2000, JGD2011 and RGF93. The last eight have a height too.
+const AS_WGS_84: [&str; 21] = [
     "CRS84", "CRS84H", "4326", "4979", "4258", "4269", "4617", "4283", "7844", "4167", "4674",
-    "6668", "4171",
+    "6668", "4171", "4937", "4955", "4939", "7843", "4959", "4989", "6667", "4965",
 ];
 const NAMES_OF_WGS_84: [&str; 3] = ["WGS 84", "WGS 84 (CRS84)", "GCS_WGS_1984"];
 
@@ -14,6 +14,13 @@ const NAMES_OF_WGS_84: [&str; 3] = ["WGS 84", "WGS 84 (CRS84)", "GCS_WGS_1984"];
 pub fn check(crs: &Value) -> Result<(), String> {
     if let Some(text) = crs.as_str().or(crs["properties"]["name"].as_str()) {
         return check_text(text);
+    }
+    if let Some(code) = crs["properties"]["code"].as_u64() {
+        return check_text(&format!("EPSG:{code}"));
+    }
+    // A system with a height names the horizontal one first.
+    if crs["type"] == "CompoundCRS" && crs["components"][0].is_object() {
+        return check(&crs["components"][0]);
     }
     let (name, id) = (crs["name"].as_str().unwrap_or_default(), &crs["id"]);
     let plain = |part: &Value| part.as_str().map_or_else(|| part.to_string(), String::from);

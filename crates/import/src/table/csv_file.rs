@@ -1,14 +1,12 @@
 //! A CSV file. Its separator is the one under which a row names the columns.
 
-use std::{borrow::Cow, iter, path::Path};
+use std::{borrow::Cow, iter, ops::RangeInclusive, path::Path};
 
 use baton_setup::{FileError, read_text};
 use csv::{ReaderBuilder, StringRecord};
 
 use super::{
-    Cell, ColumnsRead, Layout, Take, error_at,
-    header::{Header, ROWS_ABOVE_MAX},
-    notation::Notation,
+    Cell, ColumnsRead, Layout, Take, error_at, header::Header, heading::Heading, notation::Notation,
 };
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -35,26 +33,38 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let text = read_text(path).map_err(|it| if it.line.is_some() { advised(it) } else { it })?;
     let with_header = |separator| {
         let csv = Csv { text: &text, separator };
-        let mut first = csv.records().take(1 + ROWS_ABOVE_MAX);
-        Some((csv, first.find(|it| layout.is_header(it.cells.iter()))?))
+        let texts = |it: Record| {
+            (it.line, it.filled().map(|at| (at, it.cells[at].trim().into())).collect())
+        };
+        Some((csv, Heading::find(layout, csv.records().map(texts))?))
     };
     let found = SEPARATORS.into_iter().filter_map(with_header).min_by_key(|(_, it)| it.line);
-    let (csv, names) = found.ok_or_else(|| advised(error_at(path, 1, layout.no_header())))?;
-    let header = names.check_quotes().and_then(|()| {
-        Header::new(layout, names.cells.iter().map(|it| it.trim().into()).collect(), None)
-    });
-    let mut header = header.map_err(|problem| error_at(path, names.line, problem))?;
-    for record in csv.records().take_while(|record| record.line < names.line) {
+    let (csv, mut heading) = found.ok_or_else(|| advised(error_at(path, 1, layout.no_header())))?;
+    let Heading { line, last_line, .. } = heading;
+    let rows = || csv.records().filter(|record| record.line > last_line);
+    let named = heading.names.last_key_value().map_or(0, |(place, _)| place + 1);
+    let mut narrowest = usize::MAX;
+    for record in rows() {
+        heading.name_by_letters(record.filled());
+        narrowest = narrowest.min(record.cells.len());
+    }
+    let written = csv.records().find(|record| record.line == line).expect("it was found there");
+    let columns = written.cells.len().max(named);
+    let names = (0..columns).map(|place| heading.names.remove(&place).unwrap_or_default());
+    let header = written.check_quotes().and_then(|()| Header::new(layout, names.collect(), None));
+    let mut header = header.map_err(|problem| error_at(path, line, problem))?;
+    for record in csv.records().take_while(|record| record.line < line) {
         let checked = header.check_above(|place| record.cell(place));
         checked.map_err(|problem| error_at(path, record.line, problem))?;
     }
-    let rows = || csv.records().filter(|record| record.line > names.line);
-    let notation = Notation::of_all(rows().flat_map(|record| csv.notations(&record, &header)));
-    let narrowest = rows().map(|record| record.cells.len()).min().unwrap_or_default();
+    let notation = Notation::of_all(rows().flat_map(|record| record.notations(&header)));
+    // Empty cells after the last named column say nothing, and some writers leave them out.
+    // A writer that adds some does so in every row. In one row, a separator has shifted its cells.
+    let widths = named..=columns.max(narrowest);
     for record in rows() {
         let cell = |place| record.cell(place);
         let given = csv
-            .check(&record, (&header, narrowest), layout)
+            .check(&record, (&header, &widths), layout)
             .and_then(|()| header.give((Some(record.line), Some(notation)), cell, take));
         given.map_err(|problem| error_at(path, record.line, problem))?;
     }
@@ -79,29 +89,20 @@ impl<'a> Csv<'a> {
             let end = reader.position().byte() as usize;
             is_record.then(|| Record { line, written: &text[start..end], cells })
         });
-        records.filter(|record| !record.cells.iter().all(|cell| cell.trim().is_empty()))
-    }
-
-    fn notations(self, record: &Record, header: &Header) -> Vec<Notation> {
-        let cells = header.numeric().filter_map(|place| record.cells.get(place));
-        let shown = cells.map(|cell| Notation::shown_by(cell.trim(), self.separator == b','));
-        shown.filter(|it| *it != Notation::Unknown).collect()
+        records.filter(|record| record.filled().next().is_some())
     }
 
     /// Refuses a record whose cells may not be the ones that were meant.
     fn check(
         self,
         record: &Record,
-        (header, narrowest): (&Header, usize),
+        (header, widths): (&Header, &RangeInclusive<usize>),
         layout: &Layout,
     ) -> Result<(), String> {
         record.check_quotes()?;
-        // Empty cells after the last named column say nothing, and some writers leave them out.
-        // A writer that adds some does so in every row. In one row, a separator has shifted its cells.
         let (cells, columns) = (&record.cells, header.names.len());
-        let named = header.names.iter().rposition(|name| !name.is_empty()).map_or(0, |it| it + 1);
         let overflows = cells.iter().skip(columns).any(|it| !it.trim().is_empty());
-        if overflows || !(named..=columns.max(narrowest)).contains(&cells.len()) {
+        if overflows || !widths.contains(&cells.len()) {
             return Err(format!(
                 "CSV error: the row has {} cells, and not {columns}. A cell with {:?} in it needs \
                  quotation marks round it",
@@ -135,8 +136,18 @@ impl<'a> Csv<'a> {
 }
 
 impl Record<'_> {
+    /// The places of the cells that are not empty.
+    fn filled(&self) -> impl Iterator<Item = usize> {
+        (0..self.cells.len()).filter(|place| !self.cells[*place].trim().is_empty())
+    }
+
     fn cell(&self, place: usize) -> Cell {
         Cell::from_text(&without_late_quotes(self.cells.get(place).unwrap_or_default()))
+    }
+
+    fn notations(&self, header: &Header) -> Vec<Notation> {
+        let cells = header.numeric().filter_map(|place| self.cells.get(place));
+        cells.map(|cell| Notation::shown_by(cell.trim())).collect()
     }
 
     /// The reader lets an open quotation mark run on over the rows below, to the next mark or the end.

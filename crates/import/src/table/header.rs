@@ -4,9 +4,6 @@ use heck::ToSnakeCase;
 
 use super::{Cell, ColumnsRead, Layout, Lookalike, Row, Take, layout::Fit, notation::Notation};
 
-/// The header may have so many rows above it, such as a title.
-pub const ROWS_ABOVE_MAX: usize = 100;
-
 pub struct Header<'a> {
     layout: &'a Layout,
     pub names: Vec<String>,

@@ -11,15 +11,14 @@ pub enum Notation {
 }
 
 impl Notation {
-    /// What one cell shows. `1.200` shows nothing, unless a point is usual in its kind of file.
-    pub fn shown_by(text: &str, point_is_usual: bool) -> Self {
+    /// What one cell shows. `1.200` shows nothing.
+    pub fn shown_by(text: &str) -> Self {
         if !text.contains(['.', ',']) {
             return Self::Unknown;
         }
         match (read(text, '.', ','), read(text, ',', '.')) {
             (Some(_), None) => Self::Point,
             (None, Some(_)) => Self::Comma,
-            (Some(_), Some(_)) if point_is_usual && text.contains('.') => Self::Point,
             _ => Self::Unknown,
         }
     }
@@ -37,6 +36,11 @@ impl Notation {
         let comma = (self != Self::Point).then(|| read(text, ',', '.')).flatten();
         point.into_iter().chain(comma.filter(|comma| Some(*comma) != point))
     }
+}
+
+/// A spreadsheet shows 15 digits, so what it keeps as 1.2000000000000002 is 1.2 to its user.
+pub fn as_shown(number: f64) -> f64 {
+    if number.fract() == 0.0 { number } else { format!("{number:.14e}").parse().unwrap_or(number) }
 }
 
 fn read(text: &str, decimal: char, thousands: char) -> Option<f64> {

@@ -45,15 +45,16 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
             }
             "table:table-cell" | "table:covered-table-cell" => {
                 let columns = count(&tag, "table:number-columns-repeated")?;
-                let area = |rows: u32| Dimensions {
+                let area = |rows: u32, columns: u32| Dimensions {
                     start: (row, column),
                     end: (row.saturating_add(rows - 1), column.saturating_add(columns - 1)),
                 };
-                let spanned = count(&tag, "table:number-rows-spanned")?;
-                looks.merged.extend((spanned > 1).then(|| area(spanned)));
+                let down = count(&tag, "table:number-rows-spanned")?;
+                let across = count(&tag, "table:number-columns-spanned")?;
+                looks.merged.extend((down.max(across) > 1).then(|| area(down, across)));
                 let shown = shown_text(&mut reader)?;
                 if attribute(&tag, "office:time-value")?.is_some() {
-                    looks.times.push((area(rows.max(1)), shown));
+                    looks.times.push((area(rows.max(1), columns), shown));
                 }
                 column = column.saturating_add(columns);
             }
@@ -77,7 +78,7 @@ fn shown_text(reader: &mut Reader<&[u8]>) -> Result<String> {
     Ok(shown)
 }
 
-fn attribute(tag: &BytesStart, name: &str) -> Result<Option<String>> {
+pub fn attribute(tag: &BytesStart, name: &str) -> Result<Option<String>> {
     let Some(attribute) = tag.try_get_attribute(name)? else { return Ok(None) };
     Ok(Some(attribute.normalized_value(XmlVersion::Implicit1_0)?.into()))
 }

@@ -1,5 +1,6 @@
 //! A Parquet file's rows, as pandas, GeoPandas, Polars, DuckDB and GDAL write them.
 
+mod arrow;
 mod declared;
 
 use std::{fs::File, path::Path};
@@ -7,11 +8,7 @@ use std::{fs::File, path::Path};
 use baton_setup::FileError;
 use declared::{Declared, Meaning};
 use parquet::{
-    basic::Compression,
-    file::{
-        metadata::ParquetMetaData,
-        reader::{FileReader, SerializedFileReader},
-    },
+    file::reader::{FileReader, SerializedFileReader},
     record::Field,
     schema::types::Type,
 };
@@ -44,7 +41,6 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     }
     let chosen = Type::group_type_builder(schema.name()).with_fields(fields).build();
     let chosen = chosen.map_err(|error| wrong(error.to_string()))?;
-    check_compression(file.metadata(), &chosen).map_err(wrong)?;
     let rows = file.get_row_iter(Some(chosen)).map_err(|error| wrong(error.to_string()))?;
     for (row, number) in rows.zip(1_u64..) {
         let given = row.map_err(|error| error.to_string()).and_then(|row| {
@@ -57,20 +53,6 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut read = ColumnsRead::new(path);
     header.add_to(&mut read);
     Ok(read)
-}
-
-/// The program is built with only these ways to decompress.
-fn check_compression(file: &ParquetMetaData, chosen: &Type) -> Result<(), String> {
-    let is_chosen = |name: &String| chosen.get_fields().iter().any(|it| it.name() == name);
-    let chunks = file.row_groups().iter().flat_map(|group| group.columns());
-    let mut read = chunks.filter(|it| it.column_path().parts().first().is_some_and(is_chosen));
-    read.try_for_each(|chunk| match chunk.compression() {
-        Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_) => Ok(()),
-        _ => {
-            Err("its compression is not supported: write it with snappy or zstd, or with none"
-                .into())
-        }
-    })
 }
 
 fn cell_of(field: Option<&Field>, meaning: Meaning) -> Cell {

@@ -112,7 +112,7 @@ impl<'a> Row<'a> {
 
     fn own_notation(&self) -> Notation {
         Notation::of_all(self.layout.columns.iter().zip(&self.cells).map(|it| match it {
-            (column, Some(Cell::Text(text))) if !column.is_text => Notation::shown_by(text, false),
+            (column, Some(Cell::Text(text))) if !column.is_text => Notation::shown_by(text),
             _ => Notation::Unknown,
         }))
     }

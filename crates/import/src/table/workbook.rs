@@ -1,5 +1,7 @@
 //! A workbook from Excel or LibreOffice. Its table is on the one visible sheet that names the columns.
 
+mod formulas;
+
 use std::{collections::BTreeMap, fs, io::Cursor, path::Path};
 
 use baton_setup::FileError;
@@ -8,8 +10,9 @@ use calamine::{
 };
 
 use super::{
-    Cell, ColumnsRead, Layout, Take, error_at,
-    header::{Header, ROWS_ABOVE_MAX},
+    Cell, ColumnsRead, Layout, Take, as_shown, error_at,
+    header::Header,
+    heading::Heading,
     open_document::{self, Looks},
 };
 
@@ -18,7 +21,8 @@ const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
 const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For a time since the \
                           start, format the cells as [h]:mm:ss";
 const SHARED: &str = "merged with the row above: give each row its share";
-const UNSAVED: &str = "a formula whose result was not saved";
+const UNSAVED: &str = "a formula whose result was not saved. Recalculate and save it in a \
+                       spreadsheet, or write its value";
 
 type Workbook<'a> = Sheets<Cursor<&'a [u8]>>;
 /// By row and then by column, both from 0. One stray cell would make a grid take gigabytes.
@@ -26,10 +30,7 @@ type Cells = BTreeMap<u32, BTreeMap<u32, Cell>>;
 
 struct Sheet {
     name: String,
-    header: u32,
-    /// By column.
-    names: BTreeMap<u32, String>,
-    /// Those above the header and below it.
+    heading: Heading,
     cells: Cells,
 }
 
@@ -41,16 +42,23 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut sheet = find_sheet(&mut workbook, layout).map_err(wrong)?;
     let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
     sheet.doubt_times(&looks.times);
+    let unsaved = formulas::without_result((&mut workbook, &bytes), &sheet.name, &sheet.cells);
+    for (row, column) in unsaved.map_err(|error| wrong(error.to_string()))? {
+        sheet.cells.entry(row).or_default().insert(column, Cell::Other(UNSAVED));
+    }
     sheet.fill_merged(&looks.merged, layout);
-    let (columns, names): (Vec<_>, _) = sheet.names.into_iter().unzip();
+    let Sheet { mut heading, cells, .. } = sheet;
+    let below = cells.range(heading.last_line as u32..).flat_map(|(_, row)| filled(row));
+    heading.name_by_letters(below.map(|(place, _)| place));
+    let (columns, names): (Vec<_>, _) = heading.names.into_iter().unzip();
     let header = Header::new(layout, names, None);
-    let mut header = header.map_err(|it| error_at(path, sheet.header as usize + 1, it))?;
-    for (row, cells) in sheet.cells {
-        let cell = |place: usize| cells.get(&columns[place]).cloned().unwrap_or(Cell::Empty);
+    let mut header = header.map_err(|it| error_at(path, heading.line, it))?;
+    for (row, cells) in cells {
+        let cell = |at: usize| cells.get(&(columns[at] as u32)).cloned().unwrap_or(Cell::Empty);
         let line = row as usize + 1;
-        if row < sheet.header {
+        if line < heading.line {
             header.check_above(cell).map_err(|it| error_at(path, line, it))?;
-        } else if cells.values().any(|cell| *cell != Cell::Empty) {
+        } else if line > heading.last_line && filled(&cells).next().is_some() {
             header.give((Some(line), None), cell, take).map_err(|it| error_at(path, line, it))?;
         }
     }
@@ -65,21 +73,21 @@ fn find_sheet(workbook: &mut Workbook, layout: &Layout) -> Result<Sheet, String>
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
             continue;
         }
-        let mut cells = cells_of(workbook, &name).map_err(|error| error.to_string())?;
-        let as_header = |(row, cells): (&u32, &BTreeMap<u32, Cell>)| {
-            let name = |cell: &Cell| cell.text().unwrap_or_default().into_owned();
-            let names = BTreeMap::from_iter(cells.iter().map(|(at, cell)| (*at, name(cell))));
-            layout.is_header(names.values().map(String::as_str)).then_some((*row, names))
-        };
-        let top = cells.iter().take(1 + ROWS_ABOVE_MAX).find_map(as_header);
-        let Some((header, names)) = top else { continue };
-        cells.remove(&header);
+        let cells = cells_of(workbook, &name).map_err(|error| error.to_string())?;
+        let text = |(place, cell): (_, &Cell)| Some((place, cell.text().ok()?.into_owned()));
+        let texts = |(row, cells)| (row as usize + 1, filled(cells).filter_map(text).collect());
+        let rows = cells.iter().map(|(row, cells)| texts((*row, cells)));
+        let Some(heading) = Heading::find(layout, rows) else { continue };
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
-        found = Some(Sheet { name, header, names, cells });
+        found = Some(Sheet { name, heading, cells });
     }
     found.ok_or_else(|| layout.no_header())
+}
+
+fn filled(row: &BTreeMap<u32, Cell>) -> impl Iterator<Item = (usize, &Cell)> {
+    row.iter().filter(|(_, cell)| **cell != Cell::Empty).map(|(at, cell)| (*at as usize, cell))
 }
 
 fn cells_of(workbook: &mut Workbook, sheet: &str) -> Result<Cells, calamine::Error> {
@@ -93,14 +101,6 @@ fn cells_of(workbook: &mut Workbook, sheet: &str) -> Result<Cells, calamine::Err
                 let format = values.styles().get(style).and_then(|it| it.number_format.as_ref());
                 let format = format.map_or("", |it| &it.format_code);
                 put(cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
-            }
-        }
-        drop(values);
-        // A program that writes formulas need not work them out.
-        let mut formulas = workbook.worksheet_cells_reader(sheet)?;
-        while let Some(cell) = formulas.next_formula()? {
-            if !cell.get_value().is_empty() {
-                put(cell.get_position(), Cell::Other(UNSAVED));
             }
         }
     } else {
@@ -138,13 +138,19 @@ impl Sheet {
         }
     }
 
-    /// Gives a merged cell's value to each of its rows, unless it is a total of them.
+    /// Gives a merged cell's value to each of its rows, unless it is a total of them. What the file
+    /// keeps in the cells that it covers is not shown, and does not count.
     fn fill_merged(&mut self, merged: &[Dimensions], layout: &Layout) {
-        for &Dimensions { start: (top, column), end: (bottom, _) } in merged {
+        for &Dimensions { start: (top, column), end: (bottom, right) } in merged {
+            for (row, cells) in self.cells.range_mut(top..=bottom.max(top)) {
+                cells
+                    .retain(|at, _| (*row, *at) == (top, column) || !(column..=right).contains(at));
+            }
             let Some(value) = self.cells.get(&top).and_then(|row| row.get(&column)) else {
                 continue;
             };
-            let named = self.names.get(&column).and_then(|name| layout.column_named(name));
+            let named = self.heading.names.get(&(column as usize));
+            let named = named.and_then(|name| layout.column_named(name));
             let is_total = named.is_some_and(|(index, _)| layout.columns[index].is_total);
             let value = if is_total { Cell::Other(SHARED) } else { value.clone() };
             let below = self.cells.range_mut(top..=bottom.max(top)).skip(1);
@@ -166,7 +172,7 @@ fn cell_of(data: &Data, format: &str) -> Cell {
         Data::Empty => Cell::Empty,
         Data::String(text) => Cell::from_text(text),
         Data::Int(_) | Data::Bool(_) => Cell::Text(data.to_string()),
-        Data::Float(number) => Cell::from_number(*number),
+        Data::Float(number) => Cell::from_number(as_shown(*number)),
         // Excel counts in days. It shows a time of day without them, so those must be none.
         Data::DateTime(time) if time.is_duration() || time.as_f64() < 1.0 => {
             if time.is_duration() || is_plain_time(format) {

@@ -7,6 +7,7 @@ use baton_protocol::{
     AgencyId, Kind, LabelParts, Plan, Point, Priority, Spawn, Tick, World, testing::Fixture,
 };
 use baton_setup::{Entrant, FileError};
+use serde_json::json;
 
 use crate::{ORIGIN, assert_says, sample, saved};
 
@@ -71,6 +72,68 @@ fn a_layer_that_would_be_misread_is_refused_with_the_cause() {
     ] {
         assert_says(load(&sample(name)).unwrap_err(), cause);
     }
+}
+
+#[test]
+fn a_system_in_geoarrows_metadata_counts() {
+    assert_says(load(&sample("geoarrow-agd66.parquet")).unwrap_err(), "is AGD66 (EPSG:4202)");
+    assert_eq!(load(&sample("geoarrow-wkb.parquet")).map(|it| it.0), Ok(buses()));
+}
+
+#[test]
+fn a_system_with_a_height_or_in_the_old_form_is_judged_by_its_datum() {
+    let mut layer: serde_json::Value =
+        serde_json::from_slice(&fs::read(sample("right.geojson")).unwrap()).unwrap();
+    for (code, is_taken) in [(7843, true), (4326, true), (4202, false)] {
+        let horizontal = json!({"id": {"authority": "EPSG", "code": code}});
+        for crs in [
+            json!({"type": "EPSG", "properties": {"code": code}}),
+            json!({"type": "CompoundCRS", "components": [horizontal, {"name": "AHD height"}]}),
+        ] {
+            layer["crs"] = crs;
+            assert_eq!(load_text("b.geojson", layer.to_string()).is_ok(), is_taken, "{code}");
+        }
+    }
+}
+
+#[test]
+fn a_formula_that_was_never_worked_out_is_not_read_as_zero_or_empty() {
+    for name in ["formula-zero.xlsx", "formula-unsaved.xls", "formula-unsaved.ods"] {
+        assert_says(load(&sample(name)).unwrap_err(), "is a formula whose result was not saved");
+    }
+    assert_eq!(load(&sample("formula-given.xlsx")).map(|it| it.0), Ok(buses()));
+}
+
+#[test]
+fn what_a_merged_cell_hides_is_not_read() {
+    assert_eq!(load(&sample("covered-cell.ods")).map(|it| it.0), Ok(buses()));
+}
+
+#[test]
+fn a_header_of_two_rows_loses_no_column() {
+    assert_eq!(load(&sample("merged-header.xlsx")).map(|it| it.0), Ok(buses()));
+    let (_, rows) = BUSES.split_once('\n').unwrap();
+    for header in [
+        "What,,Journey,,,,,depart_s\nkind,name,lon,lat,to_lon,to_lat,speed_mps,",
+        "kind,name,From,,To,,speed_mps,depart_s\n,,lon,lat,to_lon,to_lat,,",
+        "kind,name,lon,lat,Journey,,,\n,,,,to_lon,to_lat,speed_mps,depart_s",
+    ] {
+        assert_eq!(load_text("b.csv", format!("{header}\n{rows}")), Ok(buses()), "{header}");
+    }
+}
+
+#[test]
+fn a_column_with_values_and_no_name_is_listed_and_a_title_does_not_name_it() {
+    let (_folder, path) = saved("b.csv", "Name\n,kind,x_m,y_m,,\n0,fire,1,1,,7");
+    assert_says(load(&path).unwrap().1, "used: kind, x_m, y_m; not used: column A, column F");
+}
+
+#[test]
+fn commas_between_the_cells_do_not_say_what_a_point_means() {
+    let text = "kind,x_m,y_m\nfire,1.200,800";
+    assert_says(load_text("b.csv", text).unwrap_err(), "x_m: 1.200 could be 1.2 or 1200");
+    let shown = load_text("b.csv", format!("{text}\nfire,2.5,1")).unwrap();
+    assert_eq!(shown[0].spawn.at.x, 1_200);
 }
 
 #[test]

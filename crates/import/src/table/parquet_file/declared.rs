@@ -1,16 +1,13 @@
 //! What a Parquet file says of its own columns: in their types, and in GeoParquet's and Arrow's metadata.
 
-use std::collections::BTreeMap;
-
-use base64::{Engine, prelude::BASE64_STANDARD};
 use parquet::{
     basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as PhysicalType},
     file::metadata::FileMetaData,
     schema::types::Type,
 };
-use polars_arrow_format::ipc::{self, planus::ReadAsRoot};
 use serde_json::Value;
 
+use super::arrow::Arrow;
 use crate::table::crs;
 
 pub struct Declared {
@@ -39,9 +36,8 @@ impl Declared {
         let geo = metadata(file, "geo").map(serde_json::from_str::<Value>).transpose();
         let geo = geo.map_err(|error| format!("its GeoParquet metadata is damaged: {error}"))?;
         let geo = geo.unwrap_or_default();
-        let durations = metadata(file, "ARROW:schema").map(arrow_durations);
-        let durations = durations.unwrap_or(Some(BTreeMap::new()));
-        let durations = durations.ok_or("its Arrow metadata is damaged")?;
+        let arrow = metadata(file, "ARROW:schema").map_or(Some(Arrow::default()), Arrow::read);
+        let Arrow { durations, systems } = arrow.ok_or("its Arrow metadata is damaged")?;
         let meaning = |column: &Type| match durations.get(column.name()) {
             Some(&per_second) => Meaning::Duration { per_second },
             None => meaning_of(column),
@@ -50,6 +46,9 @@ impl Declared {
 
         let primary = columns.iter().position(|it| geo["primary_column"] == it.name());
         let geometry = primary.or_else(|| columns.iter().position(|it| own_crs(it).is_some()));
+        // Where the file does not say which of its geometries counts, any may.
+        let may_count = |name: &str| geometry.is_none_or(|place| columns[place].name() == name);
+        systems.iter().filter(|(name, _)| may_count(name)).try_for_each(|it| crs::check(it.1))?;
         if let Some(place) = geometry {
             let described = &geo["columns"][columns[place].name()];
             crs::check(&described["crs"])?;
@@ -106,29 +105,4 @@ fn meaning_of(column: &Type) -> Meaning {
         | (_, ConvertedType::DATE) => Meaning::Unread("a date"),
         _ => Meaning::Plain,
     }
-}
-
-/// Parquet has no type for a duration. Arrow's writers store a bare count, and its unit in a schema of
-/// their own. This gives the counts in a second, by column.
-fn arrow_durations(encoded: &str) -> Option<BTreeMap<String, f64>> {
-    let bytes = BASE64_STANDARD.decode(encoded).ok()?;
-    // A marker and a length come before the message.
-    let message = bytes.strip_prefix(&[0xff; 4]).unwrap_or(&bytes).get(4..)?;
-    let message = ipc::MessageRef::read_as_root(message).ok()?;
-    let ipc::MessageHeaderRef::Schema(schema) = message.header().ok()?? else { return None };
-    let mut durations = BTreeMap::new();
-    for field in schema.fields().ok()?? {
-        let field = field.ok()?;
-        // A type that the library does not know is not a duration.
-        if let Ok(Some(ipc::TypeRef::Duration(duration))) = field.type_() {
-            let per_second = match duration.unit().ok()? {
-                ipc::TimeUnit::Second => 1.0,
-                ipc::TimeUnit::Millisecond => 1e3,
-                ipc::TimeUnit::Microsecond => 1e6,
-                ipc::TimeUnit::Nanosecond => 1e9,
-            };
-            durations.insert(field.name().ok()??.into(), per_second);
-        }
-    }
-    Some(durations)
 }
