@@ -6,12 +6,14 @@
 
 mod cues;
 mod earlier;
+mod edits;
 mod ending;
 mod inheritance;
 mod inquiry;
 mod journal;
 mod list;
 mod names;
+mod number;
 mod player;
 mod playhead;
 mod report;
@@ -19,9 +21,12 @@ mod syntax;
 mod turn;
 mod waiting;
 
+pub use cues::Cues;
+pub use edits::check_edits;
 pub use inheritance::inherit;
 pub use journal::{Fate, History, Journal};
 pub use list::{EventList, Inject, Note, read_list};
+pub use number::normal as normal_number;
 pub use player::Player;
 pub use report::{Report, RowView};
 pub use syntax::Syntax;

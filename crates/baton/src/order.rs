@@ -13,8 +13,12 @@ use crate::{
 /// An entity, by its id or its name, or as `@7` for whichever row 7 of an event list has spawned.
 #[derive(Clone)]
 pub enum Subject {
+    /// Written as `id=7`.
     Id(EntityId),
+    /// A bare number, and its text. It is an id, though its writer may have meant a call sign.
+    Number(EntityId, String),
     Row(String),
+    /// Any other text, or whatever follows `name=`.
     Name(Name),
 }
 
@@ -22,12 +26,19 @@ impl FromStr for Subject {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.strip_prefix('@') {
-            Some(row) => Ok(Self::Row(row.into())),
-            None if text.parse::<i128>().is_ok() => {
-                text.parse().map(Self::Id).map_err(|_| "expected an entity's id".into())
-            }
-            None => text.parse().map(Self::Name).map_err(|why| format!("as a name, {why}")),
+        let is_number = |text: &&str| text.parse::<i128>().is_ok();
+        let id = |text: &str| {
+            text.parse().map_err(|_| format!("expected an entity's id, or name={text}"))
+        };
+        if let Some(row) = text.strip_prefix('@') {
+            Ok(Self::Row(row.into()))
+        } else if let Some(number) = text.strip_prefix("id=").filter(is_number) {
+            id(number).map(Self::Id)
+        } else if is_number(&text) {
+            Ok(Self::Number(id(text)?, text.into()))
+        } else {
+            let name = text.strip_prefix("name=").unwrap_or(text);
+            name.parse().map(Self::Name).map_err(|why| format!("as a name, {why}"))
         }
     }
 }
@@ -131,7 +142,17 @@ impl Verb {
         &mut self,
         mut bearer_of: impl FnMut(&Name) -> Result<Subject>,
     ) -> Result<()> {
-        let subjects = match self {
+        for subject in self.subjects() {
+            if let Subject::Name(name) = subject {
+                *subject = bearer_of(name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The entity that it commands, and then the one that it boards.
+    pub fn subjects(&mut self) -> Vec<&mut Subject> {
+        match self {
             Self::Spawn { .. } | Self::Close { .. } | Self::Open { .. } => vec![],
             Self::Board { id, vehicle } => vec![id, vehicle],
             Self::Steer { id, .. }
@@ -145,13 +166,7 @@ impl Verb {
             | Self::Accept { id }
             | Self::Recall { id }
             | Self::Invite { id, .. } => vec![id],
-        };
-        for subject in subjects {
-            if let Subject::Name(name) = subject {
-                *subject = bearer_of(name)?;
-            }
         }
-        Ok(())
     }
 
     /// `spawned_by` gives the entity that a row of an event list has made. Names must be settled first.
@@ -161,7 +176,7 @@ impl Verb {
         mut spawned_by: impl FnMut(&str) -> Result<EntityId>,
     ) -> Result<Order> {
         let mut find = |subject| match subject {
-            Subject::Id(id) => Ok(id),
+            Subject::Id(id) | Subject::Number(id, _) => Ok(id),
             Subject::Row(row) => spawned_by(&row),
             Subject::Name(name) => bail!("{:?} has not been looked up", &*name),
         };

@@ -1,21 +1,16 @@
 //! `baton inject`.
 
-use std::{
-    collections::{HashMap, HashSet},
-    path::PathBuf,
-    process::ExitCode,
-    sync::atomic::Ordering,
-};
+use std::{path::PathBuf, process::ExitCode, sync::atomic::Ordering, time::SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::Recording;
 use baton_console::OutcomeUnknown;
-use baton_setup::FileError;
 
 use crate::{
     connection::{Identity, agency_with},
     injects::{
-        self, EventList, Fate, History, Journal, Player, Report, RowView, Syntax, read_list,
+        self, Cues, EventList, Fate, History, Journal, Player, Report, RowView, Syntax,
+        check_edits, read_list,
     },
     output::{Output, exit_code, remark, say},
     stop,
@@ -71,26 +66,26 @@ impl Inject {
         let mut history = History::read(&world, &folder)?;
         let list = read_list(&self.list, (&world, &home), agency, &history)?;
         history.reopen_mended(&world, &list.rows);
-        self.check_unchanged(&list, &history)?;
+        check_edits(&self.list, &list, &history)?;
+        let cues = Cues::open(world.id(), &folder)?;
         if self.cue.is_none() {
-            remark_on(&list, history.syntax);
+            remark_on(&list, &cues, history.syntax);
         }
         if self.report {
-            self.output.show(&Report::new(&world, &list, &history, &folder))?;
+            self.output.show(&Report::new(&world, &list, &history, &cues))?;
             return Ok(ExitCode::SUCCESS);
         }
         let rows = list.rows;
         if let Some(number) = &self.cue {
-            let row = rows.iter().find(|row| row.number == *number);
+            let row = rows.iter().find(|row| row.number == injects::normal_number(number));
             let row = row.with_context(|| {
                 format!("{} has no row {number} with a command", self.list.display())
             })?;
             ensure!(row.on_cue, "row {number} does not wait for a cue");
-            // The cue would be kept, and set off whatever command the row was given later.
             if let Some(Fate::Skipped { reason, .. }) = history.fates.get(number) {
                 bail!("row {number} was skipped, since {reason}: mend it before you cue it");
             }
-            Journal::cue(&folder, number)?;
+            cues.give(row, SystemTime::now())?;
             say(format!("Row {number} has its cue: {}", row.description))?;
             return Ok(ExitCode::SUCCESS);
         }
@@ -100,18 +95,12 @@ impl Inject {
         // were played. They are taken to have been.
         let past = rows.iter().filter(|row| row.is_before(world.first_tick()));
         let past = past.map(|row| (row.number.clone(), Fate::before_branch(world.first_tick())));
-        let mut journal = Journal::open(&world, &folder, past)?;
-        journal.reopen_mended(&world, &rows);
+        let journal = Journal::open(&world, &folder, past)?;
         let stopping = stop::flag()?;
-        let mut player = Player::start(&self.identity, &rows, journal, self.recording)?;
+        let mut player = Player::start(&self.identity, &rows, (journal, &cues), self.recording)?;
         while !player.is_done() && !stopping.load(Ordering::Relaxed) {
             for row in player.turn()? {
-                self.output.show(&RowView::new(
-                    &world,
-                    row,
-                    player.journal().history(),
-                    &folder,
-                ))?;
+                self.output.show(&RowView::new(&world, row, player.journal().history(), &cues))?;
             }
         }
         let fate = |row: &injects::Inject| player.journal().history().fates.get(&row.number);
@@ -120,37 +109,17 @@ impl Inject {
         }
         Ok(exit_code(!rows.iter().any(|row| matches!(fate(row), Some(Fate::Rejected { .. })))))
     }
-
-    /// The journal knows a row by its number, so that number cannot be given to another command.
-    /// Nor can the row be given another number, as a spreadsheet does when it makes 2.1 of 2.10.
-    fn check_unchanged(&self, list: &EventList, history: &History) -> Result<(), FileError> {
-        let value = |number: &str| number.parse().ok().map(f64::to_bits);
-        let listed = HashSet::<&String>::from_iter(list.rows.iter().map(|row| &row.number));
-        let gone = history.sent.iter().filter(|(number, _)| !listed.contains(number));
-        let gone = gone.filter_map(|(number, (sent, _))| Some(((value(number)?, &**sent), number)));
-        let gone = HashMap::<_, _>::from_iter(gone);
-        let rows = list.rows.iter().map(|row| (row.line, &row.number, &*row.command));
-        let notes = list.notes.iter().filter(|note| !listed.contains(&note.number));
-        for (line, number, command) in rows.chain(notes.map(|it| (it.line, &it.number, ""))) {
-            let former = value(number).and_then(|value| gone.get(&(value, command)));
-            let problem = match (history.sent.get(number), former) {
-                (Some((sent, _)), _) if sent != command => {
-                    format!("row {number} was sent as `{sent}`: use a new number")
-                }
-                (None, Some(former)) => {
-                    format!("row {number} was sent as row {former}: format the numbers as text")
-                }
-                _ => continue,
-            };
-            return Err(FileError { line, ..FileError::new(&self.list, problem) });
-        }
-        Ok(())
-    }
 }
 
 /// Says how the list was read.
-fn remark_on(list: &EventList, syntax: Syntax) {
+fn remark_on(list: &EventList, cues: &Cues, syntax: Syntax) {
     remark(&list.columns);
+    for row in list.rows.iter().filter(|row| row.on_cue && cues.is_stale(row)) {
+        remark(format!(
+            "Row {} needs a new cue: the last was for another command or world.",
+            row.number
+        ));
+    }
     if !list.notes.is_empty() {
         remark(format!("Rows with no command, which are notes: {}.", list.notes.len()));
     }

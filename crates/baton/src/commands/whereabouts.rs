@@ -99,7 +99,7 @@ impl Where {
 
     fn id(&self, client: &Client) -> Result<EntityId> {
         let name = match (&self.entity, &self.name) {
-            (Some(Subject::Id(id)), _) => return Ok(*id),
+            (Some(Subject::Id(id) | Subject::Number(id, _)), _) => return Ok(*id),
             (Some(Subject::Name(name)), _) | (_, Some(name)) => name,
             _ => bail!("give a name that begins with @ after --name"),
         };

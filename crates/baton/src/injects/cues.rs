@@ -1,7 +1,6 @@
 //! A controller's word for a row. It is a file, so that it needs no player to be running.
 //!
-//! The file holds the moment at which the word was first given, in nanoseconds of Unix time by this
-//! machine's clock. So a copy of the folder keeps the order of its cues.
+//! The word is for one command in one world, and not for whatever gets the row's number later.
 
 use std::{
     collections::BTreeMap,
@@ -12,83 +11,142 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_protocol::Hash;
 use baton_setup::{NewFile, Readers, make_private_folder};
+use serde::{Deserialize, Serialize};
+
+use super::{Inject, number};
 
 const PREFIX: &str = "cue-";
 
-/// Does nothing to a row that has its cue already.
-pub fn give(folder: &Path, row: &str, at: SystemTime) -> Result<()> {
-    make_private_folder(folder)?;
-    match holding(folder, row, at)?.create() {
-        Err(_) if path(folder, row).exists() => Ok(File::open(folder)?.sync_all()?),
-        made => Ok(made?),
+/// One agency's cues.
+pub struct Cues {
+    world: Hash,
+    folder: PathBuf,
+    /// By row, the files that were there at first. An old one's name may have more digits than its row.
+    found: BTreeMap<String, PathBuf>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cue {
+    /// When it was first given, by this machine's clock. So a copy of the folder keeps their order.
+    pub at: SystemTime,
+    /// Formats 8 and 9 kept neither of these. Such a cue fits its row as that is when a player starts.
+    world: Option<Hash>,
+    command: Option<String>,
+}
+
+impl Cues {
+    pub fn open(world: Hash, folder: &Path) -> Result<Self> {
+        let mut cues = Self { world, folder: folder.into(), found: BTreeMap::new() };
+        let entries = match fs::read_dir(folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(cues),
+            entries => entries.with_context(|| folder.display().to_string())?,
+        };
+        for entry in entries {
+            let name = entry?.file_name();
+            let row = name.to_str().and_then(|name| name.strip_prefix(PREFIX));
+            cues.found.extend(row.map(|row| (number::normal(row), folder.join(&name))));
+        }
+        Ok(cues)
     }
-}
 
-pub fn withdraw(folder: &Path, row: &str) -> Result<()> {
-    fs::remove_file(path(folder, row))?;
-    Ok(File::open(folder)?.sync_all()?)
-}
-
-pub fn given_at(folder: &Path, row: &str) -> Option<SystemTime> {
-    let modified = fs::metadata(path(folder, row)).and_then(|file| file.modified()).ok()?;
-    Some(written(folder, row).unwrap_or(modified))
-}
-
-/// By row.
-pub fn all(folder: &Path) -> Result<BTreeMap<String, SystemTime>> {
-    let entries = match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeMap::new()),
-        entries => entries.with_context(|| folder.display().to_string())?,
-    };
-    let mut cues = BTreeMap::new();
-    for entry in entries {
-        let name = entry?.file_name();
-        let row = name.to_str().and_then(|name| name.strip_prefix(PREFIX));
-        cues.extend(row.and_then(|row| Some((row.to_owned(), given_at(folder, row)?))));
+    /// Does nothing to a row that has its cue already.
+    pub fn give(&self, row: &Inject, now: SystemTime) -> Result<()> {
+        let at = self.given_at(row).unwrap_or(now);
+        self.keep(&row.number, Cue { at, world: None, command: Some(row.command.clone()) })
     }
-    Ok(cues)
-}
 
-/// A cue of format 8 is an empty file, and its moment is the file's own time. This writes that into it.
-pub fn write_moments(folder: &Path) -> Result<()> {
-    let mut bare = all(folder)?.into_iter().filter(|(row, _)| written(folder, row).is_none());
-    bare.try_for_each(|(row, at)| Ok(holding(folder, &row, at)?.replace()?))
-}
+    pub fn given_at(&self, row: &Inject) -> Option<SystemTime> {
+        let cue = self.read(&row.number)?;
+        cue.command.is_none_or(|it| it == row.command).then_some(cue.at)
+    }
 
-fn holding(folder: &Path, row: &str, at: SystemTime) -> Result<NewFile> {
-    let text = format!("{}\n", at.duration_since(UNIX_EPOCH)?.as_nanos());
-    Ok(NewFile::holding(&path(folder, row), Readers::Owner, text.as_bytes())?)
-}
+    /// Whether its number has a cue that was given for another command, or in another world.
+    pub fn is_stale(&self, row: &Inject) -> bool {
+        self.path(&row.number).exists() && self.given_at(row).is_none()
+    }
 
-fn written(folder: &Path, row: &str) -> Option<SystemTime> {
-    let nanos = fs::read_to_string(path(folder, row)).ok()?.trim().parse().ok()?;
-    Some(UNIX_EPOCH + Duration::from_nanos(nanos))
-}
+    pub fn withdraw(&self, row: &Inject) -> Result<()> {
+        fs::remove_file(self.path(&row.number))?;
+        Ok(File::open(&self.folder)?.sync_all()?)
+    }
 
-fn path(folder: &Path, row: &str) -> PathBuf {
-    folder.join(format!("{PREFIX}{row}"))
+    /// Withdraws these rows' stale cues, and ties each old one to its command.
+    pub fn settle(&self, rows: &[Inject]) -> Result<()> {
+        for row in rows.iter().filter(|row| self.found.contains_key(&row.number)) {
+            match self.read(&row.number) {
+                _ if self.is_stale(row) => self.withdraw(row)?,
+                Some(Cue { at, command: None, .. }) => self.give(row, at)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of this world that were there at first, each with its row's number.
+    pub fn all(&self) -> impl Iterator<Item = (&str, Cue)> {
+        self.found.keys().filter_map(|number| Some((&**number, self.read(number)?)))
+    }
+
+    /// Makes it a cue of this world.
+    pub fn keep(&self, number: &str, cue: Cue) -> Result<()> {
+        make_private_folder(&self.folder)?;
+        let json = serde_json::to_vec(&Cue { world: Some(self.world), ..cue })?;
+        Ok(NewFile::holding(&self.path(number), Readers::Owner, &json)?.replace()?)
+    }
+
+    /// A file of format 9 has only nanoseconds of Unix time. One of format 8 is empty, and its own time counts.
+    fn read(&self, number: &str) -> Option<Cue> {
+        let text = fs::read_to_string(self.path(number)).ok()?;
+        let bare = |at| Cue { at, world: None, command: None };
+        let cue = match text.trim().parse() {
+            Ok(nanos) => bare(UNIX_EPOCH + Duration::from_nanos(nanos)),
+            _ if text.is_empty() => bare(fs::metadata(self.path(number)).ok()?.modified().ok()?),
+            _ => serde_json::from_str(&text).ok()?,
+        };
+        cue.world.is_none_or(|it| it == self.world).then_some(cue)
+    }
+
+    fn path(&self, number: &str) -> PathBuf {
+        let found = self.found.get(number).cloned();
+        found.unwrap_or_else(|| self.folder.join(format!("{PREFIX}{number}")))
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::{RegionId, testing::Fixture};
+
     use super::*;
+    use crate::order::Verb;
+
+    fn row(number: &str, command: &str) -> Inject {
+        let (number, command, description) = (number.into(), command.into(), String::new());
+        let verb = Verb::Open { region: RegionId(0) };
+        Inject { line: None, number, due: None, on_cue: true, description, command, verb }
+    }
 
     #[test]
-    fn a_copied_cue_keeps_the_moment_at_which_it_was_first_given_even_if_it_is_of_format_8() {
+    fn a_copied_cue_of_any_format_keeps_its_first_moment_and_its_command() {
+        let world = Fixture::grid(1, 1, 1).world.id();
         let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (folder, copy) = (folder.path(), copy.path());
-        let [early, late] = [1, 2].map(|nanos| UNIX_EPOCH + Duration::new(1_000_000 * nanos, 0));
-        give(folder, "open", late).unwrap();
-        give(folder, "open", SystemTime::now()).unwrap();
-        File::create(path(folder, "close")).unwrap().set_modified(early).unwrap();
-        let cues = BTreeMap::from([("close".into(), early), ("open".into(), late)]);
-        assert_eq!(all(folder).unwrap(), cues);
+        let moments = [1, 2, 3].map(|it| UNIX_EPOCH + Duration::from_secs(1_000_000 * it));
+        File::create(folder.join("cue-8")).unwrap().set_modified(moments[0]).unwrap();
+        fs::write(folder.join("cue-1.2000000000000002"), "2000000000000000\n").unwrap();
+        let rows = ["8", "1.2", "new"].map(|number| row(number, "open 0"));
+        let cues = Cues::open(world, folder).unwrap();
+        cues.give(&rows[2], moments[2]).unwrap();
+        cues.give(&rows[2], SystemTime::now()).unwrap();
+        assert_eq!(rows.each_ref().map(|row| cues.given_at(row)), moments.map(Some));
 
-        write_moments(folder).unwrap();
-        for row in ["open", "close"] {
-            fs::write(path(copy, row), fs::read(path(folder, row)).unwrap()).unwrap();
+        cues.settle(&rows).unwrap();
+        for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+            fs::write(copy.join(entry.file_name()), fs::read(entry.path()).unwrap()).unwrap();
         }
-        assert_eq!(all(copy).unwrap(), cues);
+        let cues = Cues::open(world, copy).unwrap();
+        assert_eq!(rows.each_ref().map(|row| cues.given_at(row)), moments.map(Some));
+        assert!(rows.iter().all(|it| cues.is_stale(&row(&it.number, "open 1"))));
     }
 }

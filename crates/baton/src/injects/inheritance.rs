@@ -1,6 +1,6 @@
 //! What a branch keeps of its parent's journals.
 
-use std::{path::PathBuf, sync::Arc, time::UNIX_EPOCH};
+use std::{sync::Arc, time::UNIX_EPOCH};
 
 use anyhow::Result;
 use baton_audit::{Recording, recorded_schedule};
@@ -9,7 +9,7 @@ use baton_protocol::*;
 use baton_setup::{WorldFolder, wall_time};
 
 use super::{
-    Fate, History, Journal, cues,
+    Cues, Fate, History, Journal,
     inquiry::{Inquiry, Showing, consult},
 };
 
@@ -23,7 +23,8 @@ pub fn inherit(
     for (Agency { name, .. }, agency) in branch.edition().agencies().iter().zip(0..) {
         let folders = [old, new].map(|folder| folder.injects_folder(name));
         let mut history = History::read(parent, &folders[0])?;
-        inherit_cues(&history, &folders, recording, first)?;
+        let cues = [Cues::open(parent.id(), &folders[0])?, Cues::open(branch.id(), &folders[1])?];
+        inherit_cues(&history, &cues, recording, first)?;
         let Some(client) = history.client else { continue };
         settle(&mut history, (AgencyId(agency), client), (parent, recording), first)?;
         let History { sent, mut fates, syntax, .. } = history;
@@ -50,21 +51,22 @@ pub fn inherit(
 /// Passes on the cues that had been given when tick `first` was due. Later ones are the branch's to give.
 fn inherit_cues(
     history: &History,
-    [old, new]: &[PathBuf; 2],
+    [old, new]: &[Cues; 2],
     recording: &Recording,
     first: Tick,
 ) -> Result<()> {
-    let cues = cues::all(old)?;
+    let cues = Vec::from_iter(old.all());
     if cues.is_empty() {
         return Ok(());
     }
     let due_us = recorded_schedule(recording).due(first);
-    for (row, at) in cues {
-        let given_us = at.duration_since(UNIX_EPOCH)?.as_micros() as i64 - history.clock_ahead_us;
-        let was_sent = history.sent.get(&row).is_some_and(|(_, sent)| sent.valid_from <= first);
+    for (row, cue) in cues {
+        let given_us =
+            cue.at.duration_since(UNIX_EPOCH)?.as_micros() as i64 - history.clock_ahead_us;
+        let was_sent = history.sent.get(row).is_some_and(|(_, sent)| sent.valid_from <= first);
         match due_us {
-            _ if was_sent => cues::give(new, &row, at)?,
-            Some(due_us) if given_us <= due_us => cues::give(new, &row, at)?,
+            _ if was_sent => new.keep(row, cue)?,
+            Some(due_us) if given_us <= due_us => new.keep(row, cue)?,
             Some(_) => {}
             None => tracing::warn!(
                 "the recording does not say when tick {first} was due, so row {row} needs its cue again"

@@ -4,11 +4,10 @@
 //! not play its rows again.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{ErrorKind, Write},
     path::{Path, PathBuf},
-    time::SystemTime,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,7 +16,7 @@ use baton_protocol::*;
 use baton_setup::make_private_folder;
 use serde::{Deserialize, Serialize};
 
-use super::{Inject, Syntax, cues};
+use super::{Inject, Syntax, number};
 
 const FILE: &str = "journal.jsonl";
 const NEXT_FILE: &str = "journal.next";
@@ -146,12 +145,13 @@ impl History {
             Line::Sent { row, command: written, signed, regions } => {
                 let command: Command = decode(&hex::decode(signed)?)?;
                 self.sent_to.extend((!regions.is_empty()).then_some((command.number, regions)));
+                let row = number::normal(&row);
                 // It may have been skipped before it was mended.
                 self.fates.remove(&row);
                 self.sent.insert(row, (written, command));
             }
             Line::Clock { ahead_us } => self.clock_ahead_us = ahead_us,
-            Line::Ended { row, fate } => _ = self.fates.insert(row, fate),
+            Line::Ended { row, fate } => _ = self.fates.insert(number::normal(&row), fate),
         }
         Ok(())
     }
@@ -204,7 +204,6 @@ impl Journal {
         let _lock = File::create(folder.join(LOCK_FILE))?;
         ensure!(_lock.try_lock().is_ok(), "another `baton inject` is playing for this agency");
         let file = write_anew(folder)?;
-        cues::write_moments(folder)?;
         // A journal that a power cut could take away would be of no use.
         File::open(folder)?.sync_all()?;
         let history = History::read(world, folder)?;
@@ -228,6 +227,17 @@ impl Journal {
     /// See [`History::reopen_mended`].
     pub fn reopen_mended(&mut self, world: &World, rows: &[Inject]) {
         self.history.reopen_mended(world, rows);
+    }
+
+    /// Takes the unknown rows of this world to be under way again, so that a recording can settle them,
+    /// and gives their numbers. A parent world's row has its answer in none of this world's blocks.
+    pub fn reopen_unknown(&mut self, world: &World) -> BTreeSet<String> {
+        let History { sent, fates, .. } = &mut self.history;
+        let is_ours =
+            |row: &String| sent.get(row).is_some_and(|it| it.1.valid_from > world.first_tick());
+        let unknown =
+            fates.extract_if(.., |row, fate| matches!(fate, Fate::Unknown { .. }) && is_ours(row));
+        unknown.map(|(row, _)| row).collect()
     }
 
     pub fn client(&self) -> ClientId {
@@ -258,33 +268,11 @@ impl Journal {
         lines.into_iter().try_for_each(|line| self.history.take(self.world, line))
     }
 
-    pub fn cue(folder: &Path, row: &str) -> Result<()> {
-        cues::give(folder, row, SystemTime::now())
-    }
-
     /// Notes how wrong the clock is by which cues are dated, since a branch cannot ask the servers.
     pub fn note_clock(&mut self, error: Option<ClockError>) -> Result<()> {
         let ahead_us = error.map_or(0, |error| error.ahead_us);
         let is_news = ahead_us.abs_diff(self.history.clock_ahead_us) > CLOCK_SLACK_US;
         if is_news { self.write([Line::Clock { ahead_us }]) } else { Ok(()) }
-    }
-
-    /// A cue was for the command that could not be sent, and not for whatever is put in its place.
-    /// It goes first, so that a crash leaves the row awaiting another.
-    pub fn skip(&mut self, row: &Inject, problem: &anyhow::Error) -> Result<()> {
-        if row.on_cue {
-            cues::withdraw(&self.folder, &row.number)?;
-        }
-        self.end(&row.number, Fate::skipped(problem))
-    }
-
-    /// When the row was given its cue, by this machine's clock.
-    pub fn cued_at(folder: &Path, row: &str) -> Option<SystemTime> {
-        cues::given_at(folder, row)
-    }
-
-    pub fn folder(&self) -> &Path {
-        &self.folder
     }
 }
 

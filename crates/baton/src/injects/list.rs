@@ -4,14 +4,12 @@ use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_import::{Column, ColumnsRead, Layout, Lookalike, Row, read_table};
-use baton_protocol::{AgencyId, EntityId, Order, Tick, World};
+use baton_protocol::{Action, AgencyId, EntityId, Order, Tick, World};
 use baton_setup::{FileError, WorldFolder};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use super::{History, Syntax, names::Names};
+use super::{History, Syntax, names::Names, number};
 use crate::order::{Subject, Verb};
-
-const NUMBER_BYTES_MAX: usize = 32;
 
 /// Were the cue's column not read, its rows would play by themselves.
 const LIKE_CUE: Lookalike = Lookalike {
@@ -86,7 +84,21 @@ pub fn read_list(
     let (rows, notes, places) = Default::default();
     let (parser, names) = (Typed::command(), Names::new(world, folder, agency));
     let mut list = List { world, agency, history, parser, rows, notes, places, names };
+    list.recall_names();
     let columns = read_table(path, &LAYOUT, |row| list.add(row).map_err(|it| format!("{it:#}")))?;
+    // A row further down may give the name, so this waits for the whole list.
+    for row in list.rows.iter_mut().filter(|row| !history.sent.contains_key(&row.number)) {
+        for subject in row.verb.subjects() {
+            if let Subject::Number(id, text) = subject
+                && let Err(problem) = list.names.check_number(*id, text)
+            {
+                return Err(FileError {
+                    line: row.line,
+                    ..FileError::new(path, format!("command: {problem:#}"))
+                });
+            }
+        }
+    }
     Ok(EventList { rows: list.rows, notes: list.notes, columns })
 }
 
@@ -96,13 +108,15 @@ fn is_row(line: &Row) -> bool {
     let has_when =
         Syntax::Shell.when(&cell("time")).is_ok() || yes_or_no(&cell("cue")) == Some(true);
     let has_verb = cell("command").split_whitespace().next().is_none_or(Verb::has_subcommand);
-    is_number(&cell("number")) && has_when && has_verb
+    number::is_valid(&cell("number")) && has_when && has_verb
 }
 
 fn is_like_cue(name: &str) -> bool {
     let words = Vec::from_iter(name.split(|c: char| !c.is_ascii_alphabetic()));
     let letters = words.concat();
-    words.iter().any(|word| ["cue", "cues", "cued"].contains(word))
+    // A column with no name is called by its letter. In the first, pandas numbers its rows.
+    matches!(words[..], ["column", letter] if letter != "a")
+        || words.iter().any(|word| ["cue", "cues", "cued"].contains(word))
         || ["oncue", "queue"].contains(&&*letters)
         || strsim::osa_distance(&letters, "cue") <= 1
 }
@@ -115,10 +129,13 @@ fn yes_or_no(text: &str) -> Option<bool> {
     }
 }
 
-/// A cue is a file of this name.
-fn is_number(text: &str) -> bool {
-    let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
-    is_plain && (1..=NUMBER_BYTES_MAX).contains(&text.len())
+/// As [`Verb::subjects`] lists them.
+fn ids_in(order: &Order) -> Vec<EntityId> {
+    match order.on_entity() {
+        Some((id, Action::Board { vehicle })) => vec![id, *vehicle],
+        Some((id, _)) => vec![id],
+        None => vec![],
+    }
 }
 
 struct List<'a> {
@@ -138,12 +155,13 @@ impl List<'_> {
         let cell = |column| row.text(column).map(String::from).map_err(|it| anyhow!(it));
         let (syntax, world) = (self.history.syntax, self.world);
         let tick = |text: &str| anyhow::Ok(syntax.when(text)?.tick_in(world)?);
-        let (line, number, command) = (row.line(), cell("number")?, cell("command")?);
+        let (line, number, command) =
+            (row.line(), number::normal(&cell("number")?), cell("command")?);
         let description = cell("description")?;
         if command.is_empty() {
             for column in ["description", "cue", "time"] {
                 ensure!(
-                    !cell(column).is_ok_and(|text| self.read_command(&text).is_ok()),
+                    !cell(column).is_ok_and(|text| self.read_command(&text, None).is_ok()),
                     "{column}: this is a command, and the row has none. Move it, or reword the note"
                 );
             }
@@ -152,22 +170,28 @@ impl List<'_> {
             return Ok(());
         }
         ensure!(
-            is_number(&number),
-            "number: must be 1 to {NUMBER_BYTES_MAX} letters, digits, dots, hyphens and underscores"
+            number::is_valid(&number),
+            "number: must be 1 to {} letters, digits, dots, hyphens and underscores",
+            number::BYTES_MAX
         );
         ensure!(self.row(&number).is_none(), "number: an earlier row is number {number} too");
         let on_cue = yes_or_no(&cell("cue")?).context("cue: must be yes, no or empty")?;
         let time = Some(cell("time")?).filter(|time| !(on_cue && time.is_empty()));
         let due = time.as_deref().map(tick).transpose().context("time")?;
-        let (verb, order) = self.read_command(&command).context("command")?;
+        let sent = self.history.sent.get(&number).map(|(_, sent)| &sent.order);
+        let (verb, order) = self.read_command(&command, sent).context("command")?;
         // What has been sent stands, though a region may have had another steward since.
-        if !self.history.sent.contains_key(&number) {
+        if sent.is_none() {
             self.check(&order).context("command")?;
         }
         if let Order::Spawn(spawn) = &order
             && let Some(name) = spawn.label.name_or(&spawn.attributes)
         {
-            self.names.add(&name, Subject::Row(number.clone()));
+            self.names.add_spawned(&name, &number);
+        } else if let Order::Entity(_, Action::Label(change)) = &order
+            && let Some(Some(name)) = &change.name
+        {
+            self.names.add_given(name);
         }
         self.places.insert(number.clone(), self.rows.len());
         self.rows.push(Inject { line, number, due, on_cue, description, command, verb });
@@ -178,7 +202,19 @@ impl List<'_> {
         self.places.get(number).map(|place| &self.rows[*place])
     }
 
-    fn read_command(&mut self, text: &str) -> Result<(Verb, Order)> {
+    /// The journal has each sent row both as it was written and with its ids.
+    fn recall_names(&mut self) {
+        for (written, command) in self.history.sent.values() {
+            let Ok(mut verb) = self.parse(written) else { continue };
+            for (subject, id) in verb.subjects().into_iter().zip(ids_in(&command.order)) {
+                if let Subject::Name(name) = subject {
+                    self.names.add_sent(name, id);
+                }
+            }
+        }
+    }
+
+    fn parse(&mut self, text: &str) -> Result<Verb> {
         let matches = self.parser.try_get_matches_from_mut(self.history.syntax.words(text)?);
         let Typed { mut verb } =
             matches.and_then(|it| Typed::from_arg_matches(&it)).map_err(|error| {
@@ -187,6 +223,22 @@ impl List<'_> {
                 let problem = message.trim_start_matches("error:").split("\n\n").next();
                 anyhow!(Vec::from_iter(problem.unwrap_or_default().split_whitespace()).join(" "))
             })?;
+        for subject in verb.subjects() {
+            if let Subject::Row(row) = subject {
+                *row = number::normal(row);
+            }
+        }
+        Ok(verb)
+    }
+
+    /// The names of a row that has been sent keep the ids that it was sent with.
+    fn read_command(&mut self, text: &str, sent: Option<&Order>) -> Result<(Verb, Order)> {
+        let mut verb = self.parse(text)?;
+        for (subject, id) in verb.subjects().into_iter().zip(sent.into_iter().flat_map(ids_in)) {
+            if let Subject::Name(_) = subject {
+                *subject = Subject::Id(id);
+            }
+        }
         verb.settle_names(|name| self.names.bearer_of(name))?;
         let any_id = |number: &str| match self.row(number) {
             Some(Inject { verb: Verb::Spawn { .. }, .. }) => Ok(EntityId::default()),

@@ -1,12 +1,12 @@
 //! How each row of an event list stands.
 
-use std::{fmt, path::Path};
+use std::fmt;
 
 use baton_protocol::World;
 use baton_setup::ExerciseTime;
 use serde::Serialize;
 
-use super::{EventList, Fate, History, Inject, Journal, Note};
+use super::{Cues, EventList, Fate, History, Inject, Note};
 
 #[derive(Serialize)]
 pub struct RowView<'a> {
@@ -37,8 +37,8 @@ pub struct Report<'a> {
 }
 
 impl<'a> Report<'a> {
-    pub fn new(world: &World, list: &'a EventList, history: &'a History, folder: &Path) -> Self {
-        let view = |row| RowView::new(world, row, history, folder);
+    pub fn new(world: &World, list: &'a EventList, history: &'a History, cues: &Cues) -> Self {
+        let view = |row| RowView::new(world, row, history, cues);
         let notes = list.notes.iter().map(|note| (note.place, RowView::of_note(world, note)));
         let mut all = Vec::from_iter(notes.chain(list.rows.iter().map(view).enumerate()));
         all.sort_by_key(|(place, _)| *place);
@@ -65,13 +65,11 @@ impl<'a> Report<'a> {
 }
 
 impl<'a> RowView<'a> {
-    pub fn new(world: &World, row: &'a Inject, history: &'a History, folder: &Path) -> Self {
+    pub fn new(world: &World, row: &'a Inject, history: &'a History, cues: &Cues) -> Self {
         let state = match history.fates.get(&row.number) {
             Some(fate) => State::Ended(fate),
             None if history.sent.contains_key(&row.number) => State::Sent,
-            None if row.on_cue && Journal::cued_at(folder, &row.number).is_none() => {
-                State::AwaitsCue
-            }
+            None if row.on_cue && cues.given_at(row).is_none() => State::AwaitsCue,
             None => State::Waiting,
         };
         let answered = match state {

@@ -58,7 +58,7 @@ impl<'a> Waiting<'a> {
     }
 
     /// `turn` is asked of each row that needs a cue and is due. It gives `None` until the cue.
-    pub fn pass(&self, now: Tick, turn: impl Fn(&Inject) -> Option<Turn>) -> Pass {
+    pub fn pass(&self, now: Tick, mut turn: impl FnMut(&Inject) -> Option<Turn>) -> Pass {
         let due = self.on_cue.iter().take_while(|(due, _)| *due <= Some(now));
         let mut cued = Vec::from_iter(due.filter_map(|&(_, at)| Some((turn(&self.rows[at])?, at))));
         cued.sort_unstable_by(|a, b| b.cmp(a));

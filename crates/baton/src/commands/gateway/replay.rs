@@ -14,7 +14,7 @@ use baton_setup::ExerciseTime;
 use super::Opened;
 use crate::{
     connection::Connection,
-    injects::{History, Report, read_list},
+    injects::{Cues, History, Report, read_list},
     output::listed,
     recording_path::{OpenRecording, RecordingPath, cut_short_note},
     view::agency_name,
@@ -87,5 +87,6 @@ fn played(
     let folder = home.injects_folder(&agency_name(world, agency));
     let history = History::read(world, &folder)?;
     let list = read_list(list, (world, home), agency, &history)?;
-    Ok(serde_json::to_value(Report::new(world, &list, &history, &folder).until(end))?)
+    let cues = Cues::open(world.id(), &folder)?;
+    Ok(serde_json::to_value(Report::new(world, &list, &history, &cues).until(end))?)
 }
