@@ -1,6 +1,6 @@
 # O71. A proven liar leads when an heir fails, though a clean seat could
 
-**State:** open
+**State:** fixed
 
 **Found by.** A reader of the outsider's record of seed 18701, on `b42098a4`. The outsider passed that run, since it excuses a liar's lead after a whole lap has failed.
 
@@ -11,4 +11,6 @@ Six times a height was then decided in round 5 and named server 8, which led for
 It does so while some seat may lead, and counts that very seat as one. So the whole first lap is skipped, and the second, in which nobody is passed over, reaches a convict first.
 In a group of four it takes two convictions.
 
-**Test.** `the_last_clean_seat_gets_the_lead_back_if_its_heir_fails`, which is expected to fail.
+**Fix.** [L561](L561-two-liars-take-turns-to-lead.md)'s rule: a seat is passed over only for one of better standing.
+
+**Test.** `the_last_clean_seat_gets_the_lead_back_if_its_heir_fails`.

@@ -175,7 +175,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L530](L530-a-liar-took-the-lead-back-from-its-heir.md): A liar could take the lead straight back from its heir
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands (**open**)
 - [L560](L560-a-proven-liar-was-named-heir.md): A proven liar was named as heir
-- [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead (**open**)
+- [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead
 - [L61](L61-halted-for-a-mate-on-a-small-link.md): A group with f liars halted until a mate on a small link had caught up (**open**: a case of known issue R30)
 
 ## Clients, the gateway and the tools
@@ -502,7 +502,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [O51](O51-a-late-pause-names-a-tick-that-has-passed.md): A pause that the council decides late names a tick that the regions have passed
 - [O60](O60-a-checkpoint-beyond-the-last-block.md): The audit skipped a checkpoint that lay beyond the last block
 - [O70](O70-clocks-set-back-put-the-world-ahead.md): Clocks that are set back put the world ahead for good (open)
-- [O71](O71-a-proven-liar-leads-after-a-failed-heir.md): A proven liar leads when an heir fails, though a clean seat could (open)
+- [O71](O71-a-proven-liar-leads-after-a-failed-heir.md): A proven liar leads when an heir fails, though a clean seat could
 - [O72](O72-the-witness-missed-an-admission.md): The witness took an admission that it had never proposed for enacted
 
 ## Setting up, overload and the map

@@ -6,6 +6,10 @@
 //! Only a block of round 0 is judged, so liars must not be able to hand the lead round among themselves
 //! by letting rounds fail. A stride is therefore used only if it visits more than f seats before it is
 //! back. The lead then moves along that one circle, and cannot get past the honest seat in it.
+//!
+//! Naming an heir lets the lead go back round the circle. `Predecessors` bounds how often liars gain by that.
+
+use std::collections::VecDeque;
 
 use baton_protocol::{RegionId, Round, Seat};
 
@@ -18,6 +22,37 @@ pub(crate) fn proposer(seats: u32, region: RegionId, leader: Seat, round: Round)
     // A circle that leaves seats out is followed by the one that begins a seat further on.
     let place = round.0 % seats;
     Seat(((u32::from(leader.0) + place * stride + place / circle(stride)) % seats) as u8)
+}
+
+/// The 2f-1 seats that had the lead before the present leader, newest first.
+///
+/// A liar can name an honest heir and make it fail. So while no honest block is committed, at most every other
+/// leader is honest, and each liar that has led is still among these. They leave f+1 other seats to take over.
+#[derive(Clone)]
+pub(crate) struct Predecessors {
+    f: usize,
+    seats: VecDeque<Seat>,
+}
+
+impl Predecessors {
+    pub fn new(f: usize) -> Self {
+        Self { f, seats: VecDeque::new() }
+    }
+
+    pub fn on_change(&mut self, old: Seat, new: Seat) {
+        self.seats.retain(|seat| *seat != new);
+        self.seats.push_front(old);
+        self.seats.truncate(2 * self.f - 1);
+    }
+
+    pub fn contains(&self, seat: Seat) -> bool {
+        self.seats.contains(&seat)
+    }
+
+    /// It is false for the last f-1, or liars could name each other for ever.
+    pub fn may_name(&self, heir: Seat) -> bool {
+        self.seats.iter().take(self.f - 1).all(|seat| *seat != heir)
+    }
 }
 
 #[cfg(test)]
@@ -56,5 +91,46 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// The most terms that liars can have, from this leader's on, before an honest seat's block is committed.
+    /// They can make any heir fail, and can stay until their own predecessors are no longer passed over.
+    fn most_terms(
+        region: RegionId,
+        liars: u32,
+        leader: Seat,
+        before: &Predecessors,
+        had: u32,
+    ) -> u32 {
+        assert!(had < 20, "{liars:b} keep the lead in {region}");
+        let (seats, lies) = (3 * before.f as u32 + 1, |seat: Seat| liars & (1 << seat.0) != 0);
+        let lap = (1..seats).map(|round| proposer(seats, region, leader, Round(round)));
+        let mut next = BTreeSet::from_iter(
+            lap.clone().filter(|it| !before.contains(*it)).take_while(|it| lies(*it)),
+        );
+        if lies(leader) {
+            next.extend(lap.clone().take_while(|it| lies(*it)));
+            next.extend(lap.filter(|it| before.may_name(*it)));
+        }
+        let had = had + u32::from(lies(leader));
+        let terms = next.into_iter().map(|next| {
+            let mut before = before.clone();
+            before.on_change(leader, next);
+            most_terms(region, liars, next, &before, had)
+        });
+        terms.max().unwrap_or(had)
+    }
+
+    #[test]
+    fn liars_that_choose_their_heirs_and_make_them_fail_soon_lose_the_lead() {
+        let worst = [1, 2, 3].map(|f| {
+            let seats = 3 * f + 1;
+            let plots = (1..1_u32 << seats).step_by(2).filter(|liars| liars.count_ones() == f);
+            let cases =
+                plots.flat_map(|liars| (0..seats as u16).map(move |it| (RegionId(it), liars)));
+            let nobody = Predecessors::new(f as usize);
+            cases.map(|(region, liars)| most_terms(region, liars, Seat(0), &nobody, 0)).max()
+        });
+        assert_eq!(worst, [1, 4, 8].map(Some));
     }
 }

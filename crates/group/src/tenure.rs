@@ -3,10 +3,7 @@
 //! A server complains when the leader's account is over budget. With f+1 complaints the leader names
 //! another seat in its next block, so no round fails. With 2f+1, blocks that do not are refused.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use baton_protocol::{Commit, Height, Moment, Round, Seat, Tick};
 
@@ -18,6 +15,7 @@ use crate::{
     effect::Path,
     member::Member,
     message::{Complaint, Message},
+    succession::Predecessors,
     tuning::{CREDITS_OF_BUDGET, FAILED_ROUND_COSTS, FAILURE_COUNTS_FOR},
     turn::{Turn, longest_wait},
 };
@@ -37,10 +35,7 @@ pub(crate) struct Tenure {
     began: Moment,
     /// Whether the leader was named by the one before.
     is_heir: bool,
-    /// The f-1 seats that led before, newest first. Liars could otherwise name each other for ever.
-    former: VecDeque<Seat>,
-    /// The last f seats that have handed over, newest first.
-    resigned: VecDeque<Seat>,
+    predecessors: Predecessors,
     /// How each seat has voted lately.
     pub attendance: Vec<Attendance>,
     /// The seats whose last term had a failed round.
@@ -57,8 +52,7 @@ impl Tenure {
             leader,
             began: now,
             is_heir: false,
-            former: VecDeque::new(),
-            resigned: VecDeque::new(),
+            predecessors: Predecessors::new(me.world.f()),
             attendance: Vec::new(),
             failed: BTreeSet::new(),
             accounts: Accounts::new(CREDITS_OF_BUDGET * credit),
@@ -100,7 +94,7 @@ impl Tenure {
         }
         let others = (1..me.world.group_size() as u32).map(|it| me.proposer(me.seat, Round(it)));
         let is_clean = |seat: &Seat| !turn.peers.is_convicted(me.server_at(*seat));
-        let heirs = others.filter(|seat| !self.former.contains(seat));
+        let heirs = others.filter(|seat| self.predecessors.may_name(*seat));
         heirs.min_by_key(|seat| (!is_clean(seat), self.drawbacks(turn, *seat))).unwrap_or(me.seat)
     }
 
@@ -127,10 +121,10 @@ impl Tenure {
             .min(longest_wait(turn.me))
     }
 
-    /// Whether this seat must not get the lead back if the heir's round fails. It could make that happen, by
-    /// keeping from the heir the block that names it, and so could an accomplice that has led since.
-    pub fn has_just_resigned(&self, now: Moment, seat: Seat) -> bool {
-        self.is_heir && now - self.began < FAILURE_COUNTS_FOR && self.resigned.contains(&seat)
+    /// Whether this seat should not get the lead back if the leader's round fails. It could make that happen
+    /// to a new leader, by keeping from it the block that names it.
+    pub fn has_just_led(&self, now: Moment, seat: Seat) -> bool {
+        now - self.began < FAILURE_COUNTS_FOR && self.predecessors.contains(seat)
     }
 
     /// Whether an heir may build on the leader's block before that has a polka. If the block lost to the
@@ -142,7 +136,7 @@ impl Tenure {
     /// Whether a block of round 0, which came at `arrived`, names a seat that may not lead next.
     pub fn forbids(&self, turn: &Turn, header: &CrewHeader, arrived: Moment) -> bool {
         if header.leader != self.leader {
-            return self.former.contains(&header.leader);
+            return !self.predecessors.may_name(header.leader);
         }
         let by = arrived - (turn.timeouts.jitter() + distances::beyond_ours(turn, self.leader));
         self.complaints.count_heeded_at(turn.now, header.height, by) >= turn.me.world.quorum()
@@ -173,18 +167,13 @@ impl Tenure {
         if self.is_heir {
             turn.outbox.took(Path::HandedOver);
             self.failed.remove(&self.leader);
-            self.resigned.retain(|seat| *seat != self.leader);
-            self.resigned.push_front(self.leader);
-            self.resigned.truncate(turn.me.world.f());
         }
         self.begin_term(turn, height, header.leader);
         true
     }
 
     fn begin_term(&mut self, turn: &Turn, height: Height, leader: Seat) {
-        self.former.retain(|seat| *seat != leader);
-        self.former.push_front(self.leader);
-        self.former.truncate(turn.me.world.f() - 1);
+        self.predecessors.on_change(self.leader, leader);
         (self.leader, self.began) = (leader, turn.now);
         self.accounts.begin_term();
         self.complaints.begin_term(leader, height);

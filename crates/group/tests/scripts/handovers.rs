@@ -266,7 +266,6 @@ fn a_leader_does_not_get_the_lead_back_by_making_its_heir_fail() {
 }
 
 #[test]
-#[should_panic(expected = "known issue O71")]
 fn the_last_clean_seat_gets_the_lead_back_if_its_heir_fails() {
     let mut story = Story::solo(C);
     [B, C].into_iter().for_each(|liar| _ = story[C].peers.convict(liar));
@@ -278,5 +277,5 @@ fn the_last_clean_seat_gets_the_lead_back_if_its_heir_fails() {
     story.run_until(|story| story[C].has_signed(nil(prevote(0, &back))));
     story.cast(&[A, B, D], nil(precommit(0, &back)));
     story.propose(A, proposal(1, &back), &back);
-    assert!(story[C].has_signed(prevote(1, &back)), "known issue O71");
+    assert!(story[C].has_signed(prevote(1, &back)));
 }

@@ -84,8 +84,7 @@ fn two_liars_that_make_their_heirs_fail_get_one_term_each() {
 
 /// The second never hands over, and the first is next after it.
 #[test]
-#[should_panic(expected = "known issue L561")]
 fn two_liars_that_follow_each_other_get_one_term_each() {
     let led = ticks_led(&[(0, 5), (6, 6)], 0);
-    assert!(led <= 2 * 124, "known issue L561: they led for {led} ticks");
+    assert!(led <= 2 * 124, "they led for {led} ticks");
 }
