@@ -136,7 +136,8 @@ bench-readers: build .venv/installed
 # Tests the tests: each bug in lab/planted/*.toml must be caught. `make planted BUG="part of its name"`
 # tries one, and `AREA=protocol` those of one file. See lab/planted/plant.py. Needs Python 3.11.
 planted:
-	python3 -m lab.planted.plant $(if $(AREA),--area $(AREA)) $(if $(JOBS),--jobs $(JOBS)) "$(BUG)"
+	python3 -m lab.planted.plant $(if $(AREA),--area $(AREA)) $(if $(JOBS),--jobs $(JOBS)) \
+		$(if $(TREES),--trees $(TREES)) $(if $(RESUME),--resume) "$(BUG)"
 
 # Builds nothing: every planted bug must still fit the source, and every test that it names exist.
 test-planted:

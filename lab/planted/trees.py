@@ -10,7 +10,9 @@ def read_sources():
     """The content of every file that git does not ignore, by its path."""
     listed = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
     files = subprocess.check_output(listed, cwd=ROOT, text=True).splitlines()
-    return {file: (ROOT / file).read_bytes() for file in files if (ROOT / file).is_file()}
+    return {
+        file: (ROOT / file).read_bytes() for file in files if (ROOT / file).is_file()
+    }
 
 
 def write_tree(tree, sources):

@@ -27,3 +27,19 @@ impl Rescheduling {
         self.retimed.is_some_and(|at| moment < at + within)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{Duration, Moment, Rescheduling};
+
+    #[test]
+    fn a_schedule_that_leaves_the_awaited_tick_alone_gives_the_leader_no_more_time() {
+        let (mut rescheduling, second) = (Rescheduling::default(), Duration::from_secs(1));
+        let later = Moment(0) + 2 * second;
+        rescheduling.note(Moment(0), true);
+        assert!(rescheduling.is_newly_timed(Moment(0), second));
+        rescheduling.note(later, false);
+        assert!(rescheduling.has_new_schedule(later, second));
+        assert!(!rescheduling.is_newly_timed(later, second));
+    }
+}

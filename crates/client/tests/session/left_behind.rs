@@ -143,3 +143,29 @@ fn the_ration_of_searches_shrinks_when_more_crews_stall() {
     assert!(longer(&mut bench, 7) > before[0]);
     assert_eq!(longer(&mut bench, 8), before[1]);
 }
+
+/// The outsider's seed 18805, whose gateway waits for a second. Only one server is faulty at a time.
+#[test]
+#[should_panic(expected = "known issue O80")]
+fn a_search_does_not_wait_for_a_silent_server_because_another_is_still_shunned() {
+    let ticks = |has_lied: bool| {
+        let mut bench = driven_out_of(3);
+        // The west forgets the departure, as it also does in a restart.
+        bench.run_ticks(6 * 20 * u64::from(bench.fixture.world.limits().speed_max));
+        confirm_time(&mut bench);
+        if has_lied {
+            bench.set(ServerId(1), Conduct::Babble);
+            bench.ask(|session, now| session.status(now, &[ServerId(1)], TIMEOUT)).unwrap();
+            bench.run_ticks(1);
+            bench.set(ServerId(1), Conduct::Honest);
+        }
+        assert_eq!(bench.ask(|session, _| session.refusals()) > 0, has_lied);
+        bench.set(ServerId(2), Conduct::Silent);
+        let id = bench.send(set(TRUCK)).id;
+        let ticks = bench.finish();
+        bench.assert_applied(&[id]);
+        ticks
+    };
+    let [usual, after_a_lie] = [false, true].map(ticks);
+    assert!(after_a_lie < usual + 10, "known issue O80: {after_a_lie} ticks, and not {usual}");
+}

@@ -325,17 +325,20 @@ fn a_watcher_follows_a_release_to_the_border_and_is_told_if_it_must_stop_there()
     assert!(ahead > 50 && stopped > 50, "only {ahead} ahead and {stopped} stopped");
 }
 
-/// A forgery of an entity of region 0 comes to region 1 at tick 5, and is retired at tick 10. Gives the
+/// A forgery of an entity of `home` comes to `forger` at tick 5, and is retired at tick 10. Gives the
 /// regions that a watcher is shown for their id at each tick from 1 to 14, the table's first.
-fn watch_a_forgery(is_heard: impl Fn(RegionId, u32) -> bool) -> Vec<Vec<RegionId>> {
+fn watch_a_forgery(
+    [home, forger]: [RegionId; 2],
+    is_heard: impl Fn(RegionId, u32) -> bool,
+) -> Vec<Vec<RegionId>> {
     let parked = |_, bounds: Rect| vec![Entity::still(Kind::Vehicle, AgencyId(0), bounds.min)];
     let fixture = Fixture::with(2, 1, 1, parked, |_| {});
-    let (world, [west, east], id) = (&fixture.world, [0, 1].map(RegionId), EntityId(0));
-    let forgery = Entity { hops: 7, ..parked(east, world.region(east).bounds).remove(0) };
-    let events = |region, tick| match (region == east, tick) {
+    let (world, id) = (&fixture.world, EntityId(u64::from(home.0) << 32));
+    let forgery = Entity { hops: 7, ..parked(forger, world.region(forger).bounds).remove(0) };
+    let events = |region, tick| match (region == forger, tick) {
         (true, 5) => {
             let entity = Box::new(Entity { id, ..forgery.clone() });
-            vec![Event::Arrived { from: west, number: 0, entity, riders: Vec::new() }]
+            vec![Event::Arrived { from: home, number: 0, entity, riders: Vec::new() }]
         }
         (true, 10) => vec![Event::Retired(id)],
         _ => Vec::new(),
@@ -352,7 +355,7 @@ fn watch_a_forgery(is_heard: impl Fn(RegionId, u32) -> bool) -> Vec<Vec<RegionId
             let blocks = (from + 1..=heard_to[region.index()]).map(block).collect();
             Delivery { region, sheet: (tick == 1).then(|| history.sheet(region)), blocks }
         };
-        let picture = stage.advance(tick, [west, east].map(deliver).into());
+        let picture = stage.advance(tick, [0, 1].map(RegionId).map(deliver).into());
         let (put, gone) = changes.take(&picture);
         table.extend(owners(&put));
         gone.iter().for_each(|id| _ = table.remove(id));
@@ -364,10 +367,11 @@ fn watch_a_forgery(is_heard: impl Fn(RegionId, u32) -> bool) -> Vec<Vec<RegionId
 
 #[test]
 fn a_watcher_sees_both_entities_with_one_id_and_keeps_the_one_that_is_left() {
-    let [west, east] = [0, 1].map(RegionId);
-    for (shown, tick) in watch_a_forgery(|_, _| true).into_iter().zip(1..) {
-        let expected = if (5..10).contains(&tick) { vec![east, west] } else { vec![west] };
-        assert_eq!(shown, expected, "at tick {tick}");
+    for regions @ [home, forger] in [[0, 1], [1, 0]].map(|it| it.map(RegionId)) {
+        for (shown, tick) in watch_a_forgery(regions, |_, _| true).into_iter().zip(1..) {
+            let expected = if (5..10).contains(&tick) { vec![forger, home] } else { vec![home] };
+            assert_eq!(shown, expected, "at tick {tick}");
+        }
     }
 }
 
@@ -376,7 +380,9 @@ fn a_watcher_keeps_the_real_entity_though_a_region_was_stale_when_its_forgery_ca
     let [west, east] = [0, 1].map(RegionId);
     for (late, until) in [(west, 7), (west, 12), (east, 7), (east, 12)] {
         let is_heard = |region, tick| region != late || !(4..until).contains(&tick);
-        for (shown, tick) in watch_a_forgery(is_heard).into_iter().zip(1..).skip(until as usize) {
+        for (shown, tick) in
+            watch_a_forgery([west, east], is_heard).into_iter().zip(1..).skip(until as usize)
+        {
             let expected = if tick < 10 { vec![east, west] } else { vec![west] };
             assert_eq!(shown, expected, "at tick {tick}, with {late} stale until {until}");
         }

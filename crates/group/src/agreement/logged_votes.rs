@@ -254,4 +254,14 @@ mod tests {
             assert_eq!(logged.votes.contains(&ahead), stands);
         }
     }
+
+    #[test]
+    fn a_restart_doubts_the_height_of_its_last_vote_and_all_that_the_vote_reserves() {
+        let header = Header { height: Height(5), ..Header::default() };
+        let mut logged = LoggedVotes::default();
+        logged.note(&LogRecord::Vote(testing::Fixture::grid(1, 1, 1).certify(header).vote()));
+        let logged = logged.recovered();
+        let doubted = (5..50).filter(|it| logged.may_have_proposed(Height(*it), Round(0)));
+        assert_eq!(Vec::from_iter(doubted), Vec::from_iter(5..=5 + HEIGHTS_RESERVED));
+    }
 }

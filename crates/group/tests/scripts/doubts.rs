@@ -98,3 +98,20 @@ fn only_votes_above_the_fence_are_sure() {
     let fences = [Fence::Above(Height(0)), Fence::Above(Height(1)), Fence::Doubted(Height(0))];
     assert_eq!(fences.map(|fence| fence.doubts(&vote)), [false, true, true]);
 }
+
+/// Its heartbeats can then expose a mate's old disk, though the whole group has restarted.
+#[test]
+fn a_start_recalls_the_stamps_in_the_polka_of_its_lock() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(B);
+    story.cast(&[A, B, C], nil(precommit(0, &block)));
+    story.propose(B, proposal(1, &block), &block);
+    story.run_until(|story| story[D].has_signed(prevote(1, &block)));
+    story.cast(&[B, C], prevote(1, &block));
+    assert!(story[D].has_signed(precommit(1, &block)));
+    let stamp = story.sign(C, prevote(1, &block)).seal.stamp(prevote(1, &block).hash());
+    story[D].disk.log.retain(|record| !matches!(record, LogRecord::Heard(_)));
+    story.sync(D);
+    story.boot(D);
+    assert_eq!(story[D].verifier.highest(Party::Server(C)), Some(stamp));
+}

@@ -78,6 +78,20 @@ fn every_seal_of_a_certificate_is_checked() {
     }
 }
 
+/// An earlier edition's seals are checked one by one, and the present one's together.
+#[test]
+fn every_seal_of_an_earlier_editions_certificate_is_checked() {
+    let mut fixture = fixture(1);
+    let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2, 3]);
+    let amendment = fixture.replacement(ServerId(1), 60);
+    verifier(&fixture).learn(fixture.enact(fixture.bill(amendment, &[0, 1, 2, 3]))).unwrap();
+    assert_eq!(verifier(&fixture).certificate(&genuine), Ok(()));
+    for place in 0..4 {
+        let forged = changed(&genuine, |it| it.certificate.seals[place].1.sequence += 1);
+        assert_eq!(verifier(&fixture).certificate(&forged), Err(BadSignature), "{place}");
+    }
+}
+
 #[test]
 fn a_seal_counts_only_for_the_seat_that_made_it() {
     let fixture = fixture(1);

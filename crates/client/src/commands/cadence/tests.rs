@@ -41,3 +41,17 @@ fn a_lead_that_is_left_over_from_a_fault_fades_each_time() {
         assert!(fault[50].0 > 85_000 && fault[350].0 < LEAD_USUAL + 1_000);
     }
 }
+
+#[test]
+fn the_sends_in_a_fast_world_fall_on_every_tick_of_ten() {
+    let world = Fixture::grid(1, 1, 1).world;
+    let schedule = world.first_schedule();
+    let fast = schedule.changed(ClockChange::Speed(Speed::FASTEST), schedule.due_us(Tick(1)));
+    let cadence = Cadence::new(fast.unwrap().into());
+    let sends =
+        std::iter::successors(Some(Tick(100)), |tick| Some(tick.plus(cadence.stride(*tick))));
+    assert_eq!(
+        std::collections::BTreeSet::from_iter(sends.take(100).map(|tick| tick.0 % 10)).len(),
+        10
+    );
+}

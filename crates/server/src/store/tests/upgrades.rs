@@ -92,6 +92,18 @@ fn an_upgrade_gives_no_vote_to_a_disk_that_may_have_lost_one() {
 }
 
 #[test]
+fn a_disk_is_blank_only_once_every_group_has_forgotten_its_votes() {
+    for groups in [[COUNCIL, WEST, EAST], [WEST, EAST, COUNCIL]] {
+        let mut rig = Rig::new();
+        for group in groups {
+            assert!(!rig.store.is_blank(), "{group} still has its votes");
+            rig.store.append(group, &LogRecord::Fence(Fence::Forgotten));
+        }
+        assert!(rig.store.is_blank());
+    }
+}
+
+#[test]
 fn an_upgrade_does_not_hide_that_a_disk_is_an_old_one() {
     let rig = older(played());
     let lost = rig.store.sequence() + 1;

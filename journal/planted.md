@@ -1,0 +1,60 @@
+# Running all the planted bugs
+
+**The problem.** `make planted` had not run whole since the release. It tried one bug at a time, built every test program of a package
+with optimisation for each, and waited for ever on a test that hung. `make test` checks only that a bug's quotation still fits.
+
+## Making it cheap
+
+Only the named test's program is built, incrementally. It is unoptimised unless the test then fails or needs over 30 s of CPU, as 15 of 558 did.
+Bugs that rebuild the same program follow each other, in several trees at once. The gain of each change was not measured by itself.
+With `JOBS=10 TREES=5`, at the lowest priority on an overloaded machine, running every test with no bug took 19 minutes, and the first 550 bugs then took 25.
+
+- **A wrong guess:** that a tree takes 2 GB. Five reached 19 GB, and had their incremental caches pruned from outside during the run.
+- A tree took five bugs in a row, so four waited behind a long search of seeds. Each search now stands alone.
+
+## The run, at `083df497`
+
+| bugs | caught | missed | timed out | did not build | no result |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 583 | 558 | 18 | 2 | 2 | 3 |
+
+A bug is missed if any one of its tests passes. No fault of the product was found. Bugs that other changes have added since were not tried.
+
+### Missed, and now caught
+
+No test was removed or loosened. Each test below was seen to fail with its bug.
+
+| bug | what catches it now |
+| --- | --- |
+| seals beyond the quorum are not checked | It sat on the path that only earlier editions take. That path has a new test. The old test catches a twin on the other path. |
+| a watch forgets that an id is live in two regions | The test also puts the forger in the first region. |
+| every question about the clock is answered | The liar also asks while it claims to know everything. |
+| one replica can vouch for a tick | One of its two tests caught it. A new test of the frontier is the second. |
+| seed 1245: asking for proofs counts as the leader's lateness | A new test measures the wait at two round trips. |
+| a start forgets the stamps in its own lock | A new test has the stamp in a polka alone. |
+| a fast world is sent lists at even strides | A new unit test. |
+| a restart doubts only the height after the last record | A new unit test. |
+| every schedule gives a leader its time afresh | A new unit test. |
+| a disk counts as blank if any one of its replicas has forgotten its votes | A new unit test. |
+| a lock does not count as a tick reached | An existing test of `group`. |
+| a world that is behind counts as out | An existing test of `protocol`. |
+| only a command's own group is asked the time | One of its two tests caught it. The other was for a rule that is gone: signing no longer waits to hear how far the world has got. |
+
+The four unit tests pin the rule. They do not show the harm, as the stories that they stand in for once did.
+"Votes are not repeated once a pause has been levelled" did not build. With a name corrected, it is caught.
+
+### Still open
+
+`make planted` fails until the first seven are mended. The reasons are from reading, and are not proven.
+
+| bug | outcome |
+| --- | --- |
+| G142: rows are dated by the clock alone | Missed. Something else holds the row back for the six seconds that the test waits. |
+| a distant mate holds the leader to its own round trip | Missed, by all nine of the drill's tests with `distant` in their names. |
+| a newcomer is not shown the block that splits the chain | Missed, by all twelve tests of splitting. |
+| a region that is behind sends the council no proof that it moves | Missed. Sightings also tell the council. The test should check the entry's `furthest`. |
+| a server whose clock is interrupted signs sightings | Missed. `Clock::take_news` has a second guard, which keeps them from being sent. |
+| a long height keeps all its votes | No end in 300 s. The test should compare its counts before the whole hour is played. |
+| voting straight after a wipe | 3,840 seeds passed before the time limit. The 21 other searches each needed at most 80, so this is probably a miss. |
+| a proposal's commands go through the mempool, and are dropped when it is full | It did not build. Two names in it are corrected, and it has not been tried again. |
+| no prevotes end a lone lock; a seconded block is not proposed again; the mempool takes all that an agency sends | No result: the run was stopped. |
