@@ -28,6 +28,7 @@ const LIKE_DEPART: Lookalike = Lookalike {
         name.split('_').any(is_word) || strsim::osa_distance(name, "depart_s") <= 1
     },
     cell: |cell| !cell.is_missing(),
+    unnamed_cell: |_| false,
     advice: "if this says when it leaves, give that in seconds and name the column depart_s. If \
              not, add an empty column depart_s",
 };

@@ -15,6 +15,7 @@ use crate::{
 const ANY_NUMBER: Lookalike = Lookalike {
     name: |name| !is_identifier(name),
     cell: Cell::is_number,
+    unnamed_cell: Cell::is_number,
     advice: "if this counts people, name the column people. If each row is one person, add a \
              column people with 1 in each row",
 };
@@ -70,8 +71,8 @@ fn place_of(row: &Row, projection: &Projection) -> Result<[f64; 2], String> {
     }
 }
 
-/// Whether a column of this name numbers its rows. pandas gives its index no name.
+/// Whether a column of this name numbers its rows.
 fn is_identifier(name: &str) -> bool {
     let words = ["", "id", "fid", "gid", "objectid", "index", "unnamed"];
-    name == "column_a" || name.split('_').any(|word| words.contains(&word))
+    name.split('_').any(|word| words.contains(&word))
 }

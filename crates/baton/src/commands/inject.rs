@@ -95,7 +95,8 @@ impl Inject {
         // were played. They are taken to have been.
         let past = rows.iter().filter(|row| row.is_before(world.first_tick()));
         let past = past.map(|row| (row.number.clone(), Fate::before_branch(world.first_tick())));
-        let journal = Journal::open(&world, &folder, past)?;
+        let mut journal = Journal::open(&world, &folder, past)?;
+        journal.keep_names(list.names)?;
         let stopping = stop::flag()?;
         let mut player = Player::start(&self.identity, &rows, (journal, &cues), self.recording)?;
         while !player.is_done() && !stopping.load(Ordering::Relaxed) {

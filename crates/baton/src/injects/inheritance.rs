@@ -27,9 +27,10 @@ pub fn inherit(
         inherit_cues(&history, &cues, recording, first)?;
         let Some(client) = history.client else { continue };
         settle(&mut history, (AgencyId(agency), client), (parent, recording), first)?;
-        let History { sent, mut fates, syntax, .. } = history;
+        let History { sent, mut fates, syntax, names, .. } = history;
         let mut journal = Journal::open(branch, &folders[1], [])?;
         journal.begin(journal.client(), syntax)?;
+        journal.keep_names(names)?;
         for (row, (written, command)) in sent {
             let Some(fate) = fates.remove(&row).filter(|_| command.valid_from <= first) else {
                 continue;

@@ -16,7 +16,7 @@ use baton_protocol::*;
 use baton_setup::make_private_folder;
 use serde::{Deserialize, Serialize};
 
-use super::{Inject, Syntax, number};
+use super::{Inject, Syntax, names::Settled, number};
 
 const FILE: &str = "journal.jsonl";
 const NEXT_FILE: &str = "journal.next";
@@ -75,6 +75,7 @@ enum Line {
         row: String,
         fate: Fate,
     },
+    Names(Settled),
     /// How far this machine's clock is ahead of the servers'.
     Clock {
         ahead_us: i64,
@@ -97,6 +98,7 @@ pub struct History {
     /// By command number, the only regions that it may have gone to. Any other may have gone anywhere.
     pub sent_to: BTreeMap<u64, Vec<RegionId>>,
     pub fates: BTreeMap<String, Fate>,
+    pub names: Settled,
     pub clock_ahead_us: i64,
 }
 
@@ -150,6 +152,7 @@ impl History {
                 self.fates.remove(&row);
                 self.sent.insert(row, (written, command));
             }
+            Line::Names(names) => self.names = names,
             Line::Clock { ahead_us } => self.clock_ahead_us = ahead_us,
             Line::Ended { row, fate } => _ = self.fates.insert(number::normal(&row), fate),
         }
@@ -218,6 +221,10 @@ impl Journal {
     /// A branch's journal begins again, with its parent's syntax.
     pub fn begin(&mut self, client: ClientId, syntax: Syntax) -> Result<()> {
         self.write([Line::Begun { world: self.world, client, syntax }])
+    }
+
+    pub fn keep_names(&mut self, names: Settled) -> Result<()> {
+        if names == self.history.names { Ok(()) } else { self.write([Line::Names(names)]) }
     }
 
     pub fn history(&self) -> &History {

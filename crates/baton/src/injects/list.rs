@@ -8,13 +8,18 @@ use baton_protocol::{Action, AgencyId, EntityId, Order, Tick, World};
 use baton_setup::{FileError, WorldFolder};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use super::{History, Syntax, names::Names, number};
+use super::{
+    History, Syntax,
+    names::{Names, Settled},
+    number,
+};
 use crate::order::{Subject, Verb};
 
 /// Were the cue's column not read, its rows would play by themselves.
 const LIKE_CUE: Lookalike = Lookalike {
     name: is_like_cue,
-    cell: |cell| cell.text().is_ok_and(|text| yes_or_no(&text) == Some(true)),
+    cell: |cell| !cell.text().is_ok_and(|text| yes_or_no(&text) == Some(false)),
+    unnamed_cell: |cell| cell.text().is_ok_and(|text| yes_or_no(&text) == Some(true)),
     advice: "if this row is to wait, name the column cue. If not, add a column cue",
 };
 
@@ -34,6 +39,7 @@ pub struct EventList {
     pub rows: Vec<Inject>,
     pub notes: Vec<Note>,
     pub columns: ColumnsRead,
+    pub names: Settled,
 }
 
 /// A row with no command, such as a heading, or a call that a controller is to make.
@@ -82,7 +88,8 @@ pub fn read_list(
     history: &History,
 ) -> Result<EventList, FileError> {
     let (rows, notes, places) = Default::default();
-    let (parser, names) = (Typed::command(), Names::new(world, folder, agency));
+    let (parser, names) =
+        (Typed::command(), Names::new(world, folder, agency, history.names.clone()));
     let mut list = List { world, agency, history, parser, rows, notes, places, names };
     list.recall_names();
     let columns = read_table(path, &LAYOUT, |row| list.add(row).map_err(|it| format!("{it:#}")))?;
@@ -99,7 +106,7 @@ pub fn read_list(
             }
         }
     }
-    Ok(EventList { rows: list.rows, notes: list.notes, columns })
+    Ok(EventList { rows: list.rows, notes: list.notes, columns, names: list.names.into_settled() })
 }
 
 /// Whether a line has a number, a time or a cue, and a verb or no command, each in its column.
@@ -114,9 +121,7 @@ fn is_row(line: &Row) -> bool {
 fn is_like_cue(name: &str) -> bool {
     let words = Vec::from_iter(name.split(|c: char| !c.is_ascii_alphabetic()));
     let letters = words.concat();
-    // A column with no name is called by its letter. In the first, pandas numbers its rows.
-    matches!(words[..], ["column", letter] if letter != "a")
-        || words.iter().any(|word| ["cue", "cues", "cued"].contains(word))
+    words.iter().any(|word| ["cue", "cues", "cued"].contains(word))
         || ["oncue", "queue"].contains(&&*letters)
         || strsim::osa_distance(&letters, "cue") <= 1
 }

@@ -3,7 +3,7 @@
 //! They are settled when the list is read, from files alone. So a misspelt name is found before
 //! anything is sent, and a row means the same entity after every restart.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_client::folded;
@@ -12,6 +12,10 @@ use baton_setup::WorldFolder;
 
 use crate::order::Subject;
 
+/// The names that a list has looked up at the start of a world, folded. Its journal keeps them, so that
+/// they mean the same in a branch.
+pub type Settled = BTreeMap<String, EntityId>;
+
 /// Everything is by its folded name.
 pub struct Names<'a> {
     world: &'a World,
@@ -19,6 +23,7 @@ pub struct Names<'a> {
     /// Its genesis is read when it is first needed, since most lists name only their own rows.
     unread: Option<&'a WorldFolder>,
     spawning_rows: HashMap<String, Vec<String>>,
+    settled: Settled,
     at_start: HashMap<String, BTreeSet<EntityId>>,
     /// What each stood for in the rows that have been sent, here or in a parent world.
     when_sent: HashMap<String, BTreeSet<EntityId>>,
@@ -27,12 +32,21 @@ pub struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
-    pub fn new(world: &'a World, folder: &'a WorldFolder, agency: AgencyId) -> Self {
+    pub fn new(
+        world: &'a World,
+        folder: &'a WorldFolder,
+        agency: AgencyId,
+        settled: Settled,
+    ) -> Self {
         // An agency that was admitted later had nothing at the start, and has no genesis to read.
         let unread =
             (usize::from(agency.0) < world.first_edition().agencies().len()).then_some(folder);
         let (spawning_rows, at_start, when_sent, given) = Default::default();
-        Self { world, agency, unread, spawning_rows, at_start, when_sent, given }
+        Self { world, agency, unread, spawning_rows, settled, at_start, when_sent, given }
+    }
+
+    pub fn into_settled(self) -> Settled {
+        self.settled
     }
 
     pub fn add_spawned(&mut self, name: &str, row: &str) {
@@ -55,13 +69,14 @@ impl<'a> Names<'a> {
         match self.spawning_rows.get(&key).map(Vec::as_slice) {
             Some([only]) => return Ok(Subject::Row(only.clone())),
             Some(rows) => bail!("{} rows above spawn {name:?}: give a row, such as @1", rows.len()),
+            None if let Some(id) = self.settled.get(&key) => return Ok(Subject::Id(*id)),
             None => self.read_genesis()?,
         }
         let Some(ids) = self.at_start.get(&key).or(self.when_sent.get(&key)) else {
             bail!("no row above spawns {name:?}, and we had none of that name at the start")
         };
         match Vec::from_iter(ids)[..] {
-            [only] => Ok(Subject::Id(*only)),
+            [only] => Ok(Subject::Id(*self.settled.entry(key).or_insert(*only))),
             _ => bail!("{} of our entities are named {name:?}: give an id", ids.len()),
         }
     }
@@ -72,6 +87,7 @@ impl<'a> Names<'a> {
             .with_context(|| format!("{text} may be a name. If not, write id={id}"))?;
         let key = folded(text);
         let is_name = self.spawning_rows.contains_key(&key)
+            || self.settled.get(&key).is_some_and(|it| *it != id)
             || self.given.contains(&key)
             || [&self.at_start, &self.when_sent]
                 .iter()

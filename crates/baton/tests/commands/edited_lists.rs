@@ -93,4 +93,6 @@ fn a_row_waits_or_is_refused_if_the_name_of_its_cue_is_elsewhere_or_lost() {
     }
     write("number,time,,command");
     shell.fails("inject list.csv --report", "column C: if this row is to wait");
+    fs::write(shell.path("list.csv"), "number,time,On cue,command\n1,0,✓,open 0").unwrap();
+    shell.fails("inject list.csv --report", "On cue: if this row is to wait");
 }

@@ -5,7 +5,7 @@ use std::fs;
 use crate::{
     exercise::await_recorded,
     injects::{names, report, write_list},
-    shell::Shell,
+    shell::{Background, Shell},
     world::with_world,
 };
 
@@ -16,6 +16,17 @@ fn with_engines(names: &[&str]) -> Shell {
     let path = files.path("engines.csv");
     fs::write(&path, format!("kind,name,x_m,y_m\n{rows}")).unwrap();
     with_world(&format!("--grid 1x1 --load agency-0={}", path.display()))
+}
+
+/// Ends the recorder and the servers, and runs the branch `again`.
+fn go_on_as_a_branch(shell: &Shell, parents: [Background; 2], at: u64) -> Background {
+    await_recorded(shell, "kept", at);
+    assert!(parents.into_iter().all(|it| it.end("TERM").success()));
+    shell.ok(&format!("branch kept again --world . --at {at}"));
+    shell.ok("init-disks again");
+    let (up, _) = shell.up("again");
+    shell.ok("clock start -w again");
+    up
 }
 
 #[test]
@@ -47,14 +58,8 @@ fn a_branch_plays_on_a_list_that_has_retired_or_renamed_what_it_names() {
     write_list(&shell, played);
     shell.ok("inject list.csv");
     let last = report(&shell, "").values().map(|row| row["tick"].as_u64().unwrap()).max().unwrap();
-    await_recorded(&shell, "kept", last);
-    assert!(recorder.end("TERM").success() && up.end("TERM").success());
-    shell.ok(&format!("branch kept again --world . --at {last}"));
-
+    let _up = go_on_as_a_branch(&shell, [recorder, up], last);
     write_list(&shell, &format!("3,0,,,set Renamed later\n{played}"));
-    shell.ok("init-disks again");
-    let _up = shell.up("again");
-    shell.ok("clock start -w again");
     shell.ok("inject list.csv -w again");
     assert_eq!(names(&shell, "-w again"), ["later"]);
 }
@@ -65,4 +70,19 @@ fn a_name_that_a_row_spawns_needs_no_genesis() {
     fs::remove_dir_all(shell.path("genesis")).unwrap();
     write_list(&shell, "1,0,,,\"spawn fire --at 5,5 --name Ridge\"\n2,0,,,retire Ridge");
     assert_eq!(report(&shell, "")["2"]["state"], "waiting");
+}
+
+#[test]
+fn a_name_means_in_a_branch_what_it_meant_to_the_parents_player() {
+    let shell = with_engines(&["Engine", "Relief"]);
+    let recorder = shell.start("record kept");
+    let (up, _) = shell.up(".");
+    write_list(&shell, "1,0,,,open 0\n2,,yes,,retire Engine");
+    shell.start("inject list.csv").line();
+    shell.ok("send label 0 --name Old");
+    let last = shell.json("send label 1 --name Engine")["certificate"]["tick"].as_u64().unwrap();
+    let _up = go_on_as_a_branch(&shell, [recorder, up], last);
+    shell.ok("inject list.csv -w again --cue 2");
+    shell.ok("inject list.csv -w again");
+    assert_eq!(names(&shell, "-w again"), ["Relief"]);
 }

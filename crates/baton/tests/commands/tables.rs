@@ -208,3 +208,16 @@ fn a_name_is_no_formula_in_the_list_of_ids() {
     let ids = fs::read_to_string(shell.path("w/agency-0.ids.csv")).unwrap();
     assert_eq!(ids, "row,entity,name\n1,0,'=1+1\n2,1,007\n");
 }
+
+#[test]
+fn a_load_for_another_world_file_does_not_replace_the_folders_own() {
+    let [shell, next] = ["--grid 1x1", "--grid 2x1"].map(with_world);
+    let before = fs::read(next.path("world.toml")).unwrap();
+    fs::remove_dir_all(shell.path("data")).unwrap();
+    fs::rename(shell.path("world.toml"), shell.path("next.toml")).unwrap();
+    fs::write(shell.path("world.toml"), &before).unwrap();
+    shell.edit("next.toml", "keep_ticks = 2400", "keep_ticks = 2500");
+    fs::write(shell.path("b.csv"), "kind,x_m,y_m\nfire,1,1").unwrap();
+    shell.fails("load --world next.toml b.csv", "world.toml is another world");
+    assert_eq!(fs::read(shell.path("world.toml")).unwrap(), before);
+}

@@ -152,6 +152,15 @@ impl Record<'_> {
 
     /// The reader lets an open quotation mark run on over the rows below, to the next mark or the end.
     fn check_quotes(&self) -> Result<(), String> {
+        // After a space it takes a mark for text, and so splits the cell at a separator inside it.
+        let is_odd = |cell: &str| cell.matches('"').count() % 2 == 1;
+        let opens = |cell: &str| {
+            cell.starts_with([' ', '\t']) && cell.trim().starts_with('"') && is_odd(cell)
+        };
+        let mut after = self.cells.iter().skip_while(|cell| !opens(cell)).skip(1);
+        if after.any(|cell| cell.trim().ends_with('"') && is_odd(cell)) {
+            return Err("a quotation mark opens a cell after a space: take the space away".into());
+        }
         let is_open = |cell: &str| cell.contains(BREAKS) && !is_quoted(cell, self.written);
         if self.cells.iter().any(is_open) { Err(UNCLOSED.into()) } else { Ok(()) }
     }

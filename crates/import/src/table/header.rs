@@ -2,7 +2,10 @@
 
 use heck::ToSnakeCase;
 
-use super::{Cell, ColumnsRead, Layout, Lookalike, Row, Take, layout::Fit, notation::Notation};
+use super::{
+    Cell, ColumnsRead, Layout, Lookalike, Row, Take, heading::letters_in, layout::Fit,
+    notation::Notation,
+};
 
 pub struct Header<'a> {
     layout: &'a Layout,
@@ -22,13 +25,17 @@ impl<'a> Header<'a> {
         geometry: Option<usize>,
     ) -> Result<Self, String> {
         let mut fits = vec![Vec::<(Fit, usize)>::new(); layout.columns.len()];
-        let mut strangers = Vec::new();
+        let (mut strangers, mut unnamed) = (Vec::new(), Vec::new());
         let declared = geometry.map(|_| "geometry");
         let all = names.iter().map(String::as_str).chain(declared);
         let least = if layout.is_header_by(Fit::Alias, all) { Fit::Alias } else { Fit::Guess };
         for (place, name) in names.iter().enumerate() {
             match layout.column_named(name).filter(|(_, fit)| *fit >= least) {
                 _ if Some(place) == geometry => {}
+                _ if name.is_empty() => {}
+                _ if let Some(letters) = letters_in(name) => {
+                    unnamed.extend((letters != "A").then_some(place))
+                }
                 Some((index, fit)) => fits[index].push((fit, place)),
                 None => strangers.push((place, name.to_snake_case())),
             }
@@ -50,6 +57,8 @@ impl<'a> Header<'a> {
             if let (None, Some(lookalike)) = (place, column.lookalike) {
                 let alike = strangers.iter().filter(|(_, name)| (lookalike.name)(name));
                 lookalikes.extend(alike.map(|(place, _)| (*place, lookalike)));
+                let lookalike = Lookalike { cell: lookalike.unnamed_cell, ..lookalike };
+                lookalikes.extend(unnamed.iter().map(|place| (*place, lookalike)));
             }
             places.push(place);
         }

@@ -63,6 +63,11 @@ impl Heading {
     }
 }
 
+/// Those of a name that [`Heading::name_by_letters`] gave.
+pub fn letters_in(name: &str) -> Option<&str> {
+    name.strip_prefix("column ").filter(|it| it.bytes().all(|byte| byte.is_ascii_uppercase()))
+}
+
 fn letters(place: usize) -> String {
     let before = (place / 26).checked_sub(1).map(letters).unwrap_or_default();
     format!("{before}{}", char::from(b'A' + (place % 26) as u8))

@@ -29,6 +29,8 @@ pub struct Lookalike {
     /// It is given the name in snake case.
     pub name: fn(&str) -> bool,
     pub cell: fn(&Cell) -> bool,
+    /// As `cell`, for a column with no name. The first is spared, since pandas numbers its rows there.
+    pub unnamed_cell: fn(&Cell) -> bool,
     pub advice: &'static str,
 }
 

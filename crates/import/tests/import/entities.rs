@@ -129,6 +129,15 @@ fn a_column_with_values_and_no_name_is_listed_and_a_title_does_not_name_it() {
 }
 
 #[test]
+fn a_quoted_name_after_a_space_is_not_split_into_two_columns() {
+    let text = "kind, x_m, y_m, name, type\nperson, 1, 1, \"Smith, John\"";
+    assert_says(
+        load_text("b.csv", text).unwrap_err(),
+        ":2: a quotation mark opens a cell after a space",
+    );
+}
+
+#[test]
 fn commas_between_the_cells_do_not_say_what_a_point_means() {
     let text = "kind,x_m,y_m\nfire,1.200,800";
     assert_says(load_text("b.csv", text).unwrap_err(), "x_m: 1.200 could be 1.2 or 1200");
