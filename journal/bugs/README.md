@@ -580,3 +580,43 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W58](W58-a-test-needed-a-quick-disk.md): A test needed its servers to keep up with 1,000 ticks a second
 - [W59](W59-drills-held-each-other-up.md): The drills held each other up on a machine with many cores
 - [W80](W80-a-slow-liar-was-excused.md): The outsider passed a run in which a slow liar kept the lead
+
+## Found in format 9
+
+- [B700](B700-sumo-hung-when-stopped.md): `baton-sumo` said that it had stopped, and did not exit
+- [B701](B701-a-bridge-repeated-old-rows.md): What a bridge heard in a halt or an outage was lost or late
+- [B702](B702-a-removal-was-overwritten.md): A removal was forgotten if its id was used again
+- [B703](B703-a-deletion-after-a-restart.md): A restarted bridge dropped the deletion of a marker that it had not heard
+- [B704](B704-sumo-ended-early-from-a-saved-state.md): From a saved state, `baton-sumo` ended early and removed cars that were driving
+- [B705](B705-sumo-ran-on-in-an-outage.md): After an outage, SUMO's traffic was wrong for a minute
+- [B706](B706-a-halted-region-stalled-sumo.md): One halted group stalled SUMO's reports in the sound regions
+- [B707](B707-drop-track-was-ignored.md): Cursor-on-Target's way to cancel a track was ignored
+- [B708](B708-an-older-packet-won.md): An older packet beat a newer one, and a deleted marker came back
+- [B709](B709-a-marking-lost-its-last-sign.md): A DIS marking lost its last signs
+- [B710](B710-start-was-not-sent.md): A simulator that came up after the DIS bridge got no Start/Resume
+- [B711](B711-markers-were-stale-at-a-resume.md): The first Cursor-on-Target round after a resume could be stale when it was sent
+- [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
+- [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
+- [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
+- [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
+- [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
+- [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent (**open**)
+- [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max` (**open**)
+- [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack (**open**)
+- [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
+- [T701](T701-a-merged-header-lost-its-column.md): A name that was merged over two rows of a header lost its column
+- [T702](T702-a-cue-set-off-another-row.md): A cue set off a row that nobody had cued
+- [T703](T703-rows-played-twice-from-csv.md): A workbook's rows were played again once it was saved as CSV
+- [T704](T704-formulas-that-were-never-calculated.md): Formulas that were never calculated were read as 0, or as empty
+- [T705](T705-geoarrows-coordinate-system.md): A coordinate system in GeoArrow's metadata was ignored
+- [T706](T706-a-point-for-thousands.md): `1.200` was read as 1.2 in CSV with commas
+- [T707](T707-a-branch-refused-its-parents-list.md): A branch refused a list that had retired or renamed what it named
+- [T708](T708-an-admitted-agencys-names.md): An admitted agency could not use names in its list
+- [T709](T709-ordinary-files-were-refused.md): Ordinary files were refused
+- [T710](T710-a-recording-could-not-settle-an-unknown-row.md): A row that was once unknown could not be settled from a recording
+- [T711](T711-a-hung-test-held-the-whole-run.md): A test that hung held the whole run, and a fresh machine lacked nginx
+- [T712](T712-a-halted-region-holds-up-a-list.md): One halted region holds up the rows for all the others (**open**)
+- [T713](T713-a-branch-retired-another-entity.md): A branch retired another entity than its parent did
+- [T714](T714-a-load-replaced-another-world.md): A load replaced another world's file
+- [T715](T715-a-quotation-after-a-space.md): A quoted cell after a space was split
+- [T716](T716-a-ticked-cue-played-by-itself.md): A row that was ticked under `On cue` played by itself
