@@ -6,12 +6,18 @@ import re
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 from xml.etree import ElementTree
 
+import grpc
 import pytest
+from baton import ImpossibleError
+from baton.clock import Clock
+from baton.line import Line
+from baton.sumo.calls import outlasting_a_gateway
 from bridging import resume_after_an_outage
 from pyproj import Geod
 
@@ -326,6 +332,28 @@ def test_what_cannot_be_played_is_refused_with_its_cause(make_world, scenario):
         refused = run("--gateway", elsewhere.address, *arguments)
         assert (refused.returncode, cause in refused.stderr) == (1, True), refused.stderr
         assert "Traceback" not in refused.stderr
+
+
+def test_a_busy_gateway_is_outlasted_and_one_of_another_world_is_not():
+    codes = [grpc.StatusCode.RESOURCE_EXHAUSTED, grpc.StatusCode.FAILED_PRECONDITION]
+
+    def refuse(_, context):
+        context.abort(codes[0], codes.pop(0).name)
+
+    server = grpc.server(ThreadPoolExecutor(1))
+    handlers = {"GetTime": grpc.unary_unary_rpc_method_handler(refuse)}
+    server.add_generic_rpc_handlers(
+        [grpc.method_handlers_generic_handler("baton.v1.Gateway", handlers)]
+    )
+    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    try:
+        with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+            clock = Clock(Line(channel, address, None), TICK_HZ)
+            with pytest.raises(ImpossibleError, match="FAILED_PRECONDITION"):
+                outlasting_a_gateway(clock.time)
+    finally:
+        server.stop(0)
 
 
 def test_a_token_that_only_views_ends_the_bridge(gateway, scenario, monkeypatch):

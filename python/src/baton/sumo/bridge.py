@@ -10,17 +10,16 @@ that the world has reached, and the steps from that tick on are kept, to be sent
 import math
 import time
 from collections import deque
-from collections.abc import Callable
 
 from ..clock import GLANCE_S, Time
-from ..errors import BatonError, ForbiddenError, ImpossibleError
 from ..gateway import Gateway
+from .calls import RETRY_S, outlasting_a_gateway
 from .ground import Ground, extent
 from .notices import warn
 from .progress import Progress
 from .rows import Step, step_of
 from .scenario import Scenario, ScenarioError
-from .sender import RETRY_S, Sender
+from .sender import Sender
 
 # While SUMO is behind, its time is better spent on steps than on reports that are already old.
 BEHIND_REPORT_S = 1
@@ -70,11 +69,11 @@ class Bridge:
             self._progress.refresh()
 
     def now(self) -> Time:
-        return _outlasting_a_gateway(self._gateway.clock.time)
+        return outlasting_a_gateway(self._gateway.clock.time)
 
     def wait_for(self, tick: int) -> int:
         """The present tick, once the clock runs and has come to this one."""
-        return _outlasting_a_gateway(lambda: self._gateway.clock.wait(tick)).tick
+        return outlasting_a_gateway(lambda: self._gateway.clock.wait(tick)).tick
 
     def _send_when_due(self, newest: Step) -> None:
         while self._kept and self._kept[0].tick <= min(self._progress.frontier, self._sent_tick):
@@ -89,7 +88,7 @@ class Bridge:
 
     def _present(self, awaited: int = 0) -> int:
         """The tick to play up to, once the clock runs. It naps if that is short of `awaited`."""
-        now = _outlasting_a_gateway(lambda: self._gateway.clock.wait(0))
+        now = outlasting_a_gateway(lambda: self._gateway.clock.wait(0))
         self._progress.refresh()
         ticks_per_s = self._gateway.world.tick_hz * now.speed
         present = min(now.tick, self._progress.frontier + math.ceil(AHEAD_S * ticks_per_s))
@@ -98,15 +97,3 @@ class Bridge:
             due_in_s = max(awaited - now.tick - 1, 0.1) / ticks_per_s
             time.sleep(min(GLANCE_S, due_in_s) if present == now.tick else GLANCE_S)
         return present
-
-
-def _outlasting_a_gateway(ask: Callable[[], Time]) -> Time:
-    while True:
-        try:
-            return ask()
-        except (ForbiddenError, ImpossibleError):
-            # It has come back with other tokens, or on another world.
-            raise
-        except BatonError as error:
-            warn(type(error), str(error))
-            time.sleep(RETRY_S)

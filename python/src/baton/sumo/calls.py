@@ -1,4 +1,4 @@
-"""Calls to the gateway that SUMO does not wait for."""
+"""Calls to the gateway that SUMO does not wait for, and which failures end the bridge."""
 
 import time
 from collections.abc import Callable, Mapping
@@ -8,13 +8,14 @@ from typing import Any, TypeVar
 import grpc
 
 from .. import reports
-from ..errors import BatonError, ForbiddenError, NotRunningError
+from ..errors import BatonError, ForbiddenError, ImpossibleError, NotRunningError
 from ..line import Line
 from ..tally import Tally
 from .notices import warn
 
 T = TypeVar("T")
 
+RETRY_S = 1
 CALLS_MAX = 12
 # A gateway that is short of time gets this long to take a call's rows in.
 CANCEL_AFTER_S = 0.5
@@ -91,3 +92,20 @@ def attempt(call: Callable[[], T]) -> T | None:
     except BatonError as error:
         warn(type(error), ". ".join([str(error), *getattr(error, "__notes__", [])]))
         return None
+
+
+def outlasting_a_gateway(ask: Callable[[], T]) -> T:
+    while True:
+        try:
+            return ask()
+        except BatonError as error:
+            # It has come back with other tokens, or on another world.
+            if isinstance(error, ForbiddenError | ImpossibleError) and not _is_busy(error):
+                raise
+            warn(type(error), str(error))
+            time.sleep(RETRY_S)
+
+
+def _is_busy(error: BatonError) -> bool:
+    cause = error.__context__
+    return isinstance(cause, grpc.RpcError) and cause.code() == grpc.StatusCode.RESOURCE_EXHAUSTED

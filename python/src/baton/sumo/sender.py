@@ -10,11 +10,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from ..gateway import Gateway
 from ..v1.report_pb2 import Removals, Reports
-from .calls import Calls, attempt
+from .calls import RETRY_S, Calls, attempt
 from .rows import Step
 
 SWEEP_EVERY_S = 20
-RETRY_S = 1
 
 
 class Sender:
