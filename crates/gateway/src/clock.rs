@@ -150,7 +150,14 @@ pub fn describe(client: &Client, tick: Tick, phase: Phase) -> api::Clock {
         runs_from_unix_ms: runs_from_us.map(in_ms),
         pauses_at_unix_ms: schedule.next_pause(tick).and_then(|last| schedule.due(last)).map(in_ms),
         signers: signers.map(|agency| edition.agency(agency).name.clone()).collect(),
+        speed_changes_at_unix_ms: next_speed_us(&schedule, tick).map(in_ms),
     }
+}
+
+fn next_speed_us(schedule: &Schedule, tick: Tick) -> Option<i64> {
+    let speed = schedule.speed_at(tick.next());
+    let mut later = schedule.spans().iter().filter(|span| span.last > tick && !span.is_leap());
+    later.find(|span| span.speed != speed).map(|span| span.from_us)
 }
 
 fn in_ms(unix_us: i64) -> u64 {

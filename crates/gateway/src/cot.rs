@@ -27,6 +27,7 @@ use crate::{
     gateway::{Origin, Present},
     heartbeat::with_heartbeat,
     params::Params,
+    vantage::Vantage,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -81,7 +82,18 @@ impl Feed {
         let (schedule, time) = (vantage.schedule(), Time { tick: present.tick, ..vantage.time() });
         let event = |seen| {
             let entity = outgoing::entity(vantage.world(), seen);
-            events::entity(vantage.world(), &schedule, (&entity, present.is_stale(&entity)), time)
+            let commander = match vantage {
+                Vantage::Now(_) => vantage.world().edition().commander_of(seen.entity.keeper()),
+                // A replay's members are its last, and an heir among them may not have been one yet.
+                Vantage::Replayed(_) => seen.entity.keeper(),
+            };
+            events::entity(
+                vantage.world(),
+                &schedule,
+                (&entity, present.is_stale(&entity)),
+                commander,
+                time,
+            )
         };
         Ok((present.entities.iter().map(event).collect(), present))
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_client::{Error, Found, Handoff, Listed, Patience, VerifiedBlock};
-use baton_protocol::{EntityId, RegionId, ServerId, Tick};
+use baton_protocol::{AgencyId, Edition, EntityId, RegionId, ServerId, Tick};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -41,7 +41,7 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
         Some(it) => recorded_owner(gateway, (&it.replay, it.first()), id, lead).await?,
         None => owner(gateway, id).await?,
     };
-    let (world, group) = (gateway.world(), group(gateway, &seen).await?);
+    let (world, (group, commander)) = (gateway.world(), custody(gateway, &seen).await?);
     let proof = |VerifiedBlock { certified, .. }: &VerifiedBlock, tick| {
         // With `proofs` the caller can check a handoff without trusting the gateway. It is off because
         // each proof is a whole block. Neither the gain nor that cost was measured. Ask for it when the
@@ -60,6 +60,7 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
     Ok(api::Found {
         name: entity.name.clone(),
         entity: Some(entity),
+        commander: outgoing::agency_name(world, commander),
         owners: outgoing::servers(world, &group),
         handoffs: handoffs.collect(),
     })
@@ -144,12 +145,14 @@ async fn ask_servers(gateway: &Gateway, id: EntityId, has_slipped: bool) -> Resu
     search(gateway, move |patience| client.whereabouts(id, has_slipped, &patience)).await
 }
 
-/// The servers of the region in which it was seen.
-async fn group(gateway: &Gateway, &Seen { region, tick, .. }: &Seen) -> Result<Vec<ServerId>> {
+/// The servers of the region in which it was seen, and the agency that commanded it then.
+async fn custody(gateway: &Gateway, seen: &Seen) -> Result<(Vec<ServerId>, AgencyId)> {
+    let (region, tick, keeper) = (seen.region, seen.tick, seen.entity.keeper());
+    let under = move |it: &Edition| (it.group(region).to_vec(), it.commander_of(keeper));
     let Origin::Replay(replay) = gateway.origin.clone() else {
-        return Ok(gateway.world().edition().group(region).to_vec());
+        return Ok(under(gateway.world().edition()));
     };
-    search(gateway, move |_| Ok(replay.edition_at(region, tick)?.group(region).to_vec())).await
+    search(gateway, move |_| Ok(under(replay.edition_at(region, tick)?))).await
 }
 
 async fn handoffs(gateway: &Gateway, seen: &Seen, limit: u32) -> Result<Vec<Handoff>> {

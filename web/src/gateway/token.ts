@@ -20,6 +20,9 @@ export const endsWithRun = () => sessionStorage.getItem(RUNS_SECRET) !== null;
 
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 
+/** `fetch` throws at such a character in a header, so the token is not sent. */
+export const hasStrayCharacter = () => /[^ -~]/.test(sessionStorage.getItem(TOKEN) ?? "");
+
 type Link = ({ token: string } | { pass: string }) & { camera: string };
 
 export function splitFragment(hash: string): Link | null {
@@ -59,7 +62,8 @@ export interface Credentials {
 
 export async function credentials(): Promise<Credentials> {
   const [token, secret] = [sessionStorage.getItem(TOKEN), sessionStorage.getItem(RUNS_SECRET)];
-  if (!secret) return { headers: token ? bearing(token) : {}, isProven: () => true };
+  if (!secret)
+    return { headers: token && !hasStrayCharacter() ? bearing(token) : {}, isProven: () => true };
   // The first request is to be refused, so that we learn the name of the run.
   if (run === null) return { headers: {}, isProven: () => false };
   const challenge = hex(crypto.getRandomValues(new Uint8Array(16)));

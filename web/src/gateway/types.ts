@@ -82,6 +82,7 @@ export interface Throttle {
 export interface RegionStatus {
   region: number;
   health: "ok" | "lagging" | "no_quorum" | "unreachable";
+  tick: number | null;
   lag_ms: number | null;
   leader: Server | null;
   entities: number | null;
@@ -103,6 +104,7 @@ export interface Clock {
   speed: number;
   runs_from_unix_ms: number | null;
   pauses_at_unix_ms: number | null;
+  speed_changes_at_unix_ms: number | null;
 }
 
 export interface ClockChange {
@@ -140,6 +142,7 @@ export interface Entity extends Place {
   /** Absent if it is normal. */
   priority?: (typeof PRIORITIES)[number];
   tags?: string[];
+  lent_to?: string | null;
 }
 
 export interface EntityFeatures {
@@ -163,6 +166,7 @@ export interface Handoff {
 
 export interface Found {
   entity: Entity;
+  commander: string;
   owners: Server[];
   handoffs: Handoff[];
   name: string | null;

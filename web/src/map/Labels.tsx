@@ -90,7 +90,7 @@ function RegionLabel({
       )}
       {condition !== "ok" && place.width >= FULL_LABEL_PX && (
         <span class="why">
-          {picture.playhead && condition !== "silent"
+          {picture.playhead && condition !== "silent" && condition !== "loading"
             ? "not recorded"
             : `stale: ${CONDITION_WORDS[condition]}`}
         </span>

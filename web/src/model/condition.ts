@@ -3,7 +3,7 @@
 import type { RegionStatus, Status, Throttle, World } from "../gateway/types";
 
 /** `silent`: the gateway itself is not answering. `behind`: it answers, but without this region. */
-export type Condition = RegionStatus["health"] | "behind" | "silent";
+export type Condition = RegionStatus["health"] | "behind" | "loading" | "silent";
 
 export const CONDITION_WORDS: Record<Condition, string> = {
   ok: "live",
@@ -11,14 +11,22 @@ export const CONDITION_WORDS: Record<Condition, string> = {
   no_quorum: "no quorum",
   unreachable: "unreachable",
   behind: "not heard from",
+  loading: "not loaded yet",
   silent: "no contact",
 };
 
-/** By region. `unheard` are those that the newest view calls stale. */
-export function conditions(status: Status, inContact: boolean, unheard: number[]): Condition[] {
+/** By region. `unheard` are those that the newest view calls stale, and `loading` those that it lacks. */
+export function conditions(
+  status: Status,
+  inContact: boolean,
+  unheard: number[],
+  loading: number[] = [],
+): Condition[] {
   return status.regions.map(({ region, health }) => {
     if (!inContact) return "silent";
-    return health === "ok" && unheard.includes(region) ? "behind" : health;
+    if (health !== "ok") return health;
+    if (loading.includes(region)) return "loading";
+    return unheard.includes(region) ? "behind" : "ok";
   });
 }
 

@@ -7,7 +7,14 @@ const POLICE = { server: 0, agency: "police" };
 const FIRE = { server: 1, agency: "fire" };
 
 function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): Status {
-  const well = { health: "ok" as const, lag_ms: 0, leader: POLICE, entities: 5, held_borders: [] };
+  const well = {
+    health: "ok" as const,
+    tick: 0,
+    lag_ms: 0,
+    leader: POLICE,
+    entities: 5,
+    held_borders: [],
+  };
   const regions = [0, 1].map((region) => ({
     region,
     throttled: [],

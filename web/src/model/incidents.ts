@@ -5,7 +5,8 @@ import { CONDITION_WORDS, holds, throttles } from "./condition";
 import { clockState, closure, count, regionNames, serverName } from "./words";
 
 export interface Incident {
-  tick: number;
+  /** Null if the gateway does not know the time. */
+  tick: number | null;
   unixMs: number;
   tone: "good" | "plain" | "held" | "bad" | "lie";
   text: string;
@@ -18,7 +19,7 @@ export function contact(last: Status, isAnswered: boolean): Incident {
   const [tone, text]: Finding = isAnswered
     ? ["good", "the gateway answers again"]
     : ["bad", "the gateway stopped answering"];
-  return { tick: last.tick_due, unixMs: last.unix_ms, tone, text };
+  return { tick: last.clock && last.tick_due, unixMs: last.unix_ms, tone, text };
 }
 
 /** With no status before, all that is wrong is news. */
@@ -34,7 +35,12 @@ export function incidents(before: Status | null, now: Status): Incident[] {
     lies,
     clock,
   ].flatMap((of) => of(before, now));
-  return findings.map(([tone, text]) => ({ tick: now.tick_due, unixMs: now.unix_ms, tone, text }));
+  return findings.map(([tone, text]) => ({
+    tick: now.clock && now.tick_due,
+    unixMs: now.unix_ms,
+    tone,
+    text,
+  }));
 }
 
 function phase(before: Status | null, { clock }: Status): Finding[] {

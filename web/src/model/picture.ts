@@ -73,13 +73,22 @@ export class Picture {
   private readonly viewAge = new Freshness();
   readonly inContact = computed(() => this.statusAge.isFresh.value && this.viewAge.isFresh.value);
   readonly conditions = computed(() => {
-    const unheard = this.unheard.value.split(",").filter(Boolean).map(Number);
-    return conditions(this.status.value, this.inContact.value, unheard);
+    const [unheard, loading] = [this.unheard, this.loading].map(({ value }) =>
+      value.split(",").filter(Boolean).map(Number),
+    );
+    return conditions(this.status.value, this.inContact.value, unheard, loading);
   });
   readonly holds = computed(() => holds(this.status.value));
   readonly liars = computed(() => liars(this.status.value));
   /** As text, so that what depends on it is not redone for every view. */
   private readonly unheard = computed(() => this.reckoning.value?.view.staleRegions.join() ?? "");
+  private readonly loading = computed(() =>
+    (this.reckoning.value?.view.loadingRegions ?? this.density.value?.loading ?? []).join(),
+  );
+  /** It changes when what was found is of another entity, or of a time that a replay has jumped from. */
+  private readonly subject = computed(
+    () => `${this.selected.value} ${this.playhead?.shown.value.take}`,
+  );
   /** It changes when the selected entity's owner or state does, or a replay jumps. */
   private readonly sighting = computed(() => {
     const [id, reckoning] = [this.selected.value, this.reckoning.value];
@@ -112,7 +121,7 @@ export class Picture {
       this.logContact(),
       this.search.follow(this.playhead),
       effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity())),
-      this.selected.subscribe(() => {
+      this.subject.subscribe(() => {
         this.found.value = this.foundProblem.value = null;
       }),
       effect(() => this.follow(this.sighting.value)),
@@ -139,6 +148,10 @@ export class Picture {
   private followStatus() {
     const take = (status: Status) => {
       const before = this.status.peek();
+      // A region that cannot be reached reports no closure, which does not make it open.
+      for (const it of this.playhead ? [] : status.regions) {
+        if (it.health === "unreachable") it.closed = before.regions[it.region].closed;
+      }
       this.status.value = status;
       this.statusAge.renew();
       this.tell(incidents(before, status));
@@ -217,10 +230,11 @@ export class Picture {
       },
       take: show,
       fail: (error) => {
-        // The recording lacks that time, so another's entities must not stay on the screen.
-        const isUnrecorded = cue && error instanceof Refusal && error.code === "out_of_range";
-        if (isUnrecorded) show(null);
-        this.viewProblem.value = isUnrecorded ? "Not recorded" : error.message;
+        // The gateway has answered, and the entities of another time or search must not stay.
+        const why = error instanceof Refusal ? whyNothingIsDrawn(error, Boolean(cue)) : null;
+        if (why) show(null);
+        else this.playhead?.hold();
+        this.viewProblem.value = why ?? error.message;
       },
     });
   }
@@ -262,6 +276,11 @@ export class Picture {
       stopHandoffs?.();
     };
   }
+}
+
+function whyNothingIsDrawn({ code, message }: Refusal, isReplay: boolean): string | null {
+  if (code === "invalid") return `Zoom in, or change the search: ${message}`;
+  return isReplay && code === "out_of_range" ? "Not recorded" : null;
 }
 
 /** Goes stale by itself, so that a request that hangs counts the same as one that fails. */

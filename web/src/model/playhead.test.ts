@@ -26,3 +26,14 @@ test("it jumps a gap of every recorded region, stops at the end, and begins agai
   playhead.toggle();
   expect(playhead.cue(30_000)).toMatchObject({ tick: 100, speed: 1 });
 });
+
+test("it gives the speed that it makes, and goes no further than what could be shown", () => {
+  const recording = { first_tick: 0, last_tick: 9000, gaps: [], unrecorded: [] };
+  const head = new Playhead({ tick_hz: 20, regions: [] }, recording);
+  head.speed.value = 30;
+  head.toggle();
+  head.show(head.cue(0));
+  expect(head.cue(1000)).toMatchObject({ tick: 200, speed: 10 });
+  head.hold();
+  expect(head.tick.value).toBe(0);
+});

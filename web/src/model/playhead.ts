@@ -51,9 +51,11 @@ export class Playhead {
 
   /** Moves on by the time since the last cue. If the gateway is slow, so is the play. */
   cue(nowMs: number): Cue {
+    let pace = this.speed.peek();
     if (this.isPlaying.peek()) {
-      const seconds = ((nowMs - (this.cuedMs ?? nowMs)) / 1000) * this.speed.peek();
-      const next = this.tick.peek() + Math.min(seconds * this.world.tick_hz, STEP_TICKS_MAX);
+      const realTicks = ((nowMs - (this.cuedMs ?? nowMs)) / 1000) * this.world.tick_hz;
+      const next = this.tick.peek() + Math.min(realTicks * pace, STEP_TICKS_MAX);
+      pace = Math.min(pace, STEP_TICKS_MAX / realTicks);
       this.tick.value = Math.min(next, this.recording.last_tick);
       this.isPlaying.value = next < this.recording.last_tick;
       this.cuedMs = nowMs;
@@ -61,7 +63,7 @@ export class Playhead {
       const recorded = this.world.regions.length - this.recording.unrecorded.length;
       if (gap?.regions.length === recorded) this.seek(gap.until);
     }
-    const speed = this.isPlaying.peek() ? this.speed.peek() : 0;
+    const speed = this.isPlaying.peek() ? pace : 0;
     return { tick: Math.floor(this.tick.peek()), take: this.take, speed };
   }
 
@@ -71,6 +73,11 @@ export class Playhead {
     this.shown.value = cue;
     if (cue.take !== before.take || (cue.speed === 0 && before.speed > 0)) this.scene.value++;
     return cue.take === before.take;
+  }
+
+  /** The last cue could not be shown, so the play goes no further than the screen. */
+  hold() {
+    if (this.shown.peek().take === this.take) this.tick.value = this.shown.peek().tick;
   }
 
   gapAt(tick: number): Gap | undefined {

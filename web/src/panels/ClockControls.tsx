@@ -22,17 +22,21 @@ function buttons({ phase, speed }: Clock, tickHz: number): Button[] {
   return all[phase];
 }
 
-function plans({ runs_from_unix_ms: from, pauses_at_unix_ms: until }: Clock): string {
-  const date = (unixMs: number) => new Date(unixMs).toLocaleString("en-GB");
+function plans(clock: Clock): string {
+  const plan = (words: string, unixMs: number | null) =>
+    unixMs ? ` ${words} ${new Date(unixMs).toLocaleString("en-GB")}.` : "";
   return (
-    (from ? ` It runs from ${date(from)}.` : "") + (until ? ` It pauses at ${date(until)}.` : "")
+    plan("It runs from", clock.runs_from_unix_ms) +
+    plan("Its speed changes at", clock.speed_changes_at_unix_ms) +
+    plan("It pauses at", clock.pauses_at_unix_ms)
   );
 }
 
 /** Asks before a change that cannot be undone, or that upsets what has been planned. */
 function isMeant({ change }: ClockChange, clock: Clock): boolean {
   if (change === "catch_up") return confirm("Play all the missed time? It cannot be undone.");
-  const effect = change === "speed" ? "moves" : "calls off";
+  const ofSpeed = clock.speed_changes_at_unix_ms ? "moves or calls off" : "moves";
+  const effect = change === "speed" ? ofSpeed : "calls off";
   return !plans(clock) || confirm(`This ${effect} what is planned for the world.${plans(clock)}`);
 }
 

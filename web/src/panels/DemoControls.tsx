@@ -15,6 +15,8 @@ export function DemoControls({ first }: { first: Demo }) {
   const [problem, setProblem] = useState<string | null>(null);
   // Being asked is how the demo knows that someone is still watching.
   useEffect(() => poll({ everyMs: 400, ask: () => getJson<Demo>("demo"), take: setDemo }), []);
+  // Why one press was refused is no news once something else is going on.
+  useEffect(() => setProblem(null), [demo.doing.join()]);
   const button = (path: string, label: string, isBusy: boolean) => {
     const press = () =>
       post(`demo/${path}`).then(

@@ -1,5 +1,6 @@
 /** The entity that was clicked: who commands it, who owns it, and who signed its handoffs. */
 
+import { useEffect, useRef } from "preact/hooks";
 import type { Certificate, Entity, Found, Server } from "../gateway/types";
 import { agencyCss } from "../map/palette";
 import { HANDOFFS_SHOWN, type Picture } from "../model/picture";
@@ -9,6 +10,9 @@ import { AgencyTag, ServerTag } from "./ServerTag";
 
 export function EntityCard({ picture }: { picture: Picture }) {
   const [id, found] = [picture.selected.value, picture.found.value];
+  const card = useRef<HTMLElement>(null);
+  // On a narrow screen the panels are below the map.
+  useEffect(() => void card.current?.scrollIntoView({ block: "nearest" }), [id]);
   if (id === null) return null;
   const close = () => {
     picture.selected.value = null;
@@ -16,9 +20,10 @@ export function EntityCard({ picture }: { picture: Picture }) {
   const entity = found?.entity;
   const isLive =
     entity && !picture.foundProblem.value && picture.conditions.value[entity.region] === "ok";
+  const absence = picture.foundProblem.value ? "Not found" : "Asking its region…";
   const hasColour = entity?.kind === "vehicle" || entity?.kind === "aircraft";
   return (
-    <section class="entity">
+    <section class="entity" ref={card}>
       <div class="name">
         {entity && (
           <KindSymbol
@@ -27,7 +32,7 @@ export function EntityCard({ picture }: { picture: Picture }) {
           />
         )}
         <div>
-          <h3>{found ? (found.name ?? capitalised(found.entity.kind)) : "Asking its region…"}</h3>
+          <h3>{found ? (found.name ?? capitalised(found.entity.kind)) : absence}</h3>
           <p>
             id {id}
             {entity &&
@@ -68,7 +73,7 @@ function doing({ state, to, vehicle, vx_mps, vy_mps }: Entity): string {
 
 function Custody({
   picture,
-  found: { entity, owners, handoffs },
+  found: { entity, commander, owners, handoffs },
 }: {
   picture: Picture;
   found: Found;
@@ -98,8 +103,16 @@ function Custody({
       <dl>
         <dt>Commanded by</dt>
         <dd class="commander">
-          <AgencyTag picture={picture} agency={entity.agency} />
+          <AgencyTag picture={picture} agency={commander} />
         </dd>
+        {commander !== entity.agency && (
+          <>
+            <dt>{entity.lent_to ? "Lent by" : "Inherited from"}</dt>
+            <dd>
+              <AgencyTag picture={picture} agency={entity.agency} />
+            </dd>
+          </>
+        )}
         <dt>Owned by</dt>
         <dd class="owner">
           <b>Region {entity.region}</b>

@@ -18,7 +18,7 @@ import {
 
 export function Header({ picture }: { picture: Picture }) {
   const { world } = picture;
-  const { regions, unreachable, tick_due, unix_ms } = picture.status.value;
+  const { regions, unreachable, tick_due, unix_ms, clock } = picture.status.value;
   const tick = picture.playhead?.shown.value.tick ?? tick_due;
   const live = picture.conditions.value.filter((condition) => condition === "ok").length;
   const held = picture.holds.value.length;
@@ -30,6 +30,7 @@ export function Header({ picture }: { picture: Picture }) {
   ]);
   const entities = counts.reduce((sum, n) => sum + n, 0);
   const allHeard = regions.every(({ entities }) => entities !== null);
+  const about = picture.playhead && oldWord(picture) ? "≈ " : "";
   const answering = world.servers.length - unreachable.length;
   const [tone, headline] = summary(picture, regions.length - live);
   const stat = (name: string, value: string, warning: string | false = false) => (
@@ -50,7 +51,7 @@ export function Header({ picture }: { picture: Picture }) {
       </div>
       <output class={`headline ${tone}`}>{headline}</output>
       <dl>
-        {stat("entities", `${allHeard ? "" : "≥ "}${roughly(entities)}`)}
+        {stat("entities", `${allHeard ? about : "≥ "}${roughly(entities)}`)}
         {!picture.playhead && (
           <>
             {stat("regions live", `${live} / ${regions.length}`, live < regions.length && "bad")}
@@ -67,10 +68,12 @@ export function Header({ picture }: { picture: Picture }) {
             )}
           </>
         )}
-        {stat(
-          `${unix_ms ? `${wallTime(unix_ms)} · ` : ""}tick ${figure(tick)}`,
-          exerciseTime(world, tick),
-        )}
+        {!clock
+          ? stat("tick ?", "?")
+          : stat(
+              `${unix_ms ? `${wallTime(unix_ms)} · ` : ""}tick ${figure(tick)}`,
+              exerciseTime(world, tick),
+            )}
       </dl>
     </header>
   );
@@ -86,6 +89,8 @@ function summary(picture: Picture, stale: number): [string, string] {
     const trouble = stale > 0 ? `, ${count(stale, "region")} not ready` : "";
     return [tone, capitalised(clockState(clock)) + trouble];
   }
+  const loading = picture.conditions.value.filter((condition) => condition === "loading").length;
+  if (stale > 0 && stale === loading) return ["held", `Loading ${count(loading, "region")}`];
   if (stale > 0) return ["bad", `${count(stale, "region")} stale`];
   const all = [...throttles(picture.status.value).values()];
   const own = all.find(({ agency }) => agency === picture.world.agency);
@@ -98,15 +103,31 @@ function summary(picture: Picture, stale: number): [string, string] {
     ...(closed.length > 0 ? [`${regionNames(closed)} closed`] : []),
     ...(atRisk > 0 ? [`${count(atRisk, "region")} at risk`] : []),
   ];
-  if (notes.length > 0) return ["held", capitalised(notes.join(" · "))];
-  return ["good", `All regions live${clock && clock.speed !== 1 ? `, at ${clock.speed}×` : ""}`];
+  const pace = clock && clock.speed !== 1 ? `, at ${clock.speed}×` : "";
+  if (notes.length > 0) return ["held", capitalised(notes.join(" · ")) + pace];
+  return ["good", `All regions live${pace}`];
 }
 
-function replaySummary({ world, inContact }: Picture, playhead: Playhead): [string, string] {
+/** A replay of a large world knows some regions only by their last checkpoints. */
+function oldWord({ world, status }: Picture): string {
+  const { regions, tick_due } = status.value;
+  const recorded = regions.filter(({ health }) => health === "ok");
+  if (recorded.some(({ tick }) => tick === null)) return " · closures not known yet";
+  const oldest = Math.min(...recorded.map(({ tick }) => tick ?? tick_due));
+  return oldest < tick_due ? ` · closures as of ${exerciseTime(world, oldest)}` : "";
+}
+
+function replaySummary(picture: Picture, playhead: Playhead): [string, string] {
+  const { world, inContact } = picture;
   if (!inContact.value) return ["bad", "Replay: waiting for the gateway"];
   const { tick, speed } = playhead.shown.value;
   const gap = playhead.gapAt(tick);
-  if (!gap) return ["held", speed > 0 ? `Replay at ${speed}×` : "Replay, paused"];
+  if (!gap)
+    return [
+      "held",
+      (speed > 0 ? `Replay at ${Number(speed.toPrecision(2))}×` : "Replay, paused") +
+        oldWord(picture),
+    ];
   const [from, to] = [gap.after, gap.until].map((end) => exerciseTime(world, end));
   return ["bad", `Replay: a gap in ${regionNames(gap.regions)}, from ${from} to ${to}`];
 }

@@ -63,7 +63,7 @@ function coverage({ reckoning, density, status, world, search }: Picture): strin
     );
     const ageS = Math.ceil((status.value.tick_due - oldest) / world.tick_hz);
     const counted = density.value.counts.concat(density.value.fire).reduce((a, b) => a + b, 0);
-    return `${figure(counted)} in view, as of up to ${ageS} s ago${loading(density.value.loading.length)}`;
+    return `About ${figure(Number(counted.toPrecision(2)))} in view, as of up to ${ageS} s ago${loading(density.value.loading.length)}`;
   }
   if (!reckoning.value) return "";
   const { id, state, matched, loadingRegions } = reckoning.value.view;

@@ -14,7 +14,9 @@ export function Log({ picture }: { picture: Picture }) {
       <ol>
         {lines.map(({ tick, unixMs, tone, text }) => (
           <li key={`${unixMs} ${text}`} class={tone}>
-            <time title={wallTime(unixMs)}>{exerciseTime(picture.world, tick)}</time>
+            <time title={wallTime(unixMs)}>
+              {tick === null ? "?" : exerciseTime(picture.world, tick)}
+            </time>
             <span>{text}</span>
           </li>
         ))}

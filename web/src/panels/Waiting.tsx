@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { needsToken } from "../gateway/http";
-import { endsWithRun, hasToken, lacksTls, takeToken } from "../gateway/token";
+import { endsWithRun, hasStrayCharacter, hasToken, lacksTls, takeToken } from "../gateway/token";
 
 export function Waiting({ error }: { error: Error }) {
   if (!needsToken(error)) return <p class="notice">Waiting for the gateway: {error.message}</p>;
@@ -30,6 +30,9 @@ function TokenForm({ error }: { error: Error }) {
     takeToken(`${new FormData(event.target as HTMLFormElement).get("token")}`.trim());
     setEarlier(error);
   };
+  const fault = hasStrayCharacter()
+    ? "That has a character that no token has, such as a curly quote."
+    : "It has refused the token that it was given.";
   return (
     <form class="notice" onSubmit={submit}>
       <label>
@@ -37,7 +40,7 @@ function TokenForm({ error }: { error: Error }) {
       </label>{" "}
       <button type="submit">Open the map</button>
       <p>
-        {hasToken() && error !== earlier && <b>It has refused the token that it was given. </b>}
+        {hasToken() && error !== earlier && <b>{fault} </b>}
         The token is in the file view.token, in the folder that the gateway named when it started.
       </p>
     </form>

@@ -1,11 +1,12 @@
 //! `baton gateway`.
 
+mod backdrop;
 mod replay;
 
 use std::{
     io::{self, IsTerminal},
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::ExitCode,
     sync::{Arc, Mutex},
 };
@@ -144,7 +145,7 @@ impl Gateway {
         let settings = Settings {
             allows_plain_tokens: self.allow_plain_tokens,
             web: self.web,
-            backdrop: self.backdrop.as_deref().map(read_backdrop).transpose()?,
+            backdrop: self.backdrop.as_deref().map(backdrop::read).transpose()?,
             cot: self.cot.map(|listen| Cot {
                 listen,
                 filter: self.cot_filter.unwrap_or_default(),
@@ -225,16 +226,4 @@ fn cosigners(connection: &Connection, ours: &Client) -> (Vec<String>, Vec<Secret
     let others = Vec::from_iter(held.filter(|(it, _)| *it != ours.agency() && seated.contains(it)));
     let count = if others.len() < world.f() { 0 } else { others.len() };
     others.into_iter().take(count).map(|(agency, key)| (agency_name(world, agency), key)).unzip()
-}
-
-fn read_backdrop(path: &Path) -> Result<serde_json::Value> {
-    let name = || path.display().to_string();
-    let json: serde_json::Value =
-        serde_json::from_str(&baton_setup::read_text(path)?).with_context(name)?;
-    let features = json["features"].as_array();
-    let features = features.context("expected a GeoJSON FeatureCollection").with_context(name)?;
-    for object in features.iter().flat_map(|it| [it, &it["geometry"]]).chain([&json]) {
-        baton_import::check_crs(&object["crs"]).map_err(anyhow::Error::msg).with_context(name)?;
-    }
-    Ok(json)
 }

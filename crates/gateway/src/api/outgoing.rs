@@ -50,7 +50,7 @@ fn area(world: &World, rect: Rect) -> api::Area {
 }
 
 /// Empty for an agency that the world lacks, which only a group that colludes could certify.
-fn agency_name(world: &World, agency: AgencyId) -> String {
+pub fn agency_name(world: &World, agency: AgencyId) -> String {
     world
         .edition()
         .agencies()

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use baton_client::Time;
-use baton_protocol::{Point, Rect, Schedule, Tick, World};
+use baton_protocol::{AgencyId, Point, Rect, Schedule, Tick, World};
 use baton_setup::{ExerciseTime, Projection, wall_time};
 use quick_xml::escape::escape;
 
@@ -21,6 +21,7 @@ pub fn entity(
     world: &World,
     schedule: &Schedule,
     (entity, is_stale): (&api::Entity, bool),
+    commander: AgencyId,
     now: Time,
 ) -> String {
     let api::Entity { id, region, lat, lon, vx_mps, vy_mps, .. } = entity;
@@ -37,8 +38,10 @@ pub fn entity(
     let course = f64::from(course.rem_euclid(3_600)) / 10.0;
     let speed = if stands { 0.0 } else { vx_mps.hypot(*vy_mps) };
 
-    let mut remarks =
-        format!("{EXERCISE} Commanded by {}. Owned by region {region}.", escape(&entity.agency));
+    let mut remarks = format!(
+        "{EXERCISE} Commanded by {}. Owned by region {region}.",
+        escape(api::outgoing::agency_name(world, commander))
+    );
     remarks += &escape(label_in_words(entity));
     if let Some(to) = entity.to {
         let state = entity.state().as_str_name().trim_start_matches("STATE_").to_lowercase();

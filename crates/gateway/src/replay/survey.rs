@@ -24,8 +24,11 @@ use crate::{
     work::{blocking, heavy},
 };
 
-/// So many regions are loaded for a survey. Of more, only those are exact that the mirror has anyway.
+/// So many regions are loaded for a survey, however long that takes.
 const LOADED_MAX: usize = 16;
+/// So many are loaded if they have few entities, and are exact as soon as that is done.
+const SPARSE_REGIONS_MAX: usize = 256;
+const SPARSE_ENTITIES_MAX: usize = 100_000;
 /// How long a survey waits for checkpoints. They go on being counted, for the next.
 const COUNT_TIME: Duration = Duration::from_secs(1);
 /// For so many viewers at different times, a region's checkpoint is counted only once.
@@ -46,13 +49,23 @@ impl Replay {
         patience: Duration,
     ) -> Result<Survey> {
         let is_exact = |it: &RegionId| regions.len() <= LOADED_MAX || mirror.has(*it, tick);
-        let (exact, others): (Vec<_>, Vec<_>) =
-            self.recorded(regions, tick)?.into_iter().partition(is_exact);
+        let recorded = self.recorded(regions, tick)?;
+        let (exact, others): (Vec<_>, Vec<_>) = recorded.iter().copied().partition(is_exact);
         let (counts, picture) = tokio::try_join!(
             self.counts(others, tick),
             Picture::of_past(mirror, &exact, tick, patience)
         )?;
-        Ok(Survey { picture, counts })
+        let rough = Survey { picture, counts };
+        let entities: Option<usize> = recorded.iter().map(|it| Some(counted(&rough, *it)?.1)).sum();
+        if !rough.counts.is_empty()
+            && regions.len() <= SPARSE_REGIONS_MAX
+            && entities.is_some_and(|count| count <= SPARSE_ENTITIES_MAX)
+            && let Ok(Ok(picture)) =
+                timeout(COUNT_TIME, Picture::of_past(mirror, &recorded, tick, patience)).await
+        {
+            return Ok(Survey { picture, counts: BTreeMap::new() });
+        }
+        Ok(rough)
     }
 
     async fn counts(

@@ -1,0 +1,179 @@
+"""The map marks what is old, unloaded or unknown, and bad input breaks nothing else."""
+
+import json
+import re
+import subprocess
+
+import pytest
+from playwright.sync_api import expect
+
+from conftest import BATON, MAP, PATIENCE_S, eventually
+from test_map import status_of
+
+
+def close_region_0(world, gateway):
+    steward = gateway.json("/v1/world")["regions"][0]["steward"]
+    world.run("send", "close", 0, "vehicle", "--agency", steward)
+
+
+def open_card(page, name):
+    page.get_by_label("Find by name").fill(name)
+    page.locator(".search li button").click()
+    return page.locator(".entity")
+
+
+def test_a_card_and_taks_remarks_name_the_borrower_and_then_its_heir(make_world, page):
+    world = make_world("--agencies", 5, "--servers", 4, "--grid", "1x1")
+    gateway = world.gateway("--web", MAP)
+    engine = gateway.spawn("vehicle", 500, 500, name="Engine 7")
+    gateway.send(offer={"id": engine, "agency": "agency-4"})
+    world.run("send", "accept", engine, "--agency", "agency-4")
+    page.goto(gateway.map_link)
+    card = open_card(page, "Engine")
+    expect(card.locator(".commander")).to_have_text("agency-4")
+    expect(card).to_contain_text(re.compile(r"Lent by\s*agency-0"))
+    eventually(lambda: b"Commanded by agency-4." in gateway.open("/v1/cot").read(), "the borrower")
+
+    eventually(lambda: status_of(world).returncode == 0, "the servers to vote")
+    world.run("amend", "draft", "out.toml", "expel", "agency-4", "--heir", "agency-1")
+    for agency in range(4):
+        world.run("amend", "sign", "out.toml", "--agency", f"agency-{agency}")
+    world.run("amend", "submit", "out.toml")
+    expect(card.locator(".commander")).to_have_text("agency-1")
+    eventually(lambda: b"Commanded by agency-1." in gateway.open("/v1/cot").read(), "the heir")
+
+
+def test_a_replay_of_many_regions_shows_the_closures_and_the_card_of_its_own_time(make_world, page):
+    world = make_world("--grid", "9x8", "--tick-hz", 5)
+    live = world.gateway()
+    close_region_0(world, live)
+    live.spawn("vehicle", 1500, 500, name="Engine 7")
+    last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("record", "kept", "--until", last)
+    for process in [live, *world.servers.values()]:
+        process.kill()
+    page.goto(world.gateway("--replay", world.folder / "kept", "--web", MAP).map_link)
+    slider = page.get_by_label("Exercise time")
+    slider.fill(str(last))
+    expect(page.locator('.region.closed[data-region="0"]')).to_be_visible()
+
+    card = open_card(page, "Engine")
+    expect(card.locator("h3")).to_have_text("Engine 7")
+    slider.fill("0")
+    expect(card).to_contain_text("there is no entity")
+    expect(card.locator("h3")).to_have_text("Not found")
+    expect(card.locator(".owner")).to_have_count(0)
+
+    def as_in_a_world_too_large_to_load(route):
+        status = route.fetch().json()
+        status["regions"][0]["tick"] = 0
+        route.fulfill(json=status)
+
+    page.route("**/v1/status*", as_in_a_world_too_large_to_load)
+    slider.fill(str(last))
+    expect(page.locator(".headline")).to_contain_text("closures as of T+00:00:00")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_search_that_the_gateway_refuses_is_not_taken_for_silence(world, page):
+    page.goto(world.gateway("--web", MAP).map_link)
+    page.get_by_label("Tag").fill("north,")
+    page.get_by_label("Draw only these").check()
+    expect(page.locator("footer output")).to_contain_text("change the search: tag")
+    # Longer than the page waits before it calls the gateway silent.
+    page.wait_for_timeout(3_500)
+    expect(page.locator(".headline")).to_have_text("All regions live")
+
+
+def test_a_region_that_is_not_loaded_is_not_called_live(world, page):
+    def with_region_1_loading(route):
+        view = route.fetch().body()
+        # The header of a view with no entities, with its counts of stale and of loading regions.
+        counts = (0).to_bytes(4, "little") + (1).to_bytes(4, "little")
+        route.fulfill(body=view[:24] + counts + view[32:40] + (1).to_bytes(2, "little"))
+
+    page.route("**/v1/view*", with_region_1_loading)
+    page.goto(world.gateway("--web", MAP).map_link)
+    expect(page.locator(".headline")).to_have_text("Loading 1 region")
+    expect(page.locator('.region.stale[data-region="1"]')).to_contain_text("not loaded yet")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_gateway_that_has_heard_no_server_shows_no_time(make_world, page):
+    world = make_world(waits=True)
+    for server in world.servers.values():
+        server.kill()
+    page.goto(world.gateway("--web", MAP).map_link)
+    expect(page.locator("header dt").last).to_have_text("tick ?")
+    expect(page.locator(".log li time").first).to_have_text("?")
+    expect(page.locator("body")).not_to_contain_text("T+00")
+
+
+def test_the_page_asks_before_a_pause_calls_off_a_planned_speed(make_world, page):
+    world = make_world()
+    gateway = world.gateway("--web", MAP, agency=None)
+    world.run("clock", "speed", 5, "--at", "+20m")
+    page.goto(f"{gateway.url}/#token={gateway.token('control')}")
+    expect(page.locator(".clock")).to_contain_text("Its speed changes at")
+    asked = []
+    page.on("dialog", lambda it: (asked.append(it.message), it.dismiss()))
+    page.get_by_role("button", name="Pause").click()
+    assert [it.partition(" what is planned")[0] for it in asked] == ["This calls off"]
+
+
+def test_a_token_in_curly_quotes_gets_the_form_again(world, page):
+    gateway = world.gateway("--web", MAP)
+    page.goto(gateway.url)
+    page.get_by_label("view token").fill(f"“{gateway.token('view')}”")
+    page.keyboard.press("Enter")
+    expect(page.locator(".notice b")).to_contain_text("curly quote")
+    page.get_by_label("view token").fill(gateway.token("view"))
+    page.keyboard.press("Enter")
+    expect(page.locator(".region.live")).to_have_count(4)
+
+
+@pytest.mark.parametrize("place", [[-33.5, 150.1], [230_000, 6_290_000], []])
+def test_a_backdrop_with_a_place_that_is_not_on_earth_is_refused(world, tmp_path, place):
+    point = {"type": "Point", "coordinates": place}
+    hall = {"type": "Feature", "properties": {"name": "Town hall"}, "geometry": point}
+    backdrop = tmp_path / "town.geojson"
+    backdrop.write_text(json.dumps({"type": "FeatureCollection", "features": [hall]}))
+    options = ["--backdrop", backdrop, "--listen", "127.0.0.1:0", "--until-end-of-input"]
+    command = [BATON, "gateway", "--world", world.folder, *options]
+    refused = subprocess.run(command, input="", capture_output=True, text=True, timeout=PATIENCE_S)
+    assert refused.returncode != 0 and 'feature 1, "Town hall"' in refused.stderr
+
+
+def test_a_closure_hides_no_speed_and_stays_while_its_region_is_unreachable(make_world, page):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway("--web", MAP)
+    close_region_0(world, gateway)
+    world.run("clock", "speed", 0.5)
+    page.goto(gateway.map_link)
+    expect(page.locator(".headline")).to_have_text("Region 0 closed, at 0.5×")
+    for server in world.servers.values():
+        server.kill()
+    expect(page.locator(".region.closed .why")).to_have_text("stale: unreachable")
+
+
+def test_on_a_narrow_screen_a_card_opens_in_sight(make_world, page):
+    gateway = make_world().gateway("--web", MAP)
+    gateway.spawn("vehicle", 500, 500, name="Engine 7")
+    page.set_viewport_size({"width": 768, "height": 600})
+    page.goto(gateway.map_link)
+    page.get_by_label("Find by name").fill("Engine")
+    # As a click on the map does, it selects while the page is at its top.
+    page.locator(".search li button").evaluate("it => { scrollTo(0, 0); it.click() }")
+    expect(page.locator(".entity h3")).to_be_in_viewport()
+
+
+def test_the_demo_forgets_a_refusal_once_something_else_is_going_on(world, page):
+    demo = {"busy": [], "doing": ["The network is cut."], "finishing": False, "verdict": None}
+    refusal = {"error": {"code": "impossible", "message": "One thing at a time"}}
+    page.route("**/demo", lambda route: route.fulfill(json=demo))
+    page.route("**/demo/cut", lambda route: route.fulfill(status=409, json=refusal))
+    page.goto(world.gateway("--web", MAP).map_link)
+    page.locator(".demo .cut").click()
+    expect(page.locator(".demo output")).to_have_text("One thing at a time")
+    demo["doing"] = []
+    expect(page.locator(".demo output")).to_contain_text("Click anything")
