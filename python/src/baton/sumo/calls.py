@@ -22,7 +22,7 @@ CANCEL_AFTER_S = 0.5
 
 
 class Call:
-    """One table on its way, which may take several of gRPC's calls."""
+    """One table on its way. It stands in for gRPC's method, so as to cancel every part."""
 
     tally: Future[Tally | None]
 
@@ -31,8 +31,10 @@ class Call:
         self._method, self._is_cancelled = method, False
         self._parts: list[Any] = []
 
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        return self.future(*arguments, **options).result()
+
     def future(self, *arguments: Any, **options: Any) -> Any:
-        """Stands in for the method's own."""
         self._parts.append(part := self._method.future(*arguments, **options))
         if self._is_cancelled:
             part.cancel()
