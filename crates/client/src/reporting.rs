@@ -1,6 +1,6 @@
 //! Getting the newest position of each key into the world, with one entity for each key.
 //!
-//! Each key has a [`track`], which keeps its newest statement ([`wishes`]) and has one row under way at
+//! Each key has a [`track`], which keeps what has been said of it ([`wishes`]) and has one row under way at
 //! a time. Just before each send, the rows that wait for a region become bulletins ([`drafting`]). The
 //! commander dates, paces and repeats those like any command. So a backlog waits here, where newer
 //! reports take the place of older ones.
@@ -8,6 +8,8 @@
 mod batches;
 mod census;
 mod drafting;
+mod lookout;
+mod retirements;
 mod searches;
 mod statement;
 mod tolerance;
@@ -19,23 +21,28 @@ mod wishes;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use batches::{Batches, Ending, RowId};
 use baton_protocol::{
-    AgencyId, Bulletin, CommandId, EntityId, Moment, Notice, Now, Order, Outcome, RegionId,
-    RowReply, Schedule, Tick, World,
+    AgencyId, Bulletin, ClientId, CommandId, EntityId, Moment, Notice, Now, Order, Outcome,
+    RegionId, RowReply, Schedule, Tick, World,
 };
-use drafting::SentRow;
+use drafting::{Errand, SentRow};
+use lookout::Lookout;
+use retirements::Retirements;
 use searches::Searches;
 pub use statement::{KeyHolder, KeyRow, RowFailure, Statement, Tally};
-use track::{Activity, Next};
+use track::{Activity, Next, Occasion};
 use tracks::{Lane, Tracks};
 use tuning::{BULLETIN_PATIENCE, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX, STALL_SEARCH_REVIEWS};
+use wishes::Wish;
 
 use crate::{
-    Error, News, Receipt, Ticket, Time,
+    Error, Failure, News, Receipt, Ticket, Time,
     commands::Commander,
+    feed::Feeds,
     locate::{Lead, Locator},
     update::Updates,
 };
@@ -61,6 +68,15 @@ struct Answer {
     replies: Vec<(u32, RowReply)>,
 }
 
+/// What goes for all the rows of a batch.
+pub(crate) struct Terms {
+    pub agency: AgencyId,
+    pub tolerance_mm: u32,
+    /// The tick that was due when its caller made it.
+    pub called: Tick,
+    pub timeout: Duration,
+}
+
 /// What a bulletin needs in order to leave.
 pub(crate) struct Dispatch<'a> {
     pub now: Now,
@@ -76,31 +92,48 @@ pub(crate) struct Reporter {
     tracks: Tracks,
     batches: Batches,
     searches: Searches,
+    lookout: Lookout,
+    retirements: Retirements,
     flights: BTreeMap<CommandId, Flight>,
     next_review: Moment,
     /// For how many reviews each region that has stalled has been so.
     stalls: BTreeMap<RegionId, u32>,
+    /// The [progress](Commander::progress) of each lane's bulletins, as of the last review.
+    progress: BTreeMap<Lane, Tick>,
 }
 
 impl Reporter {
-    pub fn new(world: Arc<World>) -> Self {
-        let (tracks, batches, searches, flights, next_review, stalls) = Default::default();
-        Self { world, tracks, batches, searches, flights, next_review, stalls }
+    pub fn new(world: Arc<World>, client: ClientId) -> Self {
+        Self {
+            world,
+            tracks: Tracks::default(),
+            batches: Batches::default(),
+            searches: Searches::default(),
+            lookout: Lookout::new(client),
+            retirements: Retirements::default(),
+            flights: BTreeMap::new(),
+            next_review: Moment(0),
+            stalls: BTreeMap::new(),
+            progress: BTreeMap::new(),
+        }
     }
 
     /// See [`Session::report`](crate::Session::report).
     pub fn add(
         &mut self,
-        (batch, agency): (Ticket, AgencyId),
-        (rows, tolerance): (Vec<KeyRow>, u32),
-        now: Tick,
-        deadline: Moment,
+        (batch, rows): (Ticket, Vec<KeyRow>),
+        Terms { agency, tolerance_mm, called, timeout }: Terms,
+        (steady, now): (Moment, Tick),
     ) -> Result<(), Error> {
         let Self { world, tracks, batches, .. } = self;
         if batches.open_rows() + rows.len() > ROWS_MAX {
             return Err(Error::Backlog);
         }
-        batches.open(batch, rows.len(), deadline);
+        batches.open(batch, rows.len(), steady, timeout);
+        self.retirements.last_batch = batch;
+        if tolerance_mm > 0 {
+            self.lookout.on_tolerance(agency, now);
+        }
         for (row, KeyRow { key, statement }) in rows.into_iter().enumerate() {
             let row = RowId { batch, row };
             if let Err(why) = statement.check(world, now) {
@@ -108,30 +141,42 @@ impl Reporter {
                 continue;
             }
             let slot = tracks.of_key(agency, key);
-            tracks.change(slot, world, |it| {
-                it.hear((statement, row), tolerance, world.tick_hz(), batches)
-            });
+            let wish = Wish::new(statement, row, tolerance_mm, called);
+            tracks.change(slot, world, |it| it.hear(wish, batches));
         }
         Ok(())
     }
 
+    /// The caller has issued a command to retire this entity.
+    pub fn on_retirement(&mut self, command: CommandId, id: EntityId) {
+        self.retirements.add(command, id);
+    }
+
     /// Takes any block that the session has verified, in whatever order they come.
     pub fn on_block(&mut self, block: &Receipt) {
-        if self.tracks.len() == 0 {
+        if self.is_idle() {
             return;
         }
         self.searches.census.iter_mut().for_each(|it| it.on_block(&block.commit().header));
+        self.lookout.on_block(block, &mut self.tracks);
         let mut open = None::<Answer>;
         block.each_notice(|tick, notice| {
             if let Notice::Replied { row, reply } = notice {
                 return open.iter_mut().for_each(|answer| answer.replies.push((row, reply)));
             }
             open.take().into_iter().for_each(|answer| self.on_answer(answer, block));
-            let Self { world, tracks, searches, flights, .. } = self;
+            let Self { world, tracks, searches, flights, retirements, .. } = self;
             match notice {
                 Notice::Answered { command: id, outcome: Outcome::Applied(None) } => {
                     open =
                         flights.contains_key(&id).then(|| Answer { id, tick, replies: Vec::new() });
+                }
+                Notice::Answered { command, outcome: Outcome::Applied(Some(id)) } => {
+                    if retirements.on_applied(command, id, tick, block)
+                        && let Some(slot) = tracks.of_id(id)
+                    {
+                        tracks.change(slot, world, |track| track.wake());
+                    }
                 }
                 Notice::Released { id, to } if world.has_region(to) => {
                     searches.on_sighting(id, (to, tick), tracks, world)
@@ -159,23 +204,34 @@ impl Reporter {
         Answer { id, tick, replies }: Answer,
         block: &Receipt,
     ) {
-        let Self { world, tracks, batches, searches, .. } = self;
+        let Self { world, tracks, batches, searches, retirements, .. } = self;
+        let on = &mut Occasion { tick, block, world, retirements, batches };
+        let seen_since = self.lookout.since(id.agency, block.region());
         let mut replies = replies.into_iter().peekable();
-        for (row, SentRow { slot, report }) in (0..).zip(rows) {
-            let reply = replies.next_if(|(of, _)| *of == row);
-            tracks.change(*slot, world, |track| {
+        for (row, &SentRow { slot, lead, errand }) in (0..).zip(rows) {
+            let reply = replies.next_if(|(of, _)| *of == row).map(|(_, reply)| reply);
+            tracks.change(slot, world, |track| {
+                if track.agency == id.agency && reply.is_some_and(|it| errand.is_voided_by(it)) {
+                    track.wishes.on_void(id.number);
+                }
                 if (track.agency, track.activity) != (id.agency, Activity::Sent(id.number)) {
-                    if let (Some(report), None) = (report, reply) {
-                        track.on_applied_unawaited(*report, batches);
+                    if let (Errand::Report(id, tick), None) = (errand, reply) {
+                        track.on_applied_unawaited((id, tick), lead, on.batches);
                     }
                     return;
                 }
                 track.activity = Activity::Idle;
-                match reply.map(|(_, reply)| track.on_reply(reply, (tick, block), world, batches)) {
-                    None => track.on_applied(tick, batches),
-                    Some(Next::GoOn) => {}
-                    Some(Next::Seek) => searches.begin(track),
-                    Some(Next::Rest) => track.activity = Activity::Resting,
+                let next = match reply {
+                    _ if errand == Errand::Check => track.on_checked(seen_since, on.batches),
+                    Some(reply) => track.on_reply(reply, on),
+                    None => track.on_applied(tick, on.batches),
+                };
+                let gets_on = matches!(next, Next::GoOn | Next::WaitItsTurn);
+                track.has_got_on = track.has_got_on.max(Some(gets_on));
+                match next {
+                    Next::GoOn | Next::TryAgain => {}
+                    Next::Seek => searches.begin(track),
+                    Next::WaitItsTurn | Next::Rest => track.activity = Activity::Resting,
                 }
             });
         }
@@ -201,11 +257,13 @@ impl Reporter {
     }
 
     /// Call it just before the commander's step, which sends the bulletins that this makes.
-    pub fn step(&mut self, mut out: Dispatch, locator: &mut Locator) {
-        if self.tracks.len() > 0 && out.now.steady >= self.next_review {
+    pub fn step(&mut self, mut out: Dispatch, locator: &mut Locator, feeds: &mut Feeds) {
+        if !self.is_idle() && out.now.steady >= self.next_review {
             self.next_review = out.now.steady + REVIEW;
-            self.review_flights(&mut out);
-            self.review_tracks(out.time.tick);
+            self.retirements.review(self.batches.oldest(), |id| out.commander.progress(id));
+            self.lookout.review(out.time.tick, self.world.tick_hz(), feeds);
+            let served = self.review_flights(&mut out);
+            self.review_tracks(&served, &out);
         }
         self.searches.step(out.now.steady, &mut self.tracks, locator, &self.world);
         if !out.time.is_confirmed() || (out.is_running && !out.commander.is_sending(out.now)) {
@@ -216,9 +274,8 @@ impl Reporter {
             self.flights.iter().filter(|(id, _)| out.is_running && !out.commander.has_sent(**id));
         let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
         for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
-            for draft in
-                drafting::draft(lane, &mut self.tracks, out.time.tick, self.world.tick_hz())
-            {
+            let ticks = (out.time.tick, self.lookout.since(lane.0, lane.1));
+            for draft in drafting::draft(lane, &mut self.tracks, ticks, self.world.tick_hz()) {
                 self.send(
                     lane,
                     (draft.bulletin, draft.not_before),
@@ -240,7 +297,7 @@ impl Reporter {
     pub fn conclude(&mut self, now: Now, updates: &mut Updates) -> Moment {
         for (id, why) in updates.take_diverted() {
             if let Some(flight) = self.flights.remove(&id) {
-                self.on_lost(flight.cargo, (id.agency, Activity::Sent(id.number)), why);
+                self.on_lost(flight.cargo, Some(id), why);
             }
         }
         while let Some((ticket, tally)) = self.batches.take_ended(now.steady) {
@@ -251,6 +308,14 @@ impl Reporter {
         } else {
             Moment::NEVER
         })
+    }
+
+    pub fn has_open_rows(&self) -> bool {
+        self.batches.open_rows() > 0
+    }
+
+    fn is_idle(&self) -> bool {
+        self.tracks.len() == 0 && self.retirements.is_empty() && self.lookout.is_idle()
     }
 
     fn send(
@@ -267,32 +332,40 @@ impl Reporter {
             (order, not_before),
         ) {
             Ok(issued) => issued.id,
-            Err(why) => return self.on_lost(cargo, (agency, Activity::Resting), Some(why)),
+            Err(_) => return self.on_lost(cargo, None, None),
         };
         if let Cargo::Tracks(rows) = &cargo {
-            for SentRow { slot, .. } in rows {
-                self.tracks.get(*slot).expect("it was queued").activity = Activity::Sent(id.number);
+            for SentRow { slot, errand, .. } in rows {
+                self.tracks.get(*slot).expect("it was queued").on_sent(id.number, errand.can_act());
             }
         }
         out.updates.divert(id);
         self.flights.insert(id, Flight { region, cargo, since: out.now.steady });
     }
 
-    /// A bulletin has ended with no replies. Its rows are made anew, unless the clock stands still.
-    fn on_lost(&mut self, cargo: Cargo, waiting: (AgencyId, Activity), why: Option<Error>) {
-        let rows = match cargo {
-            Cargo::Tracks(rows) => rows,
-            Cargo::Census(number) => {
+    /// A bulletin has ended with no replies, or has got no id. Its rows are made anew, unless the clock
+    /// stands still. With no failure, its region has rejected it.
+    fn on_lost(&mut self, cargo: Cargo, id: Option<CommandId>, failure: Option<Failure>) {
+        let (rows, id) = match (cargo, id) {
+            (Cargo::Tracks(rows), Some(id)) => (rows, id),
+            (Cargo::Tracks(_), None) => return,
+            (Cargo::Census(number), _) => {
                 let is_current = number == self.searches.censuses;
                 return self.searches.census.iter_mut().for_each(|it| it.is_void |= is_current);
             }
         };
-        let stopped = why.filter(|it| matches!(it, Error::NotRunning(_) | Error::MayBeRunning(_)));
-        let failure = stopped.map(|why| RowFailure::Unsent(why.into()));
-        for SentRow { slot, .. } in rows {
+        let is_void = !matches!(failure, Some(Failure::Unknown(_)));
+        let is_standstill = |it: &Failure| {
+            matches!(it, Failure::NoEffect(Error::NotRunning(_) | Error::MayBeRunning(_)))
+        };
+        let refusal = failure.filter(is_standstill).map(RowFailure::from);
+        for SentRow { slot, errand, .. } in rows {
             self.tracks.change(slot, &self.world, |track| {
-                if (track.agency, track.activity) == waiting {
-                    failure.iter().for_each(|why| track.fail(why, &mut self.batches));
+                if track.agency == id.agency && is_void && errand.can_act() {
+                    track.wishes.on_void(id.number);
+                }
+                if (track.agency, track.activity) == (id.agency, Activity::Sent(id.number)) {
+                    refusal.iter().for_each(|why| track.on_refused(why, &mut self.batches));
                     // With no wish left it has nothing to repeat, and its next need not wait.
                     let rests = track.destination(&self.world).is_some();
                     track.activity = if rests { Activity::Resting } else { Activity::Idle };
@@ -301,9 +374,15 @@ impl Reporter {
         }
     }
 
-    fn review_flights(&mut self, out: &mut Dispatch) {
-        let earlier = std::mem::take(&mut self.stalls);
+    /// Returns the lanes whose regions have been taking our commands since the last review.
+    fn review_flights(&mut self, out: &mut Dispatch) -> BTreeSet<Lane> {
+        let (earlier, mut served) = (std::mem::take(&mut self.stalls), BTreeSet::new());
         for (id, Flight { region, since, cargo }) in &self.flights {
+            let known = self.progress.entry((id.agency, *region)).or_default();
+            if let Some(progress) = out.commander.progress(*id).filter(|it| it > known) {
+                *known = progress;
+                served.insert((id.agency, *region));
+            }
             if out.commander.stalled_for(out.now, *id).is_some() {
                 self.stalls.insert(*region, earlier.get(region).map_or(0, |reviews| reviews + 1));
             }
@@ -314,10 +393,11 @@ impl Reporter {
                 self.searches.census.iter_mut().for_each(|it| it.is_void |= is_current);
             }
         }
+        served
     }
 
-    fn review_tracks(&mut self, now: Tick) {
-        let Self { world, tracks, batches, searches, stalls, .. } = self;
+    fn review_tracks(&mut self, served: &BTreeSet<Lane>, out: &Dispatch) {
+        let (now, Self { world, tracks, batches, searches, stalls, .. }) = (out.time.tick, self);
         let idle_max = if tracks.len() > ROWS_MAX { 0 } else { IDLE_REVIEWS_MAX };
         let is_due = |region| stalls.get(&region).is_some_and(|it| it % STALL_SEARCH_REVIEWS == 0);
         for slot in tracks.slots() {
@@ -332,15 +412,16 @@ impl Reporter {
             tracks.change(slot, world, |track| {
                 tracing::trace!(key = %track.key, ?track.standing, ?track.activity, %now, "a key waits");
                 track.wishes.prune(statement::horizon(world, now), batches);
-                match track.activity {
-                    Activity::Resting => track.activity = Activity::Idle,
-                    // It may have left before the region stalled.
-                    Activity::Queued(_) | Activity::Sent(_)
-                        if track.destination(world).is_some_and(is_due) =>
-                    {
-                        searches.begin(track);
-                    }
-                    _ => {}
+                let is_under_way = matches!(track.activity, Activity::Queued(_) | Activity::Sent(_));
+                let region = track.destination(world).filter(|_| is_under_way);
+                let waits_its_turn = region.is_some_and(|it| served.contains(&(track.agency, it)));
+                if track.has_got_on.take().unwrap_or(waits_its_turn) {
+                    track.wishes.rows().for_each(|row| batches.on_progress(row, out.now.steady));
+                }
+                track.wake();
+                // It may have left before the region stalled.
+                if region.is_some_and(is_due) {
+                    searches.begin(track);
                 }
             });
         }

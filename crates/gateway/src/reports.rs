@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_client::{KeyHolder, KeyRow, RowFailure, Tally};
+use baton_client::{RowFailure, Tally};
 use baton_protocol::Tick;
 
 use crate::{
@@ -38,7 +38,7 @@ impl Gateway {
                 }
             }
             Result::<_>::Ok((
-                gateway.client()?.report(good, tolerance_mm, gateway.timeout),
+                gateway.client()?.report_as_of(now, good, tolerance_mm, gateway.timeout),
                 places,
                 failures,
             ))
@@ -53,15 +53,6 @@ impl Gateway {
         failed.chain(endings).for_each(|(outcome, rows)| self.metrics.count_reports(outcome, rows));
         let [applied, left_out, superseded] = endings.map(|(_, rows)| rows as u32);
         Ok(api::Tally { applied, left_out, superseded, failures })
-    }
-
-    pub(crate) async fn spawn_with_key(&self, row: KeyRow) -> Result<KeyHolder> {
-        self.tick_now().await?;
-        let mut tally = self.client()?.report(vec![row], 0, self.timeout).await?;
-        match tally.failures.pop() {
-            Some((_, why)) => Err(why.into()),
-            None => Ok(tally.spawned.pop().expect("a spawn fails or has an entity").1),
-        }
     }
 
     async fn tick_now(&self) -> Result<Tick> {

@@ -1,13 +1,20 @@
 //! The batches that are open, and what has become of each of their rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_protocol::Moment;
 
-use super::statement::{KeyHolder, RowFailure, Tally};
+use super::{
+    statement::{KeyHolder, RowFailure, Tally},
+    tuning::TURN_PATIENCE,
+};
 use crate::Ticket;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Rows are ordered as they came.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct RowId {
     pub batch: Ticket,
     pub row: usize,
@@ -25,6 +32,9 @@ struct Batch {
     tally: Tally,
     is_open: Vec<bool>,
     open: usize,
+    /// It ends when none of its rows has got on for this long.
+    timeout: Duration,
+    came: Moment,
     deadline: Moment,
 }
 
@@ -37,9 +47,9 @@ pub(super) struct Batches {
 }
 
 impl Batches {
-    pub fn open(&mut self, ticket: Ticket, rows: usize, deadline: Moment) {
-        let batch =
-            Batch { tally: Tally::default(), is_open: vec![true; rows], open: rows, deadline };
+    pub fn open(&mut self, ticket: Ticket, rows: usize, came: Moment, timeout: Duration) {
+        let (is_open, deadline) = (vec![true; rows], came + timeout);
+        let batch = Batch { tally: Tally::default(), is_open, open: rows, timeout, came, deadline };
         self.batches.insert(ticket, batch);
         self.ends.insert((if rows == 0 { Moment(0) } else { deadline }, ticket));
         self.rows += rows;
@@ -51,6 +61,20 @@ impl Batches {
 
     pub fn is_open(&self, row: RowId) -> bool {
         self.batches.contains_key(&row.batch)
+    }
+
+    pub fn oldest(&self) -> Option<Ticket> {
+        self.batches.keys().next().copied()
+    }
+
+    /// A row has got on, or only waits its turn. So its batch's timeout begins anew.
+    pub fn on_progress(&mut self, RowId { batch: ticket, .. }: RowId, now: Moment) {
+        let Some(batch) = self.batches.get_mut(&ticket) else { return };
+        let deadline = now.min(batch.came + TURN_PATIENCE) + batch.timeout;
+        if deadline > batch.deadline {
+            self.ends.remove(&(std::mem::replace(&mut batch.deadline, deadline), ticket));
+            self.ends.insert((deadline, ticket));
+        }
     }
 
     /// Does nothing if the row's batch has run out of time.

@@ -1,8 +1,9 @@
 //! Making bulletins of the rows that wait for one region.
 
-use baton_protocol::{Bulletin, EntityId, Tick, encoded_len};
+use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, encoded_len};
 
 use super::{
+    batches::RowId,
     track::Outgoing,
     tracks::{Lane, Slot, Tracks},
     tuning::{BULLETIN_BYTES_FULL, SEND_ROWS_MAX},
@@ -14,8 +15,45 @@ const REPORT_BYTES: usize = 32;
 /// What is kept of a row until it is answered.
 pub(super) struct SentRow {
     pub slot: Slot,
-    /// If it is a report: of which entity, and from which tick.
-    pub report: Option<(EntityId, Tick)>,
+    /// The caller's row that it left for.
+    pub lead: Option<RowId>,
+    pub errand: Errand,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Errand {
+    /// Of this entity, and from this tick.
+    Report(EntityId, Tick),
+    Creation,
+    Removal,
+    /// A step that does nothing of what a caller has asked for.
+    Preparation,
+    /// See [`Outgoing::Check`].
+    Check,
+}
+
+impl Errand {
+    fn of(step: &KeyStep) -> Self {
+        match step {
+            KeyStep::Create(_) => Self::Creation,
+            KeyStep::Remove { .. } | KeyStep::Unbind { id: None, .. } => Self::Removal,
+            _ => Self::Preparation,
+        }
+    }
+
+    pub fn can_act(self) -> bool {
+        !matches!(self, Self::Preparation | Self::Check)
+    }
+
+    /// Whether it could have acted, and this reply shows that it has not.
+    pub fn is_voided_by(self, reply: RowReply) -> bool {
+        match reply {
+            RowReply::Created | RowReply::Removed(_) | RowReply::Free { .. } => false,
+            // A removal that cancels a reservation is answered so.
+            RowReply::Gone { .. } if self == Self::Removal => false,
+            _ => self.can_act(),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -26,33 +64,53 @@ pub(super) struct Draft {
     bytes: usize,
 }
 
-pub(super) fn draft(lane: Lane, tracks: &mut Tracks, now: Tick, tick_hz: u32) -> Vec<Draft> {
-    let next = || tracks.pop(lane).map(|(slot, track)| (track.take_row(now, tick_hz), slot));
+/// `seen_since` is as [`Lookout::since`](super::lookout::Lookout::since) gives it.
+pub(super) fn draft(
+    lane: Lane,
+    tracks: &mut Tracks,
+    (now, seen_since): (Tick, Tick),
+    tick_hz: u32,
+) -> Vec<Draft> {
+    let next = || {
+        let (slot, track) = tracks.pop(lane)?;
+        Some((
+            track.take_row(now, seen_since, tick_hz),
+            (slot, track.wishes.lead().map(|it| it.row)),
+        ))
+    };
     let mut rows = Vec::from_iter(std::iter::from_fn(next).take(SEND_ROWS_MAX));
     // Steps must come first, and ids pack best in rising order.
     rows.sort_by_key(|((row, _), _)| match row {
-        Outgoing::Step(_) => None,
-        Outgoing::Report(id, _) => Some(*id),
+        Outgoing::Step(_) => (0, None),
+        Outgoing::Report(id, _) => (1, Some(*id)),
+        Outgoing::Check(_) => (2, None),
     });
     let mut drafts = Vec::<Draft>::new();
-    for ((row, not_before), slot) in rows {
+    for ((row, not_before), (slot, lead)) in rows {
         if drafts.last().is_none_or(|last| last.bytes >= BULLETIN_BYTES_FULL) {
             drafts.push(Draft::default());
         }
         let draft = drafts.last_mut().expect("there is one");
         draft.not_before = draft.not_before.max(not_before);
-        match row {
+        let errand = match row {
             Outgoing::Step(step) => {
+                let errand = Errand::of(&step);
                 draft.bytes += encoded_len(&step).max(REPORT_BYTES);
                 draft.bulletin.steps.push(step);
-                draft.rows.push(SentRow { slot, report: None });
+                errand
             }
             Outgoing::Report(id, report) => {
                 draft.bytes += REPORT_BYTES;
                 draft.bulletin.reports.push((id, report));
-                draft.rows.push(SentRow { slot, report: Some((id, report.fix.tick)) });
+                Errand::Report(id, report.fix.tick)
             }
-        }
+            Outgoing::Check(id) => {
+                // No bulletin may be empty.
+                draft.bulletin.steps.extend(draft.rows.is_empty().then_some(KeyStep::Find(id)));
+                Errand::Check
+            }
+        };
+        draft.rows.push(SentRow { slot, lead, errand });
     }
     drafts
 }

@@ -44,6 +44,10 @@ impl Statement {
         }
     }
 
+    pub(super) fn report(&self) -> Option<PositionReport> {
+        if let Self::Position { report, .. } = *self { Some(report) } else { None }
+    }
+
     /// Where a key with no entity would get one.
     pub(super) fn birthplace(&self) -> Option<Point> {
         match self {
@@ -115,6 +119,7 @@ pub struct KeyHolder {
     pub block: Receipt,
 }
 
+/// All but `Unknown` mean that the row has had no effect, and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RowFailure {
     #[error("{}", reason(*.0))]

@@ -12,10 +12,11 @@ use baton_protocol::{
 
 use super::{
     batches::{Batches, Ending, RowId},
+    retirements::Retirements,
     statement::{KeyHolder, Rank, RowFailure, Statement},
     tolerance::foretells,
     tuning::ARRIVAL_TRIES,
-    wishes::Wishes,
+    wishes::{Wish, Wishes},
 };
 use crate::Receipt;
 
@@ -50,13 +51,41 @@ pub(super) enum Activity {
 /// What to do after a reply.
 pub(super) enum Next {
     GoOn,
+    /// The same, though the reply has not brought it on.
+    TryAgain,
     Seek,
+    /// It rests, since its agency's budget is used up or an earlier command has yet to apply.
+    WaitItsTurn,
     Rest,
 }
 
 pub(super) enum Outgoing {
     Step(KeyStep),
     Report(EntityId, PositionReport),
+    /// Its reports are within their tolerance, unless something else has been done to this entity.
+    /// The blocks up to the answer to any new bulletin will show that.
+    Check(EntityId),
+}
+
+/// How things stood when a track's last row left.
+#[derive(Clone, Copy, Default)]
+struct Sent {
+    bulletin: u64,
+    /// The row that led its turn, and what that said.
+    lead: Option<RowId>,
+    rank: Option<Rank>,
+    report: Option<PositionReport>,
+    /// The last row that had come.
+    last: Option<RowId>,
+}
+
+/// Where and when a reply was certified, and what it bears on.
+pub(super) struct Occasion<'a> {
+    pub tick: Tick,
+    pub block: &'a Receipt,
+    pub world: &'a World,
+    pub retirements: &'a Retirements,
+    pub batches: &'a mut Batches,
 }
 
 pub(super) struct Track {
@@ -68,6 +97,10 @@ pub(super) struct Track {
     pub idle_reviews: u16,
     /// Whether the last search has brought only a rumour.
     pub heard_rumour: bool,
+    /// Whether replies have brought it on since the last review, if it has had any.
+    pub has_got_on: Option<bool>,
+    /// The last tick in which anything but our reports was seen to be done to its entity.
+    pub disturbed: Tick,
     /// The tick of the newest word on where its entity is.
     seen: Tick,
     /// How many more times that region may lack it.
@@ -77,10 +110,11 @@ pub(super) struct Track {
     after: Tick,
     /// The newest statement that the world is known to have.
     reached: Option<Rank>,
-    /// The rank of the first wish, when the last row left.
-    sent: Option<Rank>,
-    /// The last report that left, and whether it is the one that the entity follows.
-    report: Option<(PositionReport, bool)>,
+    sent: Sent,
+    /// The row that has removed its last entity, until the home has been told.
+    remover: Option<RowId>,
+    /// The last report that left, and the tick that applied it, if one has.
+    applied: Option<(PositionReport, Tick)>,
 }
 
 impl Track {
@@ -93,12 +127,15 @@ impl Track {
             wishes: Wishes::default(),
             idle_reviews: 0,
             heard_rumour: false,
+            has_got_on: None,
+            disturbed: Tick(0),
             seen: Tick(0),
             tries: 0,
             after: Tick(0),
             reached: None,
-            sent: None,
-            report: None,
+            sent: Sent::default(),
+            remover: None,
+            applied: None,
         }
     }
 
@@ -107,25 +144,13 @@ impl Track {
         if let Standing::At(id, _) = self.standing { Some(id) } else { None }
     }
 
-    pub fn hear(
-        &mut self,
-        (statement, row): (Statement, RowId),
-        tolerance: u32,
-        tick_hz: u32,
-        batches: &mut Batches,
-    ) {
+    pub fn hear(&mut self, wish: Wish, batches: &mut Batches) {
         self.idle_reviews = 0;
-        let rank = statement.rank();
-        if rank.is_some() && rank <= self.reached {
-            return batches.end(row, Ending::Superseded);
+        let rank = wish.statement.rank();
+        if rank.is_some() && rank <= self.reached && !wish.is_current {
+            return batches.end(wish.row, Ending::Superseded);
         }
-        if let (Statement::Position { report, .. }, Some((last, true))) = (&statement, &self.report)
-            && self.wishes.first().is_none()
-            && foretells(last, report, tolerance, tick_hz)
-        {
-            return batches.end(row, Ending::LeftOut);
-        }
-        self.wishes.add(statement, row);
+        self.wishes.add(wish);
     }
 
     /// The region that its next row is for, if it has one.
@@ -144,16 +169,42 @@ impl Track {
     }
 
     /// The row for its [destination](Self::destination), and the first tick that may take it.
-    pub fn take_row(&mut self, now: Tick, tick_hz: u32) -> (Outgoing, Tick) {
-        self.sent = self.wishes.first().and_then(Statement::rank);
-        let timely = self.sent.map_or(Tick(0), |it| it.tick.minus(REPORT_AHEAD_SECONDS * tick_hz));
-        if let Some(&Statement::Position { report, .. }) = self.wishes.first() {
-            self.report = Some((report, false));
-            if let Standing::At(id, _) = self.standing {
-                return (Outgoing::Report(id, report), timely);
-            }
+    pub fn take_row(&mut self, now: Tick, seen_since: Tick, tick_hz: u32) -> (Outgoing, Tick) {
+        let first = self.wishes.first();
+        let ahead = REPORT_AHEAD_SECONDS * tick_hz;
+        let timely = first.and_then(Statement::rank).map_or(Tick(0), |it| it.tick.minus(ahead));
+        let (Some(id), Some(report)) = (self.id(), first.and_then(Statement::report)) else {
+            return (Outgoing::Step(self.step(now)), timely.max(self.after.next()));
+        };
+        let is_foretold = |wish: &Wish| {
+            let both = self.followed(seen_since).zip(wish.statement.report());
+            both.is_some_and(|(last, new)| foretells(&last, &new, wish.tolerance, tick_hz))
+        };
+        if self.wishes.turn().iter().all(is_foretold) {
+            return (Outgoing::Check(id), Tick(0));
         }
-        (Outgoing::Step(self.step(now)), timely.max(self.after.next()))
+        self.applied = None;
+        (Outgoing::Report(id, report), timely)
+    }
+
+    /// The report that its entity follows, if all has been seen of it from this tick on.
+    fn followed(&self, seen_since: Tick) -> Option<PositionReport> {
+        let (report, tick) = self.applied?;
+        (seen_since <= tick && self.disturbed < tick).then_some(report)
+    }
+
+    /// The row that was just taken has left in this bulletin.
+    pub fn on_sent(&mut self, bulletin: u64, can_act: bool) {
+        let first = self.wishes.first();
+        self.sent = Sent {
+            bulletin,
+            lead: self.wishes.lead().map(|it| it.row),
+            rank: first.and_then(Statement::rank),
+            report: first.and_then(Statement::report),
+            last: self.wishes.rows().next_back(),
+        };
+        self.activity = Activity::Sent(bulletin);
+        self.wishes.on_sent(bulletin, can_act);
     }
 
     fn step(&self, now: Tick) -> KeyStep {
@@ -171,14 +222,13 @@ impl Track {
             }
             (Standing::Unknown, _) => KeyStep::LookUp(key),
             (Standing::Free, _) => KeyStep::Reserve,
-            (Standing::Reserved(id), _) => KeyStep::Bind {
+            (Standing::Reserved(id), wish) => KeyStep::Bind {
                 key,
                 id,
-                tick: self.sent.map_or(now.max(revives_from), |it| it.tick),
+                tick: wish.and_then(Statement::rank).map_or(now.max(revives_from), |it| it.tick),
             },
-            (Standing::Unborn(id), wish) => {
-                let (spawn, report) =
-                    wish.and_then(Statement::birth).expect("it has a destination");
+            (Standing::Unborn(id), _) => {
+                let (spawn, report) = self.wishes.birth().expect("it has a destination");
                 KeyStep::Create(Box::new(Creation { id, key: self.key.clone(), spawn, report }))
             }
             (Standing::At(id, _), _) => KeyStep::Find(id),
@@ -186,48 +236,65 @@ impl Track {
     }
 
     /// Its report has got no reply, and so was applied.
-    pub fn on_applied(&mut self, tick: Tick, batches: &mut Batches) {
+    pub fn on_applied(&mut self, tick: Tick, batches: &mut Batches) -> Next {
+        let Sent { bulletin, lead, rank, report, .. } = self.sent;
         (self.seen, self.tries, self.heard_rumour) = (self.seen.max(tick), 0, false);
-        self.report.iter_mut().for_each(|(_, is_followed)| *is_followed = true);
-        self.reach(self.sent, true, batches);
+        self.applied = report.map(|it| (it, tick));
+        self.reach(rank, (lead, Some(bulletin)), batches);
+        Next::GoOn
     }
 
     /// The same for a report that it had stopped waiting for, since the entity seemed to be elsewhere.
-    pub fn on_applied_unawaited(&mut self, (id, tick): (EntityId, Tick), batches: &mut Batches) {
+    pub fn on_applied_unawaited(
+        &mut self,
+        (id, tick): (EntityId, Tick),
+        row: Option<RowId>,
+        batches: &mut Batches,
+    ) {
         if self.id() == Some(id) {
-            self.reach(Some(Rank { tick, is_removal: false }), true, batches);
+            self.applied = None;
+            self.reach(Some(Rank { tick, is_removal: false }), (row, None), batches);
         }
     }
 
-    pub fn on_reply(
-        &mut self,
-        reply: RowReply,
-        (tick, block): (Tick, &Receipt),
-        world: &World,
-        batches: &mut Batches,
-    ) -> Next {
-        tracing::trace!(key = %self.key, standing = ?self.standing, ?reply, %tick);
-        self.after = self.after.max(tick);
-        let (region, was) = (block.region(), self.standing);
-        match (reply, was) {
-            (RowReply::Busy, _) => return Next::Rest,
-            (RowReply::Rejected(why), _) => return self.on_rejection(why, batches),
+    /// Its [check](Outgoing::Check) has been answered.
+    pub fn on_checked(&mut self, seen_since: Tick, batches: &mut Batches) -> Next {
+        if self.followed(seen_since).is_some() {
+            self.wishes.leave_out(self.sent.bulletin, batches);
+        }
+        Next::GoOn
+    }
+
+    /// Its bulletin was not sent, since the clock stands still.
+    pub fn on_refused(&mut self, why: &RowFailure, batches: &mut Batches) {
+        self.wishes.refuse(why, batches, |wish| Some(wish.row) <= self.sent.last);
+    }
+
+    pub fn on_reply(&mut self, reply: RowReply, on: &mut Occasion) -> Next {
+        tracing::trace!(key = %self.key, standing = ?self.standing, ?reply, tick = %on.tick);
+        self.after = self.after.max(on.tick);
+        match (reply, self.standing) {
+            (RowReply::Busy, _) => return Next::WaitItsTurn,
+            (RowReply::Rejected(why), _) => return self.on_rejection(why, on.batches),
             (RowReply::Reserved(id), _) => self.standing = Standing::Reserved(id),
             (RowReply::Bound { id, .. }, Standing::Reserved(ours)) if id == ours => {
                 self.standing = Standing::Unborn(id)
             }
             (RowReply::Bound { id, revives_from }, _) => {
-                self.reach(removal_before(revives_from), false, batches);
+                let remover = self.remover.take();
+                self.reach(removal_before(revives_from), (remover, None), on.batches);
                 (self.standing, self.seen, self.tries) =
-                    (Standing::At(id, birth_region(id, world)), Tick(0), 0);
+                    (Standing::At(id, birth_region(id, on.world)), Tick(0), 0);
             }
             (RowReply::Free { revives_from }, _) => {
+                let (sent, removal) = (self.sent, removal_before(revives_from));
+                let applied = self.remover.take().or(sent.lead.filter(|_| sent.rank == removal));
                 self.standing = Standing::Free;
-                self.reach(removal_before(revives_from), true, batches);
+                self.reach(removal, (applied, Some(sent.bulletin)), on.batches);
             }
             (_, Standing::At(id, _) | Standing::Unborn(id)) => {
-                self.standing = Standing::At(id, region);
-                return self.on_word_of_entity(id, reply, (tick, block), world, batches);
+                self.standing = Standing::At(id, on.block.region());
+                return self.on_word_of_entity(id, reply, on);
             }
             // No honest region answers so.
             _ => return Next::Rest,
@@ -235,57 +302,85 @@ impl Track {
         Next::GoOn
     }
 
-    fn on_word_of_entity(
-        &mut self,
-        id: EntityId,
-        reply: RowReply,
-        (tick, block): (Tick, &Receipt),
-        world: &World,
-        batches: &mut Batches,
-    ) -> Next {
+    fn on_word_of_entity(&mut self, id: EntityId, reply: RowReply, on: &mut Occasion) -> Next {
+        let Sent { bulletin, lead, rank, .. } = self.sent;
         match reply {
-            RowReply::Created if self.sent.is_some() => self.on_applied(tick, batches),
+            RowReply::Created if rank.is_some() => return self.on_applied(on.tick, on.batches),
             RowReply::Created | RowReply::Live => {
                 let is_new = reply == RowReply::Created;
-                self.wishes
-                    .grant_spawn(KeyHolder { id, is_new, tick, block: block.clone() }, batches);
+                let holder = KeyHolder { id, is_new, tick: on.tick, block: on.block.clone() };
+                let retirement = on.retirements.first_from(id, on.tick);
+                let last = retirement.map(|it| it.after);
+                self.wishes.grant_spawns(&holder, (bulletin, lead, last), on.batches);
+                if let (Some(earlier), Some(Statement::Spawn(_))) =
+                    (retirement, self.wishes.first())
+                {
+                    return if earlier.gets_on { Next::WaitItsTurn } else { Next::Rest };
+                }
             }
             RowReply::Superseded => {
-                let sent = self.sent.into_iter();
-                sent.for_each(|rank| self.wishes.reach(rank, false, batches));
+                let proof = (None, Some(bulletin));
+                rank.into_iter().for_each(|rank| self.wishes.reach(rank, proof, on.batches));
             }
             RowReply::Unborn => self.standing = Standing::Unborn(id),
-            RowReply::Removed(_) => self.on_gone(id, self.sent, tick),
-            RowReply::Gone { revives_from } => self.on_gone(id, removal_before(revives_from), tick),
-            RowReply::Crossing(to) if world.has_region(to) => self.expect_in(to),
+            RowReply::Removed(_) => return self.on_end_of_entity(id, rank, on),
+            RowReply::Gone { revives_from } => {
+                return self.on_end_of_entity(id, removal_before(revives_from), on);
+            }
+            RowReply::Crossing(to) if on.world.has_region(to) => {
+                self.expect_in(to);
+                return Next::TryAgain;
+            }
             _ if self.tries == 0 => return Next::Seek,
-            _ => self.tries -= 1,
+            _ => {
+                self.tries -= 1;
+                return Next::TryAgain;
+            }
         }
         Next::GoOn
     }
 
+    fn on_end_of_entity(&mut self, id: EntityId, removal: Option<Rank>, on: &mut Occasion) -> Next {
+        if let Some(retirement) = on.retirements.first_from(id, Tick(0)) {
+            match &retirement.applied {
+                Some((holder, _)) => {
+                    self.wishes.grant_spawns_until(retirement.after, holder, on.batches);
+                }
+                // Its answer may be in a block that is still to be read.
+                None if self.sent.rank.is_none() => return Next::Rest,
+                None => {}
+            }
+        }
+        if removal.is_some() && removal == self.sent.rank {
+            self.remover = self.sent.lead;
+            self.wishes.on_removed(self.sent.bulletin);
+        }
+        self.on_gone(id, removal, on.tick);
+        Next::GoOn
+    }
+
     fn on_rejection(&mut self, why: Rejection, batches: &mut Batches) -> Next {
-        self.fail(&RowFailure::Rejected(why), batches);
+        let Sent { bulletin, lead, rank, .. } = self.sent;
+        if let Some(row) = lead {
+            self.wishes.reject((bulletin, row), &RowFailure::Rejected(why), batches);
+        }
         match self.standing {
             // A creation that fails cancels its reservation.
             Standing::Unborn(id)
-                if self.sent.is_none_or(|it| !it.is_removal) && why != Rejection::WrongAgency =>
+                if rank.is_none_or(|it| !it.is_removal) && why != Rejection::WrongAgency =>
             {
                 self.standing = Standing::Gone(id);
             }
             Standing::Gone(_) => return Next::Rest,
             _ => {}
         }
-        Next::GoOn
-    }
-
-    pub fn fail(&mut self, why: &RowFailure, batches: &mut Batches) {
-        self.wishes.fail(self.sent, why, batches);
+        let is_in_doubt = self.wishes.rows().any(|row| Some(row) == lead);
+        if is_in_doubt { Next::Rest } else { Next::GoOn }
     }
 
     /// It is certified that the entity did not exist after `tick`, and never will.
     pub fn on_gone(&mut self, id: EntityId, removal: Option<Rank>, tick: Tick) {
-        (self.standing, self.report) = (Standing::Gone(id), None);
+        (self.standing, self.applied) = (Standing::Gone(id), None);
         (self.reached, self.after) = (removal, self.after.max(tick));
     }
 
@@ -300,15 +395,26 @@ impl Track {
         is_news && region != known
     }
 
-    pub fn expect_in(&mut self, region: RegionId) {
-        if let Standing::At(_, known) = &mut self.standing {
-            (*known, self.tries) = (region, ARRIVAL_TRIES);
+    pub fn wake(&mut self) {
+        if self.activity == Activity::Resting {
+            self.activity = Activity::Idle;
         }
     }
 
-    fn reach(&mut self, rank: Option<Rank>, is_ours: bool, batches: &mut Batches) {
+    pub fn expect_in(&mut self, region: RegionId) {
+        if let Standing::At(_, known) = &mut self.standing {
+            (*known, self.tries, self.applied) = (region, ARRIVAL_TRIES, None);
+        }
+    }
+
+    fn reach(
+        &mut self,
+        rank: Option<Rank>,
+        by: (Option<RowId>, Option<u64>),
+        batches: &mut Batches,
+    ) {
         self.reached = self.reached.max(rank);
-        rank.into_iter().for_each(|rank| self.wishes.reach(rank, is_ours, batches));
+        rank.into_iter().for_each(|rank| self.wishes.reach(rank, by, batches));
     }
 }
 

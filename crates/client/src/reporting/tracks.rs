@@ -20,8 +20,9 @@ pub(super) struct Tracks {
     vacant: Vec<Slot>,
     by_key: FxHashMap<(AgencyId, EntityKey), Slot>,
     by_id: FxHashMap<EntityId, Slot>,
-    /// They also hold tracks that have since gone elsewhere.
-    queues: BTreeMap<Lane, VecDeque<Slot>>,
+    /// They also hold tracks that have since gone elsewhere. Each lane's first queue is for keys that are
+    /// half way to getting or losing an entity, so that what a backlog has begun is also finished.
+    queues: BTreeMap<Lane, [VecDeque<Slot>; 2]>,
 }
 
 impl Tracks {
@@ -76,7 +77,12 @@ impl Tracks {
             Some(region) if track.activity == Activity::Queued(region) => {}
             Some(region) => {
                 track.activity = Activity::Queued(region);
-                self.queues.entry((track.agency, region)).or_default().push_back(slot);
+                let [first, second] = self.queues.entry((track.agency, region)).or_default();
+                match track.standing {
+                    Standing::Reserved(_) | Standing::Unborn(_) | Standing::Gone(_) => first,
+                    Standing::Unknown | Standing::Free | Standing::At(..) => second,
+                }
+                .push_back(slot);
             }
             None if track.id().is_some() => track.activity = Activity::Idle,
             // By the time that it is needed, another client may have changed what the home said.
@@ -91,10 +97,10 @@ impl Tracks {
     /// The track that has waited longest for this lane. It rests, unless the caller sends its row.
     pub fn pop(&mut self, lane @ (agency, region): Lane) -> Option<(Slot, &mut Track)> {
         let is_queued = |it: &Track| it.agency == agency && it.activity == Activity::Queued(region);
-        let queue = self.queues.get_mut(&lane)?;
-        let found = std::iter::from_fn(|| queue.pop_front())
+        let queues = self.queues.get_mut(&lane)?;
+        let found = std::iter::from_fn(|| queues.iter_mut().find_map(VecDeque::pop_front))
             .find(|slot| self.tracks[slot.0 as usize].as_ref().is_some_and(is_queued));
-        if queue.is_empty() {
+        if queues.iter().all(VecDeque::is_empty) {
             self.queues.remove(&lane);
         }
         let track = self.get(found?)?;

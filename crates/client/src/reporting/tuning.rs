@@ -9,6 +9,9 @@ pub const SEND_ROWS_MAX: usize = 8 << 10;
 /// A bulletin that has not left after this long is taken back, and its rows are made anew.
 pub const BULLETIN_PATIENCE: Duration = Duration::from_secs(5);
 
+/// However long its rows wait their turn, a batch gets no more than this on top of its timeout.
+pub const TURN_PATIENCE: Duration = Duration::from_secs(300);
+
 /// The most keys that are followed, and the most rows that are unanswered.
 pub const ROWS_MAX: usize = 2 << 20;
 /// How often every key is looked at.
@@ -25,6 +28,8 @@ pub const REFRESH_SECONDS: u32 = 5;
 /// Nor if the heading has turned by more than this, in hundredths of a degree.
 pub const HEADING_TOLERANCE: u16 = 300;
 const _: () = assert!(2 * REFRESH_SECONDS < baton_protocol::COAST_SECONDS);
+/// For how long a tolerance, or another client's reports, count as being in use.
+pub const LOOKOUT_SECONDS: u32 = 6 * REFRESH_SECONDS;
 
 /// Every region is asked about every id of a census, so one must fit in a region's saved budget.
 pub const CENSUS_IDS_MAX: usize = 1_024;

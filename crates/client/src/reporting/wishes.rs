@@ -1,104 +1,234 @@
-//! What has been said of one key and is not yet in the world, with the rows that wait for it.
+//! What has been said of one key and is not yet in the world, in the order in which it came.
 //!
-//! Only the newest position or removal is kept. The rows that it supersedes end when it does, and
-//! fail if it fails. So a row succeeds only when the world has it, or something newer.
+//! Wishes are served in *turns*: a run of spawns, or a run of positions and removals. One wish leads
+//! the turn, and steps leave for it: the first spawn, or else the newest statement. The others end
+//! with it. So a row succeeds only when the world has it, or something newer.
+//!
+//! A row is refused only if no step that left in its turn has acted, or still can.
 
-use baton_protocol::Tick;
+use baton_protocol::{PositionReport, Spawn, Tick};
 use smallvec::SmallVec;
 
 use super::{
     batches::{Batches, Ending, RowId},
     statement::{KeyHolder, Rank, RowFailure, Statement},
 };
+use crate::Ticket;
 
-struct Wish {
-    statement: Statement,
-    row: RowId,
-    /// The rows that it has superseded, or the spawns that repeat it.
-    others: Vec<(RowId, Option<Rank>)>,
+pub(super) struct Wish {
+    pub statement: Statement,
+    pub row: RowId,
+    pub tolerance: u32,
+    /// A removal from the moment of its call or later. It is meant for the entity that the key has
+    /// now, so an earlier call's removal does not supersede it, even if that was dated further ahead.
+    pub is_current: bool,
+    /// The number of the first bulletin that left for its turn after it came.
+    asked_in: Option<u64>,
+    /// How many steps have left for it that have acted, or still can.
+    doubts: u32,
 }
 
-/// In order. Spawns take turns with the other statements.
+impl Wish {
+    pub fn new(statement: Statement, row: RowId, tolerance: u32, called: Tick) -> Self {
+        let is_current = matches!(statement, Statement::Removal(tick) if tick >= called);
+        Self { statement, row, tolerance, is_current, asked_in: None, doubts: 0 }
+    }
+
+    fn rank(&self) -> Option<Rank> {
+        self.statement.rank()
+    }
+
+    fn left_with(&self, bulletin: u64) -> bool {
+        self.asked_in.is_some_and(|first| first <= bulletin)
+    }
+}
+
 #[derive(Default)]
-pub(super) struct Wishes(SmallVec<[Wish; 1]>);
+pub(super) struct Wishes {
+    all: SmallVec<[Wish; 1]>,
+    /// The length of the first turn, and the place of the wish that leads it.
+    turn: usize,
+    lead: usize,
+}
 
 impl Wishes {
+    pub fn lead(&self) -> Option<&Wish> {
+        self.all.get(self.lead)
+    }
+
     pub fn first(&self) -> Option<&Statement> {
-        self.0.first().map(|wish| &wish.statement)
+        self.lead().map(|wish| &wish.statement)
     }
 
-    pub fn add(&mut self, statement: Statement, row: RowId) {
-        let rank = statement.rank();
-        match self.0.last_mut().filter(|last| last.statement.rank().is_some() == rank.is_some()) {
-            Some(last) if last.statement.rank() < rank => {
-                last.others.push((last.row, last.statement.rank()));
-                (last.statement, last.row) = (statement, row);
-            }
-            Some(last) => last.others.push((row, rank)),
-            None => self.0.push(Wish { statement, row, others: Vec::new() }),
+    pub fn turn(&self) -> &[Wish] {
+        &self.all[..self.turn]
+    }
+
+    pub fn rows(&self) -> impl DoubleEndedIterator<Item = RowId> {
+        self.all.iter().map(|wish| wish.row)
+    }
+
+    /// The entity that the key would get. It stands where the newest report says. All else is as in
+    /// the report that would have made it, had they been sent one by one.
+    pub fn birth(&self) -> Option<(Spawn, Option<PositionReport>)> {
+        let removed = self.turn().iter().filter_map(Wish::rank).filter(|it| it.is_removal).max();
+        let founder = self.turn().iter().find(|it| it.rank() > removed).or(self.lead())?;
+        let (Spawn { at, .. }, report) = self.first()?.birth()?;
+        Some((Spawn { at, ..founder.statement.birth()?.0 }, report))
+    }
+
+    pub fn add(&mut self, wish: Wish) {
+        self.all.push(wish);
+        self.lengthen_turn();
+    }
+
+    /// A step has left for the first turn.
+    pub fn on_sent(&mut self, bulletin: u64, can_act: bool) {
+        for wish in &mut self.all[..self.turn] {
+            wish.asked_in.get_or_insert(bulletin);
+            wish.doubts += u32::from(can_act);
         }
     }
 
-    /// The world has a statement of this rank. It is that of one of our rows, if `is_ours`.
-    pub fn reach(&mut self, reached: Rank, mut is_ours: bool, batches: &mut Batches) {
-        let Some(wish) = self.0.first_mut().filter(|it| it.statement.rank().is_some()) else {
-            return;
-        };
-        let mut ends = |row, rank| {
-            if rank == Some(reached) && std::mem::take(&mut is_ours) {
-                batches.end(row, Ending::Applied);
-            } else if rank <= Some(reached) {
-                batches.end(row, Ending::Superseded);
-            }
-            rank <= Some(reached)
-        };
-        let is_over = ends(wish.row, wish.statement.rank());
-        wish.others.retain(|(row, rank)| !ends(*row, *rank));
-        if is_over {
-            self.0.remove(0);
-        }
+    /// The step in this bulletin could have acted, and it is certain that it never will.
+    pub fn on_void(&mut self, bulletin: u64) {
+        self.all.iter_mut().filter(|it| it.left_with(bulletin)).for_each(|it| it.doubts -= 1);
     }
 
-    /// The key has an entity, which is all that a spawn asks.
-    pub fn grant_spawn(&mut self, holder: KeyHolder, batches: &mut Batches) {
-        if matches!(self.first(), Some(Statement::Spawn(_))) {
-            let Wish { row, others, .. } = self.0.remove(0);
-            for (repeat, _) in others {
-                batches.end(repeat, Ending::Spawned(KeyHolder { is_new: false, ..holder.clone() }));
-            }
-            batches.end(row, Ending::Spawned(holder));
-        }
+    /// The removal in this bulletin has taken its entity, and must not take the key's next one too.
+    pub fn on_removed(&mut self, bulletin: u64) {
+        self.all
+            .iter_mut()
+            .filter(|it| it.left_with(bulletin))
+            .for_each(|it| it.is_current = false);
     }
 
-    /// Fails the first wish, unless a newer statement has taken the place of the one that was sent.
-    pub fn fail(&mut self, sent: Option<Rank>, why: &RowFailure, batches: &mut Batches) {
-        if self.first().is_some_and(|first| first.rank() == sent) {
-            self.0.remove(0).fail(why, batches);
-        } else if let Some(Wish { others, .. }) = self.0.first_mut() {
-            let failed = others.extract_if(.., |(_, rank)| rank.is_some() && *rank <= sent);
-            failed.for_each(|(row, _)| batches.end(row, Ending::Failed(why.clone())));
-        }
+    /// The world has a statement of this rank, and the row `applied` has taken effect. `proof` is the
+    /// bulletin whose reply has shown that the key has no entity or a later report, if one has.
+    pub fn reach(
+        &mut self,
+        reached: Rank,
+        (applied, proof): (Option<RowId>, Option<u64>),
+        batches: &mut Batches,
+    ) {
+        self.end(batches, |wish| {
+            let is_over = wish.rank()? <= reached
+                && (!wish.is_current || proof.is_some_and(|it| wish.left_with(it)));
+            let is_applied = applied == Some(wish.row);
+            is_over.then_some(if is_applied { Ending::Applied } else { Ending::Superseded })
+        });
+    }
+
+    /// The answer to this bulletin shows that the reports of its turn need not be sent.
+    pub fn leave_out(&mut self, bulletin: u64, batches: &mut Batches) {
+        self.end(batches, |wish| wish.left_with(bulletin).then_some(Ending::LeftOut));
+    }
+
+    /// The reply to this bulletin shows the key's entity, which is all that a spawn asks. It counts
+    /// only for the batches up to `last`. If the entity is new, the row `maker` has made it.
+    pub fn grant_spawns(
+        &mut self,
+        holder: &KeyHolder,
+        (bulletin, maker, last): (u64, Option<RowId>, Option<Ticket>),
+        batches: &mut Batches,
+    ) {
+        self.end(batches, |wish| {
+            let is_new = holder.is_new && maker == Some(wish.row);
+            let counts = wish.left_with(bulletin) && last.is_none_or(|it| wish.row.batch <= it);
+            (counts && wish.rank().is_none())
+                .then(|| Ending::Spawned(KeyHolder { is_new, ..holder.clone() }))
+        });
+    }
+
+    /// The key still had this entity when the batch `last` had come. That answers the spawns until
+    /// then, but for those behind a removal.
+    pub fn grant_spawns_until(&mut self, last: Ticket, holder: &KeyHolder, batches: &mut Batches) {
+        let is_removal = |wish: &Wish| matches!(wish.statement, Statement::Removal(_));
+        let count =
+            self.all.iter().take_while(|it| it.row.batch <= last && !is_removal(it)).count();
+        self.end_among(count, batches, |wish| {
+            wish.rank().is_none().then(|| Ending::Spawned(holder.clone()))
+        });
+    }
+
+    /// A region has rejected the step for the row `sent`. That goes for the same spawn too, or for
+    /// the older statements of its sort.
+    pub fn reject(
+        &mut self,
+        (bulletin, sent): (u64, RowId),
+        why: &RowFailure,
+        batches: &mut Batches,
+    ) {
+        let Some(sent) = self.turn().iter().find(|it| it.row == sent) else { return };
+        let sent = sent.statement.clone();
+        self.refuse(why, batches, |wish| {
+            wish.left_with(bulletin)
+                && match (wish.rank(), sent.rank()) {
+                    (Some(own), Some(sent)) => own <= sent && own.is_removal == sent.is_removal,
+                    _ => wish.statement == sent,
+                }
+        });
+    }
+
+    /// The only way for a row to be refused. One that is in doubt goes on waiting.
+    pub fn refuse(
+        &mut self,
+        why: &RowFailure,
+        batches: &mut Batches,
+        is_meant: impl Fn(&Wish) -> bool,
+    ) {
+        self.end_among(self.all.len(), batches, |wish| {
+            (wish.doubts == 0 && is_meant(wish)).then(|| Ending::Failed(why.clone()))
+        });
     }
 
     /// Gives up the wishes for which no row waits any more. And those from after `horizon`, as when the
     /// clock has been set back, since they would supersede every true report until then.
     pub fn prune(&mut self, horizon: Tick, batches: &mut Batches) {
-        self.0.retain(|wish| {
-            wish.others.retain(|(row, _)| batches.is_open(*row));
-            let is_over = (!batches.is_open(wish.row) && wish.others.is_empty())
-                || wish.statement.rank().is_some_and(|it| it.tick > horizon);
-            if is_over {
-                wish.fail(&RowFailure::Unknown, batches);
-            }
-            !is_over
+        let is_awaited = self.turn().iter().any(|it| batches.is_open(it.row));
+        let newest = self.lead().filter(|it| is_awaited && it.rank().is_some()).map(|it| it.row);
+        self.all.retain(|wish| {
+            let is_open = batches.is_open(wish.row);
+            wish.is_current &= is_open;
+            is_open || newest == Some(wish.row)
+        });
+        self.end_among(self.all.len(), batches, |wish| {
+            (wish.rank()?.tick > horizon).then_some(Ending::Failed(RowFailure::Unknown))
         });
     }
-}
 
-impl Wish {
-    fn fail(&self, why: &RowFailure, batches: &mut Batches) {
-        for row in self.others.iter().map(|(row, _)| *row).chain([self.row]) {
-            batches.end(row, Ending::Failed(why.clone()));
+    /// Ends those of the first turn that are given an ending.
+    fn end(&mut self, batches: &mut Batches, ending: impl Fn(&Wish) -> Option<Ending>) {
+        self.end_among(self.turn, batches, ending);
+    }
+
+    fn end_among(
+        &mut self,
+        count: usize,
+        batches: &mut Batches,
+        ending: impl Fn(&Wish) -> Option<Ending>,
+    ) {
+        let mut places = 0..count;
+        self.all.retain(|wish| {
+            let Some(ending) = places.next().and_then(|_| ending(wish)) else { return true };
+            batches.end(wish.row, ending);
+            false
+        });
+        if self.all.is_empty() {
+            self.all.shrink_to_fit();
+        }
+        (self.turn, self.lead) = (0, 0);
+        self.lengthen_turn();
+    }
+
+    fn lengthen_turn(&mut self) {
+        while let Some(next) = self.all.get(self.turn)
+            && next.rank().is_some() == self.all[0].rank().is_some()
+        {
+            if next.rank() > self.all[self.lead].rank() {
+                self.lead = self.turn;
+            }
+            self.turn += 1;
         }
     }
 }

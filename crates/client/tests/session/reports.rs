@@ -1,11 +1,17 @@
 //! Position reports and keys, against real regions.
 
+mod backlogs;
+mod order;
+mod refusals;
+mod tolerances;
+
 use std::time::Duration;
 
 use baton_client::{KeyRow, News, RowFailure, Statement, Tally, Ticket};
 use baton_protocol::{
-    Action, AgencyId, Attributes, COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, Fix, Kind, Order,
-    Plan, PositionReport, Presence, RegionId, Rejection, Spawn, Tick, Velocity,
+    Action, AgencyId, Attributes, Bulletin, COMMAND_LIFETIME_TICKS_MAX, ClientId, Command,
+    Commands, Entity, EntityId, Event, Fix, Hashed, KeyStep, Kind, Order, Plan, PositionReport,
+    Presence, RegionId, Rejection, Spawn, Tick, Velocity,
 };
 
 use crate::fake::{Bench, EAST, MIDDLE, THEM, TIMEOUT, US, WEST, at, row};
@@ -43,6 +49,18 @@ fn spawn(key: &str, x_m: i32) -> KeyRow {
     said(key, Statement::Spawn(Spawn::unlabelled(kind, at(x_m), 0, Plan::Stop, attributes).into()))
 }
 
+fn removal(key: &str, tick: Tick) -> KeyRow {
+    said(key, Statement::Removal(tick))
+}
+
+/// The first entity that is born in the west.
+const FIRST: EntityId = EntityId(0);
+
+fn removal_of_first(tick: Tick) -> Order {
+    let steps = vec![KeyStep::Remove { id: FIRST, tick }];
+    Order::Bulletin(WEST, Bulletin { steps, reports: Vec::new() }.into())
+}
+
 fn counts(tally: Tally) -> [usize; 3] {
     assert_eq!(tally.failures, []);
     [tally.applied, tally.left_out, tally.superseded]
@@ -66,6 +84,24 @@ impl Bench {
     fn report(&mut self, rows: impl IntoIterator<Item = KeyRow>) -> Tally {
         let ticket = self.begin_report(US, rows.into_iter().collect(), 0);
         self.tally(ticket)
+    }
+
+    /// Another client of ours has this played in a region.
+    fn interfere(&mut self, region: RegionId, order: Order) {
+        let tick = self.tick().next();
+        let (number, valid_until) = (tick.0.into(), tick.plus(50));
+        let list = vec![Command { number, after: None, valid_from: tick, valid_until, order }];
+        let list = Commands { region, agency: US, client: ClientId(99), tick, list };
+        self.group(region).offer(Hashed::new(list), 0);
+        self.run_until(|bench| bench.groups[region.index()].region.tip().tick >= tick);
+    }
+
+    /// Each entity as it was born.
+    fn births(&self) -> Vec<Entity> {
+        let events = self.groups.iter().flat_map(|group| group.events());
+        let born =
+            |(_, event)| if let Event::Spawned(entity) = event { Some(*entity) } else { None };
+        events.filter_map(born).collect()
     }
 
     /// Each entity that there has been, with the ticks of its birth and its retirement, oldest first.
@@ -297,4 +333,19 @@ fn a_report_counts_as_applied_though_its_entity_was_sought_while_it_waited() {
         bench.group(WEST).is_stalled = false;
         assert_eq!(counts(bench.tally(ticket)), [1, 0, 0], "after {stall_ms} ms");
     }
+}
+
+/// The witness's seed 97202.
+#[test]
+fn of_two_reports_from_one_tick_the_one_that_took_effect_counts_as_applied() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, Tick(1))]);
+    bench.group(WEST).is_stalled = true;
+    let tickets = [(20, 2), (30, 2), (40, 3)].map(|(x_m, tick)| {
+        let ticket = bench.begin_report(US, vec![parked("a", x_m, Tick(tick))], 0);
+        bench.run_ms(200);
+        ticket
+    });
+    bench.group(WEST).is_stalled = false;
+    assert_eq!(tickets.map(|it| counts(bench.tally(it))), [[1, 0, 0], [0, 0, 1], [1, 0, 0]]);
 }

@@ -1,0 +1,86 @@
+//! Keeping spawns with a key in order with the same client's retirements by id.
+//!
+//! The two take different ways, and only a reply shows that they are for one entity. So neither is
+//! held back. A spawn that came later does not take that entity for an answer. One that came earlier
+//! is answered by the retirement's block, which shows that the entity was live until then.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::{CommandId, EntityId, Tick};
+
+use super::statement::KeyHolder;
+use crate::{Receipt, Ticket};
+
+pub(super) struct Retirement {
+    command: CommandId,
+    /// The last batch that came before it.
+    pub after: Ticket,
+    /// Its [progress](crate::Session::progress), and whether it had made any at the last review.
+    progress: Tick,
+    pub gets_on: bool,
+    /// Once it has applied: its entity just before, and the last batch that came before we knew.
+    pub applied: Option<(KeyHolder, Ticket)>,
+}
+
+pub(super) struct Retirements {
+    by_entity: BTreeMap<EntityId, Vec<Retirement>>,
+    pub last_batch: Ticket,
+}
+
+impl Default for Retirements {
+    fn default() -> Self {
+        Self { by_entity: BTreeMap::new(), last_batch: Ticket(0) }
+    }
+}
+
+impl Retirements {
+    pub fn is_empty(&self) -> bool {
+        self.by_entity.is_empty()
+    }
+
+    pub fn add(&mut self, command: CommandId, id: EntityId) {
+        let retirement = Retirement {
+            command,
+            after: self.last_batch,
+            progress: Tick(0),
+            gets_on: true,
+            applied: None,
+        };
+        self.by_entity.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(retirement);
+    }
+
+    /// Takes any command that has applied to an entity, and says whether it is one of these.
+    pub fn on_applied(
+        &mut self,
+        command: CommandId,
+        id: EntityId,
+        tick: Tick,
+        block: &Receipt,
+    ) -> bool {
+        let mut all = self.by_entity.get_mut(&id).into_iter().flatten();
+        let Some(retirement) = all.find(|it| it.command == command) else { return false };
+        let holder = KeyHolder { id, is_new: false, tick, block: block.clone() };
+        retirement.applied.get_or_insert((holder, self.last_batch));
+        true
+    }
+
+    /// The first of an entity's retirements that had not applied before this tick.
+    pub fn first_from(&self, id: EntityId, tick: Tick) -> Option<&Retirement> {
+        let mut all = self.by_entity.get(&id)?.iter();
+        all.find(|it| it.applied.as_ref().is_none_or(|(holder, _)| holder.tick >= tick))
+    }
+
+    /// Forgets those that have failed, and those that no open batch has overlapped.
+    pub fn review(&mut self, oldest: Option<Ticket>, progress: impl Fn(CommandId) -> Option<Tick>) {
+        self.by_entity.retain(|_, all| {
+            all.retain_mut(|it| match it.applied {
+                Some((_, last)) => oldest.is_some_and(|oldest| oldest <= last),
+                None => progress(it.command).is_some_and(|progress| {
+                    it.gets_on = std::mem::replace(&mut it.progress, progress) < progress;
+                    true
+                }),
+            });
+            !all.is_empty()
+        });
+    }
+}

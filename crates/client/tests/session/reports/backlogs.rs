@@ -1,0 +1,17 @@
+//! Rows that wait their turn get done.
+
+use super::*;
+
+#[test]
+fn a_fleet_gets_its_entities_though_that_takes_far_longer_than_the_timeout() {
+    let slow = |charter: &mut baton_protocol::Charter| charter.agencies[0].quotas.commands_max = 1;
+    let mut bench = Bench::new(row(1, Vec::new(), slow));
+    bench.run_ticks(20);
+    bench.report([]);
+    bench.uplink_ms = 150;
+    let rows = (0..20_000).map(|n| parked(&n.to_string(), 10, Tick(1))).collect();
+    let (began, timeout) = (bench.now().steady, Duration::from_secs(2));
+    let ticket = bench.ask(|session, now| session.report(now, US, rows, 0, timeout)).unwrap();
+    assert_eq!(bench.tally(ticket).applied, 20_000);
+    assert!(bench.now().steady - began > 2 * timeout, "it had no need to wait");
+}

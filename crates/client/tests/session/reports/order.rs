@@ -1,0 +1,93 @@
+//! What is confirmed has happened, in its client's order.
+
+use super::*;
+
+fn retire_first(bench: &mut Bench) {
+    let order = Order::Entity(FIRST, Action::Retire);
+    bench.ask(|session, now| session.send(now, US, order)).unwrap();
+}
+
+fn holder(bench: &mut Bench, ticket: Ticket) -> EntityId {
+    bench.tally(ticket).spawned[0].1.id
+}
+
+#[test]
+fn a_spawn_does_not_overtake_the_retirement_of_its_keys_entity() {
+    let mut bench = bench();
+    bench.report([spawn("a", 10)]);
+    bench.group(WEST).holds_lists_ms = 1_500;
+    retire_first(&mut bench);
+    bench.run_until(|bench| bench.groups[WEST.index()].waiting() > 0);
+    bench.group(WEST).holds_lists_ms = 0;
+    let ticket = bench.begin_report(US, vec![spawn("a", 150)], 0);
+    assert_ne!(holder(&mut bench, ticket), FIRST);
+    assert_eq!(bench.owners(), [MIDDLE]);
+}
+
+#[test]
+fn a_retirement_does_not_overtake_a_spawn_of_its_entitys_key() {
+    let mut bench = bench();
+    bench.report([spawn("a", 10)]);
+    bench.restart();
+    let before = bench.begin_report(US, vec![spawn("a", 150)], 0);
+    retire_first(&mut bench);
+    let after = bench.begin_report(US, vec![spawn("a", 250)], 0);
+    assert_eq!([before, after].map(|it| holder(&mut bench, it)), [FIRST, EntityId::new(EAST, 0)]);
+    assert_eq!(bench.owners(), [EAST]);
+}
+
+#[test]
+fn a_spawn_is_not_answered_by_a_step_that_left_before_it_came() {
+    let mut bench = bench();
+    bench.report([spawn("a", 10)]);
+    bench.group(WEST).is_hidden = true;
+    let repeat = bench.begin_report(US, vec![spawn("a", 10)], 0);
+    bench.run_ticks(4);
+    bench.interfere(WEST, removal_of_first(bench.tick()));
+    let fresh = bench.begin_report(US, vec![spawn("a", 150)], 0);
+    bench.group(WEST).is_hidden = false;
+    assert_eq!([repeat, fresh].map(|it| holder(&mut bench, it)), [FIRST, EntityId::new(MIDDLE, 0)]);
+}
+
+#[test]
+fn a_spawn_that_has_timed_out_does_not_take_the_place_of_a_later_one() {
+    let mut bench = bench();
+    bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
+    let old = bench.begin_report(US, vec![spawn("a", 10)], 0);
+    bench.run_ms(7_000);
+    let new = bench.begin_report(US, vec![spawn("a", 250)], 0);
+    bench.run_ms(5_000);
+    assert!(bench.last_word(old).is_some(), "a stall is no progress");
+    bench.groups.iter_mut().for_each(|group| group.is_stalled = false);
+    assert_eq!((counts(bench.tally(new)), bench.owners()), ([1, 0, 0], vec![EAST]));
+}
+
+#[test]
+fn an_entity_has_the_kind_of_its_first_report_and_the_place_of_its_newest() {
+    let announced = |tick| {
+        let mut row = parked("a", 10, Tick(tick));
+        let Statement::Position { kind, .. } = &mut row.statement else { unreachable!() };
+        *kind = Kind::Aircraft;
+        row
+    };
+    for former_life in [vec![], vec![parked("a", 5, Tick(1)), removal("a", Tick(2))]] {
+        let mut bench = bench();
+        bench.report(former_life.into_iter().chain([announced(3), parked("a", 250, Tick(4))]));
+        let born = Vec::from_iter(bench.births().iter().map(|it| (it.kind, it.motion.from)));
+        assert_eq!(born, [(Kind::Aircraft, at(250))]);
+    }
+}
+
+#[test]
+fn a_removal_from_now_takes_an_entity_that_was_spawned_after_one_that_was_dated_ahead() {
+    for restarts in [false, true] {
+        let mut bench = bench();
+        let ahead = bench.tick().plus(40);
+        bench.report([removal("a", ahead), spawn("a", 10)]);
+        restarts.then(|| bench.restart());
+        assert_eq!(counts(bench.report([removal("a", bench.tick().next())])), [1, 0, 0]);
+        assert!(bench.tick() < ahead);
+        assert_eq!(counts(bench.report([parked("a", 10, ahead)])), [0, 0, 1]);
+        assert_eq!(bench.owners(), []);
+    }
+}

@@ -1,0 +1,44 @@
+//! A report is left out by what its entity is doing, and not by what this client has said.
+
+use super::*;
+
+fn is_left_out(bench: &mut Bench) -> bool {
+    bench.run_ticks(2);
+    let ticket = bench.begin_report(US, vec![parked("a", 10, bench.tick())], 1_000);
+    bench.group(WEST).is_hidden = false;
+    counts(bench.tally(ticket)) == [0, 1, 0]
+}
+
+fn report_of(id: EntityId, tick: Tick) -> Order {
+    let report = PositionReport { at: at(80), velocity: Velocity::default(), fix: Fix::at(tick) };
+    Order::Bulletin(WEST, Bulletin { steps: Vec::new(), reports: vec![(id, report)] }.into())
+}
+
+#[test]
+fn a_report_is_sent_if_anything_else_has_moved_its_entity_though_that_is_not_yet_known() {
+    let drive = |_| {
+        Order::Entity(FIRST, Action::Drive { speed: 20_000, plan: Plan::Patrol(at(80), at(90)) })
+    };
+    for meddling in [drive, removal_of_first, |tick| report_of(FIRST, tick)] {
+        for reads_whole in [false, true] {
+            let mut bench = bench();
+            reads_whole.then(|| bench.subscribe(WEST, 1));
+            assert_eq!([(); 2].map(|()| is_left_out(&mut bench)), [false, true]);
+            bench.group(WEST).is_hidden = true;
+            bench.interfere(WEST, meddling(bench.tick()));
+            assert_eq!([(); 2].map(|()| is_left_out(&mut bench)), [false, true]);
+        }
+    }
+}
+
+#[test]
+fn a_report_is_left_out_though_another_client_reports_other_entities() {
+    let mut bench = bench();
+    is_left_out(&mut bench);
+    bench.report([spawn("b", 20)]);
+    let left_out = [(); 12].map(|()| {
+        bench.interfere(WEST, report_of(EntityId(1), bench.tick()));
+        is_left_out(&mut bench)
+    });
+    assert_eq!(left_out[8..], [true; 4]);
+}
