@@ -1,6 +1,6 @@
 //! A replica's account of why it is committing nothing. It is that replica's word, with no proof.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -37,9 +37,18 @@ pub enum StallReason {
     Diverged,
     /// The replica is doubtful, and the servers named are missing from the quorum that it then needs.
     Doubtful,
+    /// Its server has missed a change of the clock, or its lease has ended. Only a reader can tell that.
+    OldClock,
+}
+
+impl Stall {
+    /// A replica that has not committed for this long is stalled. It is far more than a change of
+    /// leader costs, so that ordinary fail-over is never called a stall.
+    pub const AFTER: Duration = Duration::from_secs(3);
 }
 
 impl StallReason {
+    /// Those that a server gives of itself.
     pub const ALL: [Self; 9] = [
         Self::NoQuorum,
         Self::CatchingUp,
@@ -76,6 +85,7 @@ impl fmt::Display for Stall {
             StallReason::Doubtful => {
                 write!(f, "its disk may be old, so its vote does not count without {servers}")
             }
+            StallReason::OldClock => write!(f, "it has had no word from the council to play on"),
             StallReason::Diverged => write!(f, "a certified block does not follow from its state"),
         }
     }

@@ -8,6 +8,7 @@ use std::{
     collections::BTreeSet,
     fmt,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use crate::*;
@@ -205,6 +206,11 @@ impl World {
     /// Ticks in a second of the exercise. For a tick's wall time, ask the [`Schedule`].
     pub fn tick_hz(&self) -> u32 {
         self.tick_hz
+    }
+
+    /// The wall time that a new server has to start in.
+    pub fn newcomer_time(&self) -> Duration {
+        Duration::from_secs(self.limits().newcomer_ticks.into()) / self.tick_hz
     }
 
     /// Longitude and latitude of the south-west corner.

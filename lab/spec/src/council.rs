@@ -3,6 +3,7 @@
 //! Two honest servers stay, and so does a liar, which proposes every entry and has signed every vote.
 //! A height has one round, since [`rejoin`](crate::rejoin) and [`reseat`](crate::reseat) cover locks.
 //! A server keeps only its newest entry, and may skip any number. The newcomer's disk is empty.
+//! In place of the liar there may be a dead server, which signs nothing.
 
 use stateright::{Model, Property};
 
@@ -14,14 +15,14 @@ pub const RETIRED: &str = "a server that has an entry of the new council never t
 pub const QUORUM: &str = "unless a disk is lost, the honest servers can make the next entry";
 
 pub const SEATED: &str = "the newcomer's vote helps to certify an entry";
+pub const HANDED_OVER: &str = "the new council certifies an entry";
 pub const REJOINED: &str = "a server that lost its disk votes again";
 
 const STAYERS: [usize; 2] = [0, 1];
 const LEAVER: usize = 2;
 const NEWCOMER: usize = 3;
 const SERVERS: usize = 4;
-/// Three seats of four, less the liar's.
-const HONEST_QUORUM: usize = 2;
+const QUORUM_SEATS: usize = 3;
 const HEIGHTS_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +35,8 @@ pub enum Flaw {
     SwitchEarly,
     /// Seats hand over to a council whose newcomer cannot vote yet.
     NewcomerNotAwaited,
+    /// Once the newcomer is overdue, a seat that is silent counts towards the new council's quorum.
+    SilenceIsReady,
     /// The leaver is destroyed as soon as the amendment is enacted.
     LeaverGoesEarly,
     /// The higher entry is the newer, whichever council has certified it.
@@ -46,6 +49,10 @@ pub struct Council {
     pub heights: u8,
     /// Whether the search begins once the newcomer has rejoined, which saves a height.
     pub is_newcomer_ready: bool,
+    /// Whether the newcomer's time to start is up.
+    pub is_overdue: bool,
+    /// Whether the fourth seat is dead, and so no liar.
+    pub has_dead_seat: bool,
     pub wipes: u8,
     /// Whether a quorum of the old council's keys leaks once the leaver is gone, as it may when
     /// several seats have changed hands.
@@ -80,6 +87,7 @@ pub struct Entry {
 struct Proposal {
     entry: Entry,
     signers: [bool; SERVERS],
+    has_liars_vote: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -115,7 +123,8 @@ pub enum Step {
 impl Proposal {
     fn is_certified(&self) -> bool {
         let seats = self.entry.edition.seats();
-        seats.iter().filter(|it| self.signers[**it]).count() >= HONEST_QUORUM
+        let honest = seats.iter().filter(|it| self.signers[**it]).count();
+        honest + usize::from(self.has_liars_vote) >= QUORUM_SEATS
     }
 }
 
@@ -138,11 +147,18 @@ impl Council {
         Server { fence: self.has(Flaw::NoNonce).then_some(0), ..Server::default() }
     }
 
+    /// A stayer may lose its disk just after it was heard, so it always counts.
+    fn may_hand_over(&self, state: &State) -> bool {
+        let rest_are_heard = !self.has_dead_seat || self.has(Flaw::SilenceIsReady);
+        state.servers[NEWCOMER].fence.is_some()
+            || self.has(Flaw::NewcomerNotAwaited)
+            || (self.is_overdue && rest_are_heard)
+    }
+
     fn vote(&self, state: &mut State, me: usize, block: Block, next: Edition) -> Option<()> {
         let server = state.servers[me];
         let height = server.height + 1;
-        let is_ready =
-            state.servers[NEWCOMER].fence.is_some() || self.has(Flaw::NewcomerNotAwaited);
+        let is_ready = self.may_hand_over(state);
         let edition = if self.has(Flaw::SwitchEarly) { next } else { server.next_edition };
         let may_vote = server.fence? < height
             && height <= self.heights
@@ -156,7 +172,8 @@ impl Council {
         // The two are interchangeable, so A is always made first.
         (block == Block::A || rivals[0].is_some()).then_some(())?;
         let place = &mut rivals[block as usize];
-        let proposal = place.get_or_insert(Proposal { entry, signers: [false; SERVERS] });
+        let (signers, has_liars_vote) = ([false; SERVERS], !self.has_dead_seat);
+        let proposal = place.get_or_insert(Proposal { entry, signers, has_liars_vote });
         (proposal.entry.edition == edition && proposal.entry.next_edition == next).then_some(())?;
         proposal.signers[me] = true;
         state.servers[me].fence = Some(height);
@@ -252,6 +269,9 @@ impl Model for Council {
             Property::always(QUORUM, Self::has_quorum),
             Property::<Self>::sometimes(SEATED, |_, state| {
                 state.has_signed(NEWCOMER).any(|it| it.is_certified() && !it.signers[STAYERS[0]])
+            }),
+            Property::<Self>::sometimes(HANDED_OVER, |_, state| {
+                state.certified().any(|it| it.edition == Edition::New)
             }),
             Property::<Self>::sometimes(REJOINED, |_, state| {
                 let (server, signed) = (state.servers[STAYERS[0]], state.has_signed(STAYERS[0]));

@@ -19,6 +19,8 @@ pub(super) struct Docket {
     pub bills: Bills,
     /// What each seat or newcomer last said of itself, and when: a nonce, or else that it is ready.
     words: BTreeMap<ServerId, (Option<Hash>, Moment)>,
+    /// When each server's last heartbeat came.
+    heard: BTreeMap<ServerId, Moment>,
     /// The newest edition that we know, and since when.
     newest: (EditionId, Moment),
 }
@@ -42,6 +44,10 @@ impl Docket {
 
     pub fn add_word(&mut self, now: Moment, from: ServerId, nonce: Option<Hash>) {
         self.words.insert(from, (nonce, now));
+    }
+
+    pub fn hear(&mut self, now: Moment, from: ServerId) {
+        self.heard.insert(from, now);
     }
 
     /// Drops what is done or out of date.
@@ -127,16 +133,20 @@ impl Docket {
     }
 
     /// A newcomer that cannot vote is a fault, and with the liars it might leave the new council no
-    /// quorum to let it rejoin. But one that never comes must not keep the others out for good.
+    /// quorum to let it rejoin. But one that never comes must not keep the others out for good, if they
+    /// are known to make a quorum without it.
     fn may_hand_over(&self, chamber: &Chamber, to: EditionId) -> bool {
         let edition = chamber.world.edition_named(to).filter(|_| to > chamber.entry.next_edition);
         let Some(council) = edition.map(|it| it.council()) else { return false };
-        let is_ready = |server: &&ServerId| {
-            chamber.council().seat_of(**server).is_some()
-                || self.words.get(server).is_some_and(|(nonce, _)| nonce.is_none())
+        let sits = |server: &ServerId| chamber.council().seat_of(*server).is_some();
+        let can_vote = |server: &ServerId| match (self.words.get(server), self.heard.get(server)) {
+            (Some((nonce, _)), _) => nonce.is_none(),
+            (None, heard) => sits(server) && heard.is_some_and(|at| chamber.now - *at < WORD_LASTS),
         };
-        let is_overdue = chamber.now - self.newest.1 >= NEWCOMERS_AWAITED;
-        let needed = if is_overdue { council.quorum() } else { council.servers().len() };
-        council.servers().iter().filter(is_ready).count() >= needed
+        let patience = chamber.world.newcomer_time().max(NEWCOMERS_AWAITED);
+        let is_overdue = chamber.now - self.newest.1 >= patience;
+        council.servers() == chamber.council().servers()
+            || (council.servers().iter().filter(|it| can_vote(it)).count() >= council.quorum()
+                && (is_overdue || council.servers().iter().all(|it| sits(it) || can_vote(it))))
     }
 }

@@ -156,6 +156,7 @@ impl Councillor {
 
     pub fn on_heartbeat(&mut self, now: Moment, from: ServerId) {
         self.greeted.entry(from).or_insert(now);
+        self.docket.hear(now, from);
     }
 
     /// Takes a motion from a client, or one that a seat has passed on.
@@ -226,6 +227,7 @@ impl Councillor {
     pub fn advance(&mut self, chamber: &mut Chamber) -> Moment {
         let followed_at = self.follow(chamber);
         self.docket.review(chamber);
+        self.docket.hear(chamber.now, self.me);
         let alarm = self.send_word(chamber);
         let Some(sitting) = &mut self.sitting else { return alarm };
         // By the entry's own time, the seats expect the next together, whenever each has started.

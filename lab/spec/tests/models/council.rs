@@ -1,12 +1,21 @@
 //! A seat on the council changes hands safely with a liar and lost disks, and each rule is needed.
 
-use baton_spec::council::{Council, Flaw, ONE_LOG, ONE_VOTE, QUORUM, REJOINED, RETIRED, SEATED};
+use baton_spec::council::{
+    Council, Flaw, HANDED_OVER, ONE_LOG, ONE_VOTE, QUORUM, REJOINED, RETIRED, SEATED,
+};
 use stateright::{Checker, Model};
 
 use crate::search;
 
-const JOINING: Council =
-    Council { heights: 3, is_newcomer_ready: false, wipes: 0, leaks: false, flaw: None };
+const JOINING: Council = Council {
+    heights: 3,
+    is_newcomer_ready: false,
+    is_overdue: false,
+    has_dead_seat: false,
+    wipes: 0,
+    leaks: false,
+    flaw: None,
+};
 const WIPED: Council = Council { heights: 2, is_newcomer_ready: true, wipes: 2, ..JOINING };
 const LEAKED: Council = Council { leaks: true, ..JOINING };
 
@@ -47,4 +56,17 @@ fn each_rule_of_the_handover_is_needed() {
     assert_breaks(Flaw::NewcomerNotAwaited, JOINING, QUORUM);
     assert_breaks(Flaw::LeaverGoesEarly, JOINING, QUORUM);
     assert_breaks(Flaw::RankByHeight, LEAKED, RETIRED);
+}
+
+#[test]
+fn an_overdue_newcomer_is_seated_only_if_the_rest_are_heard() {
+    let overdue = Council { is_overdue: true, has_dead_seat: true, ..JOINING };
+    assert_sound(overdue, &[HANDED_OVER]);
+    assert_breaks(Flaw::SilenceIsReady, overdue, QUORUM);
+}
+
+/// The limit. A newcomer that does not come in its time is a fault, and a liar is a second.
+#[test]
+fn a_liar_that_is_heard_can_halt_a_council_whose_newcomer_is_overdue() {
+    search::counter_example(Council { is_overdue: true, ..JOINING }, QUORUM);
 }
