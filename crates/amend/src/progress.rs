@@ -38,15 +38,43 @@ fn report_of(reports: &Reports, server: ServerId) -> Option<&[ReplicaStatus]> {
     Some(&reports.iter().find(|(id, _)| *id == server)?.1.as_ref()?.replicas)
 }
 
+fn replica_of(reports: &Reports, server: ServerId, region: RegionId) -> Option<&ReplicaStatus> {
+    report_of(reports, server)?.iter().find(|it| it.region == region)
+}
+
 /// The region's members that vote, in this edition or a later one.
 fn voters(world: &World, reports: &Reports, region: RegionId, from: EditionId) -> Vec<ServerId> {
     let votes = |it: &ReplicaStatus| {
-        it.region == region
-            && matches!(it.standing, Standing::Voting | Standing::Restoring)
-            && it.edition >= from
+        matches!(it.standing, Standing::Voting | Standing::Restoring) && it.edition >= from
     };
     let members = world.edition().group(region).iter().copied();
-    members.filter(|it| report_of(reports, *it).is_some_and(|all| all.iter().any(votes))).collect()
+    members.filter(|it| replica_of(reports, *it, region).is_some_and(votes)).collect()
+}
+
+/// A leaver deletes its replica. So more than f of those who stay must say that they have the region's
+/// history, and then an honest one has.
+fn check_history(
+    world: &World,
+    amendment: &Amendment,
+    reports: &Reports,
+    region: RegionId,
+) -> Result<()> {
+    let edition = world.edition();
+    let leavers = Vec::from_iter(amendment.clauses.iter().filter_map(|clause| match *clause {
+        Clause::Reseat { region: of, seat, .. } if of == region => edition.server_at(region, seat),
+        _ => None,
+    }));
+    let stayers = edition.group(region).iter().filter(|it| !leavers.contains(it));
+    let said = stayers.filter_map(|server| replica_of(reports, *server, region));
+    let since = edition.roster_since(region);
+    let keepers = said.filter(|it| it.standing == Standing::Voting && it.edition >= since).count();
+    ensure!(
+        keepers > world.f(),
+        "only {keepers} of the servers that stay in region {region} say that they have its history, \
+         and it takes {}. Wait until `baton status` calls none of them restoring",
+        world.f() + 1
+    );
+    Ok(())
 }
 
 /// Refuses an amendment that some group could not carry out now. A liar may vote and say that it does
@@ -74,7 +102,7 @@ pub fn check_quorums(
             "server {server} does not answer, so region {region} would lose a vote"
         );
     }
-    Ok(())
+    amendment.reseated().into_iter().try_for_each(|it| check_history(world, amendment, reports, it))
 }
 
 impl Progress {
@@ -157,12 +185,36 @@ mod tests {
         assert_eq!([0, 1, 2].map(is_whole), [true, true, false]);
     }
 
+    fn report(world: &World, server: u16, standing: Standing) -> (ServerId, Option<Report>) {
+        let edition = world.edition().id();
+        let replicas = vec![ReplicaStatus { standing, edition, ..replica_status(9, 0) }];
+        let (council, convictions, false_evidence, full_links) = Default::default();
+        let report = Report { replicas, council, convictions, false_evidence, full_links };
+        (ServerId(server), Some(report))
+    }
+
     #[test]
-    fn a_group_that_commits_can_hand_over_a_seat_whatever_its_servers_report() {
+    fn a_seat_is_handed_over_only_if_an_honest_server_that_stays_has_the_history() {
+        use Standing::{Restoring, Voting};
+        let mut fixture = Fixture::grid(1, 1, 1);
+        let amendment = fixture.replacement(ServerId(0), 50);
+        let allows = |standings: [Standing; 4]| {
+            let reports = (0..).zip(standings).map(|(id, it)| report(&fixture.world, id, it));
+            let commits = |_| Some(EditionId::FIRST);
+            check_quorums(&fixture.world, &amendment, &Vec::from_iter(reports), commits).is_ok()
+        };
+        assert!(!allows([Voting, Voting, Restoring, Restoring]));
+        assert!(allows([Voting, Voting, Voting, Restoring]), "one liar holds up nothing");
+        assert!(allows([Restoring, Voting, Voting, Restoring]), "the leaver's word is not needed");
+    }
+
+    #[test]
+    fn a_group_that_commits_can_hand_over_a_seat_though_no_quorum_says_that_it_votes() {
         let mut fixture = Fixture::grid(1, 1, 1);
         let first = fixture.replacement(ServerId(0), 50);
         let allows = |fixture: &Fixture, amendment, newest_block| {
-            check_quorums(&fixture.world, amendment, &[], |_| newest_block).is_ok()
+            let reports = [2, 3].map(|server| report(&fixture.world, server, Standing::Voting));
+            check_quorums(&fixture.world, amendment, &reports, |_| newest_block).is_ok()
         };
         assert!(allows(&fixture, &first, Some(EditionId::FIRST)));
         assert!(!allows(&fixture, &first, None));

@@ -52,6 +52,10 @@ impl Submitter<'_> {
         for step in draft.steps().skip(1) {
             let mut go_on = || {
                 let world = self.client.world();
+                // The council may move with the seats, and another agency must find the rest there if we
+                // are stopped. We ourselves can go on without that.
+                let rest = Some(Arc::new(step.to_petition()));
+                self.client.petitions(rest, self.timeout.min(BRIEF_SURVEY)).wait().ok();
                 while self.taker_of(&step.amendment).is_none() {
                     let reports = self.client.survey(self.timeout.min(BRIEF_SURVEY))?;
                     if check_quorums(world, &step.amendment, &reports, |it| self.edition_of(it))
@@ -96,7 +100,8 @@ impl Submitter<'_> {
     fn enact_step(&self, step @ Draft { amendment, .. }: &Draft) -> Result<()> {
         // Once an amendment has its number, as another agency may have seen to, that is the answer.
         if let (Err(error), None) = (self.send(step), self.taker_of(amendment)) {
-            let doubt = "it was submitted before, and may yet be enacted, but is not sent again";
+            let doubt = "it was submitted before, or left with the council, and may yet be enacted. \
+                         It is not sent now";
             return Err(match self.was_submitted(amendment)? {
                 true => error.context(OutcomeUnknown(doubt.into())),
                 false => error,

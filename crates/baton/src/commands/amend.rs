@@ -232,12 +232,19 @@ impl Amend {
     /// Leaves a draft with the council. If it is then complete, with what others have signed meanwhile,
     /// it is returned.
     fn leave(&self, client: &Client, mut draft: Draft) -> Result<Option<Draft>> {
+        let mut leave = || -> Result<bool> {
+            let (open, id) = (self.proposals(client, Some(&draft))?, draft.id());
+            open.into_iter().filter(|it| it.id() == id).for_each(|copy| draft.merge(copy));
+            let proposal = Proposal::new(client.world(), &draft)?;
+            if proposal.wording.is_carried() {
+                // Any agency can now have it enacted, whatever becomes of our own try.
+                self.connection.folder()?.mark_submitted(&draft.amendment)?;
+            }
+            self.output.show(&proposal)?;
+            Ok(proposal.wording.is_carried())
+        };
         let doubt = OutcomeUnknown("our signature may have reached the council".into());
-        let (open, id) = (self.proposals(client, Some(&draft)).context(doubt)?, draft.id());
-        open.into_iter().filter(|it| it.id() == id).for_each(|copy| draft.merge(copy));
-        let proposal = Proposal::new(client.world(), &draft)?;
-        self.output.show(&proposal)?;
-        Ok(proposal.wording.is_carried().then_some(draft))
+        Ok(leave().context(doubt)?.then_some(draft))
     }
 
     fn approve(&self, id: Option<&str>, signing: &Signing, waiting: &Waiting) -> Result<()> {

@@ -222,3 +222,25 @@ fn an_agency_proposes_another_as_a_steward() {
     await_whole(&shell, "roads", 1);
     (0..4).for_each(|region| _ = shell.ok(&format!("send -w roads close {region} aircraft")));
 }
+
+#[test]
+fn a_move_that_was_stopped_is_kept_by_the_servers_that_the_council_has_moved_to() {
+    let shell = with_world("--grid 2x2 --servers 8");
+    let key = |id: u16| format!("keys/agency-{}.server-{}.key", id % 4, id / 4);
+    let serve = |id| shell.start(&format!("serve --key {}", key(id)));
+    let mut servers = Vec::from_iter((0..8).map(serve));
+    eventually(|| (shell.run("status").code == Some(0)).then_some(()));
+    let proposal = shell.json("amend propose relocate 0 --agency agency-0");
+    let approve = format!("amend approve {}", proposal["id"].as_str().unwrap());
+    shell.ok(&format!("{approve} --agency agency-1"));
+    // The last step waits for its newcomer.
+    drop(servers.pop());
+    let mover = shell.start(&format!("{approve} --agency agency-2"));
+    eventually(|| (shell.run("amend status --json").json()["edition"] == 3).then_some(()));
+    await_whole(&shell, ".", 3);
+    drop((mover, servers.drain(..4)));
+    servers.extend([0, 1, 2, 3, 7].map(serve));
+    eventually(|| (shell.run("status").code == Some(0)).then_some(()));
+    shell.ok(&approve);
+    await_whole(&shell, ".", 4);
+}

@@ -70,3 +70,14 @@ fn a_submission_that_cannot_be_sent_again_is_not_called_refused_while_the_first_
     shell.is_unknown(&sent, "it was submitted before");
     shell.fails(&unsent, "no server answers");
 }
+
+#[test]
+fn an_approval_whose_signature_the_council_keeps_is_not_called_refused() {
+    let shell = with_world("--grid 1x1");
+    let _servers = Servers::start(&shell, 4);
+    let spare = signed(&shell, &format!("add-server agency-0 {}", address(&shell, 4)), &[0, 1]);
+    shell.ok(&format!("amend submit {spare}"));
+    let proposal = shell.json("amend propose move 0 --from 0 --to 4 --agency agency-0");
+    let id = proposal["id"].as_str().unwrap();
+    shell.is_unknown(&format!("amend approve {id} --agency agency-1"), "server 4 does not answer");
+}
