@@ -11,7 +11,7 @@ use std::fmt;
 
 use baton_protocol::{AgencyId, FullLink, ServerId, World};
 pub use certificate::CertificateView;
-pub use clock::{ClockView, utc};
+pub use clock::{ClockView, PlannedSpeed, utc};
 pub use council::CouncilRow;
 pub use entity::EntityView;
 pub use event::EventView;

@@ -55,7 +55,7 @@ impl<'a> Adherence<'a> {
 
     fn may_overrun(&self, region: RegionId, server: ServerId) -> bool {
         let voted = self.roll_call.voted(region, server, self.entry.motions);
-        self.entry.stop(self.unix_us).is_some_and(|stop| voted > Some(stop))
+        self.entry.stop(self.unix_us).is_some_and(|stop| voted > stop)
     }
 
     fn is_quorum(&self, region: RegionId, is_it: impl Fn(ServerId) -> bool) -> bool {

@@ -3,7 +3,7 @@
 mod alarms;
 mod group;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 pub use alarms::Alarms;
 use baton_protocol::*;
@@ -33,10 +33,50 @@ impl Question {
     }
 }
 
+/// A replica judges its lag by its own server's schedule. If that is not the one in force, it may find
+/// nothing amiss while the world goes on without it.
+fn judge_lag(replica: &mut ReplicaStatus, its_own: &Schedule, in_force: &Schedule, unix_us: i64) {
+    let next = replica.tick.next();
+    let (due_us, its_due_us) = (in_force.due_us(next), its_own.due_us(next));
+    let span = |from_us: i64, to_us: i64| {
+        Duration::from_micros(to_us.saturating_sub(from_us).max(0) as u64)
+    };
+    if its_due_us <= due_us {
+        return;
+    }
+    let seconds = span(due_us, unix_us).as_secs() as u32;
+    replica.seconds_behind = replica.seconds_behind.max(seconds);
+    if span(due_us, unix_us).min(span(unix_us, its_due_us)) >= Stall::AFTER {
+        let (reason, round) = (StallReason::OldClock, Round(0));
+        replica.stall.get_or_insert(Stall { seconds, reason, round, servers: Vec::new() });
+    }
+}
+
 struct Survey {
     ticket: Ticket,
+    /// No answer is older than this.
+    began: Option<Moment>,
     deadline: Moment,
     questions: BTreeMap<ServerId, Question>,
+}
+
+impl Survey {
+    fn into_reports(mut self, now: Now, servers: &Servers) -> Vec<(ServerId, Option<Report>)> {
+        let (world, agreement) = (servers.world(), &servers.clock.agreement);
+        let age = now.steady - self.began.unwrap_or(now.steady);
+        let began_us = now.unix_us - age.as_micros() as i64;
+        for (server, state) in agreement.claims().filter(|_| servers.clock.is_confirmed()) {
+            let report = self.questions.get_mut(&server).and_then(|it| it.report.as_mut());
+            // An entry that is no newer than ours has not been checked.
+            if let Some(report) = report.filter(|_| state.agreed(world).check(world).is_ok()) {
+                let its_own = state.in_force(world);
+                for replica in &mut report.replicas {
+                    judge_lag(replica, &its_own, agreement.in_force(), began_us);
+                }
+            }
+        }
+        self.questions.into_iter().map(|(server, it)| (server, it.report)).collect()
+    }
 }
 
 #[derive(Default)]
@@ -45,7 +85,7 @@ pub(crate) struct Surveys(Vec<Survey>);
 impl Surveys {
     pub fn add(&mut self, ticket: Ticket, servers: &[ServerId], deadline: Moment) {
         let questions = servers.iter().map(|server| (*server, Question::default())).collect();
-        self.0.push(Survey { ticket, deadline, questions });
+        self.0.push(Survey { ticket, began: None, deadline, questions });
     }
 
     pub fn on_status(&mut self, server: ServerId, status: ServerStatus, verifier: &mut Verifier) {
@@ -59,6 +99,7 @@ impl Surveys {
     pub fn step(&mut self, now: Now, servers: &mut Servers, updates: &mut Updates) -> Moment {
         let is_over = |survey: &mut Survey| {
             let mut is_waiting = false;
+            survey.began.get_or_insert(now.steady);
             for (server, question) in &mut survey.questions {
                 question.press(*server, servers);
                 if !question.is_answered {
@@ -69,9 +110,8 @@ impl Surveys {
             }
             !is_waiting || now.steady >= survey.deadline
         };
-        for survey in self.0.extract_if(.., is_over) {
-            let reports = survey.questions.into_iter().map(|(server, q)| (server, q.report));
-            updates.push(now, News::Status(survey.ticket, reports.collect()));
+        for survey in Vec::from_iter(self.0.extract_if(.., is_over)) {
+            updates.push(now, News::Status(survey.ticket, survey.into_reports(now, servers)));
         }
         self.0.iter().map(|survey| survey.deadline).fold(Moment::NEVER, Moment::min)
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::{
-    ClockEntry, Hashable, Moment, Now, Request, ScheduleError, ServerId, SignedMotion,
+    ClockEntry, ClockMotion, Hashable, Moment, Now, Request, ScheduleError, ServerId, SignedMotion,
 };
 
 use crate::{
@@ -34,21 +34,22 @@ impl Submission {
         roll_call: &mut RollCall,
     ) -> Option<Result<(), Error>> {
         let (world, number) = (servers.world().clone(), self.signed.motion.number);
-        for server in servers.clock.agreement.entry().council(&world).servers() {
+        let decided = outcome(servers.clock.agreement.entry(), &self.signed.motion);
+        let council = servers.clock.agreement.entry().council(&world);
+        for server in council.servers().iter().filter(|_| decided.is_none()) {
             let request = || Request::Motion(self.signed.clone());
             servers.ask_once(*server, self.sent.entry(*server).or_default(), request);
         }
         world.edition().active_servers().for_each(|server| servers.want(now, server));
         let is_overdue = now.steady >= self.deadline;
-        let (carried, query) =
-            match (self.carried, outcome(servers.clock.agreement.entry(), &self.signed)) {
-                (Some(carried), _) => carried,
-                (None, Some(Ok(()))) => *self.carried.insert((now.steady, roll_call.begin())),
-                (None, None) if is_overdue => {
-                    return Some(Err(Error::ScheduleUnconfirmed { why: None }));
-                }
-                (None, refusal) => return refusal,
-            };
+        let (carried, query) = match (self.carried, decided) {
+            (Some(carried), _) => carried,
+            (None, Some(Ok(()))) => *self.carried.insert((now.steady, roll_call.begin())),
+            (None, None) if is_overdue => {
+                return Some(Err(Error::ScheduleUnconfirmed { why: None }));
+            }
+            (None, refusal) => return refusal,
+        };
         // A change is made once it is decided. We linger so that the caller can see who has heard of it,
         // and where a pause that came late has ended up.
         let mut is_waiting = false;
@@ -71,8 +72,8 @@ impl Submission {
 }
 
 /// What this entry says has become of a motion, if anything.
-pub(crate) fn outcome(entry: &ClockEntry, signed: &SignedMotion) -> Option<Result<(), Error>> {
-    let (motion, decision) = (signed.motion, entry.decision?);
+pub(crate) fn outcome(entry: &ClockEntry, motion: &ClockMotion) -> Option<Result<(), Error>> {
+    let decision = entry.decision?;
     match entry.motions.checked_sub(motion.number)? {
         0 if decision.motion == motion.hash() => {
             Some(decision.refusal.map_or(Ok(()), |why| Err(why.into())))

@@ -60,6 +60,7 @@ impl Gateway {
         };
         Ok(api::Time {
             unreached: Vec::new(),
+            called_off: Vec::new(),
             tick_due: tick.0,
             unix_ms: in_ms(unix_us),
             exercise_s: ExerciseTime::of(self.world(), tick).seconds(),
@@ -83,9 +84,10 @@ impl Gateway {
             let mut signed = SignedMotion::unsigned(client.draft(change, at_us, timeout)?);
             client.sign(&mut signed)?;
             gateway.cosign(&mut signed);
-            client.enact(signed, timeout)
+            let called_off = client.called_off_by(&signed.motion)?;
+            client.enact(signed, timeout).map(|()| called_off)
         };
-        blocking(enact).await.map_err(|error| match error {
+        let called_off = blocking(enact).await.map_err(|error| match error {
             baton_client::Error::ScheduleUnconfirmed {
                 why: Some(ScheduleError::Unsigned { .. }),
             } => {
@@ -104,7 +106,11 @@ impl Gateway {
         let time = self.time(api::GetTimeRequest::default()).await.map_err(|error| {
             Code::Unknown.because(format!("the clock was changed, but cannot be read: {error}"))
         })?;
-        Ok(api::Time { unreached, ..time })
+        let plan = |it: Span| api::PlannedSpeed {
+            speed: it.speed.as_f64(),
+            at_unix_ms: in_ms(it.from_us),
+        };
+        Ok(api::Time { unreached, called_off: called_off.into_iter().map(plan).collect(), ..time })
     }
 }
 

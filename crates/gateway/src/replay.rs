@@ -89,6 +89,7 @@ impl Replay {
             exercise_s: ExerciseTime::of(self.world(), tick).seconds(),
             clock: Some(api::Clock { phase, speed: 1.0, ..Default::default() }),
             unreached: Vec::new(),
+            called_off: Vec::new(),
         }
     }
 

@@ -47,6 +47,8 @@ class Time:
     pauses_at: datetime | None
     unreached: tuple[int, ...] = ()
     """After a change, the regions that may have played on without it. A pause then moves up."""
+    called_off: tuple[tuple[datetime, float], ...] = ()
+    """After a change, the time and speed of each planned change of speed that it called off."""
 
 
 class Clock:
@@ -134,6 +136,7 @@ def _decode(time: wire.Time) -> Time:
     return Time(
         tick=time.tick_due,
         unreached=tuple(time.unreached),
+        called_off=tuple((date(plan.at_unix_ms), plan.speed) for plan in time.called_off),
         exercise=timedelta(seconds=time.exercise_s),
         wall=date(time.unix_ms),
         phase=PHASES[clock.phase],

@@ -27,12 +27,31 @@ pub struct ClockView {
     /// or was due.
     last_tick: Option<Tick>,
     stops_at: Option<String>,
+    planned_speeds: Vec<PlannedSpeed>,
     /// The schedule's number. Number 0 is the world file's own, and has no signers.
     schedule: u64,
     pub signers: Vec<String>,
     /// No command can change the clock, so none is advised.
     #[serde(skip)]
     lacks_council: bool,
+}
+
+#[derive(Serialize)]
+pub struct PlannedSpeed {
+    speed: f64,
+    at: String,
+}
+
+impl From<Span> for PlannedSpeed {
+    fn from(span: Span) -> Self {
+        Self { speed: span.speed.as_f64(), at: utc(span.from_us) }
+    }
+}
+
+impl fmt::Display for PlannedSpeed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}x at {}", self.speed, self.at)
+    }
 }
 
 impl ClockView {
@@ -57,6 +76,7 @@ impl ClockView {
             runs_from: entry.runs_from_us(phase, unix_us).map(utc),
             last_tick,
             stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),
+            planned_speeds: schedule.planned_speeds(unix_us).map(Into::into).collect(),
             schedule: schedule.number(),
             signers: signers.map(|agency| agency_name(world, agency)).collect(),
             lacks_council: false,
@@ -92,6 +112,7 @@ impl fmt::Display for ClockView {
                 _ => write!(f, "\nit runs from {from}, at {}x", self.speed)?,
             }
         }
+        self.planned_speeds.iter().try_for_each(|it| write!(f, "\nits speed changes to {it}"))?;
         match (phase, last_tick.zip(stops_at.as_ref())) {
             (Phase::NotStarted { starts_us: None } | Phase::Interrupted, _)
                 if self.lacks_council =>

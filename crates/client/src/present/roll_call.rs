@@ -93,12 +93,11 @@ impl RollCall {
         Some(self.witnesses.get(&server)?.reaches.get(&region)?.tick)
     }
 
-    /// The last tick that a server which we have asked may have voted for before it knew of so many
-    /// motions. Until it has said so, that may be any.
-    pub fn voted(&self, region: RegionId, server: ServerId, motions: u64) -> Option<Tick> {
-        let witness = self.witnesses.get(&server)?;
-        let reach = witness.reaches.get(&region).filter(|_| witness.motions >= motions);
-        Some(reach.map_or(Tick::NEVER, |reach| reach.voted))
+    /// The last tick that a server may have voted for before it knew of so many motions. Until it has
+    /// said so, that may be any.
+    pub fn voted(&self, region: RegionId, server: ServerId, motions: u64) -> Tick {
+        let witness = self.witnesses.get(&server).filter(|it| it.motions >= motions);
+        witness.and_then(|it| it.reaches.get(&region)).map_or(Tick::NEVER, |reach| reach.voted)
     }
 
     pub fn has_answered_after(&self, server: ServerId, motions: u64) -> bool {

@@ -1,0 +1,58 @@
+//! What a client makes of servers that have missed a change of the clock, or were never asked about it.
+
+use std::time::Duration;
+
+use baton_client::*;
+use baton_protocol::{testing::replica_status, *};
+
+use crate::{
+    fake::*,
+    schedules::{paused, say},
+};
+
+const STOP: u32 = 4;
+
+fn bench() -> Bench {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    bench.subscribe(WEST, 1);
+    bench.run_ticks(STOP.into());
+    bench
+}
+
+/// How server 0 is judged so long after it has stopped by this clock, if it finds nothing amiss itself.
+fn trouble_after(ms: u64, clock: impl Fn(&Bench) -> ClockState) -> Option<String> {
+    let mut bench = bench();
+    let stopped = clock(&bench);
+    say(&mut bench, [0], &stopped);
+    bench.run_ms(ms);
+    bench.set(ServerId(0), Conduct::Puppet);
+    let timeout = Duration::from_secs(1);
+    let ticket = bench.ask(|it, now| it.status(now, &[ServerId(0)], timeout)).unwrap();
+    bench.run_ms(5);
+    let (server, replicas) = (ServerId(0), vec![replica_status(STOP, 0)]);
+    let (council, evidence, full_links) = Default::default();
+    let status = ServerStatus { server, replicas, council, evidence, full_links };
+    bench.inject(server, &Response::Status(Box::new(status)));
+    let News::Status(_, reports) = bench.wait_for(ticket) else { panic!("no status") };
+    reports[0].1.as_ref().unwrap().replicas[0].trouble(1).map(|it| it.to_string())
+}
+
+#[test]
+fn a_replica_that_its_own_clock_holds_back_is_judged_by_the_clock_in_force() {
+    let lease_ended = |_: &Bench| ClockState { certified: None, interrupted_at: Some(Tick(STOP)) };
+    assert_eq!(trouble_after(1_000, lease_ended), None);
+    assert_eq!(trouble_after(2_500, lease_ended).as_deref(), Some("2 s behind"));
+    assert!(trouble_after(3_500, lease_ended).unwrap().starts_with("stalled for 3 s"));
+    assert_eq!(trouble_after(3_500, |bench| paused(bench, 0)), None, "a pause is no fault");
+}
+
+#[test]
+fn a_group_that_was_never_asked_how_far_it_voted_is_not_known_to_keep_to_a_pause() {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    let (all, timeout) = ([0, 1, 2, 3].map(ServerId), Duration::from_secs(1));
+    let ticket = bench.ask(|it, now| it.status(now, &all, timeout)).unwrap();
+    bench.wait_for(ticket);
+    let pause = paused(&bench, 0);
+    say(&mut bench, 0..4, &pause);
+    assert_eq!(bench.ask(|it, now| it.unreached(now)), [WEST]);
+}
