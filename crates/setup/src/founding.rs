@@ -6,8 +6,8 @@
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use baton_protocol::{
-    Act, EditionId, Enacted, Founding, Frontier, Hash, RegionId, ScheduleError, ServerId,
-    SignedFounding, Verifier, World, decode, encode, format8,
+    Act, EditionId, Enacted, Founding, Frontier, Hash, ProofError, RegionId, ScheduleError,
+    ServerId, SignedFounding, Verifier, World, decode, encode, format8,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -63,7 +63,11 @@ impl FoundingFile {
             && self.locked.iter().all(|locked| locked.is_true(&mut verifier))
             && founding.act == self.act(founding.edition)
             && founding.schedule.iter().all(|held| held.check(world).is_ok())
-            && self.frontier.iter().all(|frontier| frontier.verify(&mut verifier).is_ok())
+            && self.frontier.iter().all(|frontier| match frontier.verify(&mut verifier) {
+                // Its roster was open when the agencies signed, and may have been changed since.
+                Err(ProofError::Retired) => self.signed.check(world).is_ok(),
+                proven => proven.is_ok(),
+            })
             && self.frontier.as_ref().map_or(world.first_tick(), Frontier::tick)
                 == founding.reached;
         is_sound.then_some(()).ok_or("has a false proof: it is damaged or forged")

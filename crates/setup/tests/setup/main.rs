@@ -1,5 +1,6 @@
 //! The files that describe a world, and where its regions and entities are put.
 
 mod files;
+mod foundings;
 mod loads;
 mod placement;
