@@ -45,6 +45,10 @@ impl Disk for MemoryDisk {
         Ok(self.files().keys().cloned().collect())
     }
 
+    fn size(&self, name: &str) -> io::Result<u64> {
+        Ok(self.files().get(name).ok_or(io::ErrorKind::NotFound)?.len() as u64)
+    }
+
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let files = self.files();
         let file = files.get(name).ok_or(io::ErrorKind::NotFound)?;

@@ -225,6 +225,10 @@ impl Disk for SimulatedDisk {
         Ok(dice.shuffled(image.0.keys().cloned()))
     }
 
+    fn size(&self, name: &str) -> io::Result<u64> {
+        Ok(self.state().image.0.get(name).ok_or_else(missing)?.as_read().len() as u64)
+    }
+
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let mut state = self.state();
         state.read()?;

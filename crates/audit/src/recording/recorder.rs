@@ -64,8 +64,11 @@ impl Recorder {
             })
             .try_for_each(|part| PartWriter::finish_cut(world, &part.path))?;
         let span = |region| {
-            let runs = catalogue.runs(region).iter().copied().filter(|run| run.ticks() > 0);
-            Some((region, runs.reduce(Span::joined_with)?))
+            // Blocks count even if the state that they follow has gone to an archive.
+            let blocks = catalogue.sources(region).iter().map(|(span, _)| *span);
+            let Span { start, end } = blocks.reduce(Span::joined_with)?;
+            let run = catalogue.runs(region).iter().find(|run| run.ticks() > 0);
+            Some((region, Span { start: run.map_or(start, |run| run.start), end }))
         };
         let spans = Spans::from_iter(world.region_ids().filter_map(span));
         let newest = spans.values().map(|span| span.end).fold(world.first_tick(), Tick::max);

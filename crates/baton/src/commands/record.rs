@@ -2,6 +2,7 @@
 
 mod checkpoint_queue;
 mod metrics;
+mod place_file;
 mod recording_client;
 mod share;
 mod track;
@@ -11,9 +12,10 @@ use std::{fmt, net::SocketAddr, path::PathBuf, process::ExitCode, sync::atomic::
 use anyhow::{Result, ensure};
 use baton_audit::{Coverage, Recorder, Spans, is_recording};
 use baton_console::OutcomeUnknown;
-use baton_protocol::{Domain, Hash, Tick};
+use baton_protocol::Tick;
 use baton_setup::WorldFolder;
 use metrics::Metrics;
+use place_file::PlaceFile;
 use recording_client::{RecordingClient, Task};
 use serde::Serialize;
 use share::Share;
@@ -105,7 +107,7 @@ impl RecordCommand {
             remark(format!("its metrics are at http://{address}/metrics"));
         }
         let task = Task {
-            id: self.id()?,
+            place_file: PlaceFile::open(&self.folder, &regions)?,
             regions,
             spans,
             from: self.from,
@@ -137,13 +139,6 @@ impl RecordCommand {
             OutcomeUnknown("it has left gaps, which `baton audit` lists".into())
         );
         Ok(exit_code(recorded.ticks.is_some()))
-    }
-
-    /// It is the same for every run that goes on with this recording.
-    fn id(&self) -> Result<u64> {
-        let path = self.folder.canonicalize()?;
-        let hash = Hash::of_bytes(Domain::Recording, path.as_os_str().as_encoded_bytes());
-        Ok(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")))
     }
 }
 

@@ -55,10 +55,9 @@ impl Store {
             segments.map(|(number, it)| (*number, self.segment_bytes + it.events_end)),
         );
         for stored in self.index.regions.values() {
-            for vouched in stored.checkpoints() {
-                let segment = stored.segment_after(vouched.id.height);
-                *sizes.entry(segment.unwrap_or(self.log.end.segment)).or_default() +=
-                    vouched.id.size;
+            for (height, bytes) in &stored.written {
+                let segment = stored.segment_after(*height);
+                *sizes.entry(segment.unwrap_or(self.log.end.segment)).or_default() += bytes;
             }
         }
         sizes

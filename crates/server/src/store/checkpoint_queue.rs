@@ -72,8 +72,8 @@ impl Store {
         self.tasks.push_back(task);
     }
 
-    pub(super) fn note_checkpoint_written(&mut self, region: RegionId, height: Height) {
-        self.index.note_written(region, height);
+    pub(super) fn note_checkpoint_written(&mut self, region: RegionId, height: Height, bytes: u64) {
+        self.index.note_written(region, height, bytes);
         let waiting = self.index.regions.get_mut(&region).and_then(|it| it.waiting.take());
         waiting.into_iter().for_each(|(_, task)| self.give_job(task));
     }

@@ -125,7 +125,7 @@ impl Store {
     pub(super) fn hold_events(&mut self, header: &Header, events: &Bytes) -> Events {
         let stored = &self.index.regions[&header.region];
         // A checkpoint's job is made before its own block is logged, and a start begins after that block.
-        let checkpoint = stored.written.last().max(stored.coming.keys().next_back());
+        let checkpoint = stored.written.keys().next_back().max(stored.coming.keys().next_back());
         let is_replayed = stored.is_replayed && checkpoint < Some(&header.height);
         let EventFiles { segments, gathering, unwritten, .. } = &mut self.events;
         let waiting: usize = unwritten.iter().map(|piece| piece.bytes.len()).sum();

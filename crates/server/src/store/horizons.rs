@@ -4,10 +4,10 @@
 //! is down. So an outage ages nothing. But the time must add up over restarts, or a server that
 //! restarts often would never trim its disk. So flushes say how long the disk has been in use.
 //!
-//! A restart also cuts every client off. So a start takes all that one run has written to be as young
-//! as that run's end, which gives clients the whole time again, but only once.
+//! A restart also cuts every client off. So what a run has written, and was still young at its end, is
+//! taken to be as young as that end. That gives clients the whole time again, but only once.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::*;
 
@@ -26,6 +26,13 @@ impl Horizon {
         while let Some((_, place)) = self.since.pop_front_if(|(at, _)| *at + span <= uptime) {
             self.place = place;
         }
+    }
+
+    /// Of the ends that came after this uptime, only the last is kept.
+    fn renew(&mut self, after: Duration) {
+        let last = self.since.pop_back();
+        self.since.truncate(self.since.partition_point(|(at, _)| *at <= after));
+        self.since.extend(last);
     }
 }
 
@@ -46,13 +53,18 @@ pub(super) struct Horizons {
 
 impl Horizons {
     /// Takes an [`Entry::Uptime`] that a start has found here.
-    pub fn recall(&mut self, run_began: Duration, uptime: Duration, place: Place) {
-        if mem::replace(&mut self.run_began, run_began) == run_began {
-            self.kept.since.pop_back();
-            self.overdue.since.pop_back();
+    pub fn recall(&mut self, world: &World, run_began: Duration, uptime: Duration, place: Place) {
+        if run_began != self.run_began {
+            self.renew();
         }
-        self.logged_uptime = uptime;
-        self.note_end(uptime, place);
+        (self.run_began, self.uptime, self.logged_uptime) = (run_began, uptime, uptime);
+        self.note_end(world, place);
+    }
+
+    /// Call it at the end of each run that a start recalls.
+    pub fn renew(&mut self) {
+        self.kept.renew(self.run_began);
+        self.overdue.renew(self.run_began);
     }
 
     pub fn uptime(&self) -> Duration {
@@ -64,10 +76,15 @@ impl Horizons {
         self.uptime - self.run_began
     }
 
-    fn note_end(&mut self, uptime: Duration, end: Place) {
-        self.uptime = uptime;
-        self.kept.since.push_back((uptime, end));
-        self.overdue.since.push_back((uptime, end));
+    fn note_end(&mut self, world: &World, end: Place) {
+        let Limits { keep_ticks, checkpoint_ticks, .. } = *world.limits();
+        let time = |ticks: u32| Duration::from_secs(ticks.into()) / world.tick_hz();
+        self.kept.since.push_back((self.uptime, end));
+        self.overdue.since.push_back((self.uptime, end));
+        self.kept.advance(self.uptime, time(keep_ticks));
+        // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
+        // interval leaves room for a region that lags.
+        self.overdue.advance(self.uptime, time(keep_ticks) + 2 * time(checkpoint_ticks));
     }
 }
 
@@ -83,15 +100,7 @@ impl Store {
     }
 
     pub(super) fn advance_horizons(&mut self) {
-        let Limits { keep_ticks, checkpoint_ticks, .. } = *self.world.limits();
-        let time = |ticks: u32| Duration::from_secs(ticks.into()) / self.world.tick_hz();
-        let horizons = &mut self.index.horizons;
-        let uptime = horizons.uptime;
-        horizons.note_end(uptime, self.log.end);
-        horizons.kept.advance(uptime, time(keep_ticks));
-        // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
-        // interval leaves room for a region that lags.
-        horizons.overdue.advance(uptime, time(keep_ticks) + 2 * time(checkpoint_ticks));
+        self.index.horizons.note_end(&self.world, self.log.end);
     }
 
     /// Call it before each flush, so that even a run which is shorter than a heartbeat counts.

@@ -12,21 +12,53 @@ use baton_protocol::{AgencyId, RecorderPlace, RecorderRisk, RegionId, Tick};
 
 use super::{Store, entry::Entry, log::Log};
 
-/// An agency that has more recorders is warned of those that were heard from last.
-const RECORDERS_MAX: usize = 4;
+/// An agency's places have room for so many recorders, and for so many of each region.
+const RECORDERS_MAX: usize = 256;
+const RECORDERS_PER_REGION: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Recorders {
-    /// Each agency's, in the order in which they last moved.
+    /// Each agency's, with the one that is furthest behind in our regions first.
     places: BTreeMap<AgencyId, Vec<RecorderPlace>>,
     /// Those wait for a heartbeat, so that no agency can fill the log with them.
     unlogged: BTreeSet<AgencyId>,
+    /// The agencies that we have said to have too many.
+    crowded: BTreeSet<AgencyId>,
 }
 
 impl Recorders {
     /// Takes an [`Entry::Recorders`] that a start has found.
     pub fn recall(&mut self, agency: AgencyId, places: Vec<RecorderPlace>) {
         self.places.insert(agency, places);
+    }
+
+    /// A recorder that is down cannot say where it is in a region that we are given. So each is taken
+    /// to be where it is elsewhere, until it says otherwise.
+    pub fn extend_to(&mut self, region: RegionId) {
+        for place in self.places.values_mut().flatten() {
+            let elsewhere = place.ticks.get(&RecorderPlace::ELSEWHERE);
+            place.ticks.extend(elsewhere.map(|tick| (region, *tick)));
+        }
+        self.unlogged.extend(self.places.keys());
+    }
+
+    fn keep(&mut self, agency: AgencyId, mut places: Vec<RecorderPlace>, regions: usize) {
+        places.sort_by_cached_key(|place| {
+            let here = place.ticks.range(..RecorderPlace::ELSEWHERE).map(|(_, tick)| *tick);
+            (here.min().unwrap_or(Tick::NEVER), place.recording)
+        });
+        let (room, mut ticks) = (RECORDERS_MAX + RECORDERS_PER_REGION * regions, 0);
+        places.retain(|place| {
+            ticks += place.ticks.len();
+            !place.ticks.is_empty() && ticks <= room
+        });
+        if ticks > room && self.crowded.insert(agency) {
+            tracing::warn!(%agency, "too many recorders: those furthest ahead will not be warned of");
+        }
+        if self.places.get(&agency) != Some(&places) {
+            self.places.insert(agency, places);
+            self.unlogged.insert(agency);
+        }
     }
 
     pub fn log_changes(&mut self, log: &mut Log) {
@@ -43,24 +75,24 @@ impl Recorders {
 
 impl Store {
     pub fn note_recorder(&mut self, agency: AgencyId, mut place: RecorderPlace) {
-        place.ticks.retain(|region, _| self.index.regions.contains_key(region));
+        let regions = &self.index.regions;
+        place.ticks.retain(|it, _| regions.contains_key(it) || *it == RecorderPlace::ELSEWHERE);
         let mut places = self.index.recorders.places.get(&agency).cloned().unwrap_or_default();
-        if places.contains(&place) {
-            return;
+        places.retain(|other| other.recording != place.recording);
+        // An agency that records a region again has no more need to be told that it was lost.
+        let is_lost = |region, tick| self.risk(agency, region, tick).is_some_and(|it| it.is_lost);
+        for other in &mut places {
+            let before = other.ticks.len();
+            other.ticks.retain(|region, tick| {
+                let again = place.ticks.get(region).filter(|_| is_lost(*region, *tick));
+                again.is_none_or(|again| is_lost(*region, *again))
+            });
+            if other.ticks.len() < before {
+                other.ticks.remove(&RecorderPlace::ELSEWHERE);
+            }
         }
-        // An agency that records a region again has no more need to be told of a recording that is over.
-        let is_over = |other: &RecorderPlace| {
-            let mut ticks = other.ticks.iter();
-            ticks.any(|(region, tick)| {
-                place.ticks.contains_key(region)
-                    && self.risk(agency, *region, *tick).is_some_and(|it| it.is_lost)
-            })
-        };
-        places.retain(|other| other.recording != place.recording && !is_over(other));
-        places.extend((!place.ticks.is_empty()).then_some(place));
-        places.drain(..places.len().saturating_sub(RECORDERS_MAX));
-        self.index.recorders.places.insert(agency, places);
-        self.index.recorders.unlogged.insert(agency);
+        places.push(place);
+        self.index.recorders.keep(agency, places, regions.len());
     }
 
     /// For each agency that has a recorder at risk in this region, the one that is furthest behind.

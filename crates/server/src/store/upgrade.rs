@@ -119,6 +119,10 @@ impl Disk for Untouched {
         self.disk.list()
     }
 
+    fn size(&self, name: &str) -> io::Result<u64> {
+        self.disk.size(name)
+    }
+
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let mut bytes = self.disk.read_at(name, offset, len)?;
         let writes = self.writes.lock().expect("nothing panics while holding the lock");

@@ -126,6 +126,10 @@ impl Disk for Volume {
         self.attempt(("list", ""), |_, _| self.cache.list())
     }
 
+    fn size(&self, name: &str) -> io::Result<u64> {
+        self.cache.size(name)
+    }
+
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         self.attempt(("read", name), |_, _| self.cache.read_at(name, offset, len))
     }

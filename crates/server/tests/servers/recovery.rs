@@ -41,6 +41,10 @@ impl Disk for Drive {
         self.inner.list()
     }
 
+    fn size(&self, name: &str) -> io::Result<u64> {
+        self.inner.size(name)
+    }
+
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         if name.starts_with("checkpoint-") && self.is_failing.load(Ordering::Relaxed) {
             return Err(io::Error::other("Too many open files"));

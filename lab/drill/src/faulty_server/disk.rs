@@ -41,6 +41,10 @@ impl<D: Disk> Disk for Volatile<D> {
         Ok(names.into_iter().collect())
     }
 
+    fn size(&self, name: &str) -> io::Result<u64> {
+        self.durable.size(name)
+    }
+
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let Some(writes) = self.writes(name) else {
             return self.durable.read_at(name, offset, len);

@@ -17,6 +17,7 @@ use baton_transport::{Endpoint, now};
 use super::{
     checkpoint_queue::CheckpointQueue,
     metrics::Metrics,
+    place_file::PlaceFile,
     track::{Stage, Track},
 };
 use crate::{connection::agency_with, output::listed};
@@ -24,6 +25,8 @@ use crate::{connection::agency_with, output::listed};
 const GLANCE: Duration = Duration::from_millis(50);
 /// The most that a crash can take from the recording.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
+/// In between, the open parts show how far it has got.
+const SAVE_PLACE_EVERY: Duration = Duration::from_secs(60);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 const SURVEY_TIME: Duration = Duration::from_secs(2);
 /// The timeout for one checkpoint. It can be long, since the client turns from one replica to the
@@ -34,8 +37,7 @@ const LATER_CHECKPOINT_TIME: Duration = Duration::from_secs(60);
 
 /// What is to be recorded.
 pub struct Task {
-    /// What the servers know the recording by.
-    pub id: u64,
+    pub place_file: PlaceFile,
     pub regions: BTreeSet<RegionId>,
     /// What the recording has already.
     pub spans: Spans,
@@ -51,7 +53,7 @@ pub struct RecordingClient {
     key_finder: KeyFinder,
     recorder: Recorder,
     metrics: Metrics,
-    id: u64,
+    place_file: PlaceFile,
     tracks: BTreeMap<RegionId, Track>,
     /// The subscriptions, and the searches for a checkpoint to begin from. Any other checkpoint is only
     /// wanted along the way.
@@ -66,6 +68,7 @@ pub struct RecordingClient {
     surveys_open: usize,
     next_survey: Moment,
     next_sync: Moment,
+    next_save: Moment,
     patience: Duration,
 }
 
@@ -74,11 +77,20 @@ impl RecordingClient {
         world: Arc<World>,
         (key, key_finder): (&SecretKey, KeyFinder),
         mut recorder: Recorder,
-        Task { id, regions, spans, from, patience }: Task,
+        Task { mut place_file, regions, spans, from, patience }: Task,
         metrics: Metrics,
     ) -> Result<Self> {
         let (start, from) = (now().steady, from.max(world.first_tick()));
-        let track = |region: &_| (*region, Track::new(spans.get(region).copied(), from, start));
+        let track = |region| {
+            Track::new(spans.get(&region).copied(), place_file.reached(region), from, start)
+        };
+        let tracks = BTreeMap::from_iter(regions.iter().map(|region| (*region, track(*region))));
+        if tracks.values().any(|track| track.written() > track.reached()) {
+            tracing::warn!(
+                "the newest parts have left the folder, so their ticks are recorded again"
+            );
+        }
+        place_file.save(&written(&tracks))?;
         recorder.sign_as(agency_with(&world, key)?, key.clone());
         metrics.regions.set(regions.len() as f64);
         let mut recording_client = Self {
@@ -87,8 +99,8 @@ impl RecordingClient {
             key_finder: key_finder.clone(),
             recorder,
             metrics,
-            id,
-            tracks: regions.iter().map(track).collect(),
+            place_file,
+            tracks,
             requests: BTreeMap::new(),
             checkpoints: CheckpointQueue::default(),
             offences: BTreeSet::new(),
@@ -97,6 +109,7 @@ impl RecordingClient {
             surveys_open: 0,
             next_survey: start,
             next_sync: start,
+            next_save: start + SAVE_PLACE_EVERY,
             patience,
         };
         recording_client.session.find_new_keys_with(key_finder);
@@ -147,8 +160,7 @@ impl RecordingClient {
     /// Saves what has come, and tells the servers how far that goes.
     fn sync(&mut self) -> Result<()> {
         self.recorder.sync()?;
-        let ticks = self.tracks.iter().filter_map(|(region, it)| Some((*region, it.ticks?.end)));
-        self.session.tell_recorded(&RecorderPlace { recording: self.id, ticks: ticks.collect() });
+        self.note_place()?;
 
         let (due, world) = (self.session.time(now()).tick, self.session.world());
         let saved = self.tracks.values().map(|track| track.ticks.map(|it| it.end)).min();
@@ -159,13 +171,30 @@ impl RecordingClient {
         Ok(())
     }
 
+    fn note_place(&mut self) -> Result<()> {
+        let (ticks, file) = (written(&self.tracks), &mut self.place_file);
+        if let Some(recording) = file.former_id {
+            self.session.tell_recorded(&RecorderPlace { recording, ticks: BTreeMap::new() });
+        }
+        // New ticks show that the servers are there to hear that.
+        if self.tracks.iter().all(|(region, it)| it.written() > file.reached(*region)) {
+            file.former_id = None;
+        }
+        if now().steady >= self.next_save || ticks.keys().any(|it| file.reached(*it).is_none()) {
+            file.save(&ticks)?;
+            self.next_save = now().steady + SAVE_PLACE_EVERY;
+        }
+        self.session.tell_recorded(&RecorderPlace { recording: file.id(), ticks });
+        Ok(())
+    }
+
     /// Nobody will go on with the recording, so the servers need not warn that it is behind.
     pub fn end_for_good(&mut self) {
         self.is_over = true;
     }
 
     pub fn is_over(&self) -> bool {
-        self.is_over
+        self.is_over || self.failure.is_some()
     }
 
     /// Tells the servers where we stop, and asks once more for what they have proven.
@@ -173,8 +202,10 @@ impl RecordingClient {
         self.sync()?;
         self.next_sync = Moment::NEVER;
         if self.is_over {
-            self.session
-                .tell_recorded(&RecorderPlace { recording: self.id, ticks: BTreeMap::new() });
+            self.session.tell_recorded(&RecorderPlace {
+                recording: self.place_file.id(),
+                ticks: BTreeMap::new(),
+            });
         }
         self.survey()?;
         while self.surveys_open > 0 {
@@ -183,8 +214,9 @@ impl RecordingClient {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<()> {
+    pub fn finish(mut self) -> Result<()> {
         self.recorder.finish()?;
+        self.place_file.save(&written(&self.tracks))?;
         self.failure.map_or(Ok(()), Err).context("the recording ends here")
     }
 
@@ -245,13 +277,13 @@ impl RecordingClient {
 
     fn on_block(&mut self, block: &VerifiedBlock) -> Result<()> {
         let Header { region, first_tick, checkpoint, .. } = **block.header();
+        if let Some(after) = self.track(region).written().filter(|it| it.next() < first_tick) {
+            tracing::warn!(%region, %after, before = %first_tick, "the servers have dropped ticks");
+            self.metrics.gaps.inc();
+        }
         for entry in
             self.track(region).on_block(CertifiedBlock::clone(&block.certified), now().steady)
         {
-            if let Entry::Gap { after, .. } = entry {
-                tracing::warn!(%region, %after, before = %first_tick, "the servers have dropped ticks");
-                self.metrics.gaps.inc();
-            }
             self.recorder.append(&entry)?;
         }
         if self.track(region).wants(checkpoint) {
@@ -272,7 +304,6 @@ impl RecordingClient {
             Error::Trimmed { oldest, .. } => self.track(region).on_trimmed(oldest, stride),
             error => {
                 self.failure.get_or_insert(error);
-                self.end_for_good();
                 return Ok(());
             }
         }
@@ -310,4 +341,8 @@ impl RecordingClient {
             tracing::warn!(regions = listed(silent), "still waiting for ticks");
         }
     }
+}
+
+fn written(tracks: &BTreeMap<RegionId, Track>) -> BTreeMap<RegionId, Tick> {
+    tracks.iter().filter_map(|(region, track)| Some((*region, track.written()?))).collect()
 }

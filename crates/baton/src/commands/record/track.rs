@@ -8,6 +8,9 @@ use baton_protocol::{CertifiedBlock, CheckpointId, Moment, Tick, encoded_len};
 pub struct Track {
     /// The first and the last tick that are written, whatever gaps lie between.
     pub ticks: Option<Span>,
+    /// The last tick of earlier runs, whose parts may have left the folder. Those are recorded again as
+    /// far as the servers have them, since they may have been moved away for damage.
+    archived: Option<Tick>,
     pub stage: Stage,
     /// The tick at or before which that checkpoint is sought, or last was.
     pub at_most: Tick,
@@ -29,9 +32,22 @@ pub enum Stage {
 }
 
 impl Track {
-    pub fn new(ticks: Option<Span>, from: Tick, now: Moment) -> Self {
+    pub fn new(ticks: Option<Span>, archived: Option<Tick>, from: Tick, now: Moment) -> Self {
         let stage = if ticks.is_some() { Stage::Following } else { Stage::Seeking };
-        Self { ticks, stage, at_most: from, noted: now, named: None, replay_bytes: u64::MAX }
+        Self {
+            ticks,
+            archived,
+            stage,
+            at_most: from,
+            noted: now,
+            named: None,
+            replay_bytes: u64::MAX,
+        }
+    }
+
+    /// The last tick that is written, whether or not it is still in the folder.
+    pub fn written(&self) -> Option<Tick> {
+        self.ticks.map(|ticks| ticks.end).max(self.archived)
     }
 
     pub fn reached(&self) -> Option<Tick> {
@@ -58,7 +74,9 @@ impl Track {
         let (region, span) = (block.header().region, Span::of(block.header()));
         let mut entries = Vec::new();
         if let Stage::Holding(_, state) = mem::replace(&mut self.stage, Stage::Following) {
-            entries.extend(self.ticks.map(|ticks| Entry::Gap { region, after: ticks.end }));
+            let after =
+                self.written().filter(|it| *it < span.start).or(self.ticks.map(|it| it.end));
+            entries.extend(after.map(|after| Entry::Gap { region, after }));
             entries.push(*state);
             (self.named, self.replay_bytes) = (Some(span.start), 0);
         }
@@ -96,7 +114,7 @@ mod tests {
         let block = CertifiedBlock { commit, changes: Default::default() };
         // Every tenth block names a new checkpoint, which is as long as so many blocks.
         let kept = |blocks: u64| {
-            let mut track = Track::new(Some(Span::default()), Tick(0), Moment(0));
+            let mut track = Track::new(Some(Span::default()), None, Tick(0), Moment(0));
             let size = blocks * encoded_len(&block) as u64;
             Vec::from_iter((1..=50).filter(|tick| {
                 track.on_block(block.clone(), Moment(0));

@@ -1,8 +1,10 @@
 //! History beyond `keep_ticks`, and the recorders that need it.
 
-use baton_protocol::{AgencyId, RecorderPlace, RecorderRisk, Tick};
+use std::sync::Arc;
 
-use super::{EAST, KEEP_STEPS, Rig, SEGMENT, STEP_TICKS, WEST};
+use baton_protocol::*;
+
+use super::{EAST, KEEP_STEPS, Rig, SEGMENT, STEP_TICKS, WEST, certificate};
 
 const BUDGET: u64 = 40 * SEGMENT;
 const FIRE: AgencyId = AgencyId(1);
@@ -91,4 +93,72 @@ fn only_a_recorder_itself_ends_the_warning_that_it_is_behind() {
     rig.record(7, None);
     rig.run(1, &[]);
     assert_eq!(rig.after_power_loss().is_lost(), None);
+}
+
+#[test]
+fn the_recorder_that_is_furthest_behind_is_warned_of_however_many_there_are() {
+    let mut rig = Rig::new();
+    rig.run(20, &[WEST]);
+    rig.record(5_000, Some(10));
+    (0..1_000).for_each(|recording| rig.record(recording, Some(20)));
+    rig.store.age(rig.now);
+    assert!(rig.store.unflushed_bytes() < 6_000, "their room is bounded");
+    rig.flush();
+    assert_eq!(rig.after_power_loss().is_lost(), Some(false));
+}
+
+#[test]
+fn a_recorder_of_one_region_does_not_end_the_warning_that_another_is_lost() {
+    let mut rig = Rig::new();
+    let ticks = [WEST, EAST].map(|region| (region, Tick(STEP_TICKS))).into();
+    rig.store.note_recorder(FIRE, RecorderPlace { recording: 7, ticks });
+    rig.run(60, &[WEST, EAST]);
+    rig.record(8, Some(60));
+    assert_eq!([WEST, EAST].map(|region| rig.store.recorders_at_risk(region).len()), [0, 1]);
+}
+
+#[test]
+fn a_server_that_is_given_a_region_warns_of_a_recorder_that_was_down_by_then() {
+    let mut rig = Rig::new();
+    let ticks = [(RecorderPlace::ELSEWHERE, Tick(STEP_TICKS))].into();
+    let place = RecorderPlace { recording: 7, ticks };
+    rig.store.note_recorder(FIRE, place.clone());
+    rig.run(1, &[]);
+    rig = rig.after_power_loss();
+    rig.store.take_up(WEST);
+    rig.heights[0] = 60;
+    rig.run(1, &[WEST]);
+    assert_eq!(rig.after_power_loss().is_lost(), Some(true));
+    rig.store.note_recorder(FIRE, place);
+    assert_eq!(rig.is_lost(), None, "it has said that the region is none of its own");
+}
+
+#[test]
+fn a_checkpoint_counts_for_what_its_file_takes() {
+    let mut rig = Rig::new().with_budget();
+    let plain = vec![0; 2 * BUDGET as usize];
+    let checkpoint = CheckpointId::of(Height(1), Tick(STEP_TICKS), &plain);
+    let header = Hashed::new(Header { checkpoint, ..(*rig.header(EAST, 2)).clone() });
+    let commit = Arc::new(Commit { header, certificate: certificate(0) });
+    rig.run(2 * KEEP_STEPS, &[WEST]);
+    rig.store.install(EAST, Some(commit.clone()), plain);
+    rig.store.append_past(CertifiedBlock { commit, changes: Default::default() });
+    for _ in 0..2 {
+        rig.run(3 * KEEP_STEPS, &[WEST]);
+        assert_eq!(rig.blocks(WEST)[0], 1);
+        rig = rig.after_power_loss().with_budget();
+    }
+}
+
+#[test]
+fn a_restart_does_not_push_the_disk_over_its_budget() {
+    let mut rig = Rig { block_bytes: 12_000, ..Rig::new() };
+    rig.store.keep_history(2 * BUDGET);
+    rig.run(10 * KEEP_STEPS, &[WEST, EAST]);
+    rig = rig.after_power_loss();
+    rig.store.keep_history(2 * BUDGET);
+    for _ in 0..2 * KEEP_STEPS {
+        rig.run(1, &[WEST, EAST]);
+        assert!(rig.disk_bytes() <= 2 * BUDGET + 8 * SEGMENT, "{} bytes", rig.disk_bytes());
+    }
 }

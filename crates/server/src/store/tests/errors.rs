@@ -28,6 +28,10 @@ impl Disk for Flaky {
         self.inner.list()
     }
 
+    fn size(&self, name: &str) -> io::Result<u64> {
+        self.inner.size(name)
+    }
+
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         if self.unreadable.lock().unwrap().is_some_and(|prefix| name.starts_with(prefix)) {
             return Err(io::Error::other("Too many open files"));

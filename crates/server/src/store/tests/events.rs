@@ -87,7 +87,7 @@ fn a_mates_checkpoint_is_written_after_the_events_before_it_and_later_ones_are_l
 #[test]
 fn the_events_of_a_block_that_a_checkpoint_covers_are_logged() {
     let mut rig = rig();
-    rig.store.index.note_written(WEST, Height(1));
+    rig.store.index.note_written(WEST, Height(1), 0);
     let west = rig.store.index.regions.get_mut(&WEST).unwrap();
     west.coming.insert(Height(2), checkpoint_queue::Origin::Replayable);
     assert_eq!([(); 3].map(|()| rig.are_next_events_logged()), [true, true, false]);
