@@ -148,6 +148,23 @@ impl Timeline {
         self.stretch_with(tick).map(drop)
     }
 
+    /// The first and the last of these ticks that are recorded. Gaps may take the others, but neither
+    /// damage nor the recording's ends may.
+    pub fn recorded_within(&self, ticks: Span) -> Result<Span, TimelineError> {
+        if !self.has(ticks) {
+            self.recording.require_undamaged()?;
+        }
+        let shared = self.stretches.iter().map(|stretch| stretch.ticks.shared_with(ticks));
+        let recorded = shared.filter(|it| !it.is_none()).fold(Span::NONE, Span::joined_with);
+        for tick in [ticks.start, ticks.end] {
+            match self.require_recorded(tick) {
+                Err(TimelineError::InGap { .. }) if !recorded.is_none() => {}
+                other => other?,
+            }
+        }
+        Ok(recorded)
+    }
+
     pub fn gaps(&self) -> Vec<Gap> {
         self.recording.gaps(&self.replayed)
     }

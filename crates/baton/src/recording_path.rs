@@ -1,14 +1,16 @@
 //! A recording, and the world against which it is read.
 
 use std::{
+    fmt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_audit::{Progress, Source, is_recording};
+use baton_audit::{Gap, Progress, Recording, Source, is_recording};
 use baton_protocol::{AgencyId, Party, World};
 use baton_setup::WorldFolder;
+use serde::Serialize;
 
 use crate::{progress::ProgressLine, world_path::open_world};
 
@@ -25,6 +27,27 @@ pub fn cut_short_note(unread_bytes: u64) -> String {
              read. A power cut can leave about a second's worth. More than that is damage, and \
              nothing is known of the ticks in it."
         ),
+    }
+}
+
+/// What a recording lacks. It goes with each answer that is drawn from one.
+#[derive(Serialize)]
+pub struct Omissions {
+    pub gaps: Vec<Gap>,
+    pub cut_short: bool,
+    pub unread_bytes: u64,
+}
+
+impl Omissions {
+    pub fn of(recording: &Recording, gaps: Vec<Gap>) -> Self {
+        Self { gaps, cut_short: recording.is_cut_short(), unread_bytes: recording.unread_bytes() }
+    }
+}
+
+impl fmt::Display for Omissions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.gaps.iter().try_for_each(|gap| writeln!(f, "GAP: {gap}"))?;
+        if self.cut_short { writeln!(f, "{}", cut_short_note(self.unread_bytes)) } else { Ok(()) }
     }
 }
 

@@ -9,8 +9,8 @@ use baton_protocol::{RegionId, Tick};
 use rayon::iter::{IndexedParallelIterator, IntoParallelRefIterator, ParallelIterator};
 
 use super::{
-    chunk::{Chunk, Ending, Subject},
-    error::{RecordingError, RecordingProblem, at},
+    chunk::{Chunk, Subject},
+    error::RecordingError,
     part::Part,
 };
 use crate::{Coverage, Span, Spans};
@@ -63,10 +63,7 @@ impl Catalogue {
 
     /// Fails if a part has more than could be catalogued.
     pub fn require_undamaged(&self) -> Result<(), RecordingError> {
-        self.parts.iter().try_for_each(|part| match part.ending {
-            Ending::Damaged(offset) => at(&part.path, || Err(RecordingProblem::Damaged(offset))),
-            _ => Ok(()),
-        })
+        self.parts.iter().try_for_each(Part::require_undamaged)
     }
 
     /// A **run** is a state of a region, and the blocks that follow it without a gap. They are in order.

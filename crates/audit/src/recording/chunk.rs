@@ -114,6 +114,6 @@ pub enum Ending {
     Cut {
         unread_bytes: u64,
     },
-    /// It is of format 8, and can be read up to this byte.
+    /// More was synced, but it can be read only up to this byte.
     Damaged(u64),
 }

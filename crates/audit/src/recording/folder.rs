@@ -61,7 +61,10 @@ pub fn open_parts(world: &World, dir: &Path, depth: Depth) -> Result<Vec<Part>, 
         parts.extend(files.map(open).collect::<Vec<_>>());
     }
     at(dir, || if parts.is_empty() { Err(RecordingProblem::NotARecording) } else { Ok(()) })?;
-    parts.into_iter().collect()
+    let parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;
+    // Nothing shows which ticks the lost notes were about.
+    parts.iter().filter(|part| has_notes(&part.path)).try_for_each(Part::require_undamaged)?;
+    Ok(parts)
 }
 
 /// Keeps other recorders out for as long as the file is open.

@@ -2,7 +2,7 @@
 //!
 //! A passive part can be read up to a cut, since any prefix of it can be checked by itself. A complete
 //! one cannot, because the cut would separate commands from their answers. A bad frame is a cut if it
-//! lies past what was synced, and damage if it does not.
+//! lies past what was synced, and damage if it does not. So is an end of the file that comes too soon.
 
 use std::{
     fs::File,
@@ -57,8 +57,11 @@ impl Part {
             if coverage == Coverage::Complete {
                 return Err(RecordingProblem::Truncated(frames.end));
             }
-            let (ending, index) = (Ending::Cut { unread_bytes }, Index::Scanned(chunks.into()));
-            Ok(Self { path, coverage, contents, ending, index })
+            let ending = match frames.end < synced {
+                true => Ending::Damaged(frames.end),
+                false => Ending::Cut { unread_bytes },
+            };
+            Ok(Self { path, coverage, contents, ending, index: Index::Scanned(chunks.into()) })
         })
     }
 
@@ -66,6 +69,14 @@ impl Part {
         let (coverage, scan, ending) = at(path, || format8::scan(world, path, depth))?;
         let (contents, index) = (scan.contents, Index::Format8(scan.chunks.into()));
         Ok(Self { path: path.into(), coverage, contents, ending, index })
+    }
+
+    /// Fails if it has, or had, more than its contents say.
+    pub fn require_undamaged(&self) -> Result<(), RecordingError> {
+        match self.ending {
+            Ending::Damaged(offset) => at(&self.path, || Err(RecordingProblem::Damaged(offset))),
+            _ => Ok(()),
+        }
     }
 
     /// In the order in which they were written.

@@ -47,8 +47,6 @@ impl PartWriter {
             let (preamble, mut frames) = begin(world, &file)?;
             let (written, _) = scan(&mut frames, preamble.synced)?;
             let end = frames.offset;
-            // A copy that was cut claims more than it has.
-            let preamble = Preamble { synced: preamble.synced.min(end), chunks_end: 0, ..preamble };
             let mut writer = Self { path: path.into(), file, preamble, written, end };
             writer.put_preamble(preamble)?;
             writer.file.set_len(end)?;

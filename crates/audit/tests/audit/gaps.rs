@@ -203,9 +203,11 @@ fn a_timeline_and_a_custody_show_both_sides_of_a_gap_and_nothing_within_it() {
     for (_, Entity { id, .. }, _) in &truth[0] {
         let found = custody(world(), dir.path(), *id).unwrap();
         assert_eq!(found.gaps, std::slice::from_ref(gap));
+        assert_eq!(found.until, Tick(TICKS));
         for tick in (0..=TICKS).filter(|tick| !is_missing(tick)) {
             let due = truth[tick as usize].iter().find(|(_, it, _)| it.id == *id).map(|it| it.0);
-            let is_known = tick <= found.until.0 && found.retired.iter().all(|it| tick < it.tick.0);
+            let gone = found.retired.as_ref().map(|it| it.tick).or(found.gone_by);
+            let is_known = gone.is_none_or(|gone| tick < gone.0);
             let tenure = found.tenures.iter().rfind(|it| it.since.0 <= tick).filter(|_| is_known);
             assert_eq!(tenure.map(|it| it.owner), due, "entity {id} at {tick}");
         }

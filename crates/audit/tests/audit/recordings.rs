@@ -37,7 +37,7 @@ fn a_recording_gives_the_findings_of_the_run_and_knows_its_coverage() {
     }
 }
 
-/// Records the entries, and cuts the last byte of the part that the last of them went to.
+/// Records the entries, as one that dies before the last byte of the last of them.
 fn cut_in_the_last(entries: &[Entry]) -> TempDir {
     let dir = TempDir::new().unwrap();
     let mut recorder = Recorder::create(&world(), dir.path(), Coverage::Passive).unwrap();
@@ -45,10 +45,11 @@ fn cut_in_the_last(entries: &[Entry]) -> TempDir {
         some.iter().for_each(|entry| recorder.append(entry).unwrap());
         recorder.sync().unwrap();
         let files = fs::read_dir(dir.path()).unwrap().map(Result::unwrap);
-        Vec::from_iter(files.map(|file| (file.path(), file.metadata().unwrap().len())))
+        Vec::from_iter(files.map(|file| (file.path(), fs::read(file.path()).unwrap())))
     });
-    let (grown, length) = after.iter().find(|it| !before.contains(it)).unwrap();
-    fs::File::options().write(true).open(grown).unwrap().set_len(length - 1).unwrap();
+    let (grown, bytes) = after.iter().find(|it| !before.contains(it)).unwrap();
+    let (_, synced) = before.iter().find(|(path, _)| path == grown).unwrap();
+    fs::write(grown, [synced, &bytes[synced.len()..bytes.len() - 1]].concat()).unwrap();
     dir
 }
 

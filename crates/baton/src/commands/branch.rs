@@ -23,7 +23,7 @@ use crate::{
     loads::with_genesis,
     output::{Output, remark},
     parse::When,
-    recording_path::RecordingPath,
+    recording_path::{Omissions, RecordingPath},
     view::WorldView,
     world_path::new_folder,
 };
@@ -68,6 +68,8 @@ struct Branched {
     #[serde(flatten)]
     world: WorldView,
     entities: usize,
+    #[serde(flatten)]
+    omissions: Omissions,
 }
 
 impl Branch {
@@ -139,7 +141,8 @@ impl Branch {
         injects::inherit((&parent, &parent_folder), (&world, &folder), timeline.recording())?;
         // It goes last, so that a branch that was cut short cannot be taken for a whole one.
         folder.write_world(&world)?;
-        self.output.show(&Branched { world: WorldView::new(&world), entities })?;
+        let omissions = Omissions::of(timeline.recording(), timeline.gaps());
+        self.output.show(&Branched { world: WorldView::new(&world), entities, omissions })?;
         Ok(ExitCode::SUCCESS)
     }
 }
@@ -220,6 +223,7 @@ fn share_keys(parent: &WorldFolder, branch: &WorldFolder) -> Result<()> {
 impl fmt::Display for Branched {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.world)?;
-        writeln!(f, "It has {} entities. Compare its id with the other agencies.", self.entities)
+        writeln!(f, "It has {} entities. Compare its id with the other agencies.", self.entities)?;
+        self.omissions.fmt(f)
     }
 }

@@ -10,7 +10,7 @@ mod row;
 use std::{fmt, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use baton_audit::{Gap, Progress, Recording, Span, Timeline, TimelineError, recorded_schedule};
+use baton_audit::{Progress, Recording, Span, Timeline, TimelineError, recorded_schedule};
 use baton_protocol::Tick;
 use baton_setup::{NewFile, Readers};
 use clap::value_parser;
@@ -23,7 +23,7 @@ use serde::Serialize;
 use crate::{
     output::Output,
     parse::When,
-    recording_path::{RecordingPath, cut_short_note},
+    recording_path::{Omissions, RecordingPath},
 };
 
 /// The events of so many ticks are in memory at once.
@@ -69,10 +69,9 @@ struct Exported {
     first_tick: Tick,
     last_tick: Tick,
     rows: u64,
-    /// Those that lie among the ticks that were asked for.
-    gaps: Vec<Gap>,
-    cut_short: bool,
-    unread_bytes: u64,
+    /// With the gaps that lie among the ticks that were asked for.
+    #[serde(flatten)]
+    omissions: Omissions,
 }
 
 impl Export {
@@ -80,7 +79,7 @@ impl Export {
         let opened = self.recording.open()?;
         let (world, name) = (&opened.world, self.file.display());
         let [from, to] = [self.from, self.to].map(|it| it.map(|it| it.tick_in(world)).transpose());
-        let (from, to, filter) = (from?, to?, self.choice.filter(world)?);
+        let (from, to) = (from?, to?);
         ensure!(to.is_none() || from <= to, "--to must not be before --from");
         let open = match self.file.extension().and_then(|extension| extension.to_str()) {
             Some("parquet") => parquet::open,
@@ -90,6 +89,8 @@ impl Export {
         ensure!(!self.file.exists(), "{name} exists already, and is left as it is");
 
         let recording = Recording::open(world, opened.source())?;
+        recording.learn_amendments();
+        let filter = self.choice.filter(world)?;
         let mut timeline = Timeline::of_regions(recording.clone(), filter.regions.clone())?;
         let start = from.unwrap_or(timeline.first_tick());
         ensure!(
@@ -97,30 +98,22 @@ impl Export {
             "the recording begins at tick {start}, after --to"
         );
         let ticks = Span { start, end: to.map_or_else(|| timeline.last_tick(), Ok)?.max(start) };
-        [ticks.start, ticks.end]
-            .into_iter()
-            .try_for_each(|tick| timeline.require_recorded(tick))?;
+        let ticks = timeline.recorded_within(ticks)?;
 
         let new = NewFile::begin(&self.file, Readers::Owner)?;
         let sink = open(world, new.file().try_clone()?, columns(self.events.is_some()))?;
         let maker = Rows::new(world, recorded_schedule(&recording));
         let mut exporter = Exporter::new(&filter, &maker, sink);
         let written = self.write(&mut timeline, ticks, &mut exporter, &opened.line.of("writing"));
-        let (last_tick, rows) = (written.map_err(|why| advise(why, start))?, exporter.finish()?);
+        let (last_tick, rows) =
+            (written.map_err(|why| advise(why, ticks.start))?, exporter.finish()?);
         new.create()?;
 
         let mut gaps = timeline.gaps();
         gaps.retain(|gap| start < gap.until && to.is_none_or(|to| gap.after < to));
-        let (cut_short, unread_bytes) = (recording.is_cut_short(), recording.unread_bytes());
+        let omissions = Omissions::of(&recording, gaps);
         opened.line.erase();
-        self.output.show(&Exported {
-            first_tick: start,
-            last_tick,
-            rows,
-            gaps,
-            cut_short,
-            unread_bytes,
-        })?;
+        self.output.show(&Exported { first_tick: ticks.start, last_tick, rows, omissions })?;
         Ok(ExitCode::SUCCESS)
     }
 
@@ -169,9 +162,8 @@ fn advise(why: anyhow::Error, first: Tick) -> anyhow::Error {
 
 impl fmt::Display for Exported {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first_tick, last_tick, rows, gaps, cut_short, unread_bytes } = self;
+        let Self { first_tick, last_tick, rows, omissions } = self;
         writeln!(f, "{rows} rows, for ticks {first_tick} to {last_tick}")?;
-        gaps.iter().try_for_each(|gap| writeln!(f, "GAP: {gap}"))?;
-        if *cut_short { writeln!(f, "{}", cut_short_note(*unread_bytes)) } else { Ok(()) }
+        omissions.fmt(f)
     }
 }

@@ -164,6 +164,8 @@ fn a_key_and_a_quota_are_changed_and_an_agency_joins_with_no_server() {
     await_whole(&shell, "press", 4);
     let last = shell.json("send -w press spawn aircraft --at 5,5");
     assert_eq!(audit(&shell, recorder, &last)["commands"]["applied"], 6);
+    let exported = shell.json("export kept press.parquet --agency press --events=spawned -w clerk");
+    assert_eq!(exported["rows"], 1);
     shell.ok("branch kept again --at 1 -w fire");
     shell.ok("check again");
     shell.ok("branch kept rescued --at 1 -w anew --keys-lost");

@@ -1,5 +1,7 @@
 //! A recorder that is down while the exercise goes on.
 
+use std::fs;
+
 use serde_json::json;
 
 use crate::{
@@ -17,7 +19,7 @@ fn without_its_recorder(
     let mut shell = with_waiting_world("--grid 1x1 --population 10");
     shell.edit("world.toml", "keep_ticks = 2400", "keep_ticks = 40");
     shell.edit("world.toml", "checkpoint_ticks = 1200", "checkpoint_ticks = 200");
-    std::fs::remove_dir_all(shell.path("data")).unwrap();
+    fs::remove_dir_all(shell.path("data")).unwrap();
     shell.ok("init-disks .");
     shell.variables.extend(history_mib.map(|mib| ("BATON_HISTORY_MIB", mib.to_string())));
     let (up, _) = shell.up(".");
@@ -65,6 +67,28 @@ fn status_says_that_a_recorder_is_losing_its_place_until_its_agency_records_agai
 }
 
 #[test]
+fn a_dead_recorder_is_warned_of_beside_one_with_its_path_and_marks_its_gap_without_its_parts() {
+    let (shell, _up) = without_its_recorder(Some(0), None);
+    shell.ok("clock pause");
+    // As on another machine. A recording that is over is forgotten, but that must be this one alone.
+    fs::rename(shell.path("kept"), shell.path("archive")).unwrap();
+    shell.ok("record kept --until 1");
+    fs::remove_dir_all(shell.path("kept")).unwrap();
+    fs::create_dir(shell.path("kept")).unwrap();
+    for file in fs::read_dir(shell.path("archive")).unwrap().map(Result::unwrap) {
+        if !file.file_name().to_string_lossy().starts_with("crew") {
+            fs::rename(file.path(), shell.path("kept").join(file.file_name())).unwrap();
+        }
+    }
+    shell.ok("clock resume");
+    eventually(|| shell.run("status").out.contains("RECORDING LOST").then_some(()));
+    let last = &shell.json("clock pause")["tick"];
+    shell.ends_with(3, &format!("record kept --until {last}"));
+    let findings = shell.ends_with(3, "audit kept --with archive --json").json();
+    assert_eq!(findings["gaps"][0]["marked"], true);
+}
+
+#[test]
 fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_in() {
     let (shell, _up) = without_its_recorder(Some(0), Some("record theirs --agency agency-1"));
     eventually(|| shell.run("status").out.contains("RECORDING LOST: agency-0").then_some(()));
@@ -80,6 +104,11 @@ fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_
     let exported = shell.json("export kept ours.parquet");
     assert_eq!(exported["gaps"], findings["gaps"]);
     assert_eq!(exported["rows"], 10 * (last + 2 - (until - after)));
+    let from_within = shell.json(&format!("export kept late.parquet --from {}", after + 1));
+    assert_eq!(
+        (&from_within["first_tick"], &from_within["gaps"]),
+        (&json!(until), &findings["gaps"])
+    );
     shell.fails(&format!("branch kept again --at {}", after + 1), "is in a gap");
     shell.ends_with(3, "custody 0 kept");
     let replayed = |recordings: &str| {

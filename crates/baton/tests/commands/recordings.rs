@@ -46,7 +46,8 @@ fn a_crossing_is_recorded_from_genesis_whether_the_recorder_stops_or_crashes() {
         assert_eq!(chain["retired"]["header"], retired["header"]);
 
         let export = format!("export {end} {end}.geojson --from {arrived} --kind vehicle");
-        for line in [format!("audit {end}"), format!("custody {truck} {end}"), export] {
+        let branch = format!("branch {end} after-{end}");
+        for line in [format!("audit {end}"), format!("custody {truck} {end}"), export, branch] {
             assert_eq!(shell.ok(&line).contains("cut short"), crashed, "{line}");
         }
     }
@@ -64,8 +65,9 @@ fn a_recording_is_resumed_after_a_stop_a_crash_or_a_torn_write() {
         recorder.end(end);
         let parts = fs::read_dir(shell.path("kept")).unwrap().map(|file| file.unwrap().path());
         let last = parts.filter(|path| path.file_prefix().unwrap() == "crew-000").max().unwrap();
-        let file = fs::File::options().write(true).open(last).unwrap();
-        file.set_len(file.metadata().unwrap().len() - torn_bytes).unwrap();
+        // The start of a chunk, which follows the first line and the preamble.
+        let whole = fs::read(&last).unwrap();
+        fs::write(last, [&whole, &whole[85..][..torn_bytes]].concat()).unwrap();
         let findings = shell.json("audit kept");
         assert_eq!((&findings["start_tick"], &findings["entities"]), (&json!(0), &json!(500)));
         assert_eq!(findings["cut_short"], end == "KILL");

@@ -47,6 +47,7 @@ impl ReplayOptions {
             RecordingPath::new(folder, self.with, identity.world.path().into(), self.its_own_world);
         let open = path.open()?;
         let (world, recording) = (&open.world, Recording::open(&open.world, open.source())?);
+        recording.learn_amendments();
         let agency = identity.agency_in(&open.home, world)?;
         let replay = Replay::new(recording.clone(), agency)?;
 
