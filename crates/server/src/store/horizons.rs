@@ -4,7 +4,7 @@
 //! is down. So an outage ages nothing. But the time must add up over restarts, or a server that
 //! restarts often would never trim its disk. So flushes say how long the disk has been in use.
 //!
-//! A restart also cuts every client off. So what a run has written, and was still young at its end, is
+//! A restart also cuts every client off. So what a run has written, and was not overdue at its end, is
 //! taken to be as young as that end. That gives clients the whole time again, but only once.
 
 use std::{collections::VecDeque, time::Duration};
@@ -58,7 +58,8 @@ impl Horizons {
             self.renew();
         }
         (self.run_began, self.uptime, self.logged_uptime) = (run_began, uptime, uptime);
-        self.note_end(world, place);
+        let [_, overdue] = spans(world);
+        self.note_end(place, [overdue; 2]);
     }
 
     /// Call it at the end of each run that a start recalls.
@@ -76,16 +77,21 @@ impl Horizons {
         self.uptime - self.run_began
     }
 
-    fn note_end(&mut self, world: &World, end: Place) {
-        let Limits { keep_ticks, checkpoint_ticks, .. } = *world.limits();
-        let time = |ticks: u32| Duration::from_secs(ticks.into()) / world.tick_hz();
+    fn note_end(&mut self, end: Place, [kept, overdue]: [Duration; 2]) {
         self.kept.since.push_back((self.uptime, end));
         self.overdue.since.push_back((self.uptime, end));
-        self.kept.advance(self.uptime, time(keep_ticks));
-        // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
-        // interval leaves room for a region that lags.
-        self.overdue.advance(self.uptime, time(keep_ticks) + 2 * time(checkpoint_ticks));
+        self.kept.advance(self.uptime, kept);
+        self.overdue.advance(self.uptime, overdue);
     }
+}
+
+/// How far back the two horizons lie.
+fn spans(world: &World) -> [Duration; 2] {
+    let Limits { keep_ticks, checkpoint_ticks, .. } = *world.limits();
+    let time = |ticks: u32| Duration::from_secs(ticks.into()) / world.tick_hz();
+    // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
+    // interval leaves room for a region that lags.
+    [time(keep_ticks), time(keep_ticks) + 2 * time(checkpoint_ticks)]
 }
 
 impl Store {
@@ -100,7 +106,7 @@ impl Store {
     }
 
     pub(super) fn advance_horizons(&mut self) {
-        self.index.horizons.note_end(&self.world, self.log.end);
+        self.index.horizons.note_end(self.log.end, spans(&self.world));
     }
 
     /// Call it before each flush, so that even a run which is shorter than a heartbeat counts.

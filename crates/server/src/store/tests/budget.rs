@@ -151,14 +151,11 @@ fn a_checkpoint_counts_for_what_its_file_takes() {
 }
 
 #[test]
-fn a_restart_does_not_push_the_disk_over_its_budget() {
-    let mut rig = Rig { block_bytes: 12_000, ..Rig::new() };
-    rig.store.keep_history(2 * BUDGET);
-    rig.run(10 * KEEP_STEPS, &[WEST, EAST]);
-    rig = rig.after_power_loss();
-    rig.store.keep_history(2 * BUDGET);
-    for _ in 0..2 * KEEP_STEPS {
-        rig.run(1, &[WEST, EAST]);
-        assert!(rig.disk_bytes() <= 2 * BUDGET + 8 * SEGMENT, "{} bytes", rig.disk_bytes());
-    }
+fn a_disk_that_has_filled_its_budget_goes_on_being_trimmed_after_a_restart() {
+    let mut rig = Rig { block_bytes: 3_000, ..Rig::new().with_budget() };
+    rig.run(20 * KEEP_STEPS, &[WEST, EAST]);
+    let oldest = rig.blocks(WEST)[0];
+    rig = rig.after_power_loss().with_budget();
+    rig.run(KEEP_STEPS - 1, &[WEST, EAST]);
+    assert!(1 < oldest && oldest < rig.blocks(WEST)[0]);
 }
