@@ -14,3 +14,4 @@ pub mod one_vote;
 pub mod rejoin;
 pub mod reseat;
 mod vote;
+pub mod waiting;

@@ -11,3 +11,4 @@ mod one_vote;
 mod rejoin;
 mod reseat;
 mod search;
+mod waiting;
