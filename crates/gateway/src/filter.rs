@@ -102,9 +102,13 @@ impl Filter {
 
     /// Whether the entity passes if it is in the area.
     pub fn admits(&self, entity: &Entity) -> bool {
+        self.admits_but_for_label(entity) && self.label.admits(entity)
+    }
+
+    /// This holds for all copies of an entity or for none, so it may be asked before the newest is chosen.
+    pub fn admits_but_for_label(&self, entity: &Entity) -> bool {
         self.wants(Class::of(entity))
             && self.id.is_none_or(|id| id == entity.id)
-            && self.label.admits(entity)
             && !self.hidden_keys.as_ref().is_some_and(|(agency, prefix)| {
                 entity.agency == *agency
                     && entity.extras.key.as_deref().is_some_and(|key| key.starts_with(&**prefix))

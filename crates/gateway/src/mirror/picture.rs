@@ -71,7 +71,7 @@ impl Picture {
     }
 
     /// H6: the frozen entities that are still the source's, as far as the picture knows. They may be
-    /// outside the filter's area.
+    /// outside the filter's area, or have another label.
     fn crossing(&self, source: &View, filter: &Filter) -> Vec<Released> {
         let heard_to = |to| match filter.reads(to) {
             true => self.view(to).map_or(self.since, View::tick),
@@ -153,7 +153,7 @@ impl Picture {
         self.views(filter).flat_map(View::set_aside).filter(|seen| filter.passes(seen)).collect()
     }
 
-    /// The newest frozen copy of each entity that the filter admits, and that is crossing out of its regions.
+    /// The newest frozen copy of each entity that is [crossing](Self::crossing) out of the filter's regions.
     pub fn frozen(&self, filter: &Filter) -> FxHashMap<EntityId, Seen> {
         let mut newest = FxHashMap::<_, Seen>::default();
         for Released { seen, .. } in self.views(filter).flat_map(|it| self.crossing(it, filter)) {

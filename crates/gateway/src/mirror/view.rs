@@ -125,7 +125,7 @@ impl View {
         true
     }
 
-    /// Those that the filter admits, wherever they are, of the releases that are open. `heard_to` says how
+    /// The open releases that the filter admits, whatever their places and labels. `heard_to` says how
     /// far the reader has heard a neighbour. What has since been settled as accepted there is listed too.
     pub fn released(&self, filter: &Filter, heard_to: impl Fn(RegionId) -> Tick) -> Vec<Released> {
         let (sheet, tick) = (self.sheet.read(), self.tick());
@@ -144,7 +144,7 @@ impl View {
         let departed = departed.filter(|it| it.at <= tick && it.verdict == Verdict::Accept);
         let mut released = Vec::new();
         for (frozen, is_open) in open.chain(departed.map(|it| (&it.frozen, false))) {
-            let members = frozen.members().filter(|entity| filter.admits(entity));
+            let members = frozen.members().filter(|entity| filter.admits_but_for_label(entity));
             released.extend(members.map(|entity| self.see_released(frozen, entity, is_open)));
         }
         released

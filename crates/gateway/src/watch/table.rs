@@ -201,7 +201,9 @@ impl Table {
         if seen.tick == picture.tick() && seen.crossing_to.is_none_or(|to| picture.is_current(to)) {
             return seen;
         }
-        let views = self.cut.keys().filter_map(|region| picture.view(*region));
+        let may_hide =
+            |it: &&View| self.filter.tests_labels() || self.cut.contains_key(&it.region());
+        let views = picture.views(&self.filter).filter(may_hide);
         let copies = views.filter_map(|view| view.get(seen.entity.id));
         let newest = copies.max_by_key(|copy| copy.entity.hops);
         newest.filter(|copy| copy.entity.hops > seen.entity.hops).unwrap_or(seen)

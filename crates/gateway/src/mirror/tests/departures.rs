@@ -86,7 +86,10 @@ impl Story {
     /// Plays it to a picture of these regions. Also gives the last tick at which a watcher of them, or
     /// a reader of the picture, has the truck.
     fn play(&self, regions: &[RegionId]) -> (Picture, u32) {
-        let filter = self.filter(regions);
+        self.play_for(&self.filter(regions))
+    }
+
+    fn play_for(&self, filter @ Filter { regions, .. }: &Filter) -> (Picture, u32) {
         let mut table = Table::new(&self.history.fixture.world, filter.clone());
         let (mut stage, mut is_in_table, mut last_shown) = (Stage::default(), false, 0);
         for tick in 1..=END {
@@ -94,7 +97,7 @@ impl Story {
             let picture = stage.advance(tick, deliveries);
             let (put, gone) = table.take(&picture);
             is_in_table = (is_in_table || !put.is_empty()) && gone.is_empty();
-            if is_in_table || picture.entities(&filter, 10).1 > 0 {
+            if is_in_table || picture.entities(filter, 10).1 > 0 {
                 last_shown = tick;
             }
         }
@@ -209,4 +212,33 @@ fn a_watcher_is_told_of_a_change_between_a_refusal_and_a_new_release_in_the_same
     (1..10).for_each(|tick| drop(told_at(tick)));
     let told = told_at(10).into_iter().map(|it| (it.crossing_to, it.entity.attributes.clone()));
     assert_eq!(Vec::from_iter(told), [(Some(to), named.attributes)]);
+}
+
+impl Story {
+    /// From this tick on, the truck has this name at its home. It has none wherever it arrives.
+    fn named(self, tick: u32, name: &str) -> Self {
+        let bounds = self.history.fixture.world.region(HOME).bounds;
+        let truck = Entity { attributes: name.as_bytes().into(), ..parked(bounds) };
+        self.and(tick, HOME, Event::Changed(truck.into()))
+    }
+
+    fn last_shown_as(&self, name: &str) -> u32 {
+        let given = api::Filter { names: vec![name.into()], ..api::Filter::default() };
+        self.play_for(&Filter::new(&self.history.fixture.world, Some(given)).unwrap()).1
+    }
+}
+
+#[test]
+fn one_that_is_relabelled_as_it_leaves_is_gone_from_a_watch_of_its_old_label() {
+    for to in [UNHEARD, THIRD] {
+        let story = Story::new().named(2, "Available").named(5, "Busy").send(5, HOME, to);
+        assert_eq!(story.last_shown_as("Available"), 4, "bound for {to}");
+    }
+}
+
+#[test]
+fn one_that_is_relabelled_in_a_stale_region_is_gone_once_it_has_come_out() {
+    let story = Story::new().named(2, "Available").send(5, HOME, UNHEARD).send(10, UNHEARD, THIRD);
+    assert_eq!(story.last_shown_as("Available"), 10);
+    assert_eq!(Story { third_joins: 20, ..story }.last_shown_as("Available"), 19);
 }
