@@ -34,6 +34,8 @@ enum Class {
 pub struct Sample {
     all: Lowest,
     classes: FxHashMap<(AgencyId, Class), Lowest>,
+    /// Of normal priority, by agency. They make up its share if its classes have too few turns.
+    reserves: FxHashMap<AgencyId, Lowest>,
     offered: usize,
 }
 
@@ -58,7 +60,8 @@ fn rank(Seen { entity, .. }: &Seen) -> Rank {
 
 impl Sample {
     pub fn new(limit: usize) -> Self {
-        Self { all: Lowest::new(limit), classes: FxHashMap::default(), offered: 0 }
+        let (classes, reserves, offered) = Default::default();
+        Self { all: Lowest::new(limit), classes, reserves, offered }
     }
 
     pub fn offer(&mut self, seen: &Seen) {
@@ -75,6 +78,9 @@ impl Sample {
                 if !entity.attributes.is_empty() || entity.extras.label.name.is_some() {
                     offer_among(Class::Named(entity.kind), limit.min(TURNS));
                 }
+                // Only another agency can crowd it out, so half of its share is at most a quarter.
+                let reserve = self.reserves.entry(entity.agency);
+                reserve.or_insert_with(|| Lowest::new(limit / 4)).offer(rank, seen);
             }
             raised => offer_among(Class::Raised(raised), limit),
         }
@@ -94,7 +100,9 @@ impl Sample {
         });
         let mut turns = newest_copies(turns.into_iter().map(|(_, (_, seen))| seen));
         if is_any_raised {
-            turns = shares_first(turns, limit / (2 * agencies));
+            let reserves = self.reserves.into_values().flat_map(|it| it.finish().0).map(|it| it.1);
+            let order = newest_copies(turns.iter().cloned().chain(reserves));
+            turns.splice(..0, shares(order, limit / (2 * agencies)));
         }
         // Copies with different priorities have different ranks.
         let ids = FxHashSet::from_iter(all.iter().map(|(_, seen)| seen.entity.id));
@@ -105,16 +113,15 @@ impl Sample {
     }
 }
 
-/// Moves each agency's first `share` to the front.
-fn shares_first(order: Vec<Seen>, share: usize) -> Vec<Seen> {
+/// Each agency's first `share`.
+fn shares(mut order: Vec<Seen>, share: usize) -> Vec<Seen> {
     let mut counts = FxHashMap::<AgencyId, usize>::default();
-    let (mut first, rest): (Vec<_>, _) = order.into_iter().partition(|seen| {
+    order.retain(|seen| {
         let count = counts.entry(seen.entity.agency).or_default();
         *count += 1;
         *count <= share
     });
-    first.extend(rest);
-    first
+    order
 }
 
 /// Each entity once, in the place of its first copy.

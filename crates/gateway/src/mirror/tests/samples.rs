@@ -61,3 +61,9 @@ fn an_entity_whose_priority_has_changed_since_a_stale_region_had_it_is_shown_onc
     let (shown, passed) = sample.finish();
     assert_eq!((Vec::from_iter(shown.iter().map(|it| it.entity.hops)), passed), (vec![2], 1));
 }
+
+#[test]
+fn an_agency_keeps_half_of_its_share_of_a_large_sample_too() {
+    let crowds = [(12_000, 0, Kind::Person, Critical), (12_000, 1, Kind::Person, Normal)];
+    assert_eq!(kept(10_000, crowds), [7_500, 2_500]);
+}
