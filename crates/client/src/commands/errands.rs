@@ -384,8 +384,8 @@ impl Errands {
             let Some(dates) = dates.filter(|_| servers.reaches_group(now, region)) else {
                 continue;
             };
-            let bytes_full = self.watches.open_window(&world, region, agency).list_bytes();
-            let (mut load, mut served) = (Load::new(&world, agency, bytes_full), Vec::new());
+            let window = self.watches.open_window(&world, region, agency);
+            let (mut load, mut served) = (Load::new(window), Vec::new());
             for key in self.agenda.in_line(next) {
                 let errand =
                     self.errands.get_mut(&key).expect("a queue leaves its line when it ends");

@@ -10,7 +10,7 @@ use baton_protocol::{
     Now, Order, Request, Seal, SecretKey, ServerId, SignedCommands, Tick, World, encoded_len,
 };
 
-use super::watch::RegionWatches;
+use super::{watch::RegionWatches, window::Window};
 use crate::{Unwritten, servers::Servers, tuning::ENVELOPE_BYTES};
 
 /// A list that is being filled.
@@ -24,8 +24,8 @@ pub(super) struct Load {
 }
 
 impl Load {
-    pub fn new(world: &World, agency: AgencyId, bytes_full: usize) -> Self {
-        let room = world.edition().agency(agency).quotas.commands_max as usize;
+    pub fn new(window: &Window) -> Self {
+        let (room, bytes_full) = (window.commands_max, window.list_bytes());
         Self { list: Vec::new(), bytes: 0, room, bytes_full }
     }
 

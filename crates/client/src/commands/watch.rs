@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_protocol::{
-    AgencyId, COMMANDS_LIFETIME_TICKS, Commands, Header, Moment, RegionId, Tick, World,
+    AgencyId, COMMANDS_LIFETIME_TICKS, Commands, EditionId, Header, Moment, RegionId, Tick, World,
 };
 
 use super::{queue::Dates, window::Window};
@@ -39,6 +39,8 @@ struct RegionWatch {
     until: Option<Tick>,
     /// What lists that expired have added to the ticks by which the next may be postdated.
     leeway: u32,
+    /// The newest that its blocks have named.
+    edition: EditionId,
     /// They end with the subscription, by when all their lists are answered or have expired.
     windows: BTreeMap<AgencyId, Window>,
 }
@@ -141,14 +143,18 @@ impl RegionWatches {
         self.0[region.index()].windows.get_mut(&agency)
     }
 
+    /// The window, fitted to the least of the quotas that the region may go by.
     pub fn open_window(
         &mut self,
         world: &World,
         region: RegionId,
         agency: AgencyId,
     ) -> &mut Window {
-        let windows = &mut self.0[region.index()].windows;
-        windows.entry(agency).or_insert_with(|| Window::new(world, agency))
+        let RegionWatch { windows, edition, .. } = &mut self.0[region.index()];
+        let editions = (edition.0..).map_while(|id| world.edition_named(EditionId(id)));
+        let window = windows.entry(agency).or_insert_with(|| Window::new(world));
+        window.fit(editions.filter_map(|it| Some(&it.agencies().get(agency.index())?.quotas)));
+        window
     }
 
     /// Every window, with the tick to which its region has been read.
@@ -167,6 +173,7 @@ impl RegionWatches {
 
     pub fn on_block(&mut self, now: Moment, header: &Header, is_own: bool) {
         let watch = &mut self.0[header.region.index()];
+        watch.edition = watch.edition.max(header.edition);
         if header.first_tick > watch.played.next() {
             watch.since = header.first_tick;
         }

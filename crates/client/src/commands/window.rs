@@ -51,12 +51,14 @@ impl Flight {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Window {
     /// How many bytes of lists may be unanswered.
     bytes: usize,
     first_bytes: usize,
     mempool_bytes: usize,
-    commands_max: usize,
+    /// A region drops a longer list in silence.
+    pub commands_max: usize,
     /// In the order of sending.
     flights: Vec<Flight>,
     /// The sends that have repeated a list since one was last answered.
@@ -68,24 +70,21 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(world: &World, agency: AgencyId) -> Self {
-        let mempool_bytes = world.limits().mempool_bytes as usize;
-        let quotas = &world.edition().agency(agency).quotas;
-        let commands_max = quotas.commands_max as usize;
-        let bytes = (quotas.command_bytes_per_s as usize / FIRST_WINDOW_PARTS)
-            .min(commands_max.saturating_mul(FIRST_WINDOW_BYTES_EACH))
-            .min(most(mempool_bytes))
+    /// It is shut until it has been fitted.
+    pub fn new(world: &World) -> Self {
+        Self { mempool_bytes: world.limits().mempool_bytes as usize, ..Self::default() }
+    }
+
+    /// Goes by the least of these quotas. What was learnt under others is forgotten.
+    pub fn fit<'a>(&mut self, quotas: impl Iterator<Item = &'a Quotas> + Clone) {
+        let least = |of: fn(&Quotas) -> u32| quotas.clone().map(of).min().unwrap_or(0) as usize;
+        self.commands_max = least(|it| it.commands_max);
+        let bytes = (least(|it| it.command_bytes_per_s) / FIRST_WINDOW_PARTS)
+            .min(self.commands_max.saturating_mul(FIRST_WINDOW_BYTES_EACH))
+            .min(most(self.mempool_bytes))
             .max(WINDOW_BYTES_LEAST);
-        let (flights, silences, one_at_a_time, progress) = Default::default();
-        Self {
-            bytes,
-            first_bytes: bytes,
-            mempool_bytes,
-            commands_max,
-            flights,
-            silences,
-            one_at_a_time,
-            progress,
+        if bytes != self.first_bytes {
+            (self.bytes, self.first_bytes) = (bytes, bytes);
         }
     }
 
