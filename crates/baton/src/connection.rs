@@ -47,6 +47,17 @@ impl Connection {
             .connect(Options { whole_receipts: true, ..Options::new(ClientId(rand::random())) })
     }
 
+    /// The agency with this name, which an amendment that the folder lacks may have admitted.
+    pub fn ask_for_agency(&self, client: &Client, name: &str) -> Result<AgencyId> {
+        let world = client.world();
+        if let Err(unknown) = agency_named(world, name) {
+            // A client takes in no such answer until it has the servers' amendments.
+            let asked = client.confirm_present(&Vec::from_iter(world.region_ids()), self.timeout);
+            asked.wait().with_context(|| format!("{unknown}, unless the servers know of more"))?;
+        }
+        agency_named(world, name)
+    }
+
     pub fn folder(&self) -> Result<WorldFolder> {
         Ok(self.identity.world()?.1)
     }
@@ -95,10 +106,7 @@ impl Identity {
 
     /// The folder's keys that an amendment which it lacks may have brought in.
     fn unlisted_keys(&self, folder: &WorldFolder, world: &World) -> Result<Vec<SecretKey>> {
-        let mut keys = Vec::new();
-        for agency in folder.own_agencies(world) {
-            keys.extend(folder.next_key(world, agency)?);
-        }
+        let mut keys = folder.later_keys(world);
         if self.key_in(folder, world).is_err() {
             let read = |card: &Card| read_key(&folder.agency_key_file(&card.name)).ok();
             keys.extend(folder.enrolled()?.iter().filter_map(read));

@@ -12,7 +12,7 @@ use crate::{
     error::{Code, Result},
     filter::Filter,
     gateway::Origin,
-    mirror::Listing,
+    mirror::{Listing, Picture},
     replay::Replay,
     seen::Seen,
     vantage::Vantage,
@@ -29,17 +29,16 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
         Vantage::Now(_) => None,
         Vantage::Replayed(playhead) => Some(playhead),
     };
-    let tick = playhead.as_ref().map(|it| it.first());
-    let (id, lead) = match (request.id, request.filter) {
-        (id, None) => (incoming::entity("id", id)?, None),
-        (None, filter) => only_one(gateway, Filter::new(gateway.world(), filter)?, tick)
-            .await
-            .map(|it| (it.entity.id, Some(it.region)))?,
+    let seen = match (request.id, request.filter, playhead) {
+        (id, None, Some(it)) => {
+            recorded_owner(gateway, (&it.replay, it.first()), incoming::entity("id", id)?).await?
+        }
+        (id, None, None) => owner(gateway, incoming::entity("id", id)?).await?,
+        (None, filter, playhead) => {
+            let filter = Filter::new(gateway.world(), filter)?;
+            only_one(gateway, filter, playhead.map(|it| it.first())).await?
+        }
         _ => return Err(Code::Invalid.because("filter: give it or an id, and not both")),
-    };
-    let seen = match playhead {
-        Some(it) => recorded_owner(gateway, (&it.replay, it.first()), id, lead).await?,
-        None => owner(gateway, id).await?,
     };
     let (world, (group, commander)) = (gateway.world(), custody(gateway, &seen).await?);
     let proof = |VerifiedBlock { certified, .. }: &VerifiedBlock, tick| {
@@ -67,13 +66,17 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
 }
 
 /// The one entity that passes the filter at that tick, or else now.
-async fn only_one(gateway: &Gateway, filter: Filter, tick: Option<Tick>) -> Result<Seen> {
+async fn only_one(gateway: &Gateway, mut filter: Filter, tick: Option<Tick>) -> Result<Seen> {
     let picture = gateway.exact(&filter, tick).await?;
     let (turn, tick) = (gateway.drawings.take(1, gateway.timeout).await?, picture.tick());
-    let ((some, passed), _turn) =
-        blocking(move || (picture.entities(&filter, NAMESAKES_LISTED), turn)).await;
+    let wanted = filter.clone();
+    let ((some, passed), picture, _turn) =
+        blocking(move || (picture.entities(&wanted, NAMESAKES_LISTED), picture, turn)).await;
     match &some[..] {
-        [only] => Ok(only.clone()),
+        [only] => {
+            filter.id = Some(only.entity.id);
+            sole_copy(picture, filter).map(|_| only.clone())
+        }
         [] => Err(Code::NotFound.because(format!("no entity passes the filter at tick {tick}"))),
         _ => {
             let some = outgoing::entities(gateway.world(), tick, &some).entities;
@@ -109,12 +112,10 @@ async fn recorded_owner(
     gateway: &Gateway,
     (replay, tick): (&Replay, Tick),
     id: EntityId,
-    lead: Option<RegionId>,
 ) -> Result<Seen> {
     let all = Vec::from_iter(gateway.world().region_ids());
     let recorded = BTreeSet::from_iter(replay.recorded(&all, tick)?);
-    let leads =
-        BTreeSet::from_iter(lead.map_or_else(|| gateway.mirror.sightings(id), |it| vec![it]));
+    let leads = BTreeSet::from_iter(gateway.mirror.sightings(id));
     for regions in [&recorded & &leads, &recorded - &leads] {
         if let Some(seen) = look_in(gateway, &regions, id, Some(tick)).await? {
             return Ok(seen);
@@ -132,12 +133,16 @@ async fn look_in(
     tick: Option<Tick>,
 ) -> Result<Option<Seen>> {
     let filter = Filter::only(gateway.world(), id, regions);
-    let picture = gateway.exact(&filter, tick).await?;
+    sole_copy(gateway.exact(&filter, tick).await?, filter)
+}
+
+/// What passes a filter that names an id. It fails if colluders have put that id in several regions.
+fn sole_copy(picture: Picture, filter: Filter) -> Result<Option<Seen>> {
     let mut copies = Vec::from_iter(Listing::snapshot(picture, filter));
     copies.dedup_by_key(|seen| seen.region);
-    let [Seen { tick, .. }, _, ..] = copies[..] else { return Ok(copies.pop()) };
+    let [Seen { tick, ref entity, .. }, _, ..] = copies[..] else { return Ok(copies.pop()) };
     let regions = copies.iter().map(|seen| seen.region).collect();
-    Err(Error::Ambiguous { id, regions, tick }.into())
+    Err(Error::Ambiguous { id: entity.id, regions, tick }.into())
 }
 
 async fn ask_servers(gateway: &Gateway, id: EntityId, has_slipped: bool) -> Result<Vec<RegionId>> {

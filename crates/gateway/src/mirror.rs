@@ -228,22 +228,31 @@ impl Mirror {
         feeds.filter(|feed| is_wanted(feed)).cloned().collect()
     }
 
-    /// The regions whose newest ticks have an entity with this id, live or not. `None` unless the
-    /// mirror has every region, since colluders may have given the id to an entity in any.
+    /// The regions whose newest ticks have an entity with this id, but for those that a neighbour has
+    /// taken it from. `None` unless the mirror has every region, since colluders may have given the id to
+    /// an entity in any.
     pub fn holders(&self, id: EntityId) -> Option<Vec<RegionId>> {
-        let (feeds, mut holders) = (self.followed(), Vec::new());
-        if feeds.len() < self.source.world().regions().len() {
-            return None;
-        }
-        for feed in feeds {
-            holders.extend(feed.sheet()?.read().holds(id).then_some(feed.region()));
-        }
-        Some(holders)
+        let sheets = Vec::from_iter(self.followed().iter().filter_map(|feed| feed.sheet()));
+        let holds = |region: &RegionId| {
+            let is_taken = |(to, number): (RegionId, u64)| {
+                let there = sheets.get(to.index());
+                there.is_some_and(|it| it.read().ledger.verdicts.has_accepted(*region, number))
+            };
+            let releases = sheets[region.index()].read().releases_of(id);
+            !releases.into_iter().all(is_taken) || sheets[region.index()].read().keeps(id)
+        };
+        let has_all = sheets.len() == self.world().regions().len();
+        has_all.then(|| self.world().region_ids().filter(holds).collect())
     }
 
     /// The regions in which any feed has an entity with this id, at whatever tick it is.
     pub fn sightings(&self, id: EntityId) -> Vec<RegionId> {
-        let holds = |feed: &Arc<Feed>| feed.sheet().is_some_and(|sheet| sheet.read().holds(id));
+        let holds = |feed: &Arc<Feed>| {
+            feed.sheet().is_some_and(|sheet| {
+                let sheet = sheet.read();
+                sheet.keeps(id) || !sheet.releases_of(id).is_empty()
+            })
+        };
         self.feeds(|_| true).into_iter().filter(holds).map(|feed| feed.region()).collect()
     }
 

@@ -25,6 +25,11 @@ NUMBERS = {
 }
 
 
+def agencies_needed(parts: Sequence[Columns]) -> int:
+    """How long a list of agencies must be to name those of all the rows."""
+    return 1 + max(int(np.frombuffer(part.agency, "<u2").max(initial=0)) for part in parts)
+
+
 def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
     def column(name: str, dtype: str) -> NDArray[Any]:
         return np.concatenate([np.frombuffer(getattr(part, name), dtype) for part in parts])

@@ -1,4 +1,4 @@
-"""What never changes about a world."""
+"""What a gateway says of its world."""
 
 from dataclasses import dataclass
 
@@ -14,6 +14,7 @@ class World:
     agency: str
     """The agency that this gateway acts for."""
     agencies: tuple[str, ...]
+    """As of `connect`, or of the last snapshot that had an agency which was admitted since."""
     first_tick: int
     """0, unless the world is a branch."""
     tick_hz: int

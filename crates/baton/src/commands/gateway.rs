@@ -197,8 +197,8 @@ fn connect(connection: &Connection, countersign: Option<String>) -> Result<Opene
     let client = connection.open()?;
     let tokens = connection.folder()?.tokens_folder(&agency_name(client.world(), client.agency()));
     let director = countersign.map(|name| {
-        let director = client.world().edition().agency_named(&name);
-        let director = director.filter(|director| *director != client.agency());
+        let director = connection.ask_for_agency(&client, &name).context("--countersign")?;
+        let director = Some(director).filter(|director| *director != client.agency());
         director.with_context(|| format!("--countersign: {name} is not another agency"))
     });
     let (lenders, keys) = cosigners(connection, &client);

@@ -3,13 +3,13 @@
 use std::{fmt, process::ExitCode};
 
 use anyhow::{Result, bail};
-use baton_client::{Client, Handoff};
+use baton_client::{Client, Found, Handoff};
 use baton_protocol::{EntityId, Name, RegionId, Tick};
 use serde::Serialize;
 
 use crate::{
-    connection::{Connection, agency_named},
-    lookup::Lookup,
+    connection::Connection,
+    lookup::{Lookup, Tie},
     order::Subject,
     output::Output,
     parse::RegionList,
@@ -79,7 +79,7 @@ impl Where {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.open()?;
         let (world, timeout) = (client.world(), self.connection.timeout);
-        let found = client.find(self.id(&client)?, timeout)?;
+        let found = self.find(&client)?;
         let view = |handoff: &Handoff| HandoffView {
             traveller: handoff.traveller,
             number: handoff.number,
@@ -97,9 +97,12 @@ impl Where {
         Ok(ExitCode::SUCCESS)
     }
 
-    fn id(&self, client: &Client) -> Result<EntityId> {
+    fn find(&self, client: &Client) -> Result<Found> {
+        let timeout = self.connection.timeout;
         let name = match (&self.entity, &self.name) {
-            (Some(Subject::Id(id) | Subject::Number(id, _)), _) => return Ok(*id),
+            (Some(Subject::Id(id) | Subject::Number(id, _)), _) => {
+                return Ok(client.find(*id, timeout)?);
+            }
             (Some(Subject::Name(name)), _) | (_, Some(name)) => name,
             _ => bail!("give a name that begins with @ after --name"),
         };
@@ -108,8 +111,8 @@ impl Where {
             Some(list) => Vec::from_iter(list.of(world)?),
             None => world.region_ids().collect(),
         };
-        let agency = self.of.as_deref().map(|it| agency_named(world, it)).transpose()?;
-        Lookup { client, regions, agency, timeout: self.connection.timeout }.id_of(name)
+        let agency = self.of.as_deref().map(|it| self.connection.ask_for_agency(client, it));
+        Lookup { client, regions, agency: agency.transpose()?, timeout }.bearer_of(name, Tie::Owner)
     }
 }
 

@@ -1,12 +1,12 @@
 //! Where an entity is and how it got there, with proof.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 use baton_transport::now;
 
 use super::snapshot_in;
-use crate::*;
+use crate::{snapshot::Scope, *};
 
 /// An entity under its owner at one tick, from a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,14 +55,29 @@ impl Client {
                     bound_for.push(to);
                     continue;
                 }
-                let vehicle = match listed.entity.status {
-                    Status::Aboard(id) => snapshot.find(id).map(|(_, it)| it.entity.clone()),
-                    _ => None,
-                };
-                return Ok(Found { region, tick: snapshot.tick, listed: listed.clone(), vehicle });
+                return Ok(Found::new(&snapshot, region, listed));
             }
             has_slipped = true;
         }
+    }
+
+    /// Every entity of these regions whose label passes, from one snapshot of "now". It waits for no
+    /// neighbour that only other entities are bound for.
+    pub fn find_labelled(
+        &self,
+        filter: &LabelFilter,
+        regions: &[RegionId],
+        timeout: Duration,
+    ) -> Result<(Tick, Vec<Found>), Error> {
+        let what = (regions, Scope::Labelled(filter.clone()));
+        let ask = |it: &mut Session| it.take_snapshot(now(), what, None, timeout);
+        let snapshot = self.ask::<_, Error>(ask, snapshot_in).wait()?;
+        let mut found = Vec::new();
+        for (region, listed) in &snapshot.regions {
+            let passing = listed.iter().filter(|it| filter.admits(&it.entity));
+            found.extend(passing.map(|it| Found::new(&snapshot, *region, it)));
+        }
+        Ok((snapshot.tick, found))
     }
 
     /// The regions in which to look for an entity, by the servers' word. If it `has_slipped` away from
@@ -113,6 +128,14 @@ impl Client {
 }
 
 impl Found {
+    fn new(snapshot: &Snapshot, region: RegionId, listed: &Listed) -> Self {
+        let vehicle = match listed.entity.status {
+            Status::Aboard(id) => snapshot.find(id).map(|(_, it)| it.entity.clone()),
+            _ => None,
+        };
+        Self { region, tick: snapshot.tick, listed: listed.clone(), vehicle }
+    }
+
     /// [`Client::reachable_handoffs`], in blocks from anywhere. For a region and a tick, `blocks_from` gives
     /// a function that returns each block in turn, from the one that holds that tick.
     pub fn handoffs_in<Next: FnMut() -> Result<Arc<VerifiedBlock>, Error>>(

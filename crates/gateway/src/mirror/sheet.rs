@@ -112,13 +112,18 @@ impl Sheet {
         self.pages.forget(optional, allowance, self.index.len());
     }
 
-    /// Whether it has an entity with this id now: live, frozen or set aside.
-    pub fn holds(&self, id: EntityId) -> bool {
+    /// Whether it has an entity with this id now, live or set aside.
+    pub fn keeps(&self, id: EntityId) -> bool {
+        self.index.get(id).is_some() || self.ledger.mirror.set_aside().any(|entity| entity.id == id)
+    }
+
+    /// The destination and the number of each open release of this id.
+    pub fn releases_of(&self, id: EntityId) -> Vec<(RegionId, u64)> {
         let Ledger { mirror, departures, .. } = &self.ledger;
-        let is_frozen = || mirror.frozen().flat_map(Frozen::members).any(|it| it.id == id);
-        self.index.get(id).is_some()
-            || (departures.last_exit(id, mirror.tick()).is_some() && is_frozen())
-            || mirror.set_aside().any(|entity| entity.id == id)
+        let open =
+            departures.last_exit(id, mirror.tick()).into_iter().flat_map(|_| mirror.frozen());
+        let its_own = open.filter(|frozen| frozen.members().any(|it| it.id == id));
+        its_own.map(|frozen| (frozen.to, frozen.number)).collect()
     }
 }
 

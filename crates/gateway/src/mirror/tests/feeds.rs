@@ -119,3 +119,29 @@ async fn a_new_watch_waits_for_a_region_that_is_catching_up_until_it_falls_silen
     feed.catch_up(Tick::NEVER).await;
     assert_eq!(feed.tick(), Some(Tick(TICKS)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_halted_region_does_not_hold_an_entity_that_its_neighbour_has_accepted() {
+    let (history, halted) = (Arc::new(play(&mut Dice::seed_from_u64(0))), RegionId(0));
+    let comes_ms =
+        move |region, tick| if region == halted && tick > Tick(100) { 1 << 30 } else { 0 };
+    let mirror = Mirror::new(Playback::new(&history, comes_ms));
+    for region in history.fixture.world.region_ids() {
+        let last = Tick(if region == halted { 100 } else { TICKS });
+        mirror.follow(region, Tick(1)).reach(last).await;
+    }
+    let view = mirror.follow(halted, Tick(1)).view(Tick(100)).unwrap();
+    let frozen =
+        view.released(&Filter::new(&history.fixture.world, None).unwrap(), |_| Tick::NEVER);
+    let mut accepted = 0;
+    for it in frozen {
+        let mut events = history.blocks[it.to.index()].iter().flat_map(|block| block.events());
+        let is_accepted = events.any(|(_, event)| {
+            matches!(*event, Event::Arrived { from, number, .. } if (from, number) == (halted, it.number))
+        });
+        let (id, is_back) = (it.seen.entity.id, view.get(it.seen.entity.id).is_some());
+        assert_eq!(mirror.holders(id).unwrap().contains(&halted), is_back || !is_accepted, "{id}");
+        accepted += usize::from(is_accepted);
+    }
+    assert!(accepted > 0, "none was crossing");
+}

@@ -1,0 +1,67 @@
+"""Clients and folders that have not heard of an amendment."""
+
+import json
+import shutil
+
+import baton
+
+from conftest import PATIENCE_S, eventually
+
+PATIENT = ["--timeout", PATIENCE_S]
+
+
+def second_folder(world, name, agency):
+    """It has the first world file and the agency's first key, and no amendment."""
+    folder = world.folder.parent / name
+    (folder / "keys").mkdir(parents=True)
+    for file in ["world.toml", f"keys/{agency}.key"]:
+        shutil.copy(world.folder / file, folder / file)
+    return folder
+
+
+def enact(world, name, *change):
+    draft = f"{name}.toml"
+    world.run("amend", "draft", draft, *change)
+    for agency in range(4):
+        world.run("amend", "sign", draft, "--agency", f"agency-{agency}")
+    world.run("amend", "submit", draft, *PATIENT)
+
+
+def admit(world, name):
+    world.run("enrol", f"../{name}", "--name", name)
+    enact(world, name, "admit", f"../{name}/{name}.card.toml")
+    return ["--key", f"../{name}/keys/{name}.key"]
+
+
+def spawn(world, *options):
+    command = ["spawn", "vehicle", "--at", "5,5", "--name", "E7", "--json"]
+    return json.loads(world.run("send", *command, *PATIENT, *options))["entity"]
+
+
+def test_a_folder_that_lacks_an_admission_can_name_the_new_agency(world):
+    ours, theirs = spawn(world), spawn(world, *admit(world, "parks"))
+    for verb in ["offer", "invite"]:
+        folder = second_folder(world, verb, "agency-0")
+        assert "applied" in world.run("send", verb, ours, "parks", "--world", folder, *PATIENT)
+    folder = second_folder(world, "where", "agency-0")
+    found = world.run("where", "E7", "--of", "parks", "--world", folder, "--json", *PATIENT)
+    assert json.loads(found)["entity"]["id"] == theirs
+
+
+def test_a_frame_names_an_agency_that_was_admitted_after_python_connected(world, gateway):
+    with baton.connect(gateway.address) as ours:
+        van = spawn(world, *admit(world, "press"))
+        eventually(lambda: "press" in gateway.json("/v1/world")["agencies"], "the amendment")
+        assert ours.snapshot().agency[van] == "press"
+        assert "press" in ours.world.agencies
+
+
+def test_a_machine_that_was_off_during_a_rekey_takes_the_key_that_it_was_given(world):
+    folder = second_folder(world, "off", "agency-1")
+    admit(world, "roads")
+    enact(world, "rekey", "rekey", "agency-1")
+    [key] = (world.folder / "keys").glob(f"agency-1.{'?' * 16}.key")
+    shutil.copy(key, folder / "keys")
+    truck = spawn(world, "--world", folder)
+    found = json.loads(world.run("where", truck, "--json", *PATIENT))
+    assert found["entity"]["agency"] == "agency-1"
