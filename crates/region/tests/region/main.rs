@@ -20,5 +20,6 @@ mod reports;
 mod riders;
 mod stays;
 mod tenures;
+mod turns;
 mod view;
 mod window;
