@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 
+import baton
 import pytest
 from playwright.sync_api import expect
 
@@ -28,6 +29,9 @@ def test_a_card_and_taks_remarks_name_the_borrower_and_then_its_heir(make_world,
     engine = gateway.spawn("vehicle", 500, 500, name="Engine 7")
     gateway.send(offer={"id": engine, "agency": "agency-4"})
     world.run("send", "accept", engine, "--agency", "agency-4")
+    with baton.connect(gateway.address) as python:
+        frame = python.snapshot()
+    assert (list(frame.lent_to), frame.offered_to.count()) == (["agency-4"], 0)
     page.goto(gateway.map_link)
     card = open_card(page, "Engine")
     expect(card.locator(".commander")).to_have_text("agency-4")

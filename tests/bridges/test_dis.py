@@ -223,6 +223,37 @@ def test_a_simulator_that_comes_up_after_the_bridge_is_told_of_the_start(make_wo
         simulator.next(StartResumePdu)
 
 
+def test_a_bundle_whose_lengths_are_zero_is_read_whole(make_world, simulator):
+    bridge = Bridge(make_world(), "dis", "--listen", "127.0.0.1:0")
+    simulator.udp.sendto(tanker(1) + tanker(2) + tanker(3), bridge.address)
+    eventually(lambda: bridge.received() == {"taken": 3}, "all three")
+
+
+def test_two_agencies_bridges_send_under_different_ids(make_world, simulator):
+    world = make_world()
+    gateway = world.gateway()
+    report(gateway, key=["a", "b"], name=["A", "B"], type=["bus", "car"], lon=LON, lat=LAT)
+    Bridge(world, "dis", "--send", simulator.address, "--filter", "type=bus", agency="agency-0")
+    Bridge(world, "dis", "--send", simulator.address, "--filter", "type=car", agency="agency-2")
+    a = simulator.next(such_that=lambda it: it.marking.charactersString() == "A")
+    b = simulator.next(such_that=lambda it: it.marking.charactersString() == "B")
+    assert (a.entityID.applicationID, b.entityID.applicationID) == (1, 3)
+
+
+def test_an_entity_faces_as_it_was_reported_until_it_is_driven(make_world, simulator):
+    world = make_world()
+    gateway = world.gateway()
+    report(gateway, key="engine", lon=LON, lat=LAT, heading_deg=270)
+    eventually(lambda: b'course="270.0"' in gateway.open("/v1/cot").read(), "its heading in TAK")
+    east = {"speed_mps": 1, "plan": {"coast": {"heading_deg": 90}}}
+    gateway.send(drive={"id": entity(gateway, "engine")["id"], **east})
+    Bridge(world, "dis", "--send", simulator.address)
+    engine = simulator.next(such_that=lambda it: vector(it.entityLinearVelocity).any())
+    turn = engine.entityOrientation
+    *_, yaw = GEOMETRY.ecef2llarpy(*vector(engine.entityLocation), turn.psi, turn.theta, turn.phi)
+    assert math.degrees(yaw) == approx(90, abs=0.1)
+
+
 def test_it_has_no_address_of_its_own(tmp_path):
     command = [BATON, "bridge", "dis"]
     refused = subprocess.run(

@@ -334,6 +334,16 @@ def test_what_cannot_be_played_is_refused_with_its_cause(make_world, scenario):
         assert "Traceback" not in refused.stderr
 
 
+def test_a_scenario_ends_though_a_cars_id_is_too_long_for_a_key(gateway, scenario, tmp_path):
+    routes = tmp_path / "r.xml"
+    routes.write_text(f'<routes><trip id="{"x" * 120}" depart="0" from="ab" to="cd"/></routes>')
+    options = "-r", routes, "--begin", "0", "--end", "2"
+    played = run(
+        "--gateway", gateway.address, scenario, "--from-now", "--name", "long", "--", *options
+    )
+    assert (played.returncode, "warning: key" in played.stderr) == (0, True), played.stderr
+
+
 def test_a_busy_gateway_is_outlasted_and_one_of_another_world_is_not():
     codes = [grpc.StatusCode.RESOURCE_EXHAUSTED, grpc.StatusCode.FAILED_PRECONDITION]
 

@@ -4,8 +4,9 @@ import asyncio
 import socket
 import subprocess
 import sys
+import time
 from configparser import ConfigParser
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from xml.etree import ElementTree
 
 import pytak
@@ -183,6 +184,30 @@ def test_markers_that_were_deleted_or_dropped_stay_so_when_their_old_events_come
     phone.send(*markers, position("last"))
     entity(gateway, "tak/last")
     assert (by_key(gateway).keys(), bridge.received().get("late")) == ({"tak/last"}, 2)
+
+
+def test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway = world.gateway()
+    for server in world.servers.values():
+        server.pause()
+    bridge = taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    phone.send(position("mark"))
+    time.sleep(1)
+    assert bridge.received() == {}
+
+    plane = position("plane", "a-f-A", course="90", speed="20")
+    sent = datetime.now(UTC) - timedelta(seconds=3)
+    plane.set("time", sent.isoformat())
+    phone.send(plane)
+    for server in world.servers.values():
+        server.resume()
+    mark, seen = entity(gateway, "tak/mark"), entity(gateway, "tak/plane")
+    # After 15 s it rightly stands, as it may on a busy machine.
+    if seen["vx_mps"]:
+        at_s = gateway.json(f"/v1/time?tick={seen['tick']}")["unix_ms"] / 1000
+        assert seen["x_m"] - mark["x_m"] == approx(20 * (at_s - sent.timestamp()), abs=40)
 
 
 def test_each_direction_can_be_had_alone(make_world, taky, loop):

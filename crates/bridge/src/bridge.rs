@@ -4,6 +4,7 @@ use std::{io, net::SocketAddrV4, sync::Arc, time::Duration};
 
 use baton_client::Client;
 use baton_gateway::{Gateway, Selection};
+use baton_protocol::AgencyId;
 use prometheus::Registry;
 use tokio::runtime::{self, EnterGuard, Runtime};
 
@@ -49,6 +50,10 @@ impl Bridge {
 
     pub fn gateway(&self) -> &Arc<Gateway> {
         &self.gateway
+    }
+
+    pub fn agency(&self) -> AgencyId {
+        self.client.agency()
     }
 
     pub fn registry(&self) -> Registry {

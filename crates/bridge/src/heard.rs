@@ -36,6 +36,16 @@ pub struct Sighting {
     pub lifetime: Duration,
 }
 
+impl Sighting {
+    pub(crate) fn move_on(&mut self, seconds: f64) {
+        for (at, on) in self.at.iter_mut().zip(&mut self.a_second_on) {
+            // The step may cross the date line.
+            let step = (*on - *at + 180.0).rem_euclid(360.0) - 180.0;
+            (*at, *on) = (*at + step * seconds, *on + step * seconds);
+        }
+    }
+}
+
 /// Why a packet changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use baton_client::{Client, KeyRow, RowFailure};
+use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
 use tokio::time::sleep;
 
@@ -59,23 +59,27 @@ impl Inlet {
         self.metrics.count_received(heard.and_then(take));
     }
 
+    /// The servers' time, once they have told it. This machine's clock may be wrong.
+    pub async fn confirmed_time(&self) -> Time {
+        let regions = Vec::from_iter(self.client.world().region_ids());
+        loop {
+            match self.client.confirm_time(&regions, self.gateway.timeout()).await {
+                Ok(time) => return time,
+                Err(error) => tracing::warn!(%error, "nothing can be reported"),
+            }
+            sleep(RETRY).await;
+        }
+    }
+
     fn now(&self) -> Duration {
         lock(&self.stopwatch).read()
     }
 
     async fn keep_reporting(self: Arc<Self>) {
         let (client, mut last_tick) = (&self.client, None);
-        let regions = Vec::from_iter(client.world().region_ids());
         loop {
             sleep(GLANCE).await;
-            let time = match client.confirm_time(&regions, self.gateway.timeout()).await {
-                Ok(time) => time,
-                Err(error) => {
-                    tracing::warn!(%error, "nothing can be reported");
-                    sleep(RETRY).await;
-                    continue;
-                }
-            };
+            let time = self.confirmed_time().await;
             lock(&self.stopwatch).set_running(time.phase.is_running());
             let beat =
                 Beat::at(&client.schedule(), client.world().tick_hz(), client.time().unix_us);

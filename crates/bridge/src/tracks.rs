@@ -42,6 +42,8 @@ struct Track {
     sighting: Option<(Sighting, Duration)>,
     /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
     owes_removal: bool,
+    /// Whether its last row has set its entity moving.
+    is_moving: bool,
     /// When its next row leaves. `None` if the world has been told all.
     due: Option<Duration>,
     /// The tick of its last row.
@@ -110,7 +112,8 @@ impl Tracks {
             }
             let is_due = track.due.is_some_and(|due| due <= now)
                 || track.last_said > Some(beat.tick)
-                || (track.is_moving(now) && track.last_said.is_some_and(is_outdated));
+                || (track.is_moving
+                    && (track.has_coasted(now) || track.last_said.is_some_and(is_outdated)));
             let statement = is_due.then(|| track.say(&self.world, now, beat))??;
             Some(KeyRow { key: key.clone(), statement })
         };
@@ -145,9 +148,9 @@ impl Tracks {
 }
 
 impl Track {
-    fn is_moving(&self, now: Duration) -> bool {
-        let shown = self.sighting.as_ref().filter(|_| !self.owes_removal);
-        shown.is_some_and(|(seen, heard)| seen.at != seen.a_second_on && now < *heard + COAST)
+    /// Its entity would go on by the exercise's time, which may be slower.
+    fn has_coasted(&self, now: Duration) -> bool {
+        self.sighting.as_ref().is_some_and(|(_, heard)| now > *heard + COAST)
     }
 
     fn see(&mut self, seen: Sighting, now: Duration) {
@@ -165,7 +168,7 @@ impl Track {
     }
 
     fn say(&mut self, world: &World, now: Duration, beat: Beat) -> Option<Statement> {
-        self.due = None;
+        (self.due, self.is_moving) = (None, false);
         self.said_before = self.said_before.max(self.last_said.replace(beat.tick));
         if self.owes_removal {
             return Some(Statement::Removal(beat.tick));
@@ -173,6 +176,7 @@ impl Track {
         let (seen, heard) = self.sighting.clone()?;
         let lead_s = now.as_secs_f64() - (heard + beat.age).as_secs_f64();
         let report = report(world, &seen, lead_s, beat.tick, beat.speed).ok()?;
+        self.is_moving = report.velocity != Velocity::default();
         let Sighting { kind, label, .. } = seen;
         Some(Statement::Position { report, kind, attributes: Attributes::default(), label })
     }
@@ -211,7 +215,7 @@ fn report(
     let is_possible = east.hypot(north) * 1e3 <= f64::from(SPEED_MAX);
     let velocity = pair(east / speed, north / speed).filter(|_| is_possible);
     let velocity = velocity.map(|(x, y)| Velocity { x, y }).ok_or(Dropped::Malformed)?;
-    let velocity = if gone_s < lead_s { Velocity { x: 0, y: 0 } } else { velocity };
+    let velocity = if gone_s < lead_s { Velocity::default() } else { velocity };
     let altitude = seen.altitude_m.map(|it| millimetres(it).ok_or(Dropped::Malformed));
     let fix =
         Fix { tick, altitude: altitude.transpose()?, heading: seen.heading_deg.map(centidegrees) };

@@ -30,6 +30,12 @@ impl Seen {
         if let Status::Aboard(vehicle) = self.entity.status { Some(vehicle) } else { None }
     }
 
+    /// Where its last report has it facing, unless it is being driven or carried since.
+    pub fn reported_heading_deg(&self) -> Option<f64> {
+        let follows_it = self.entity.plan == Plan::Stop && self.vehicle().is_none();
+        self.entity.extras.fix.filter(|_| follows_it)?.heading_deg()
+    }
+
     /// The entity's state, and the region beyond the border that it is at, if any.
     pub fn state(&self) -> (api::State, Option<RegionId>) {
         match (self.entity.status, self.crossing_to) {

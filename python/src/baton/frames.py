@@ -13,6 +13,7 @@ from .labels import PRIORITIES
 from .v1.entity_pb2 import PRIORITY_NORMAL
 from .v1.gateway_pb2 import Columns
 
+LOANS = ("offered_to", "lent_to")
 NUMBERS = {
     "region": "<u2",
     "x_m": "<f8",
@@ -27,7 +28,9 @@ NUMBERS = {
 
 def agencies_needed(parts: Sequence[Columns]) -> int:
     """How long a list of agencies must be to name those of all the rows."""
-    return 1 + max(int(np.frombuffer(part.agency, "<u2").max(initial=0)) for part in parts)
+    dtypes = {"agency": "<u2"} | dict.fromkeys(LOANS, "<i4")
+    columns = (np.frombuffer(getattr(part, it), dtypes[it]) for part in parts for it in dtypes)
+    return 1 + max(int(column.max(initial=0)) for column in columns)
 
 
 def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
@@ -45,6 +48,9 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
 
     def text(joined: str, ends: str) -> NDArray[np.object_]:
         return np.concatenate([_texts(part, joined, ends) for part in parts])
+
+    def borrower(name: str) -> object:
+        return pd.Categorical.from_codes(sparse(name, "<i4", -1), pd.Index(agencies))
 
     vehicle, report_tick = column("vehicle", "<i8"), sparse("report_tick", "<i8", -1)
     priority = pd.Categorical(
@@ -65,6 +71,7 @@ def frame(parts: Sequence[Columns], agencies: Sequence[str]) -> pd.DataFrame:
         "type": text("types", "type_ends"),
         "priority": priority.rename_categories(PRIORITIES),
         "tags": text("tags", "tag_ends"),
+        **{name: borrower(name) for name in LOANS},
     }
     # Ids are below 2^48, and pandas joins signed with unsigned integers badly.
     table = pd.DataFrame(columns, index=pd.Index(column("id", "<i8"), name="id"))

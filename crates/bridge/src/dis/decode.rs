@@ -47,6 +47,10 @@ fn split_pdu(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let header = bytes.first_chunk::<HEADER_BYTES>()?;
     let (pdu, rest) = match u16::from_be_bytes([header[8], header[9]]).into() {
         // Open-DIS leaves the length at zero unless its user fills it in.
+        0 if header[2] == ENTITY_STATE => {
+            let parameters = usize::from(*bytes.get(PARAMETER_COUNT_AT)?);
+            bytes.split_at_checked(ENTITY_STATE_BYTES + parameters * PARAMETER_BYTES)?
+        }
         0 => (bytes, &[][..]),
         1..HEADER_BYTES => return None,
         length => bytes.split_at_checked(length)?,

@@ -4,7 +4,7 @@ use std::{io::ErrorKind, time::Duration};
 
 use baton_client::Time;
 use baton_gateway::{Beat, Present, Seen, Selection};
-use baton_protocol::{Fix, Point, Velocity, World};
+use baton_protocol::{Point, Velocity, World};
 use baton_setup::{Projection, metres};
 use tokio::{net::UdpSocket, time::sleep};
 
@@ -103,7 +103,7 @@ impl Outlet {
         let [at, on] = [*position, on].map(|it| Projection::new(world.origin()).lon_lat(it));
         let [location, on] = [at, on].map(|it| earth::geocentric(it, height_m));
         let course_deg = f64::from(*east).atan2(f64::from(*north)).to_degrees();
-        let heading_deg = entity.extras.fix.and_then(Fix::heading_deg).unwrap_or(course_deg);
+        let heading_deg = seen.reported_heading_deg().unwrap_or(course_deg);
         let term = entity.extras.label.r#type.as_deref().unwrap_or_default();
         State {
             unix_us,

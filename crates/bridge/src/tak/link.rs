@@ -18,7 +18,7 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls::pki_types::ServerName};
 
 use super::{decode::decode, framing::Framer};
-use crate::{inlet::Inlet, metrics::Metrics};
+use crate::{Heard, Stamp, inlet::Inlet, metrics::Metrics};
 
 /// For a handshake, for a round to be read, and for any byte to be acknowledged.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -66,11 +66,17 @@ impl Link {
 
     async fn read(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
         let (mut framer, mut bytes) = (Framer::default(), vec![0; 16 << 10]);
+        // An event is judged by the time, so none is read until that is known.
+        let linked_us = match &self.inlet {
+            Some(inlet) => inlet.confirmed_time().await.unix_us,
+            None => 0,
+        };
         while let length @ 1.. = from.read(&mut bytes).await? {
             let Some(inlet) = &self.inlet else { continue };
             let now_us = self.feed.selection().vantage().time().unix_us;
             framer.push(&bytes[..length], |event| {
-                inlet.hear(event.and_then(|event| decode(event, now_us)));
+                let heard = event.and_then(|event| decode(event, now_us));
+                inlet.hear(heard.map(|it| up_to_date(it, linked_us)));
             });
         }
         Err(io::Error::new(ErrorKind::UnexpectedEof, "it has hung up"))
@@ -85,4 +91,15 @@ impl Link {
         }
         Ok(())
     }
+}
+
+/// An event from before the link is the server's greeting, and its thing has moved on since. Any
+/// other is taken as from now, since its sender's clock may be slow.
+fn up_to_date(mut heard: Heard, linked_us: i64) -> Heard {
+    if let (Stamp::Utc { sent_us, came_us }, Some(seen)) = (heard.stamp, &mut heard.sighting)
+        && sent_us < linked_us
+    {
+        seen.move_on((came_us - sent_us) as f64 / 1e6);
+    }
+    heard
 }

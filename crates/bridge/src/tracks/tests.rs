@@ -236,3 +236,19 @@ fn an_older_event_is_late_at_any_age_unless_the_newest_was_from_a_clock_that_was
     });
     assert_eq!(outcomes, [true, false, false, true, true]);
 }
+
+#[test]
+fn under_a_slow_clock_a_silent_thing_is_stopped_after_fifteen_seconds_of_wall_time() {
+    let mut tracks = tracks();
+    let a_second_on = sighting(&tracks, 22).at;
+    let walker = Sighting { a_second_on, lifetime: 90 * SECOND, ..sighting(&tracks, 20) };
+    tracks.hear(key(), stamp(0), Some(walker), Duration::ZERO).unwrap();
+    let said = [(0, 0.1), (14, 0.1), (16, 0.1), (17, 1.0)].map(|(wall_s, speed)| {
+        let beat = Beat { tick: Tick(wall_s), age: Duration::ZERO, speed };
+        match tracks.rows(wall_s * SECOND, beat).pop()?.statement {
+            Statement::Position { report, .. } => Some((report.at.x, report.velocity.x)),
+            other => panic!("{other:?}"),
+        }
+    });
+    assert_eq!(said, [Some((20_000, 20_000)), None, Some((50_000, 0)), None]);
+}

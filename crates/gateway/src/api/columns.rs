@@ -1,6 +1,6 @@
 //! Entities as arrays of little-endian numbers, which NumPy and JavaScript read without parsing.
 
-use baton_protocol::{Entity, Fix, Tick, World};
+use baton_protocol::{AgencyId, Entity, Fix, Tick, World};
 use baton_setup::{Projection, metres};
 
 use crate::{api, seen::Seen};
@@ -82,5 +82,8 @@ fn extras(rows: &[Seen]) -> api::Columns {
     columns.altitude_m =
         column(rows, |row| or_nan(fix(row).and_then(|it| it.altitude).map(metres)));
     columns.heading_deg = column(rows, |row| or_nan(fix(row).and_then(Fix::heading_deg)));
+    let or_none = |agency: Option<AgencyId>| agency.map_or(-1, |it| i32::from(it.0)).to_le_bytes();
+    columns.offered_to = column(rows, |row| or_none(row.entity.offered_to()));
+    columns.lent_to = column(rows, |row| or_none(row.entity.lent_to()));
     columns
 }

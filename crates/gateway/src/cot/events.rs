@@ -33,8 +33,9 @@ pub fn entity(
     let began_us = played_us(schedule, world.tick_hz(), tick).start;
     let start_us = if stands { now.unix_us } else { began_us.min(now.unix_us) };
     let callsign = escape(entity.name.clone().unwrap_or_else(|| format!("{} {id}", kind())));
+    let facing = entity.heading_deg.filter(|_| [*vx_mps, *vy_mps] == [0.0; 2]);
     // Rounded first, since a course must be under 360.
-    let course = (vx_mps.atan2(*vy_mps).to_degrees() * 10.0).round() as i32;
+    let course = (facing.unwrap_or(vx_mps.atan2(*vy_mps).to_degrees()) * 10.0).round() as i32;
     let course = f64::from(course.rem_euclid(3_600)) / 10.0;
     let speed = if stands { 0.0 } else { vx_mps.hypot(*vy_mps) };
 

@@ -8,7 +8,9 @@ import time
 from collections.abc import Set
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from ..errors import InvalidError
 from ..gateway import Gateway
+from ..tally import Tally
 from ..v1.report_pb2 import Removals, Reports
 from .calls import RETRY_S, Calls, attempt
 from .rows import Step
@@ -43,7 +45,11 @@ class Sender:
         """Removes every entity, even one that is still being made. False if that is unconfirmed."""
 
         def remove(keys: Set[str]) -> bool:
-            return attempt(lambda: self._gateway.remove(keys, tick=tick)) is not None
+            tally = attempt(lambda: self._gateway.remove(keys, tick=tick, check=False))
+            if tally is None:
+                return False
+            attempt(tally.check)
+            return not _left_by(tally)
 
         known = self._keys | self._gone.keys()
         if len(sound_regions) < len(self._gateway.world.regions):
@@ -53,7 +59,7 @@ class Sender:
 
     def _forget_the_removed(self) -> None:
         for columns, tally in self._removals.take_answers():
-            for key in set(columns["key"]) - {failure.key for failure in tally.failures}:
+            for key in set(columns["key"]) - _left_by(tally):
                 if key in self._gone and self._gone[key] <= columns["tick"]:
                     del self._gone[key]
 
@@ -83,3 +89,12 @@ class Sender:
         if (keys := attempt(read)) is None:
             return None
         return {key for key in keys if key and key.startswith(self._prefix)}
+
+
+def _left_by(removal: Tally) -> set[str]:
+    """The keys that may still have an entity. One that is no valid key never had any."""
+    return {
+        failure.key
+        for failure in removal.failures
+        if not (isinstance(failure.error, InvalidError) and str(failure.error).startswith("key:"))
+    }

@@ -30,10 +30,10 @@ pub struct Dis {
     #[arg(long, default_value = "47728", value_name = "N")]
     #[arg(value_parser = value_parser!(u16).range(1..0xFFFF))]
     site: u16,
-    /// Its number at that site. No simulator may have the same pair
-    #[arg(long, default_value = "1", value_name = "N")]
+    /// Its number at that site. No simulator or other bridge may have the same pair [default: the agency's place in the world, from 1]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u16).range(1..0xFFFF))]
-    application: u16,
+    application: Option<u16>,
     /// The height above the ellipsoid to send for an entity that has no altitude
     #[arg(long, default_value = "0", value_name = "METRES", allow_negative_numbers = true)]
     ground_m: f64,
@@ -44,6 +44,7 @@ impl Dis {
         let Self { listen, send, interface, exercise, site, application, ground_m } = self;
         ensure!(ground_m.abs() <= 1e4, "--ground-m: give -10000 to 10000");
         ensure!(filter.is_none() || send.is_some(), "--filter chooses what is sent: give --send");
+        let application = application.unwrap_or(bridge.agency().0 + 1);
         let (identity, filter) =
             (Identity { exercise, site, application }, filter.unwrap_or_default());
         let settings = Settings { identity, listen, send, interface, filter, ground_m };
