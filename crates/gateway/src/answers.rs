@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use axum::body::Bytes;
 use futures_util::stream::BoxStream;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc::Sender},
@@ -32,6 +33,10 @@ const READER_TIME: Duration = Duration::from_secs(30);
 const UNSENT_MAX: usize = 16_000_000;
 /// The parts that wait for a slow reader count as this many.
 const PARTS_WEIGHT: usize = 100_000;
+/// An answer that is already encoded counts as one entity for each so many bytes.
+const ENTITY_BYTES: usize = 40;
+/// It is passed on in parts of this size.
+pub const PART_BYTES: usize = 64 << 10;
 
 pub struct Answers {
     turns: Permits,
@@ -52,6 +57,20 @@ impl Answers {
 
     pub async fn turn(self: &Arc<Self>, wait: Duration) -> Result<Turn> {
         Ok(Turn { permit: self.turns.take(1, wait).await?, answers: self.clone() })
+    }
+
+    /// An answer that was made whole, in parts. It is in the budget until it is read or cut off.
+    pub fn deal_out(&self, whole: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let mut share = self.unsent.share();
+        share.claim(whole.len() / ENTITY_BYTES)?;
+        Ok(produced(async move |reader| {
+            let _share = share;
+            for part in whole.chunks(PART_BYTES) {
+                // A slice would keep all of it, for as long as the connection kept that.
+                hand_over(&reader, Bytes::copy_from_slice(part)).await?;
+            }
+            Ok(())
+        }))
     }
 }
 
@@ -88,11 +107,7 @@ impl Turn {
                 turn = None;
                 share.claim(unsent + PARTS_WEIGHT)?;
             }
-            let Ok(sent) = timeout(READER_TIME, reader.send(Ok(part))).await else {
-                let problem = format!("nothing was read for {READER_TIME:?}: read it faster");
-                return Err(Code::Exhausted.because(problem));
-            };
-            if is_last || sent.is_err() {
+            if !hand_over(&reader, part).await? || is_last {
                 return Ok(());
             }
         }
@@ -108,5 +123,32 @@ impl Answers {
             _ = reader.reserve() => true,
             () = self.turns.needed_after(GRACE) => false,
         }
+    }
+}
+
+/// Returns whether the reader is still there.
+async fn hand_over<T>(reader: &Sender<Result<T>>, part: T) -> Result<bool> {
+    let sent = timeout(READER_TIME, reader.send(Ok(part))).await;
+    let problem = || format!("nothing was read for {READER_TIME:?}: read it faster");
+    sent.map(|sent| sent.is_ok()).map_err(|_| Code::Exhausted.because(problem()))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::TryStreamExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn whole_answers_that_are_not_read_fill_a_budget_until_they_are_cut_off() {
+        let (answers, whole) = (Answers::new(), Bytes::from(vec![7; 16_000_000]));
+        let mut unread =
+            Vec::from_iter((0..100).map_while(|_| answers.deal_out(whole.clone()).ok()));
+        assert_eq!(unread.len(), 40);
+        tokio::time::sleep(2 * READER_TIME).await;
+        let read: Vec<_> = answers.deal_out(whole.clone()).unwrap().try_collect().await.unwrap();
+        assert!(read.concat() == whole);
+        let cut_off = unread.remove(0).try_collect::<Vec<_>>().await;
+        assert_eq!(cut_off.unwrap_err().code, Code::Exhausted);
     }
 }
