@@ -218,12 +218,12 @@ def test_a_gateway_that_cannot_start_a_thread_still_serves_every_read(world, mon
         assert [it["id"] for it in listed] == [person]
 
 
-def gateway_within(kib, world, monkeypatch, tmp_path):
+def gateway_within(kib, world, monkeypatch, tmp_path, *options):
     limited = tmp_path / "limited"
     limited.write_text(f'#!/bin/sh\nulimit -c 0; ulimit -v {kib}; exec "{BATON}" "$@"\n')
     limited.chmod(0o700)
     monkeypatch.setattr("conftest.BATON", limited)
-    return world.gateway()
+    return world.gateway(*options)
 
 
 def test_under_a_limit_on_address_space_watches_that_do_not_fit_are_refused(
@@ -261,3 +261,20 @@ def test_watches_that_begin_at_once_are_not_let_in_on_memory_that_others_will_ne
             assert next(said)["error"]["code"] == "exhausted"
     assert {answer.status for answer in answers} == {200, 429}
     assert gateway.json("/v1/world")
+
+
+def test_a_large_region_is_loaded_only_under_a_limit_that_it_fits(
+    make_world, monkeypatch, tmp_path
+):
+    world = make_world("--population", 10**6, "--grid", "1x1", "--size", "9000x9000", waits=True)
+
+    def snapshot(gateway):
+        try:
+            return gateway.open("/v1/snapshot?kind=fire").status
+        except HTTPError as refusal:
+            return refusal.code
+
+    cramped = gateway_within(500_000, world, monkeypatch, tmp_path, "--timeout", 3)
+    assert snapshot(cramped) == 503
+    assert snapshot(gateway_within(4_000_000, world, monkeypatch, tmp_path)) == 200
+    assert cramped.json("/v1/world")

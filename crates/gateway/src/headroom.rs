@@ -12,6 +12,8 @@ use tokio::{sync::Mutex, time::sleep};
 
 /// What loading a region may take. That is enough for about 100,000 entities.
 const REGION_BYTES: u64 = 48 << 20;
+/// Loading a region takes at most about so many times the size of its checkpoint.
+const GROWTH: u64 = 10;
 /// For the threads that are yet to be started, and for the requests in hand.
 const SPARE_BYTES: u64 = 256 << 20;
 const GLANCE: Duration = Duration::from_millis(20);
@@ -44,6 +46,25 @@ impl Headroom {
             sleep(GLANCE).await;
         }
         Reservation { _regions: vec![self.loading.clone(); regions] }
+    }
+
+    /// Waits for the room to load a region whose checkpoint has so many bytes, for as long as it does not
+    /// fit. Also gives the largest checkpoint that this room will do for.
+    pub async fn reserve_for_checkpoint(&self, bytes: u64) -> (Reservation, u64) {
+        let regions = bytes * GROWTH / REGION_BYTES + 1;
+        let needed = SPARE_BYTES + (regions - 1) * REGION_BYTES;
+        let fits = || unused_address_space().is_none_or(|unused| unused >= needed);
+        loop {
+            // It waits outside the queue, where it would hold up smaller regions.
+            if fits() {
+                let room = self.reserve(regions as usize).await;
+                if fits() {
+                    let bytes_max = |_| regions * REGION_BYTES / GROWTH;
+                    return (room, getrlimit(Resource::As).current.map_or(u64::MAX, bytes_max));
+                }
+            }
+            sleep(GLANCE).await;
+        }
     }
 }
 

@@ -216,8 +216,19 @@ impl Feeder {
 
     /// The sheet as of the first tick, and the blocks that follow.
     async fn load(&self, oldest_block: Option<Tick>) -> Result<(SharedSheet, Blocks), Error> {
-        let _room = self.headroom.reserve(1).await;
-        let checkpoint = self.source.checkpoint(self.region, oldest_block, self.first).await?;
+        let mut size = 0;
+        let (_room, checkpoint) = loop {
+            let (room, bytes_max) = self.headroom.reserve_for_checkpoint(size).await;
+            size = match self
+                .source
+                .checkpoint(self.region, oldest_block, self.first, bytes_max)
+                .await
+            {
+                Err(Error::TooLarge { bytes }) => bytes as u64,
+                Ok(it) if it.bytes().len() as u64 > bytes_max => it.bytes().len() as u64,
+                fetched => break (room, fetched?),
+            };
+        };
         let world = self.source.world().clone();
         let mut ledger = heavy(move || Ledger::new(&world, checkpoint)).await;
         let mut blocks = self.source.blocks(self.region, ledger.tick().next())?.fuse();

@@ -20,12 +20,14 @@ pub trait Source: Send + Sync {
     fn world(&self) -> &Arc<World>;
 
     /// The region's newest checkpoint at or before `at_most`. If it is known that no block is kept from
-    /// before some tick, that is `oldest`, and the checkpoint must need none of those.
+    /// before some tick, that is `oldest`, and the checkpoint must need none of those. If it can tell
+    /// beforehand that it has over `bytes_max`, it fails with [`Error::TooLarge`].
     fn checkpoint(
         &self,
         region: RegionId,
         oldest: Option<Tick>,
         at_most: Tick,
+        bytes_max: u64,
     ) -> BoxFuture<'static, Result<VerifiedCheckpoint, Error>>;
 
     /// The region's blocks, in order and with no gap, from the one that holds the tick `from`. If they
@@ -48,12 +50,9 @@ impl Source for Client {
         region: RegionId,
         oldest: Option<Tick>,
         at_most: Tick,
+        bytes_max: u64,
     ) -> BoxFuture<'static, Result<VerifiedCheckpoint, Error>> {
-        let reply = match oldest {
-            Some(oldest) => self.checkpoint_since(region, oldest, at_most),
-            None => self.checkpoint(region, at_most, CHECKPOINT_TIME),
-        };
-        reply.into_future()
+        self.checkpoint_within(region, (oldest, at_most), bytes_max, CHECKPOINT_TIME).into_future()
     }
 
     fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error> {

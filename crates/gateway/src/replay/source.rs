@@ -30,6 +30,7 @@ impl Source for Arc<Replay> {
         region: RegionId,
         _: Option<Tick>,
         at_most: Tick,
+        _bytes_max: u64,
     ) -> BoxFuture<'static, Result<VerifiedCheckpoint, Error>> {
         let replay = self.clone();
         blocking_among(&READERS, move || replay.state(region, at_most)).boxed()

@@ -101,7 +101,7 @@ impl Replay {
     async fn count(self: Arc<Self>, region: RegionId, at: Tick) -> Result<Arc<Count>, Error> {
         let _turn = COUNTERS.acquire().await;
         // A region's first checkpoint may be from before the tick with which the replay begins.
-        let checkpoint = self.checkpoint(region, None, at.max(self.ticks.start)).await?;
+        let checkpoint = self.checkpoint(region, None, at.max(self.ticks.start), u64::MAX).await?;
         let count = move || Count::new(&baton_client::Mirror::new(self.world(), checkpoint));
         Ok(heavy(count).await.into())
     }

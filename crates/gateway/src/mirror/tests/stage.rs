@@ -116,6 +116,7 @@ impl Source for Playback {
         region: RegionId,
         _: Option<Tick>,
         _: Tick,
+        _: u64,
     ) -> BoxFuture<'static, Result<VerifiedCheckpoint, Error>> {
         self.loads.fetch_add(1, Relaxed);
         std::future::ready(Ok(self.history.genesis(region))).boxed()
