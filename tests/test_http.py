@@ -125,12 +125,14 @@ def test_each_command_in_bulk_gets_its_own_answer(world, gateway):
     assert post(gateway, {"retire": {"id": theirs}})[0] == 403
     good = {"spawn": {"kind": "person", "at": HERE}}
     commands = [good, {"retire": {"id": theirs}}, {"spawn": {"kind": "person"}}, good]
+    commands.append({"spawn": {"kind": "truck", "at": HERE}})
     answers = post(gateway, {"commands": commands}, path="/v1/commands")[1]["answers"]
     assert [(answer["outcome"], answer["code"]) for answer in answers] == [
         ("applied", ""),
         ("rejected", "forbidden"),
         ("rejected", "invalid"),
         ("applied", ""),
+        ("rejected", "invalid"),
     ]
 
 

@@ -209,6 +209,13 @@ impl Clock {
         self.sources[server.index()].sample.is_some()
     }
 
+    /// Whether more than f of some group have answered a question from this moment or since. A server
+    /// tells of each change of the clock before it answers, so we have the schedule of that moment.
+    pub fn is_fresh(&self, since: Moment) -> bool {
+        let is_fresh = |it: &&ServerId| self.newest_answered(**it) >= since;
+        self.groups.iter().any(|group| group.iter().filter(is_fresh).count() > self.world.f())
+    }
+
     pub fn newest_answered(&self, server: ServerId) -> Moment {
         self.sources[server.index()].answered
     }

@@ -73,7 +73,7 @@ pub use options::Options;
 pub use present::Present;
 pub use reckoning::Reckoning;
 pub use report::{Conviction, Report};
-pub use reporting::{KeyHolder, KeyRow, RowFailure, Statement, Tally};
+pub use reporting::{KeyHolder, KeyRow, RowFailure, Statement, Tally, Terms};
 pub use session::{KeyFinder, Session};
 pub use status::{Alarms, GroupReport, GroupStall, Progress};
 pub use ticket::Ticket;

@@ -12,6 +12,7 @@ mod lookout;
 mod retirements;
 mod searches;
 mod statement;
+mod sweeps;
 mod tolerance;
 mod track;
 mod tracks;
@@ -21,20 +22,20 @@ mod wishes;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use batches::{Batches, Ending, RowId};
 use baton_protocol::{
-    AgencyId, Bulletin, ClientId, CommandId, EntityId, Moment, Notice, Now, Order, Outcome,
-    RegionId, RowReply, Schedule, Tick, World,
+    AgencyId, Bulletin, Checkpoint, ClientId, CommandId, EntityId, Moment, Notice, Now, Order,
+    Outcome, RegionId, RowReply, Schedule, Tick, World,
 };
 use drafting::{Errand, SentRow};
 use lookout::Lookout;
 use retirements::Retirements;
 use searches::Searches;
-pub use statement::{KeyHolder, KeyRow, RowFailure, Statement, Tally};
-use track::{Activity, Next, Occasion};
+pub use statement::{KeyHolder, KeyRow, RowFailure, Statement, Tally, Terms};
+use sweeps::Sweeps;
+use track::{Activity, Next, Occasion, Standing};
 use tracks::{Lane, Tracks};
 use tuning::{BULLETIN_PATIENCE, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX, STALL_SEARCH_REVIEWS};
 use wishes::Wish;
@@ -43,6 +44,7 @@ use crate::{
     Error, Failure, News, Receipt, Ticket, Time,
     commands::Commander,
     feed::Feeds,
+    fetch::Fetches,
     locate::{Lead, Locator},
     update::Updates,
 };
@@ -68,15 +70,6 @@ struct Answer {
     replies: Vec<(u32, RowReply)>,
 }
 
-/// What goes for all the rows of a batch.
-pub(crate) struct Terms {
-    pub agency: AgencyId,
-    pub tolerance_mm: u32,
-    /// The tick that was due when its caller made it.
-    pub called: Tick,
-    pub timeout: Duration,
-}
-
 /// What a bulletin needs in order to leave.
 pub(crate) struct Dispatch<'a> {
     pub now: Now,
@@ -93,6 +86,7 @@ pub(crate) struct Reporter {
     batches: Batches,
     searches: Searches,
     lookout: Lookout,
+    sweeps: Sweeps,
     retirements: Retirements,
     flights: BTreeMap<CommandId, Flight>,
     next_review: Moment,
@@ -111,6 +105,7 @@ impl Reporter {
             searches: Searches::default(),
             lookout: Lookout::new(client),
             retirements: Retirements::default(),
+            sweeps: Sweeps::default(),
             flights: BTreeMap::new(),
             next_review: Moment(0),
             stalls: BTreeMap::new(),
@@ -122,16 +117,16 @@ impl Reporter {
     pub fn add(
         &mut self,
         (batch, rows): (Ticket, Vec<KeyRow>),
-        Terms { agency, tolerance_mm, called, timeout }: Terms,
+        (agency, terms): (AgencyId, Terms),
         (steady, now): (Moment, Tick),
     ) -> Result<(), Error> {
         let Self { world, tracks, batches, .. } = self;
         if batches.open_rows() + rows.len() > ROWS_MAX {
             return Err(Error::Backlog);
         }
-        batches.open(batch, rows.len(), steady, timeout);
+        batches.open(batch, rows.len(), steady, terms.timeout);
         self.retirements.last_batch = batch;
-        if tolerance_mm > 0 {
+        if terms.tolerance_mm > 0 {
             self.lookout.on_tolerance(agency, now);
         }
         for (row, KeyRow { key, statement }) in rows.into_iter().enumerate() {
@@ -141,7 +136,7 @@ impl Reporter {
                 continue;
             }
             let slot = tracks.of_key(agency, key);
-            let wish = Wish::new(statement, row, tolerance_mm, called);
+            let wish = Wish::new(statement, row, terms);
             tracks.change(slot, world, |it| it.hear(wish, batches));
         }
         Ok(())
@@ -204,15 +199,17 @@ impl Reporter {
         Answer { id, tick, replies }: Answer,
         block: &Receipt,
     ) {
-        let Self { world, tracks, batches, searches, retirements, .. } = self;
-        let on = &mut Occasion { tick, block, world, retirements, batches };
+        let Self { world, tracks, batches, searches, retirements, sweeps, .. } = self;
+        let on = &mut Occasion { tick, block, world, retirements, batches, sweeps };
         let seen_since = self.lookout.since(id.agency, block.region());
         let mut replies = replies.into_iter().peekable();
         for (row, &SentRow { slot, lead, errand }) in (0..).zip(rows) {
             let reply = replies.next_if(|(of, _)| *of == row).map(|(_, reply)| reply);
             tracks.change(slot, world, |track| {
-                if track.agency == id.agency && reply.is_some_and(|it| errand.is_voided_by(it)) {
-                    track.wishes.on_void(id.number);
+                if track.agency == id.agency && errand.can_act() {
+                    track
+                        .wishes
+                        .on_ended(id.number, reply.is_some_and(|it| errand.is_voided_by(it)));
                 }
                 if (track.agency, track.activity) != (id.agency, Activity::Sent(id.number)) {
                     if let (Errand::Report(id, tick), None) = (errand, reply) {
@@ -256,12 +253,24 @@ impl Reporter {
         });
     }
 
+    /// What a sweep has ordered, if it could be had.
+    pub fn on_checkpoint(&mut self, home: (AgencyId, RegionId), checkpoint: Option<Checkpoint>) {
+        self.sweeps.on_checkpoint(home, checkpoint, &mut self.tracks, &self.world);
+    }
+
     /// Call it just before the commander's step, which sends the bulletins that this makes.
-    pub fn step(&mut self, mut out: Dispatch, locator: &mut Locator, feeds: &mut Feeds) {
+    pub fn step(
+        &mut self,
+        mut out: Dispatch,
+        locator: &mut Locator,
+        feeds: &mut Feeds,
+        fetches: &mut Fetches,
+    ) {
         if !self.is_idle() && out.now.steady >= self.next_review {
             self.next_review = out.now.steady + REVIEW;
             self.retirements.review(self.batches.oldest(), |id| out.commander.progress(id));
             self.lookout.review(out.time.tick, self.world.tick_hz(), feeds);
+            self.sweeps.review(out.now.steady, &self.tracks, fetches, &self.world);
             let served = self.review_flights(&mut out);
             self.review_tracks(&served, &out);
         }
@@ -361,8 +370,8 @@ impl Reporter {
         let refusal = failure.filter(is_standstill).map(RowFailure::from);
         for SentRow { slot, errand, .. } in rows {
             self.tracks.change(slot, &self.world, |track| {
-                if track.agency == id.agency && is_void && errand.can_act() {
-                    track.wishes.on_void(id.number);
+                if track.agency == id.agency && errand.can_act() {
+                    track.wishes.on_ended(id.number, is_void);
                 }
                 if (track.agency, track.activity) == (id.agency, Activity::Sent(id.number)) {
                     refusal.iter().for_each(|why| track.on_refused(why, &mut self.batches));
@@ -397,7 +406,8 @@ impl Reporter {
     }
 
     fn review_tracks(&mut self, served: &BTreeSet<Lane>, out: &Dispatch) {
-        let (now, Self { world, tracks, batches, searches, stalls, .. }) = (out.time.tick, self);
+        let (now, Self { world, tracks, batches, searches, stalls, sweeps, .. }) =
+            (out.time.tick, self);
         let idle_max = if tracks.len() > ROWS_MAX { 0 } else { IDLE_REVIEWS_MAX };
         let is_due = |region| stalls.get(&region).is_some_and(|it| it % STALL_SEARCH_REVIEWS == 0);
         for slot in tracks.slots() {
@@ -410,15 +420,20 @@ impl Reporter {
                 continue;
             }
             tracks.change(slot, world, |track| {
-                tracing::trace!(key = %track.key, ?track.standing, ?track.activity, %now, "a key waits");
+                tracing::trace!(key = ?track.key, ?track.standing, ?track.activity, %now, "a key waits");
                 track.wishes.prune(statement::horizon(world, now), batches);
-                let is_under_way = matches!(track.activity, Activity::Queued(_) | Activity::Sent(_));
+                let is_under_way =
+                    matches!(track.activity, Activity::Queued(_) | Activity::Sent(_));
                 let region = track.destination(world).filter(|_| is_under_way);
                 let waits_its_turn = region.is_some_and(|it| served.contains(&(track.agency, it)));
-                if track.has_got_on.take().unwrap_or(waits_its_turn) {
+                let awaits_room = matches!(track.standing, Standing::Reserved(_))
+                    && sweeps.is_on((track.agency, track.home(world)));
+                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room {
                     track.wishes.rows().for_each(|row| batches.on_progress(row, out.now.steady));
                 }
-                track.wake();
+                if !awaits_room {
+                    track.wake();
+                }
                 // It may have left before the region stalled.
                 if region.is_some_and(is_due) {
                     searches.begin(track);

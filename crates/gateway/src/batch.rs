@@ -95,15 +95,12 @@ impl Gateway {
         json: &[u8],
     ) -> Result<Vec<Result<Instruction>>> {
         check_count(from_json::<JsonBatch<IgnoredAny>>(json)?.commands.len())?;
-        let commands = from_json::<JsonBatch<&RawValue>>(json)?.commands.into_iter().enumerate();
-        let order = |(n, command): (usize, &RawValue)| {
-            if let Err(error) = check_size(command.get().len()) {
-                return Ok(Err(error));
-            }
-            let command = from_json(command.get().as_bytes());
-            Ok(self.order(role, command.map_err(|error| error.under(&format!("commands[{n}]")))?))
+        let commands = from_json::<JsonBatch<&RawValue>>(json)?.commands;
+        let order = |command: &RawValue| {
+            check_size(command.get().len())?;
+            self.order(role, from_json(command.get().as_bytes())?)
         };
-        commands.map(order).collect()
+        Ok(commands.into_iter().map(order).collect())
     }
 
     pub(crate) fn order(&self, role: Role, command: api::Command) -> Result<Instruction> {

@@ -1,12 +1,13 @@
-//! Memory for the bodies of batches while they come over HTTP.
+//! Memory for the bodies of batches and tables while they come.
 //!
 //! A body takes its share as its bytes come, so one that is only announced holds nothing. One that
 //! comes slowly keeps its share until others need it, and is then refused.
 
 use std::{pin::pin, time::Duration};
 
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use futures_util::{Stream, TryStreamExt};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::{
     sync::OwnedSemaphorePermit,
     time::{Instant, sleep},
@@ -42,7 +43,18 @@ impl Intake {
         Self { bytes: Permits::new(BYTES_MAX, unit), right_of_way: Permits::new(1, unit) }
     }
 
-    pub async fn receive(&self, parts: impl Stream<Item = Result<Bytes>>) -> Result<Arrival> {
+    pub async fn receive_body(&self, body: Body, limit: usize) -> Result<Arrival> {
+        let parts = Limited::new(body, limit).into_data_stream().map_err(|cause| {
+            if cause.is::<LengthLimitError>() {
+                Code::TooLarge.because(format!("send at most {limit} bytes"))
+            } else {
+                Error::invalid(cause)
+            }
+        });
+        self.receive(parts).await
+    }
+
+    async fn receive(&self, parts: impl Stream<Item = Result<Bytes>>) -> Result<Arrival> {
         let (mut parts, mut arrival) = (pin!(parts), Arrival::default());
         // Time spent waiting for memory is not the caller's fault.
         let mut waited_for_caller = Duration::ZERO;

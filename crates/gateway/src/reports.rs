@@ -1,8 +1,8 @@
 //! Position reports, removals and spawns with a key. All of them may safely be sent again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
-use baton_client::{RowFailure, Tally};
+use baton_client::{RowFailure, Tally, Terms};
 use baton_protocol::Tick;
 
 use crate::{
@@ -16,16 +16,25 @@ use crate::{
 };
 
 /// About what a row takes in memory until it is answered.
-const ROW_BYTES: usize = 128;
+const ROW_BYTES: usize = 640;
 
 impl Gateway {
-    pub(crate) async fn report(self: Arc<Self>, table: impl Table) -> Result<api::Tally> {
+    /// `share` stands for the table until it has memory as a batch.
+    pub(crate) async fn report(
+        self: Arc<Self>,
+        table: impl Table,
+        share: impl Sized,
+    ) -> Result<api::Tally> {
         // Rows with no tick are from the moment of the call, however long they then wait.
-        let now = self.tick_now().await?;
-        let bytes = table.encoded_len() + ROW_BYTES * table.row_count().min(ROWS_MAX);
-        let (_memory, gateway) = (self.memory_for_batch(bytes, Some(0)).await?, self.clone());
+        let are_undated = table.is_undated();
+        let now = self.tick_now(are_undated && table.row_count() > 0).await?;
+        let row_bytes = ROW_BYTES + table.copied_bytes();
+        let bytes = table.encoded_len() + row_bytes * table.row_count().min(ROWS_MAX);
+        let (memory, gateway) = (self.memory_for_batch(bytes, Some(0)).await?, self.clone());
+        drop(share);
         let (reply, places, mut failures) = blocking(move || {
             let Rows { rows, tolerance_mm } = table.rows(gateway.world(), now)?;
+            let terms = Terms { tolerance_mm, timeout: gateway.timeout, called: now, are_undated };
             let (mut good, mut places, mut failures) =
                 (Vec::with_capacity(rows.len()), Vec::new(), Failures::default());
             for (place, row) in (0..).zip(rows) {
@@ -37,14 +46,13 @@ impl Gateway {
                     Err(why) => failures.add(place, why),
                 }
             }
-            Result::<_>::Ok((
-                gateway.client()?.report_as_of(now, good, tolerance_mm, gateway.timeout),
-                places,
-                failures,
-            ))
+            let reply = gateway.client()?.report_on(good, terms);
+            // The rows keep their memory until they end, even if their caller hangs up.
+            Result::<_>::Ok((tokio::spawn(async move { (reply.await, memory) }), places, failures))
         })
         .await?;
-        let Tally { applied, left_out, superseded, failures: late, .. } = reply.await?;
+        let (tally, _memory) = reply.await.expect("waiting for a tally does not panic");
+        let Tally { applied, left_out, superseded, failures: late, .. } = tally?;
         late.into_iter().for_each(|(row, why)| failures.add(places[row], why.into()));
         let mut failures = Vec::from_iter(failures.0.into_values());
         failures.sort_by_key(|failure| failure.rows[0]);
@@ -55,9 +63,17 @@ impl Gateway {
         Ok(api::Tally { applied, left_out, superseded, failures })
     }
 
-    async fn tick_now(&self) -> Result<Tick> {
+    async fn tick_now(&self, dates_rows: bool) -> Result<Tick> {
         if self.stopping.is_cancelled() {
             return Err(Error::stopping());
+        }
+        if dates_rows {
+            let (client, called) = (self.client()?, Instant::now());
+            // It is never before an answer that the caller may have had.
+            let answered = client.newest_answer();
+            client.confirm_fresh_time(self.timeout).await?;
+            let waited = called.elapsed();
+            return Ok(client.time().earlier(&client.schedule(), waited).tick.max(answered));
         }
         Ok(self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?.tick)
     }

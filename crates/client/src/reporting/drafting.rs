@@ -45,13 +45,13 @@ impl Errand {
         !matches!(self, Self::Preparation | Self::Check)
     }
 
-    /// Whether it could have acted, and this reply shows that it has not.
+    /// Whether this reply shows that it has not acted.
     pub fn is_voided_by(self, reply: RowReply) -> bool {
         match reply {
             RowReply::Created | RowReply::Removed(_) | RowReply::Free { .. } => false,
             // A removal that cancels a reservation is answered so.
-            RowReply::Gone { .. } if self == Self::Removal => false,
-            _ => self.can_act(),
+            RowReply::Gone { .. } => self != Self::Removal,
+            _ => true,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What a caller says of its keys, and what it is told.
 
+use std::time::Duration;
+
 use baton_protocol::{
     ATTRIBUTE_BYTES_MAX, Attributes, BINDING_AGE_TICKS_MAX, EntityId, EntityKey, Kind, Label, Plan,
     Point, PositionReport, REPORT_AHEAD_SECONDS, Rejection, Spawn, Tick, World, encoded_len,
@@ -23,6 +25,18 @@ pub enum Statement {
     Removal(Tick),
     /// Gives the key this entity, unless it has one.
     Spawn(Box<Spawn>),
+}
+
+/// What goes for all the rows of a batch. See [`Session::report`](crate::Session::report).
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    pub tolerance_mm: u32,
+    pub timeout: Duration,
+    /// The tick that was due when the rows were handed in. A removal from then on is no repeat of an
+    /// old one, and takes whatever entity its key has.
+    pub called: Tick,
+    /// They came with no ticks, and were given that one. Such a report beats a retirement in it.
+    pub are_undated: bool,
 }
 
 /// Orders the positions and removals of one key, from the oldest to the newest.

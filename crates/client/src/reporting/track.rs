@@ -6,14 +6,15 @@
 //! ```
 
 use baton_protocol::{
-    AgencyId, Creation, EntityId, EntityKey, KeyStep, PositionReport, REPORT_AHEAD_SECONDS,
-    RegionId, Rejection, RowReply, Tick, World,
+    AgencyId, Creation, EntityId, EntityKey, KeyDigest, KeyStep, PositionReport,
+    REPORT_AHEAD_SECONDS, RegionId, Rejection, RowReply, Tick, World,
 };
 
 use super::{
     batches::{Batches, Ending, RowId},
     retirements::Retirements,
     statement::{KeyHolder, Rank, RowFailure, Statement},
+    sweeps::Sweeps,
     tolerance::foretells,
     tuning::ARRIVAL_TRIES,
     wishes::{Wish, Wishes},
@@ -86,11 +87,14 @@ pub(super) struct Occasion<'a> {
     pub world: &'a World,
     pub retirements: &'a Retirements,
     pub batches: &'a mut Batches,
+    pub sweeps: &'a mut Sweeps,
 }
 
 pub(super) struct Track {
     pub agency: AgencyId,
-    pub key: EntityKey,
+    pub digest: KeyDigest,
+    /// A *suspect* has none: it is known only from a [sweep](super::sweeps), and has no wishes.
+    pub key: Option<EntityKey>,
     pub standing: Standing,
     pub activity: Activity,
     pub wishes: Wishes,
@@ -118,10 +122,11 @@ pub(super) struct Track {
 }
 
 impl Track {
-    pub fn new(agency: AgencyId, key: EntityKey) -> Self {
+    pub fn new(agency: AgencyId, digest: KeyDigest) -> Self {
         Self {
             agency,
-            key,
+            digest,
+            key: None,
             standing: Standing::Unknown,
             activity: Activity::Idle,
             wishes: Wishes::default(),
@@ -144,8 +149,9 @@ impl Track {
         if let Standing::At(id, _) = self.standing { Some(id) } else { None }
     }
 
-    pub fn hear(&mut self, wish: Wish, batches: &mut Batches) {
+    pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches) {
         self.idle_reviews = 0;
+        self.reached.into_iter().for_each(|it| wish.slip_past(it));
         let rank = wish.statement.rank();
         if rank.is_some() && rank <= self.reached && !wish.is_current {
             return batches.end(wish.row, Ending::Superseded);
@@ -153,11 +159,16 @@ impl Track {
         self.wishes.add(wish);
     }
 
+    pub fn home(&self, world: &World) -> RegionId {
+        self.digest.home(world.regions().len())
+    }
+
     /// The region that its next row is for, if it has one.
     pub fn destination(&self, world: &World) -> Option<RegionId> {
-        let home = || self.key.digest().home(world.regions().len());
+        let home = || self.home(world);
         match (self.standing, self.wishes.first()) {
             (Standing::Gone(_), _) => Some(home()),
+            (Standing::At(_, region), _) if self.key.is_none() => Some(region),
             (_, None) => None,
             (Standing::At(_, region), _) => Some(region),
             (Standing::Unborn(id), _) => Some(birth_region(id, world)),
@@ -208,11 +219,17 @@ impl Track {
     }
 
     fn step(&self, now: Tick) -> KeyStep {
-        let key = self.key.digest();
+        let key = self.digest;
         let removed = self.reached.filter(|it| it.is_removal);
         let revives_from = removed.map_or(Tick(0), |it| it.tick.next());
         match (self.standing, self.wishes.first()) {
             (Standing::Gone(id), _) => KeyStep::Unbind { key, id: Some(id), revives_from },
+            // This entity has a later report, which its region lacks if it was left out.
+            (Standing::At(id, _), Some(&Statement::Removal(tick)))
+                if self.reached.is_some_and(|it| !it.is_removal && it.tick > tick) =>
+            {
+                KeyStep::Find(id)
+            }
             (Standing::At(id, _) | Standing::Unborn(id), Some(&Statement::Removal(tick))) => {
                 KeyStep::Remove { id, tick }
             }
@@ -229,7 +246,8 @@ impl Track {
             },
             (Standing::Unborn(id), _) => {
                 let (spawn, report) = self.wishes.birth().expect("it has a destination");
-                KeyStep::Create(Box::new(Creation { id, key: self.key.clone(), spawn, report }))
+                let key = self.key.clone().expect("a wish names its key");
+                KeyStep::Create(Box::new(Creation { id, key, spawn, report }))
             }
             (Standing::At(id, _), _) => KeyStep::Find(id),
         }
@@ -261,20 +279,35 @@ impl Track {
     pub fn on_checked(&mut self, seen_since: Tick, batches: &mut Batches) -> Next {
         if self.followed(seen_since).is_some() {
             self.wishes.leave_out(self.sent.bulletin, batches);
+            self.reach(self.sent.rank, (None, None), batches);
         }
         Next::GoOn
     }
 
     /// Its bulletin was not sent, since the clock stands still.
     pub fn on_refused(&mut self, why: &RowFailure, batches: &mut Batches) {
-        self.wishes.refuse(why, batches, |wish| Some(wish.row) <= self.sent.last);
+        self.wishes.refuse(self.sent.last, why, batches);
     }
 
     pub fn on_reply(&mut self, reply: RowReply, on: &mut Occasion) -> Next {
-        tracing::trace!(key = %self.key, standing = ?self.standing, ?reply, tick = %on.tick);
+        tracing::trace!(key = ?self.key, standing = ?self.standing, ?reply, tick = %on.tick);
         self.after = self.after.max(on.tick);
         match (reply, self.standing) {
             (RowReply::Busy, _) => return Next::WaitItsTurn,
+            (RowReply::Rejected(Rejection::OverQuota), Standing::Reserved(_))
+                if on.sweeps.on_full((self.agency, on.block.region())) =>
+            {
+                return Next::WaitItsTurn;
+            }
+            // A suspect is cleared.
+            (
+                RowReply::Live
+                | RowReply::Unborn
+                | RowReply::Crossing(_)
+                | RowReply::Bound { .. }
+                | RowReply::Rejected(_),
+                _,
+            ) if self.key.is_none() => self.standing = Standing::Unknown,
             (RowReply::Rejected(why), _) => return self.on_rejection(why, on.batches),
             (RowReply::Reserved(id), _) => self.standing = Standing::Reserved(id),
             (RowReply::Bound { id, .. }, Standing::Reserved(ours)) if id == ours => {
@@ -283,8 +316,7 @@ impl Track {
             (RowReply::Bound { id, revives_from }, _) => {
                 let remover = self.remover.take();
                 self.reach(removal_before(revives_from), (remover, None), on.batches);
-                (self.standing, self.seen, self.tries) =
-                    (Standing::At(id, birth_region(id, on.world)), Tick(0), 0);
+                self.follow(id, on.world);
             }
             (RowReply::Free { revives_from }, _) => {
                 let (sent, removal) = (self.sent, removal_before(revives_from));
@@ -306,6 +338,9 @@ impl Track {
         let Sent { bulletin, lead, rank, .. } = self.sent;
         match reply {
             RowReply::Created if rank.is_some() => return self.on_applied(on.tick, on.batches),
+            RowReply::Live if rank.is_some_and(|it| it.is_removal) => {
+                return self.on_word_of_entity(id, RowReply::Superseded, on);
+            }
             RowReply::Created | RowReply::Live => {
                 let is_new = reply == RowReply::Created;
                 let holder = KeyHolder { id, is_new, tick: on.tick, block: on.block.clone() };
@@ -393,6 +428,11 @@ impl Track {
             self.expect_in(region);
         }
         is_news && region != known
+    }
+
+    pub fn follow(&mut self, id: EntityId, world: &World) {
+        (self.standing, self.seen, self.tries) =
+            (Standing::At(id, birth_region(id, world)), Tick(0), 0);
     }
 
     pub fn wake(&mut self) {

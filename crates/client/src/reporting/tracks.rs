@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_protocol::{AgencyId, EntityId, EntityKey, RegionId, World};
+use baton_protocol::{AgencyId, EntityId, EntityKey, KeyDigest, RegionId, World};
 use rustc_hash::FxHashMap;
 
 use super::track::{Activity, Standing, Track};
@@ -19,6 +19,7 @@ pub(super) struct Tracks {
     tracks: Vec<Option<Track>>,
     vacant: Vec<Slot>,
     by_key: FxHashMap<(AgencyId, EntityKey), Slot>,
+    suspects: BTreeMap<(AgencyId, KeyDigest), Slot>,
     by_id: FxHashMap<EntityId, Slot>,
     /// They also hold tracks that have since gone elsewhere. Each lane's first queue is for keys that are
     /// half way to getting or losing an entity, so that what a backlog has begun is also finished.
@@ -27,7 +28,7 @@ pub(super) struct Tracks {
 
 impl Tracks {
     pub fn len(&self) -> usize {
-        self.by_key.len()
+        self.by_key.len() + self.suspects.len()
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> + use<> {
@@ -39,14 +40,51 @@ impl Tracks {
     }
 
     pub fn of_key(&mut self, agency: AgencyId, key: EntityKey) -> Slot {
-        *self.by_key.entry((agency, key)).or_insert_with_key(|(_, key)| {
-            let slot = self.vacant.pop().unwrap_or_else(|| {
-                self.tracks.push(None);
-                Slot(self.tracks.len() as u32 - 1)
-            });
-            self.tracks[slot.0 as usize] = Some(Track::new(agency, key.clone()));
-            slot
-        })
+        let name = (agency, key);
+        if let Some(slot) = self.by_key.get(&name) {
+            return *slot;
+        }
+        let digest = name.1.digest();
+        let suspect = self.suspects.remove(&(agency, digest));
+        let slot = suspect.unwrap_or_else(|| self.insert(Track::new(agency, digest)));
+        self.get(slot).expect("it is in use").key = Some(name.1.clone());
+        self.by_key.insert(name, slot);
+        slot
+    }
+
+    /// Gives a track to each of these bound keys that has none.
+    pub fn add_suspects(
+        &mut self,
+        agency: AgencyId,
+        mut bound: BTreeMap<KeyDigest, EntityId>,
+        world: &World,
+    ) {
+        for known in self.tracks.iter().flatten().filter(|it| it.agency == agency) {
+            bound.remove(&known.digest);
+        }
+        for (digest, id) in bound {
+            let slot = self.insert(Track::new(agency, digest));
+            self.suspects.insert((agency, digest), slot);
+            self.change(slot, world, |track| track.follow(id, world));
+        }
+    }
+
+    /// How many there are of each home.
+    pub fn suspects(&self, world: &World) -> BTreeMap<Lane, usize> {
+        let mut counts = BTreeMap::new();
+        for (agency, digest) in self.suspects.keys() {
+            *counts.entry((*agency, digest.home(world.regions().len()))).or_default() += 1;
+        }
+        counts
+    }
+
+    fn insert(&mut self, track: Track) -> Slot {
+        let slot = self.vacant.pop().unwrap_or_else(|| {
+            self.tracks.push(None);
+            Slot(self.tracks.len() as u32 - 1)
+        });
+        self.tracks[slot.0 as usize] = Some(track);
+        slot
     }
 
     pub fn of_id(&self, id: EntityId) -> Option<Slot> {
@@ -56,7 +94,10 @@ impl Tracks {
     pub fn forget(&mut self, slot: Slot) {
         if let Some(track) = self.tracks[slot.0 as usize].take() {
             track.id().inspect(|id| _ = self.by_id.remove(id));
-            self.by_key.remove(&(track.agency, track.key));
+            match track.key {
+                Some(key) => self.by_key.remove(&(track.agency, key)),
+                None => self.suspects.remove(&(track.agency, track.digest)),
+            };
             self.vacant.push(slot);
         }
     }

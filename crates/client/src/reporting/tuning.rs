@@ -35,3 +35,9 @@ pub const LOOKOUT_SECONDS: u32 = 6 * REFRESH_SECONDS;
 pub const CENSUS_IDS_MAX: usize = 1_024;
 /// A census that fails, or finds all of its entities, is followed by no other for this long.
 pub const CENSUS_REST: Duration = Duration::from_secs(2);
+
+/// How long a sweep waits for its home's checkpoint, and then for word of one more key.
+pub const SWEEP_FETCH_TIME: Duration = Duration::from_secs(60);
+pub const SWEEP_PATIENCE: Duration = Duration::from_secs(5);
+/// A sweep costs a checkpoint, and a step for each key that the client does not follow.
+pub const SWEEP_REST: Duration = Duration::from_secs(300);

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::{
     batches::{Batches, Ending, RowId},
-    statement::{KeyHolder, Rank, RowFailure, Statement},
+    statement::{KeyHolder, Rank, RowFailure, Statement, Terms},
 };
 use crate::Ticket;
 
@@ -22,20 +22,49 @@ pub(super) struct Wish {
     /// A removal from the moment of its call or later. It is meant for the entity that the key has
     /// now, so an earlier call's removal does not supersede it, even if that was dated further ahead.
     pub is_current: bool,
+    /// Its caller gave it no tick.
+    is_undated: bool,
     /// The number of the first bulletin that left for its turn after it came.
     asked_in: Option<u64>,
-    /// How many steps have left for it that have acted, or still can.
-    doubts: u32,
+    /// How many steps for it can still act, and whether one that has ended may have.
+    open_steps: u32,
+    may_have_acted: bool,
 }
 
 impl Wish {
-    pub fn new(statement: Statement, row: RowId, tolerance: u32, called: Tick) -> Self {
+    pub fn new(statement: Statement, row: RowId, terms: Terms) -> Self {
+        let Terms { tolerance_mm: tolerance, called, are_undated: is_undated, .. } = terms;
         let is_current = matches!(statement, Statement::Removal(tick) if tick >= called);
-        Self { statement, row, tolerance, is_current, asked_in: None, doubts: 0 }
+        Self {
+            statement,
+            row,
+            tolerance,
+            is_current,
+            is_undated,
+            asked_in: None,
+            open_steps: 0,
+            may_have_acted: false,
+        }
+    }
+
+    /// A retirement is answered within its own tick, and counts as a removal from then. An undated
+    /// report of that tick came after it, and so is given the next.
+    pub fn slip_past(&mut self, Rank { tick, is_removal }: Rank) {
+        if let Statement::Position { report, .. } = &mut self.statement
+            && is_removal
+            && report.fix.tick == tick
+            && std::mem::take(&mut self.is_undated)
+        {
+            report.fix.tick = tick.next();
+        }
     }
 
     fn rank(&self) -> Option<Rank> {
         self.statement.rank()
+    }
+
+    fn is_removal(&self) -> bool {
+        matches!(self.statement, Statement::Removal(_))
     }
 
     fn left_with(&self, bulletin: u64) -> bool {
@@ -86,13 +115,16 @@ impl Wishes {
     pub fn on_sent(&mut self, bulletin: u64, can_act: bool) {
         for wish in &mut self.all[..self.turn] {
             wish.asked_in.get_or_insert(bulletin);
-            wish.doubts += u32::from(can_act);
+            wish.open_steps += u32::from(can_act);
         }
     }
 
-    /// The step in this bulletin could have acted, and it is certain that it never will.
-    pub fn on_void(&mut self, bulletin: u64) {
-        self.all.iter_mut().filter(|it| it.left_with(bulletin)).for_each(|it| it.doubts -= 1);
+    /// The step in this bulletin could have acted, and no longer can.
+    pub fn on_ended(&mut self, bulletin: u64, is_void: bool) {
+        for wish in self.all.iter_mut().filter(|it| it.left_with(bulletin)) {
+            wish.open_steps -= 1;
+            wish.may_have_acted |= !is_void;
+        }
     }
 
     /// The removal in this bulletin has taken its entity, and must not take the key's next one too.
@@ -111,6 +143,9 @@ impl Wishes {
         (applied, proof): (Option<RowId>, Option<u64>),
         batches: &mut Batches,
     ) {
+        // Those that came before a removal of ours stay behind it.
+        let latest = self.all.iter_mut().rev().take_while(|it| !it.is_removal());
+        latest.for_each(|wish| wish.slip_past(reached));
         self.end(batches, |wish| {
             let is_over = wish.rank()? <= reached
                 && (!wish.is_current || proof.is_some_and(|it| wish.left_with(it)));
@@ -143,16 +178,15 @@ impl Wishes {
     /// The key still had this entity when the batch `last` had come. That answers the spawns until
     /// then, but for those behind a removal.
     pub fn grant_spawns_until(&mut self, last: Ticket, holder: &KeyHolder, batches: &mut Batches) {
-        let is_removal = |wish: &Wish| matches!(wish.statement, Statement::Removal(_));
         let count =
-            self.all.iter().take_while(|it| it.row.batch <= last && !is_removal(it)).count();
+            self.all.iter().take_while(|it| it.row.batch <= last && !it.is_removal()).count();
         self.end_among(count, batches, |wish| {
             wish.rank().is_none().then(|| Ending::Spawned(holder.clone()))
         });
     }
 
     /// A region has rejected the step for the row `sent`. That goes for the same spawn too, or for
-    /// the older statements of its sort.
+    /// the older statements of its sort. One with another step under way waits for the end of that.
     pub fn reject(
         &mut self,
         (bulletin, sent): (u64, RowId),
@@ -161,24 +195,22 @@ impl Wishes {
     ) {
         let Some(sent) = self.turn().iter().find(|it| it.row == sent) else { return };
         let sent = sent.statement.clone();
-        self.refuse(why, batches, |wish| {
-            wish.left_with(bulletin)
+        self.end(batches, |wish| {
+            let is_meant = wish.left_with(bulletin)
                 && match (wish.rank(), sent.rank()) {
                     (Some(own), Some(sent)) => own <= sent && own.is_removal == sent.is_removal,
                     _ => wish.statement == sent,
-                }
+                };
+            let why = if wish.may_have_acted { &RowFailure::Unknown } else { why };
+            (is_meant && wish.open_steps == 0).then(|| Ending::Failed(why.clone()))
         });
     }
 
-    /// The only way for a row to be refused. One that is in doubt goes on waiting.
-    pub fn refuse(
-        &mut self,
-        why: &RowFailure,
-        batches: &mut Batches,
-        is_meant: impl Fn(&Wish) -> bool,
-    ) {
+    /// Refuses the rows up to `last`, since the clock stands still. One that is in doubt waits for the resume.
+    pub fn refuse(&mut self, last: Option<RowId>, why: &RowFailure, batches: &mut Batches) {
         self.end_among(self.all.len(), batches, |wish| {
-            (wish.doubts == 0 && is_meant(wish)).then(|| Ending::Failed(why.clone()))
+            (wish.open_steps == 0 && !wish.may_have_acted && Some(wish.row) <= last)
+                .then(|| Ending::Failed(why.clone()))
         });
     }
 

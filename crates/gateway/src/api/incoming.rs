@@ -95,7 +95,7 @@ fn close(world: &World, close: &api::Close) -> Result<Order> {
 }
 
 fn drive(world: &World, drive: &api::Drive) -> Result<Action> {
-    let given = required("plan", drive.plan.as_ref())?;
+    let given = required("plan", drive.plan.as_ref().filter(|it| it.way.is_some()))?;
     let plan = plan(world, given).map_err(|error| error.under("plan"))?;
     Ok(Action::Drive { speed: speed(drive.speed_mps, &plan)?, plan })
 }

@@ -4,7 +4,8 @@
 
 use baton_client::{KeyRow, Statement};
 use baton_protocol::{
-    EntityKey, Fix, Kind, Label, PositionReport, SPEED_MAX, Tick, Velocity, World,
+    ATTRIBUTE_BYTES_MAX, EntityKey, Fix, Kind, Label, PositionReport, SPEED_MAX, Tick, Velocity,
+    World,
 };
 use baton_setup::centidegrees;
 use serde::Deserialize;
@@ -18,6 +19,7 @@ use crate::error::{Code, Error, Result};
 
 pub const ROWS_MAX: usize = 50_000;
 pub const BYTES_MAX: usize = 8 << 20;
+const LABEL_BYTES_MAX: usize = 2 << 10;
 const ALTITUDE_M_MAX: f64 = 2e6;
 
 #[derive(Clone, PartialEq, prost::Message, Deserialize)]
@@ -95,13 +97,32 @@ pub struct Rows {
 pub trait Table: prost::Message + 'static {
     fn row_count(&self) -> usize;
 
+    fn is_undated(&self) -> bool;
+
+    /// About what each row takes for its own copy of the values that stand for all.
+    fn copied_bytes(&self) -> usize {
+        0
+    }
+
     /// Columns that do not fit together fail the whole table.
     fn rows(&self, world: &World, now: Tick) -> Result<Rows>;
 }
 
 impl Table for Reports {
+    fn copied_bytes(&self) -> usize {
+        let attributes = if let [lone] = &self.attributes[..] { lone.len() } else { 0 };
+        let texts = [&self.name, &self.r#type, &self.tags];
+        let label: usize = texts.iter().filter(|it| it.len() == 1).map(|it| it[0].len()).sum();
+        // Longer ones are refused, and so not copied.
+        attributes.min(ATTRIBUTE_BYTES_MAX) + label.min(LABEL_BYTES_MAX)
+    }
+
     fn row_count(&self) -> usize {
         self.key.len()
+    }
+
+    fn is_undated(&self) -> bool {
+        self.tick.is_empty()
     }
 
     fn rows(&self, world: &World, now: Tick) -> Result<Rows> {
@@ -175,10 +196,15 @@ impl Table for Removals {
         self.key.len()
     }
 
+    fn is_undated(&self) -> bool {
+        self.tick.is_empty()
+    }
+
     fn rows(&self, _: &World, now: Tick) -> Result<Rows> {
         let removal =
             |row| Ok(Statement::Removal(cell(&self.tick, row).copied().map_or(now, Tick)));
-        Ok(Rows { rows: read(&self.key, &[("tick", self.tick.len())], removal)?, tolerance_mm: 0 })
+        let rows = read(&self.key, &[("tick", self.tick.len())], removal)?;
+        Ok(Rows { rows, tolerance_mm: 0 })
     }
 }
 

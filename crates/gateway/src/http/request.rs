@@ -6,8 +6,6 @@ use axum::{
     extract::{FromRequest, Request, State},
     http::header::CONTENT_TYPE,
 };
-use futures_util::TryStreamExt;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
@@ -38,14 +36,7 @@ pub async fn json_body(gateway: &Gateway, request: Request, limit: usize) -> Res
     if !content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/json")) {
         return Err(Code::NotJson.because("send the header Content-Type: application/json"));
     }
-    let parts = Limited::new(request.into_body(), limit).into_data_stream().map_err(|cause| {
-        if cause.is::<LengthLimitError>() {
-            Code::TooLarge.because(format!("send at most {limit} bytes"))
-        } else {
-            Error::invalid(cause)
-        }
-    });
-    gateway.intake.receive(parts).await
+    gateway.intake.receive_body(request.into_body(), limit).await
 }
 
 pub fn from_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {

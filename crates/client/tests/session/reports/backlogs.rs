@@ -15,3 +15,18 @@ fn a_fleet_gets_its_entities_though_that_takes_far_longer_than_the_timeout() {
     assert_eq!(bench.tally(ticket).applied, 20_000);
     assert!(bench.now().steady - began > 2 * timeout, "it had no need to wait");
 }
+
+#[test]
+fn keys_that_a_crash_has_left_without_entities_use_up_no_quota() {
+    for wait_ticks in [100, u64::from(COMMAND_LIFETIME_TICKS_MAX) + 100] {
+        let mut bench =
+            Bench::new(row(1, Vec::new(), |charter| charter.agencies[0].quotas.entities_max = 2));
+        bench.run_ticks(20);
+        bench.report([spawn("half removed", 10), spawn("live", 20)]);
+        bench.interfere(WEST, removal_of_first(bench.tick()));
+        bench.restart();
+        bench.run_ticks(wait_ticks);
+        assert_eq!(counts(bench.report([spawn("new", 30)])), [1, 0, 0]);
+        assert_eq!(bench.report([spawn("live", 20)]).spawned[0].1.id, EntityId(1));
+    }
+}

@@ -1,6 +1,12 @@
 //! What is confirmed has happened, in its client's order.
 
+use baton_protocol::ServerId;
+
 use super::*;
+use crate::{
+    fake::Conduct,
+    schedules::{PAUSED, paused, say},
+};
 
 fn retire_first(bench: &mut Bench) {
     let order = Order::Entity(FIRST, Action::Retire);
@@ -89,5 +95,40 @@ fn a_removal_from_now_takes_an_entity_that_was_spawned_after_one_that_was_dated_
         assert!(bench.tick() < ahead);
         assert_eq!(counts(bench.report([parked("a", 10, ahead)])), [0, 0, 1]);
         assert_eq!(bench.owners(), []);
+    }
+}
+
+#[test]
+fn the_time_that_dates_a_report_goes_by_no_schedule_that_may_be_out_of_date() {
+    let mut bench = bench();
+    bench.report([]);
+    (0..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
+    let pause = paused(&bench, 500);
+    bench.servers.iter_mut().for_each(|server| server.clock = pause.clone());
+    bench.run_ms(2_000);
+    let ask = |bench: &mut Bench| bench.ask(|it, now| it.confirm_fresh_time(now, TIMEOUT)).unwrap();
+    let in_vain = ask(&mut bench);
+    assert!(matches!(bench.wait_for(in_vain), News::Failed(..)));
+    let ticket = ask(&mut bench);
+    (0..4).for_each(|server| bench.set(ServerId(server), Conduct::Honest));
+    bench.run_ms(2);
+    // A real server greets a client so.
+    say(&mut bench, 0..4, &pause);
+    assert!(matches!(bench.wait_for(ticket), News::Time(_, time) if time.phase == PAUSED));
+}
+
+#[test]
+fn an_undated_report_in_the_tick_of_a_confirmed_retirement_makes_an_entity() {
+    for are_undated in [true, false] {
+        let mut bench = bench();
+        bench.report([spawn("a", 10)]);
+        retire_first(&mut bench);
+        bench.run_until(|bench| bench.answers().count() > 0);
+        let called = bench.answers().next().unwrap().tick;
+        let terms = baton_client::Terms { tolerance_mm: 0, timeout: TIMEOUT, called, are_undated };
+        let rows = vec![parked("a", 150, called)];
+        let ticket = bench.ask(|session, now| session.report_on(now, US, rows, terms)).unwrap();
+        let expected = usize::from(are_undated);
+        assert_eq!((bench.tally(ticket).applied, bench.owners().len()), (expected, expected));
     }
 }

@@ -69,3 +69,19 @@ fn a_removal_is_not_given_the_rejection_of_a_report() {
     assert_eq!(tally.failures, [(1, RowFailure::Rejected(Rejection::Impossible))]);
     assert_eq!(bench.owners(), [WEST]);
 }
+
+#[test]
+fn a_rejected_row_is_unknown_at_once_if_the_answer_to_an_earlier_step_is_lost() {
+    let mut bench = bench();
+    bench.report([spawn("rider", 10)]);
+    bench.report([parked("bus", 10, Tick(1))]);
+    bench.interfere(WEST, Order::Entity(FIRST, Action::Board { vehicle: EntityId(1) }));
+    bench.group(WEST).is_hidden = true;
+    let ticket = bench.begin_report(US, vec![parked("rider", 20, Tick(2))], 0);
+    bench.run_ticks(10);
+    let oldest = bench.tick();
+    bench.servers.iter_mut().for_each(|server| server.oldest = oldest);
+    bench.group(WEST).is_hidden = false;
+    assert_eq!(bench.tally(ticket).failures, [(0, RowFailure::Unknown)]);
+    assert!(bench.tick() < oldest.plus(150), "it has waited for the timeout");
+}

@@ -42,3 +42,14 @@ fn a_report_is_left_out_though_another_client_reports_other_entities() {
     });
     assert_eq!(left_out[8..], [true; 4]);
 }
+
+#[test]
+fn a_report_that_was_left_out_supersedes_older_rows() {
+    let mut bench = bench();
+    is_left_out(&mut bench);
+    let ticket = bench.begin_report(US, vec![parked("a", 10, bench.tick().plus(30))], 1_000);
+    assert_eq!(counts(bench.tally(ticket)), [0, 1, 0]);
+    for older in [parked("a", 80, bench.tick()), removal("a", bench.tick().plus(10))] {
+        assert_eq!(counts(bench.report([older])), [0, 0, 1]);
+    }
+}

@@ -1,0 +1,47 @@
+//! A table takes its share of the [intake](crate::intake) while it comes, as over HTTP.
+
+use std::sync::Arc;
+
+use axum::{
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use tonic::Status;
+
+use super::Reply;
+use crate::{
+    Gateway,
+    api::{
+        self,
+        reports::{BYTES_MAX, Table},
+    },
+    intake::Arrival,
+};
+
+/// What gRPC puts before a message.
+const PREFIX_BYTES: usize = 5;
+
+pub async fn receive(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (mut head, body) = request.into_parts();
+    match gateway.intake.receive_body(body, PREFIX_BYTES + BYTES_MAX).await {
+        Ok(mut arrival) => {
+            let body = std::mem::take(&mut arrival.body);
+            head.extensions.insert(Arc::new(arrival));
+            next.run(Request::from_parts(head, body.into())).await
+        }
+        Err(error) => Status::from(error).into_http(),
+    }
+}
+
+pub async fn report(
+    gateway: Arc<Gateway>,
+    request: tonic::Request<impl Table>,
+) -> Reply<api::Tally> {
+    let (_, mut extensions, table) = request.into_parts();
+    Ok(gateway.report(table, extensions.remove::<Arc<Arrival>>()).await?.into())
+}
