@@ -5,22 +5,28 @@ use std::fs;
 use serde_json::json;
 
 use crate::{
+    amendments::signed,
     exercise::await_recorded,
     gateways::{Gateway, answer},
     shell::{Background, Shell, eventually, list},
     world::with_waiting_world,
 };
 
+fn owing_few_ticks(options: &str) -> Shell {
+    let shell = with_waiting_world(options);
+    shell.edit("world.toml", "keep_ticks = 2400", "keep_ticks = 40");
+    shell.edit("world.toml", "checkpoint_ticks = 1200", "checkpoint_ticks = 200");
+    fs::remove_dir_all(shell.path("data")).unwrap();
+    shell.ok("init-disks .");
+    shell
+}
+
 /// A fast world that owes clients only a few ticks, and whose recorder has been stopped.
 fn without_its_recorder(
     history_mib: Option<u32>,
     beside: Option<&str>,
 ) -> (Shell, Vec<Background>) {
-    let mut shell = with_waiting_world("--grid 1x1 --population 10");
-    shell.edit("world.toml", "keep_ticks = 2400", "keep_ticks = 40");
-    shell.edit("world.toml", "checkpoint_ticks = 1200", "checkpoint_ticks = 200");
-    fs::remove_dir_all(shell.path("data")).unwrap();
-    shell.ok("init-disks .");
+    let mut shell = owing_few_ticks("--grid 1x1 --population 10");
     shell.variables.extend(history_mib.map(|mib| ("BATON_HISTORY_MIB", mib.to_string())));
     let (up, _) = shell.up(".");
     let recorder = shell.start("record kept");
@@ -127,4 +133,21 @@ fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_
     shell.ok("custody 0 kept --with theirs");
     assert_eq!(replayed("kept --with theirs").map(entities), [10; 3]);
     shell.ok(&format!("branch kept again --with theirs --at {}", after + 1));
+}
+
+#[test]
+fn a_recorder_goes_on_though_a_region_has_moved_to_other_servers_meanwhile() {
+    let shell = owing_few_ticks("--grid 2x1 --servers 8 --population 10");
+    let _up = shell.up(".");
+    eventually(|| (shell.run("status").code == Some(0)).then_some(()));
+    let recorder = shell.start("record kept");
+    shell.ok("clock start --speed 5");
+    await_recorded(&shell, "kept", 300);
+    assert!(recorder.end("TERM").success());
+    let tick = || shell.json("clock")["tick"].as_u64().unwrap();
+    let later = tick() + 700;
+    eventually(|| (tick() > later).then_some(()));
+    shell.ok(&format!("amend submit {}", signed(&shell, "relocate 1 --beside 0", &[0, 1, 2])));
+    shell.ok(&format!("record kept --until {}", tick()));
+    assert_eq!(shell.json("audit kept")["gaps"], json!([]));
 }

@@ -1,8 +1,10 @@
 //! History beyond `keep_ticks`, which a server keeps for as long as it fits a budget of disk.
 //!
-//! No mate is owed it, so it is never backfilled. It lets a recorder that was down go on.
+//! It lets a recorder that was down go on, and is backfilled only as far as one needs it.
 
 use std::collections::BTreeMap;
+
+use baton_protocol::RegionId;
 
 use super::Store;
 
@@ -29,6 +31,13 @@ impl Store {
     pub fn keep_history(&mut self, bytes: u64) {
         self.budget.bytes = bytes;
         self.apportion_budget();
+    }
+
+    /// Whether the budget reaches back to all that the log holds of a region.
+    pub(super) fn fits_budget(&self, region: RegionId) -> bool {
+        let floor = &self.index.regions[&region].floor;
+        let mut older = self.index.segments.range(..self.budget.kept_from);
+        older.all(|(_, segment)| segment.heights.get(&region) <= Some(floor))
     }
 
     pub(super) fn apportion_budget(&mut self) {

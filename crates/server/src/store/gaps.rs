@@ -1,4 +1,5 @@
-//! What the disk lacks of the last `keep_ticks`, and whether it may yet get it.
+//! What the disk lacks of the last `keep_ticks`, or of the older ticks that a recorder still needs, and
+//! whether it may yet get it.
 //!
 //! That decides three things: what the backfill asks for, whether a client is told to wait or that a
 //! tick is gone, and whether the server tells its operator that another disk may be replaced.
@@ -67,10 +68,29 @@ impl StoredRegion {
 }
 
 impl Store {
+    /// How many of the region's last ticks the disk should have. That is `keep_ticks`, or more while we
+    /// fetch what a recorder lacks. Any agency can claim to have one, so it lasts only while the budget
+    /// has room and a mate is likely to answer.
+    pub(super) fn ticks_wanted(&self, region: RegionId) -> u32 {
+        let keep_ticks = self.world.limits().keep_ticks;
+        let for_recorder = || {
+            let stored = self.index.regions.get(&region)?;
+            let ticks = stored.newest().since(self.index.recorders.furthest_behind(region)?);
+            let is_wanted = ticks > keep_ticks
+                && self.fits_budget(region)
+                && stored.prospect(ticks) == Some(Prospect::Open);
+            is_wanted.then_some(ticks)
+        };
+        for_recorder().unwrap_or(keep_ticks)
+    }
+
     /// What to backfill next: the first of the gaps with the best prospect.
     pub fn gap(&self, region: RegionId) -> Option<Gap> {
         let stored = self.index.regions.get(&region)?;
-        stored.gaps(self.world.limits().keep_ticks).min_by_key(|gap| stored.prospect_of(gap))
+        let recent = stored.gaps(self.world.limits().keep_ticks);
+        recent
+            .chain(stored.gaps(self.ticks_wanted(region)))
+            .min_by_key(|gap| stored.prospect_of(gap))
     }
 
     pub fn gaps_after(&self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
@@ -80,7 +100,7 @@ impl Store {
 
     /// The hash of the next block to fetch.
     pub fn missing_parent(&self, region: RegionId) -> Option<Hash> {
-        Some(self.index.regions.get(&region)?.missing_parent(self.world.limits().keep_ticks)?.1)
+        Some(self.index.regions.get(&region)?.missing_parent(self.ticks_wanted(region))?.1)
     }
 
     pub fn has_checkpoint(&self, region: RegionId, height: Height) -> bool {
@@ -96,22 +116,17 @@ impl Store {
 
     /// Whether something is not on this disk that may be on a mate's.
     pub fn lacks_history(&self, region: RegionId) -> bool {
-        let prospect = self.index.regions[&region].prospect(self.world.limits().keep_ticks);
+        let prospect = self.index.regions[&region].prospect(self.ticks_wanted(region));
         prospect.is_some_and(|it| it < Prospect::Hopeless)
     }
 
     /// The reason to give for a tick that we lack. A client gives up when a quorum says that a tick
     /// is trimmed. So while a mate should still have the tick, we say only that we are catching up.
     /// Nor is such a tick called gone in the answer about an older one, which ends other readers too.
-    pub(super) fn excuse(
-        &self,
-        stored: &StoredRegion,
-        tick: Tick,
-        oldest: Option<Tick>,
-    ) -> Unavailable {
-        let keep_ticks = self.world.limits().keep_ticks;
-        let first_owed = stored.first_owed(keep_ticks);
-        let oldest = match stored.prospect(keep_ticks) {
+    pub(super) fn excuse(&self, region: RegionId, tick: Tick, oldest: Option<Tick>) -> Unavailable {
+        let (stored, wanted) = (&self.index.regions[&region], self.ticks_wanted(region));
+        let first_owed = stored.first_owed(wanted);
+        let oldest = match stored.prospect(wanted) {
             Some(Prospect::Doubtful | Prospect::Hopeless) => oldest,
             _ if tick >= first_owed => None,
             Some(Prospect::Open) => oldest.map(|oldest| oldest.min(first_owed)),

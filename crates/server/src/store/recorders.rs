@@ -61,6 +61,11 @@ impl Recorders {
         }
     }
 
+    /// The last tick that every recorder of the region has.
+    pub fn furthest_behind(&self, region: RegionId) -> Option<Tick> {
+        self.places.values().flatten().filter_map(|place| place.ticks.get(&region).copied()).min()
+    }
+
     pub fn log_changes(&mut self, log: &mut Log) {
         for agency in mem::take(&mut self.unlogged) {
             log.append(&Entry::Recorders(agency, self.places[&agency].clone()));

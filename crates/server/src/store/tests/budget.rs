@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use baton_protocol::*;
+use baton_protocol::{testing::noise, *};
 
-use super::{EAST, KEEP_STEPS, Rig, SEGMENT, STEP_TICKS, WEST, certificate};
+use super::{EAST, KEEP_STEPS, Rig, SEGMENT, STEP_TICKS, WEST, certificate, checkpoint_bytes};
+use crate::store::Gap;
 
 const BUDGET: u64 = 40 * SEGMENT;
 const FIRE: AgencyId = AgencyId(1);
@@ -158,4 +159,46 @@ fn a_disk_that_has_filled_its_budget_goes_on_being_trimmed_after_a_restart() {
     rig = rig.after_power_loss().with_budget();
     rig.run(KEEP_STEPS - 1, &[WEST, EAST]);
     assert!(1 < oldest && oldest < rig.blocks(WEST)[0]);
+}
+
+/// West is taken up at step 60, and its recorder stopped at step 20. Returns whether it had all that is
+/// to be had within so many steps, in each of which it fetches one thing.
+fn backfill_for_a_recorder(rig: &mut Rig, steps: u32) -> bool {
+    rig.heights[0] = 60;
+    rig.run(1, &[WEST]);
+    rig.record(7, Some(20));
+    for _ in 0..steps {
+        match rig.store.gap(WEST) {
+            Some(Gap::Below(below)) => {
+                let (commit, changes) = (rig.commit_of(WEST, below.0 - 1), noise(300).into());
+                rig.store.append_past(CertifiedBlock { commit, changes });
+            }
+            Some(Gap::Checkpoint(it)) => {
+                rig.store.install(WEST, it.proof, checkpoint_bytes(it.id.height.0));
+            }
+            None => break,
+        }
+        rig.run(1, &[EAST]);
+    }
+    !rig.store.lacks_history(WEST)
+}
+
+#[test]
+fn a_new_disk_fetches_what_a_recorder_lacks_however_slowly_and_keeps_it() {
+    let next = Tick(20 * STEP_TICKS + 1);
+    let mut halfway = Rig::new().with_budget();
+    assert!(!backfill_for_a_recorder(&mut halfway, 30));
+    assert_eq!(halfway.store.block_at(WEST, next).err(), Some(Unavailable::CatchingUp));
+
+    let mut rig = Rig::new().with_budget();
+    assert!(backfill_for_a_recorder(&mut rig, 60));
+    rig.run(2 * KEEP_STEPS, &[WEST, EAST]);
+    assert!(rig.after_power_loss().store.block_at(WEST, next).is_ok());
+}
+
+#[test]
+fn no_recorder_makes_a_disk_fetch_more_than_its_budget_holds() {
+    let mut rig = Rig::new();
+    assert!(backfill_for_a_recorder(&mut rig, 30));
+    assert_eq!(rig.is_lost(), Some(true));
 }
