@@ -1,6 +1,6 @@
 //! How far the groups have got with the amendments, by what their servers say.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use baton_client::{GroupReport, Report};
@@ -16,8 +16,8 @@ pub struct Progress {
     /// A newer one, by which an upgraded world only joins its crews. Nobody need wait for that.
     pub crews_edition: Option<EditionId>,
     /// Whether every region has adopted the edition, and every member of a group whose seats have
-    /// changed has passed the change and can be counted on. Only then may those who have left be
-    /// stopped, or the next server be replaced.
+    /// changed has passed the change and can be counted on, as can each server with a new address.
+    /// Only then may those who have left be stopped, or the next server be replaced.
     pub is_whole: bool,
     /// The regions in which no quorum has adopted the edition, and seen the neighbours' old rosters
     /// closed. Retired keys could still have a forged batch taken there.
@@ -112,11 +112,20 @@ impl Progress {
         let edition = unsigned.and_then(|it| world.edition_named(it.bill.amendment.amends));
         let (edition, crews_edition) = (edition.unwrap_or(newest), unsigned.map(|_| newest.id()));
         let groups = GroupReport::all(world, reports);
-        for group in groups.iter().filter(|it| !edition.former_group(it.region).is_empty()) {
+        let clauses =
+            world.amendments_after(EditionId::FIRST).flat_map(|it| &it.bill.amendment.clauses);
+        let moved = BTreeSet::from_iter(clauses.filter_map(|clause| match clause {
+            Clause::Address { server, .. } => Some(*server),
+            _ => None,
+        }));
+        for group in &groups {
             let region = group.region;
             let voters = voters(world, reports, region, edition.roster_since(region));
             let unfit = Vec::from_iter(group.unfit(world));
-            let is_awaited = |it: &&ServerId| !voters.contains(it) || unfit.contains(it);
+            let is_reseated = !edition.former_group(region).is_empty();
+            let is_awaited = |it: &&ServerId| {
+                (is_reseated || moved.contains(it)) && (!voters.contains(it) || unfit.contains(it))
+            };
             let others = edition.group(region).iter().filter(is_awaited);
             others.for_each(|server| awaited.entry(*server).or_default().push(region));
         }
