@@ -21,6 +21,8 @@ pub(crate) struct Watchdog {
 struct Stalled {
     stall: Stall,
     since: Moment,
+    /// The number of the schedule by which it was last found.
+    schedule: u64,
     next_diagnosis: Moment,
     next_warning: Moment,
 }
@@ -39,7 +41,11 @@ impl Watchdog {
         diagnose: impl FnOnce(&Turn) -> Diagnosis,
     ) {
         let (region, now) = (turn.me.region, turn.now);
-        if self.progress.take_if(|(seen, _)| *seen != tick).is_some()
+        // An outage also leaves no tick due, but only the agencies can call one off.
+        let (schedule, due) = (turn.me.schedule.number(), turn.timetable.due(tick.next()));
+        let is_called_off =
+            self.stalled.as_ref().is_some_and(|it| it.schedule != schedule && due > now);
+        if (self.progress.take_if(|(seen, _)| *seen != tick).is_some() || is_called_off)
             && let Some(Stalled { since, .. }) = self.stalled.take()
         {
             tracing::info!(%region, %tick, seconds = (now - since).as_secs(), "the stall has ended");
@@ -48,7 +54,7 @@ impl Watchdog {
         let (since, next_diagnosis, mut next_warning) = match &self.stalled {
             Some(stalled) => (stalled.since, stalled.next_diagnosis, stalled.next_warning),
             None => {
-                let since = committed.max(turn.timetable.due(tick.next()));
+                let since = committed.max(due);
                 (since, since + STALLED_AFTER, now)
             }
         };
@@ -64,7 +70,7 @@ impl Watchdog {
         }
         let next_diagnosis = now + DIAGNOSE_EVERY;
         turn.timer.wake_at(next_diagnosis);
-        self.stalled = Some(Stalled { stall, since, next_diagnosis, next_warning });
+        self.stalled = Some(Stalled { stall, since, schedule, next_diagnosis, next_warning });
     }
 }
 
@@ -83,6 +89,6 @@ pub(crate) fn outside_cause(
         Standing::Doubtful if unheard.len() == turn.me.world.f() => {
             Some((StallReason::Doubtful, unheard))
         }
-        Standing::Doubtful | Standing::Restoring | Standing::Voting => None,
+        Standing::Doubtful | Standing::Restoring | Standing::Voting | Standing::CutOff => None,
     }
 }

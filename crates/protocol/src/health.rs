@@ -21,6 +21,8 @@ pub enum ReplicaTrouble<'a> {
     Stalled(&'a Stall),
     /// It hears nothing from these mates, and the others make no quorum with it.
     CutOff(&'a [ServerId]),
+    /// The same of a seat on the council.
+    HearsNoQuorum,
     Behind {
         seconds: u32,
     },
@@ -38,6 +40,7 @@ impl Standing {
             Self::CatchingUp => Some(ReplicaTrouble::CatchingUp),
             Self::Rejoining => Some(ReplicaTrouble::Rejoining),
             Self::Doubtful => Some(ReplicaTrouble::Doubtful),
+            Self::CutOff => Some(ReplicaTrouble::HearsNoQuorum),
             Self::Restoring | Self::Voting => None,
         }
     }
@@ -78,6 +81,7 @@ impl fmt::Display for ReplicaTrouble<'_> {
                 let numbers = Vec::from_iter(mates.iter().map(ServerId::to_string));
                 write!(f, "cut off from servers {}", numbers.join(", "))
             }
+            Self::HearsNoQuorum => write!(f, "cut_off"),
             Self::Behind { seconds } => write!(f, "{seconds} s behind"),
             Self::Syncing { seconds } => write!(f, "{seconds} s into a sync of its disk"),
             Self::Restoring => write!(f, "restoring: fetching its history"),

@@ -32,8 +32,10 @@ impl CouncilRow {
         };
         let seats = Vec::from_iter(council.servers().iter().map(seat));
         // While seats change hands, those that are catching up vote in the old council.
-        let voters =
-            seats.iter().filter_map(|it| it.standing).filter(|it| *it != Standing::Rejoining);
+        let voters = seats
+            .iter()
+            .filter_map(|it| it.standing)
+            .filter(|it| it.votes() || *it == Standing::CatchingUp);
         Self { quorum: council.count(voters.map(|it| it == Standing::Doubtful)).is_met(), seats }
     }
 

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    Agenda, COUNCIL_SEATS_MAX, ClockEntry, EditionId, Hash, Moment, Round, ServerId, SignedMotion,
+    Agenda, COUNCIL_SEATS_MAX, ClockChange, ClockEntry, EditionId, Hash, Moment, Round, ServerId,
+    SignedMotion,
 };
 
 use super::{Chamber, bills::Bills};
 use crate::tuning::council::{
-    BETWEEN_ENTRIES, BETWEEN_REJOINS, NEWCOMERS_AWAITED, TIME_TOLERANCE, TIME_TOLERANCE_ROUNDS,
-    WORD_LASTS,
+    BETWEEN_ENTRIES, BETWEEN_REJOINS, NEWCOMERS_AWAITED, PROPOSAL_DELAY, TIME_TOLERANCE,
+    TIME_TOLERANCE_ROUNDS, WORD_LASTS,
 };
 
 #[derive(Default)]
@@ -48,6 +49,16 @@ impl Docket {
 
     pub fn hear(&mut self, now: Moment, from: ServerId) {
         self.heard.insert(from, now);
+    }
+
+    fn hears(&self, now: Moment, server: &ServerId) -> bool {
+        self.heard.get(server).is_some_and(|at| now - *at < WORD_LASTS)
+    }
+
+    pub fn hears_quorum(&self, chamber: &Chamber) -> bool {
+        let council = chamber.council();
+        council.servers().iter().filter(|it| self.hears(chamber.now, it)).count()
+            >= council.quorum()
     }
 
     /// Drops what is done or out of date.
@@ -110,9 +121,18 @@ impl Docket {
         let is_ahead = |unix_us| {
             agenda.frontier.as_ref().is_some_and(|it| chamber.entry.is_behind(it.tick(), unix_us))
         };
+        // A late change is dated by the agenda. If that is early, the ticks since then all fall due at once.
+        // A pause is only moved up.
+        let allowed_us = (PROPOSAL_DELAY * round.next().0).as_micros() as i64;
+        let is_backdated = |it: &Arc<SignedMotion>| {
+            it.motion.change != ClockChange::Pause
+                && ClockEntry::takes_effect_us(&it.motion, agenda.time_us)
+                    .is_some_and(|at_us| at_us < chamber.unix_us - allowed_us)
+        };
         let is_sound = u128::from(agenda.time_us.abs_diff(chamber.unix_us))
             <= tolerance.as_micros()
             && (is_ahead(chamber.unix_us) || !is_ahead(agenda.time_us))
+            && !agenda.motion.iter().any(is_backdated)
             && agenda.rejoins.len() <= 2 * COUNCIL_SEATS_MAX
             && (agenda.next_edition == chamber.entry.next_edition
                 || self.may_hand_over(chamber, agenda.next_edition))
@@ -139,9 +159,9 @@ impl Docket {
         let edition = chamber.world.edition_named(to).filter(|_| to > chamber.entry.next_edition);
         let Some(council) = edition.map(|it| it.council()) else { return false };
         let sits = |server: &ServerId| chamber.council().seat_of(*server).is_some();
-        let can_vote = |server: &ServerId| match (self.words.get(server), self.heard.get(server)) {
-            (Some((nonce, _)), _) => nonce.is_none(),
-            (None, heard) => sits(server) && heard.is_some_and(|at| chamber.now - *at < WORD_LASTS),
+        let can_vote = |server: &ServerId| match self.words.get(server) {
+            Some((nonce, _)) => nonce.is_none(),
+            None => sits(server) && self.hears(chamber.now, server),
         };
         let patience = chamber.world.newcomer_time().max(NEWCOMERS_AWAITED);
         let is_overdue = chamber.now - self.newest.1 >= patience;

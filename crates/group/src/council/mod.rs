@@ -108,6 +108,8 @@ pub struct Councillor {
     followed: Option<((EditionId, Height), Moment)>,
     /// When each colleague's first heartbeat came. It shows us if our disk is old.
     greeted: BTreeMap<ServerId, Moment>,
+    /// Whether no quorum of the seats had been heard lately, at our last turn.
+    is_cut_off: bool,
     sitting: Option<Sitting>,
     next_word: Moment,
 }
@@ -115,8 +117,8 @@ pub struct Councillor {
 impl Councillor {
     /// With what the log says. `nonce` must never have been used before.
     pub fn new(me: ServerId, fence: Fence, logged: CouncilVotes, nonce: Hash) -> Self {
-        let (docket, followed, greeted, sitting, next_word) = Default::default();
-        Self { me, fence, nonce, logged, docket, followed, greeted, sitting, next_word }
+        let (docket, followed, greeted, is_cut_off, sitting, next_word) = Default::default();
+        Self { me, fence, nonce, logged, docket, followed, greeted, is_cut_off, sitting, next_word }
     }
 
     /// The servers that a seat or a newcomer must have links to. They are none for any other server.
@@ -139,6 +141,7 @@ impl Councillor {
         let standing = match self.fence {
             Fence::Forgotten | Fence::Copied(_) => Standing::Rejoining,
             Fence::Doubted(_) => Standing::Doubtful,
+            Fence::Above(_) if self.is_cut_off => Standing::CutOff,
             Fence::Above(_) if entry.council(world) != world.edition().council() => {
                 Standing::CatchingUp
             }
@@ -228,6 +231,7 @@ impl Councillor {
         let followed_at = self.follow(chamber);
         self.docket.review(chamber);
         self.docket.hear(chamber.now, self.me);
+        self.is_cut_off = !self.docket.hears_quorum(chamber);
         let alarm = self.send_word(chamber);
         let Some(sitting) = &mut self.sitting else { return alarm };
         // By the entry's own time, the seats expect the next together, whenever each has started.

@@ -188,12 +188,16 @@ impl ClockEntry {
         amendment.amends == self.next_edition && self.enacted <= self.next_edition
     }
 
+    /// K2: when a motion takes effect if an entry of this time carries it, unless it is too late.
+    pub fn takes_effect_us(motion: &ClockMotion, time_us: i64) -> Option<i64> {
+        (motion.at_us >= time_us - LATE_US_MAX).then(|| motion.at_us.max(time_us + NOTICE_US))
+    }
+
     fn decide(&mut self, world: &World, signed: &SignedMotion) {
         let (motion, stop) = (signed.motion, self.lapse(world, self.reached, self.time_us));
-        let at_us = motion.at_us.max(self.time_us + NOTICE_US);
-        let carried = match motion.at_us < self.time_us - LATE_US_MAX {
-            true => Err(ScheduleError::RewritesPast),
-            false => self.carrying(world, ClockMotion { at_us, ..motion }, stop),
+        let carried = match Self::takes_effect_us(&motion, self.time_us) {
+            None => Err(ScheduleError::RewritesPast),
+            Some(at_us) => self.carrying(world, ClockMotion { at_us, ..motion }, stop),
         };
         let refusal = carried.as_ref().err().copied();
         if let Ok(carried) = carried {

@@ -484,3 +484,35 @@ fn a_region_that_is_far_behind_and_commits_alone_keeps_the_world_from_being_inte
     assert!(crews.replica(0, HOME).tick.since(before[0]) < 200 && east.since(before[1]) > 2_000);
     assert!(crews.entry(0).reached.since(east) > 60 * 200, "it is not far behind");
 }
+
+#[test]
+fn a_speed_at_which_no_tick_was_played_before_an_outage_holds_after_it() {
+    let slow = baton_protocol::Speed::SLOWEST;
+    for change in [Resume(None), Step(100)] {
+        let mut crews = Crews::new();
+        crews.change(Speed(slow));
+        crews.run_ms(400);
+        outage(&mut crews);
+        crews.change(change);
+        crews.run_ms(1_000);
+        assert_eq!(
+            crews.node(0).schedule().phase_at(crews.unix_us()),
+            Phase::Running { speed: slow }
+        );
+    }
+}
+
+#[test]
+fn a_stall_outlasts_an_interruption_and_ends_with_a_pause() {
+    let mut crews = Crews::with(|charter| charter.limits.outage_s = 8);
+    let stalled =
+        |crews: &Crews| (0..4).filter(|it| crews.replica(*it, HOME).stall.is_some()).count();
+    // No block is under way then, whose commit would end the stall.
+    crews.run_ms(10);
+    crews.run_linking(13_000, |_, _| false);
+    crews.run_ms(4_000);
+    assert_eq!((interrupted(&crews), stalled(&crews)), (8, 4));
+    crews.change(Pause);
+    crews.run_ms(2_000);
+    assert_eq!((interrupted(&crews), stalled(&crews)), (0, 0));
+}
