@@ -186,6 +186,20 @@ def test_markers_that_were_deleted_or_dropped_stay_so_when_their_old_events_come
     assert (by_key(gateway).keys(), bridge.received().get("late")) == ({"tak/last"}, 2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")
+def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    phone.send(position("fire"))
+    entity(gateway, "tak/fire")
+    phone.send(deletion("fire"))
+    eventually(lambda: not by_key(gateway), "the deletion")
+    bridge.kill()
+    bridge = taky.bridge(world, "--only", "in")
+    eventually(lambda: bridge.received().keys() - {"irrelevant"}, "the greeting")
+    assert "taken" not in bridge.received(), "known issue B732: the marker is taken in again"
+
+
 def test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()
