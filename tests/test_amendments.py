@@ -5,7 +5,7 @@ import shutil
 
 import baton
 
-from conftest import PATIENCE_S, eventually
+from conftest import PATIENCE_S, eventually, free_ports
 
 PATIENT = ["--timeout", PATIENCE_S]
 
@@ -19,17 +19,17 @@ def second_folder(world, name, agency):
     return folder
 
 
-def enact(world, name, *change):
+def enact(world, name, *change, waits=True):
     draft = f"{name}.toml"
     world.run("amend", "draft", draft, *change)
     for agency in range(4):
         world.run("amend", "sign", draft, "--agency", f"agency-{agency}")
-    world.run("amend", "submit", draft, *PATIENT)
+    world.run("amend", "submit", draft, *PATIENT, *([] if waits else ["--no-wait"]))
 
 
-def admit(world, name):
-    world.run("enrol", f"../{name}", "--name", name)
-    enact(world, name, "admit", f"../{name}/{name}.card.toml")
+def admit(world, name, *servers):
+    world.run("enrol", f"../{name}", "--name", name, *servers)
+    enact(world, name, "admit", f"../{name}/{name}.card.toml", waits=not servers)
     return ["--key", f"../{name}/keys/{name}.key"]
 
 
@@ -65,3 +65,10 @@ def test_a_machine_that_was_off_during_a_rekey_takes_the_key_that_it_was_given(w
     truck = spawn(world, "--world", folder)
     found = json.loads(world.run("where", truck, "--json", *PATIENT))
     assert found["entity"]["agency"] == "agency-1"
+
+
+def test_an_admitted_agency_commands_before_its_server_has_started(make_world):
+    world = make_world("--grid", "2x1")
+    parks = admit(world, "parks", "--server", f"127.0.0.1:{free_ports()}")
+    for place in ["500,500", "1500,500"]:
+        assert "applied" in world.run("send", "spawn", "person", "--at", place, *parks, *PATIENT)

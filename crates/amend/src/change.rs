@@ -35,7 +35,7 @@ pub enum Change {
         beside: Option<RegionId>,
     },
     Steward(AgencyId, Vec<RegionId>),
-    /// Its servers get their share of the seats.
+    /// Its servers get their share of the seats, by a second amendment.
     Admit(Agency, Vec<NewServer>),
     /// Its seats go to the idlest servers.
     Expel {
@@ -107,7 +107,12 @@ impl Change {
             Self::Steward(agency, regions) => {
                 regions.into_iter().map(|region| Clause::Steward { region, agency }).collect()
             }
-            Self::Admit(agency, servers) => seating::admitting(edition, agency, servers),
+            // A region adopts no amendment until its newcomers are ready, and the agency must not
+            // wait for that to command there.
+            Self::Admit(agency, servers) => {
+                let steps = [vec![Clause::Admit(agency)], seating::admitting(edition, servers)];
+                return Ok(steps.into_iter().filter(|it| !it.is_empty()).collect());
+            }
             Self::Expel { agency, heir } => expelling(world, conditions, agency, heir)?,
             Self::Rekey(agency, key) => vec![Clause::Rekey { agency, key }],
             Self::Quotas(agency, quotas) => {

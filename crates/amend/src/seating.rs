@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use baton_protocol::{Agency, AgencyId, Clause, Edition, RegionId, ServerId};
+use baton_protocol::{AgencyId, Clause, Edition, RegionId, ServerId};
 
 use crate::NewServer;
 
@@ -55,17 +55,16 @@ pub fn moving(
     Ok(clauses)
 }
 
-/// Lists an agency, and gives each of its servers about as many seats as the others have on average.
+/// Lists the servers of the next agency to be admitted, and gives each about as many seats as the others have on average.
 /// They come from the busiest servers, which keep at least half of theirs, and in whole chains where that allows.
-pub fn admitting(edition: &Edition, agency: Agency, servers: Vec<NewServer>) -> Vec<Clause> {
+pub fn admitting(edition: &Edition, servers: Vec<NewServer>) -> Vec<Clause> {
     let seated = edition.seated_servers().into_iter();
     let mut loads = BTreeMap::from_iter(seated.map(|it| (it, edition.hosted_by(it).count())));
     let share = loads.values().sum::<usize>().div_ceil(loads.len() + servers.len());
     let share = share.min(edition.groups().len().div_ceil(servers.len().max(1)));
     // An agency has at most one seat in a region.
     let mut open = BTreeSet::from_iter((0..edition.groups().len() as u16).map(RegionId));
-    let (id, mut clauses) =
-        (AgencyId(edition.agencies().len() as u16), vec![Clause::Admit(agency)]);
+    let (id, mut clauses) = (AgencyId(edition.agencies().len() as u16), Vec::new());
     for (NewServer { key, address }, number) in servers.into_iter().zip(edition.servers().len()..) {
         clauses.push(Clause::AddServer { agency: id, key, address });
         let mut taken = 0;

@@ -2,7 +2,9 @@
 
 use std::{fmt, num::NonZeroU32, ops::Deref, path::Path, str::FromStr};
 
-use baton_protocol::{Agency, AgencyId, Charter, EditionId, PublicKey, Quotas, Server, World};
+use baton_protocol::{
+    Agency, AgencyId, Charter, Edition, EditionId, PublicKey, Quotas, Server, World,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -174,7 +176,10 @@ impl Card {
         if edition.agency(agency).key != self.key {
             return Err("the world gives this agency another key");
         }
-        let theirs = edition.servers().iter().filter(move |server| server.agency == agency);
+        // An agency that is admitted brings its servers with the next amendment.
+        let theirs_in = |it: &'a Edition| it.servers().iter().filter(move |it| it.agency == agency);
+        let are_due = !self.servers.is_empty() && theirs_in(edition).next().is_none();
+        let theirs = theirs_in(editions.next().filter(|_| are_due).unwrap_or(edition));
         if !theirs.clone().map(|s| s.key).eq(self.servers.iter().map(|s| s.key)) {
             return Err("the world gives this agency other servers");
         }

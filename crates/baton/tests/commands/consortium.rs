@@ -94,7 +94,7 @@ fn an_agency_joins_with_a_server_and_inherits_from_one_that_is_expelled() {
     assert!(approval.wait().success());
     shell.ends_with(1, "amend status -w parks");
     servers.push(serve(&shell, "parks"));
-    await_whole(&shell, "parks", 1);
+    await_whole(&shell, "parks", 2);
     assert!(shell.json("check parks")["agencies"][4]["seats"].as_u64() > Some(0));
     assert_eq!(rejection(&shell, &format!("-w parks retire {patrol}")), "wrong_agency");
 
@@ -104,7 +104,7 @@ fn an_agency_joins_with_a_server_and_inherits_from_one_that_is_expelled() {
         list(&expulsion["does"])[..2],
         ["expels police, for good", "lets parks command police's entities"]
     );
-    await_whole(&shell, "fire", 2);
+    await_whole(&shell, "fire", 3);
     assert_thief_is_shut_out(&shell);
     shell.ok(&format!("send -w parks drive {patrol} --speed 500 --to 1500,50"));
     assert_eq!(rejection(&shell, &format!("-w fire retire {patrol}")), "wrong_agency");

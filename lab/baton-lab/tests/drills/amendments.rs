@@ -24,7 +24,7 @@ fn an_agency_is_admitted_a_liar_is_expelled_and_a_key_is_changed() {
     for key in ["0.done_ms", "1.done_ms", "2.done_ms", "2.longest_stall_ms"] {
         assert!(report.figure(&format!("amendments.{key}")) > 0.0, "{key}");
     }
-    assert_eq!(drill.blocks().map(|block| block.header().next_edition()).max(), Some(EditionId(3)));
+    assert_eq!(drill.blocks().map(|block| block.header().next_edition()).max(), Some(EditionId(4)));
 }
 
 #[test]

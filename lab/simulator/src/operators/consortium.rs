@@ -59,7 +59,10 @@ impl Operators {
         };
         let sound = edition.active_servers().filter(|it| !is_faulty(it)).collect();
         let conditions = Conditions { sound, entities: vec![0; world.regions().len()] };
-        Some(Amendment::clone(&change.draft(world, &conditions).ok()?.amendment))
+        // The rules allow an admission and its seats in one amendment, which is the harder case.
+        let draft = change.draft(world, &conditions).ok()?;
+        let clauses = draft.steps().flat_map(|step| step.amendment.clauses.clone());
+        Some(Amendment::to(edition, clauses.collect()))
     }
 
     /// Sends one command to some of a region's servers, under the key that some agency had in some edition.
