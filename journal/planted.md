@@ -55,6 +55,11 @@ The four unit tests pin the rule. They do not show the harm, as the stories that
 | a region that is behind sends the council no proof that it moves | Missed. Sightings also tell the council. The test should check the entry's `furthest`. |
 | a server whose clock is interrupted signs sightings | Missed. `Clock::take_news` has a second guard, which keeps them from being sent. |
 | a long height keeps all its votes | No end in 300 s. The test should compare its counts before the whole hour is played. |
-| voting straight after a wipe | 3,840 seeds passed before the time limit. The 21 other searches each needed at most 80, so this is probably a miss. |
+| voting straight after a wipe | 3,840 seeds passed before the time limit. The 21 other searches each needed at most 80, so this is probably a miss. It was, and [is mended](bugs/S701-a-planted-wipe-escaped.md). |
 | a proposal's commands go through the mempool, and are dropped when it is full | It did not build. Two names in it are corrected, and it has not been tried again. |
 | no prevotes end a lone lock; a seconded block is not proposed again; the mempool takes all that an agency sends | No result: the run was stopped. |
+
+## A second reading
+
+No test or planted bug was removed. But eleven tests that passed with their bugs were taken off those bugs' lists, and not mended. Three guard safety: the restart that proposes twice, and the two old disks.
+They are still to be restated as stories that fail with their bugs.

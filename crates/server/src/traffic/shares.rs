@@ -213,9 +213,9 @@ impl Shares {
     /// served as soon as it could pay for anything, it would keep us awake all the time.
     fn waiting(&self) -> impl Iterator<Item = (Payer, Moment)> {
         let waiting = self.turns.iter().filter(|(_, turn)| !turn.line.is_empty());
-        waiting.map(|(payer, _)| {
-            let buckets = self.bytes.get(payer).into_iter().chain([&self.buckets[payer]]);
-            (*payer, buckets.map(|bucket| bucket.holds_at(TURN)).fold(Moment(0), Moment::max))
+        waiting.filter_map(|(payer, _)| {
+            let buckets = self.bytes.get(payer).into_iter().chain([self.buckets.get(payer)?]);
+            Some((*payer, buckets.map(|bucket| bucket.holds_at(TURN)).fold(Moment(0), Moment::max)))
         })
     }
 

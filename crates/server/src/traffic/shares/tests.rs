@@ -73,3 +73,11 @@ fn payers_get_further_turns_one_at_a_time_and_none_while_votes_wait() {
     // A server that always has votes to send still gives each what it has earned.
     assert_eq!(step(Moment(0) + TURN_OVERDUE, true), [10_000, 10_000]);
 }
+
+#[test]
+fn a_task_of_an_agency_that_we_do_not_know_yet_waits_and_aborts_nothing() {
+    let mut shares = shares_of(&Fixture::grid(1, 1, 1).world, 3);
+    shares.line_up(Moment(0), Payer::Requests(AgencyId(10)), TASK);
+    assert_eq!(shares.give_turns(Moment(0), false), []);
+    assert_eq!(shares.alarm(Moment(0)), Moment::NEVER);
+}
