@@ -17,3 +17,6 @@ This replaces L530's rule, and fixes [O71](O71-a-proven-liar-leads-after-a-faile
 **Cost.** Up to 2f-1 more quick rounds if a new leader fails. Liars can have at most 1, 4 or 8 terms in a row at f = 1, 2 or 3, since one may name an accomplice that led before a failed heir.
 
 **Tests.** `two_liars_that_follow_each_other_get_one_term_each`. `liars_that_choose_their_heirs_and_make_them_fail_soon_lose_the_lead` tries every plot on a model of the succession.
+
+**Attacked.** A second reader found no halt, and no way for an honest leader to lose round 0. Within the first lap, an honest predecessor can be passed over for a silent liar, and is charged for that round.
+A replica that has restarted knows no predecessors, so such a round can wait for its timeout.

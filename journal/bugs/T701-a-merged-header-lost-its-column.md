@@ -15,3 +15,6 @@ Filling merged cells first, as the report proposed, would have left CSV wrong. A
 **Cost.** One more pass over a CSV file.
 
 **Tests.** `a_header_of_two_rows_loses_no_column`, `a_column_with_values_and_no_name_is_listed_and_a_title_does_not_name_it`, `what_a_merged_cell_hides_is_not_read`, `a_row_waits_or_is_refused_if_the_name_of_its_cue_is_elsewhere_or_lost`.
+
+**Attacked.** A tester found that the first fix took `Population,10` above pandas' row numbers for their name, refused a title wider than the header, and let a hint below `cue` replace it.
+Now a row with a number is no part of a header, a name from above needs values below it, and a known name gives way only to a known one (`a_title_of_several_cells_names_no_column`). A repeated header of two rows is refused, and not skipped.

@@ -12,3 +12,5 @@
 An unsent row is refused if a played row with its command has left the list, and it was due when that was sent. The journal has no row's time, and to refuse every equal command would stop the next day's list.
 
 **Tests.** `a_number_that_a_formula_gave_is_one_row_with_seventeen_digits_or_with_fifteen`, `a_played_row_is_not_played_again_under_any_other_number`.
+
+**Attacked.** The first fix went by the copy's `valid_from`, which in a late region is before the row's time. It now goes by the answer's tick (`a_row_that_was_sent_to_a_late_region_is_not_played_again_under_another_number`).

@@ -8,6 +8,6 @@
 
 **Cause.** Arrow's schema was read only for durations.
 
-**Fix.** Each `geoarrow` column's system is checked, unless the file names another column as its geometry.
+**Fix.** The system of the `geoarrow` column that is read is checked, or of all if none is. A first fix checked too many, and refused a file for a geometry that was not used.
 
 **Tests.** `a_system_in_geoarrows_metadata_counts`.

@@ -13,3 +13,5 @@
 **Cost.** A file whose every fraction has three decimals, and a whole part from 1 to 999, is refused where the column's range allows both readings.
 
 **Tests.** `commas_between_the_cells_do_not_say_what_a_point_means`.
+
+**Attacked.** A speed of `1.389` beside `150.101` was then refused. Degrees have no thousands, so they now show the decimal mark.

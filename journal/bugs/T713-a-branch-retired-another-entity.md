@@ -8,6 +8,7 @@
 
 **Cause.** Names were looked up again, at the start of the branch.
 
-**Fix.** The journal keeps each name that a player has looked up, and a branch inherits them. Other names are still looked up at its start.
+**Fix.** The journal keeps each name that a player has looked up, and a branch inherits them. If another entity has such a name at the branch's start, the row is refused, with both ids.
+The first fix kept the parent's meaning. A second reader refused that: the manual promises the bearer at the branch's start, and a row that was written in the branch retired the wrong engine.
 
-**Tests.** `a_name_means_in_a_branch_what_it_meant_to_the_parents_player`.
+**Tests.** `a_name_does_not_change_its_meaning_in_a_branch`.

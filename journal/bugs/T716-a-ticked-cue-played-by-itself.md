@@ -8,6 +8,6 @@
 
 **Cause.** A column like `cue` was refused only for the words that `cue` itself takes.
 
-**Fix.** It is refused for anything but no.
+**Fix.** It is refused for any mark or word but no. A time under `Due` is none.
 
 **Tests.** `a_row_waits_or_is_refused_if_the_name_of_its_cue_is_elsewhere_or_lost`.

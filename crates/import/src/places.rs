@@ -7,8 +7,8 @@ use crate::{Column, Row};
 pub const GEOMETRY: Column =
     Column::new("geometry").or(&["geom", "the_geom", "wkb_geometry", "wkt", "wkb"]);
 /// GDAL and QGIS write `X` and `Y`, in the layer's own system. A projected one is out of range.
-pub const LON: Column = Column::new("lon").or(&["longitude", "long", "lng"]).or_else("x");
-pub const LAT: Column = Column::new("lat").or(&["latitude"]).or_else("y");
+pub const LON: Column = Column::new("lon").or(&["longitude", "long", "lng"]).or_else("x").degrees();
+pub const LAT: Column = Column::new("lat").or(&["latitude"]).or_else("y").degrees();
 
 /// The columns of a place in degrees, and those of the same place in metres.
 pub struct Place([&'static str; 2], [&'static str; 2]);

@@ -147,6 +147,7 @@ mod tests {
         }
         let cues = Cues::open(world, copy).unwrap();
         assert_eq!(rows.each_ref().map(|row| cues.given_at(row)), moments.map(Some));
+        assert_eq!(Vec::from_iter(cues.all().map(|it| it.0)), ["1.2", "8", "new"]);
         assert!(rows.iter().all(|it| cues.is_stale(&row(&it.number, "open 1"))));
     }
 }

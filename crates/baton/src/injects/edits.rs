@@ -44,6 +44,10 @@ pub fn check_edits(path: &Path, list: &EventList, history: &History) -> Result<(
 /// `former` is a sent row with the same command. A row that was not due by then is taken to be new.
 fn may_have_been(row: &Inject, former: &str, history: &History) -> bool {
     let has_its_value = former.parse::<f64>().is_ok_and(|it| row.number.parse() == Ok(it));
-    let was_due = row.is_before(history.sent[former].1.valid_from.next());
-    has_its_value || was_due && !matches!(history.fates.get(former), Some(Fate::Rejected { .. }))
+    has_its_value
+        || match history.fates.get(former) {
+            Some(Fate::Rejected { .. }) => false,
+            Some(Fate::Applied { tick, .. }) => row.is_before(tick.next()),
+            _ => row.is_before(history.sent[former].1.valid_until.next()),
+        }
 }

@@ -117,7 +117,7 @@ impl History {
     pub fn spawned_by(&self, number: &str) -> Result<Option<EntityId>> {
         match self.fates.get(number) {
             Some(Fate::Applied { entity: Some(entity), .. }) => Ok(Some(*entity)),
-            Some(_) => bail!("row {number} is not known to have made an entity"),
+            Some(_) => bail!(made_nothing(number)),
             None => Ok(None),
         }
     }
@@ -126,8 +126,15 @@ impl History {
     /// stands. One pass is enough, since a row names only rows above it.
     pub fn reopen_mended(&mut self, world: &World, rows: &[Inject]) {
         for row in rows {
-            let Some(Fate::Skipped { before, .. }) = self.fates.get(&row.number) else { continue };
-            if before.is_some_and(|first| row.is_before(first)) {
+            let Some(Fate::Skipped { before, reason }) = self.fates.get(&row.number) else {
+                continue;
+            };
+            let is_replaced = |spawn: &String| {
+                *reason == made_nothing(spawn) && self.is_commanded_by_id(spawn, rows)
+            };
+            if before.is_some_and(|first| row.is_before(first))
+                || row.named_rows().iter().any(is_replaced)
+            {
                 continue;
             }
             let named = |number: &str| self.spawned_by(number).map(Option::unwrap_or_default);
@@ -136,6 +143,17 @@ impl History {
                 Err(problem) => self.fates.insert(row.number.clone(), Fate::skipped(&problem)),
             };
         }
+    }
+
+    /// Whether a row has been sent for what `spawn` made, without naming it. That is how a director
+    /// replaces the rows that were skipped while its fate was unknown, which must then stay skipped.
+    fn is_commanded_by_id(&self, spawn: &String, rows: &[Inject]) -> bool {
+        let Ok(Some(entity)) = self.spawned_by(spawn) else { return false };
+        let names_it =
+            |number| rows.iter().any(|it| it.number == number && it.named_rows().contains(spawn));
+        self.sent.iter().any(|(number, (_, sent))| {
+            sent.order.on_entity().is_some_and(|(id, _)| id == entity) && !names_it(number.as_str())
+        })
     }
 
     fn take(&mut self, ours: Hash, line: Line) -> Result<()> {
@@ -158,6 +176,10 @@ impl History {
         }
         Ok(())
     }
+}
+
+fn made_nothing(row: &str) -> String {
+    format!("row {row} is not known to have made an entity")
 }
 
 /// A line that a crash has cut short was never synced, so nothing was sent on its strength.

@@ -18,7 +18,10 @@ use crate::order::{Subject, Verb};
 /// Were the cue's column not read, its rows would play by themselves.
 const LIKE_CUE: Lookalike = Lookalike {
     name: is_like_cue,
-    cell: |cell| !cell.text().is_ok_and(|text| yes_or_no(&text) == Some(false)),
+    // Any mark counts, but not a time or a date, as under `Due`.
+    cell: |cell| {
+        cell.text().is_ok_and(|it| yes_or_no(&it).unwrap_or(!it.contains(char::is_numeric)))
+    },
     unnamed_cell: |cell| cell.text().is_ok_and(|text| yes_or_no(&text) == Some(true)),
     advice: "if this row is to wait, name the column cue. If not, add a column cue",
 };
@@ -68,6 +71,13 @@ pub struct Inject {
 }
 
 impl Inject {
+    /// The numbers of the rows whose entities it names.
+    pub fn named_rows(&self) -> Vec<String> {
+        let row =
+            |it: &mut Subject| if let Subject::Row(row) = it { Some(row.clone()) } else { None };
+        self.verb.clone().subjects().into_iter().filter_map(row).collect()
+    }
+
     /// Whether it is played by its time alone, and that is before this tick.
     pub fn is_before(&self, tick: Tick) -> bool {
         !self.on_cue && self.due < Some(tick)

@@ -13,7 +13,7 @@ use baton_setup::WorldFolder;
 use crate::order::Subject;
 
 /// The names that a list has looked up at the start of a world, folded. Its journal keeps them, so that
-/// they mean the same in a branch.
+/// none changes its meaning in a branch.
 pub type Settled = BTreeMap<String, EntityId>;
 
 /// Everything is by its folded name.
@@ -69,8 +69,17 @@ impl<'a> Names<'a> {
         match self.spawning_rows.get(&key).map(Vec::as_slice) {
             Some([only]) => return Ok(Subject::Row(only.clone())),
             Some(rows) => bail!("{} rows above spawn {name:?}: give a row, such as @1", rows.len()),
-            None if let Some(id) = self.settled.get(&key) => return Ok(Subject::Id(*id)),
             None => self.read_genesis()?,
+        }
+        if let Some(kept) = self.settled.get(&key) {
+            if let Some(other) =
+                self.at_start.get(&key).into_iter().flatten().find(|it| *it != kept)
+            {
+                bail!(
+                    "{name:?} was entity {kept} in the parent world, and {other} when this branch began: write id={kept} or id={other}"
+                );
+            }
+            return Ok(Subject::Id(*kept));
         }
         let Some(ids) = self.at_start.get(&key).or(self.when_sent.get(&key)) else {
             bail!("no row above spawns {name:?}, and we had none of that name at the start")

@@ -73,7 +73,7 @@ fn a_name_that_a_row_spawns_needs_no_genesis() {
 }
 
 #[test]
-fn a_name_means_in_a_branch_what_it_meant_to_the_parents_player() {
+fn a_name_does_not_change_its_meaning_in_a_branch() {
     let shell = with_engines(&["Engine", "Relief"]);
     let recorder = shell.start("record kept");
     let (up, _) = shell.up(".");
@@ -82,7 +82,5 @@ fn a_name_means_in_a_branch_what_it_meant_to_the_parents_player() {
     shell.ok("send label 0 --name Old");
     let last = shell.json("send label 1 --name Engine")["certificate"]["tick"].as_u64().unwrap();
     let _up = go_on_as_a_branch(&shell, [recorder, up], last);
-    shell.ok("inject list.csv -w again --cue 2");
-    shell.ok("inject list.csv -w again");
-    assert_eq!(names(&shell, "-w again"), ["Relief"]);
+    shell.fails("inject list.csv -w again --report", "write id=0 or id=1");
 }

@@ -221,3 +221,11 @@ fn a_load_for_another_world_file_does_not_replace_the_folders_own() {
     shell.fails("load --world next.toml b.csv", "world.toml is another world");
     assert_eq!(fs::read(shell.path("world.toml")).unwrap(), before);
 }
+
+#[test]
+fn a_list_in_geojson_whose_command_is_misspelt_is_not_taken_for_notes() {
+    let shell = with_world("");
+    let row = json!({"properties": {"number": 1, "time": "0", "comand": "open 0"}});
+    fs::write(shell.path("e.geojson"), json!({"features": [row]}).to_string()).unwrap();
+    shell.fails("inject e.geojson --report", "it must name the columns number, time and command");
+}

@@ -8,6 +8,8 @@ use serde_json::Value;
 
 use super::notation::Notation;
 
+pub const DAY_S: f64 = 86_400.0;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell {
     Empty,

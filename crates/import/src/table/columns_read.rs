@@ -14,11 +14,18 @@ pub struct ColumnsRead {
     /// By its name in the file, what each column was read as.
     used: BTreeMap<String, &'static str>,
     unused: BTreeSet<String>,
+    /// A workbook's other sheets that are visible and not empty.
+    pub(super) unread_sheets: Vec<String>,
 }
 
 impl ColumnsRead {
     pub(super) fn new(path: &Path) -> Self {
-        Self { path: path.into(), used: BTreeMap::new(), unused: BTreeSet::new() }
+        Self {
+            path: path.into(),
+            used: BTreeMap::new(),
+            unused: BTreeSet::new(),
+            unread_sheets: Vec::new(),
+        }
     }
 
     pub(super) fn add_used(&mut self, name: &str, column: &'static str) {
@@ -38,7 +45,15 @@ impl fmt::Display for ColumnsRead {
         });
         let unused = self.unused.iter().filter(|name| !self.used.contains_key(*name)).cloned();
         let (used, unused) = (listed(used), listed(unused));
-        write!(f, "{}: columns used: {used}; not used: {unused}", self.path.display())
+        write!(f, "{}: columns used: {used}; not used: {unused}", self.path.display())?;
+        if !self.unread_sheets.is_empty() {
+            write!(
+                f,
+                "; sheets not read, since they lack the columns: {}",
+                listed(self.unread_sheets.iter().cloned())
+            )?;
+        }
+        Ok(())
     }
 }
 

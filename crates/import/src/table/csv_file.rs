@@ -1,12 +1,13 @@
 //! A CSV file. Its separator is the one under which a row names the columns.
 
-use std::{borrow::Cow, iter, ops::RangeInclusive, path::Path};
+use std::{borrow::Cow, collections::BTreeSet, iter, ops::RangeInclusive, path::Path};
 
 use baton_setup::{FileError, read_text};
 use csv::{ReaderBuilder, StringRecord};
 
 use super::{
-    Cell, ColumnsRead, Layout, Take, error_at, header::Header, heading::Heading, notation::Notation,
+    Cell, Column, ColumnsRead, Layout, Take, error_at, header::Header, heading::Heading,
+    notation::Notation,
 };
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -42,14 +43,14 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let (csv, mut heading) = found.ok_or_else(|| advised(error_at(path, 1, layout.no_header())))?;
     let Heading { line, last_line, .. } = heading;
     let rows = || csv.records().filter(|record| record.line > last_line);
-    let named = heading.names.last_key_value().map_or(0, |(place, _)| place + 1);
-    let mut narrowest = usize::MAX;
+    let (mut narrowest, mut filled) = (usize::MAX, BTreeSet::new());
     for record in rows() {
-        heading.name_by_letters(record.filled());
+        filled.extend(record.filled());
         narrowest = narrowest.min(record.cells.len());
     }
+    heading.fit_to(&filled);
     let written = csv.records().find(|record| record.line == line).expect("it was found there");
-    let columns = written.cells.len().max(named);
+    let (named, columns) = (written.filled().last().map_or(0, |it| it + 1), written.cells.len());
     let names = (0..columns).map(|place| heading.names.remove(&place).unwrap_or_default());
     let header = written.check_quotes().and_then(|()| Header::new(layout, names.collect(), None));
     let mut header = header.map_err(|problem| error_at(path, line, problem))?;
@@ -146,8 +147,9 @@ impl Record<'_> {
     }
 
     fn notations(&self, header: &Header) -> Vec<Notation> {
-        let cells = header.numeric().filter_map(|place| self.cells.get(place));
-        cells.map(|cell| Notation::shown_by(cell.trim())).collect()
+        let shown =
+            |(column, place): (&Column, _)| Some(column.notation_of(self.cells.get(place)?.trim()));
+        header.columns().filter_map(shown).collect()
     }
 
     /// The reader lets an open quotation mark run on over the rows below, to the next mark or the end.

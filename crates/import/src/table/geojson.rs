@@ -44,26 +44,29 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     crs::check(&crs).map_err(|problem| FileError::new(path, problem))?;
     let (mut read, mut headers) = (ColumnsRead::new(path), Headers::new());
     let (mut line, mut counted) = (1, 0);
+    let mut has_columns = features.is_empty();
     for raw in features {
         let start = raw.get().as_ptr().addr() - text.as_ptr().addr();
         line += text[counted..start].matches('\n').count();
         counted = start;
-        give(raw, line, layout, &mut headers, take).map_err(|it| error_at(path, line, it))?;
+        has_columns |=
+            give(raw, line, layout, &mut headers, take).map_err(|it| error_at(path, line, it))?;
         if headers.len() == HEADERS_MAX {
             mem::take(&mut headers).values().for_each(|header| header.add_to(&mut read));
         }
     }
     headers.values().for_each(|header| header.add_to(&mut read));
-    Ok(read)
+    if has_columns { Ok(read) } else { Err(FileError::new(path, layout.no_header())) }
 }
 
+/// Says whether it is the first with its set of properties, and that has the needed columns.
 fn give<'a>(
     raw: &RawValue,
     line: usize,
     layout: &'a Layout,
     headers: &mut Headers<'a>,
     take: Take,
-) -> Result<(), String> {
+) -> Result<bool, String> {
     let Feature { crs, geometry, properties } =
         serde_json::from_str(raw.get()).map_err(|error| without_place(&error))?;
     crs::check(&crs)?;
@@ -71,14 +74,18 @@ fn give<'a>(
     let geometry = has_geometry.then(|| ("geometry".into(), geometry));
     let (names, values): (Vec<_>, Vec<_>) =
         geometry.into_iter().chain(properties.into_iter().flatten()).unzip();
+    let mut is_header = false;
     let header = match headers.entry((has_geometry, names)) {
         Entry::Occupied(known) => known.into_mut(),
         Entry::Vacant(new) => {
             let header = Header::new(layout, new.key().1.clone(), has_geometry.then_some(0))?;
+            is_header = layout.is_header(header.names.iter().map(String::as_str));
             new.insert(header)
         }
     };
-    header.give((Some(line), None), |place| Cell::from_json(&values[place]), take)
+    header
+        .give((Some(line), None), |place| Cell::from_json(&values[place]), take)
+        .map(|()| is_header)
 }
 
 /// The parser counts its lines from the start of the feature, which would mislead.

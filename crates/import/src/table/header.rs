@@ -3,7 +3,7 @@
 use heck::ToSnakeCase;
 
 use super::{
-    Cell, ColumnsRead, Layout, Lookalike, Row, Take, heading::letters_in, layout::Fit,
+    Cell, Column, ColumnsRead, Layout, Lookalike, Row, Take, heading::is_by_letters, layout::Fit,
     notation::Notation,
 };
 
@@ -13,6 +13,8 @@ pub struct Header<'a> {
     /// For each of the layout's columns, its place in the file.
     places: Vec<Option<usize>>,
     lookalikes: Vec<(usize, Lookalike)>,
+    /// Before this place, numbers in columns with no name are those that pandas gives its rows.
+    first_named: usize,
     /// A bit for each of the layout's columns, once a reader has asked for it.
     asked: u64,
 }
@@ -33,9 +35,7 @@ impl<'a> Header<'a> {
             match layout.column_named(name).filter(|(_, fit)| *fit >= least) {
                 _ if Some(place) == geometry => {}
                 _ if name.is_empty() => {}
-                _ if let Some(letters) = letters_in(name) => {
-                    unnamed.extend((letters != "A").then_some(place))
-                }
+                _ if is_by_letters(name) => unnamed.push(place),
                 Some((index, fit)) => fits[index].push((fit, place)),
                 None => strangers.push((place, name.to_snake_case())),
             }
@@ -62,7 +62,8 @@ impl<'a> Header<'a> {
             }
             places.push(place);
         }
-        Ok(Self { layout, names, places, lookalikes, asked: 0 })
+        let first_named = names.iter().take_while(|it| it.is_empty() || is_by_letters(it)).count();
+        Ok(Self { layout, names, places, lookalikes, first_named, asked: 0 })
     }
 
     /// The places of the columns that are read.
@@ -70,10 +71,9 @@ impl<'a> Header<'a> {
         self.places.iter().flatten().copied()
     }
 
-    /// The places of the columns whose cells show how the file writes numbers.
-    pub fn numeric(&self) -> impl Iterator<Item = usize> {
-        let columns = self.layout.columns.iter().zip(&self.places);
-        columns.filter(|(column, _)| !column.is_text).filter_map(|(_, place)| *place)
+    /// Those of the layout's columns that the file has, each with its place.
+    pub fn columns(&self) -> impl Iterator<Item = (&Column, usize)> {
+        self.layout.columns.iter().zip(&self.places).filter_map(|(it, place)| Some((it, (*place)?)))
     }
 
     /// The places of the columns that are only looked at.
@@ -109,7 +109,8 @@ impl<'a> Header<'a> {
             return Ok(());
         }
         for (place, lookalike) in &self.lookalikes {
-            if (lookalike.cell)(&cell(*place)) {
+            let cell = cell(*place);
+            if (lookalike.cell)(&cell) && (*place >= self.first_named || !cell.is_number()) {
                 return Err(format!("{}: {}", self.names[*place], lookalike.advice));
             }
         }

@@ -3,9 +3,11 @@
 //! A header may have two rows, with groups of columns in the upper one. A column that is in no group
 //! is merged over both, and a file keeps a merged cell's text in its first row alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Layout;
+use heck::ToSnakeCase;
+
+use super::{Cell, Layout};
 
 /// The header may have so many rows above it, such as a title.
 const ROWS_ABOVE_MAX: usize = 100;
@@ -18,54 +20,82 @@ pub struct Heading {
     pub line: usize,
     pub last_line: usize,
     pub names: Texts,
+    /// The places whose names are from the row above.
+    from_above: Vec<usize>,
 }
 
 impl Heading {
     /// `rows` are those that are not empty, each with its line.
     pub fn find(layout: &Layout, rows: impl Iterator<Item = (usize, Texts)>) -> Option<Self> {
-        let (mut rows, mut above) = (rows.fuse(), Texts::new());
+        let (mut rows, mut above) = (rows.peekable(), Texts::new());
         for _ in 0..=ROWS_ABOVE_MAX {
-            let (line, row) = rows.next()?;
-            let mut heading = Self { line, last_line: line, names: row.clone() };
-            above.retain(|place, name| !row.contains_key(place) && !heading.has(layout, name));
-            heading.names.extend(above);
-            if layout.is_header(heading.names.values().map(String::as_str)) {
+            let ((line, row), below) = (rows.next()?, rows.peek());
+            // pandas numbers its rows from 0, in a column with no name.
+            let is_index = |place| {
+                below.and_then(|it| it.1.get(&place)).is_some_and(|it| it == "0")
+                    && row.range(..place).next().is_none()
+            };
+            above.retain(|place, name| {
+                !row.contains_key(place) && !has(layout, &row, name) && !is_index(*place)
+            });
+            let from_above = above.keys().copied().collect();
+            above.extend(row.clone());
+            if layout.is_header(above.values().map(String::as_str)) {
+                let mut heading = Self { line, last_line: line, names: above, from_above };
                 rows.next().into_iter().for_each(|below| heading.go_on_in(layout, below));
                 return Some(heading);
             }
             // A cell that is alone in its row is a title.
-            above = if row.len() > 1 { row } else { Texts::new() };
+            above = if row.len() > 1 && has_no_number(&row) { row } else { Texts::new() };
         }
         None
     }
 
-    /// Calls each of these places that has no name by its letters, as a spreadsheet does.
-    pub fn name_by_letters(&mut self, filled: impl Iterator<Item = usize>) {
-        for place in filled {
+    /// `filled` are the places that have values. One with no name is called by its letters, as in a
+    /// spreadsheet. What stands above any other place names nothing.
+    pub fn fit_to(&mut self, filled: &BTreeSet<usize>) {
+        self.names.retain(|place, _| {
+            filled.contains(place) || self.from_above.binary_search(place).is_err()
+        });
+        for &place in filled {
             self.names.entry(place).or_insert_with(|| format!("column {}", letters(place)));
         }
     }
 
-    /// Whether it has the column that this name stands for.
-    fn has(&self, layout: &Layout, name: &str) -> bool {
-        let column = |name: &str| layout.column_named(name).map(|(index, _)| index);
-        column(name).is_some_and(|it| self.names.values().any(|own| column(own) == Some(it)))
-    }
-
     /// Takes the next row too, if that names a further column and is empty where a row must not be.
-    fn go_on_in(&mut self, layout: &Layout, (line, below): (usize, Texts)) {
-        let is_further = |it: &String| layout.column_named(it).is_some() && !self.has(layout, it);
+    fn go_on_in(&mut self, layout: &Layout, (line, mut below): (usize, Texts)) {
+        let is_known = |name: &String| layout.column_named(name).is_some();
+        let is_alike = |name: &String| {
+            let lacking = layout.columns.iter().filter(|it| !has(layout, &self.names, it.name));
+            lacking.filter_map(|it| it.lookalike).any(|it| (it.name)(&name.to_snake_case()))
+        };
+        let is_taken = |place: &usize| self.names.get(place).is_some_and(is_known);
         let merged = self.names.iter().filter(|(place, _)| !below.contains_key(place));
-        if below.values().any(is_further) && layout.is_header(merged.map(|it| it.1.as_str())) {
+        if layout.is_header(merged.map(|it| it.1.as_str()))
+            && has_no_number(&below)
+            && below.iter().any(|(place, it)| !is_taken(place) && (is_known(it) || is_alike(it)))
+        {
+            below.retain(|place, name| is_known(name) || !is_taken(place));
+            self.names.retain(|_, name| !has(layout, &below, name));
             self.names.extend(below);
             self.last_line = line;
         }
     }
 }
 
-/// Those of a name that [`Heading::name_by_letters`] gave.
-pub fn letters_in(name: &str) -> Option<&str> {
-    name.strip_prefix("column ").filter(|it| it.bytes().all(|byte| byte.is_ascii_uppercase()))
+/// Whether one of `names` stands for the same column as `name`.
+fn has(layout: &Layout, names: &Texts, name: &str) -> bool {
+    let column = |name: &str| layout.column_named(name).map(|(index, _)| index);
+    column(name).is_some_and(|it| names.values().any(|own| column(own) == Some(it)))
+}
+
+fn has_no_number(row: &Texts) -> bool {
+    !row.values().any(|text| Cell::from_text(text).is_number())
+}
+
+/// Whether it is a name that [`Heading::fit_to`] gives.
+pub fn is_by_letters(name: &str) -> bool {
+    name.strip_prefix("column ").is_some_and(|it| it.bytes().all(|byte| byte.is_ascii_uppercase()))
 }
 
 fn letters(place: usize) -> String {

@@ -2,7 +2,7 @@
 
 use heck::ToSnakeCase;
 
-use super::{Cell, Row};
+use super::{Cell, Row, notation::Notation};
 
 pub struct Layout {
     pub columns: &'static [Column],
@@ -18,7 +18,8 @@ pub struct Column {
     guess: Option<&'static str>,
     pub(super) lookalike: Option<Lookalike>,
     pub(super) is_total: bool,
-    pub(super) is_text: bool,
+    /// What one of its cells shows of how the file writes numbers.
+    shows: fn(&str) -> Notation,
     pub(super) may_repeat: bool,
 }
 
@@ -29,7 +30,7 @@ pub struct Lookalike {
     /// It is given the name in snake case.
     pub name: fn(&str) -> bool,
     pub cell: fn(&Cell) -> bool,
-    /// As `cell`, for a column with no name. The first is spared, since pandas numbers its rows there.
+    /// As `cell`, for a column with no name.
     pub unnamed_cell: fn(&Cell) -> bool,
     pub advice: &'static str,
 }
@@ -53,7 +54,7 @@ impl Column {
             guess: None,
             lookalike: None,
             is_total: false,
-            is_text: false,
+            shows: Notation::shown_by,
             may_repeat: false,
         }
     }
@@ -75,7 +76,16 @@ impl Column {
 
     /// For text that may look like a number, as the call sign `7.1` does, and shows no decimal mark.
     pub const fn text(self) -> Self {
-        Self { is_text: true, ..self }
+        Self { shows: |_| Notation::Unknown, ..self }
+    }
+
+    /// For numbers that have no thousands, so that their mark is the decimal one.
+    pub const fn degrees(self) -> Self {
+        Self { shows: Notation::shown_by_degrees, ..self }
+    }
+
+    pub(super) fn notation_of(&self, text: &str) -> Notation {
+        (self.shows)(text)
     }
 
     pub const fn beware_of(self, lookalike: Lookalike) -> Self {

@@ -23,6 +23,11 @@ impl Notation {
         }
     }
 
+    pub fn shown_by_degrees(text: &str) -> Self {
+        let fits = |it: Self| it.readings(text).any(|degrees| degrees.abs() <= 360.0);
+        Self::of_all([Self::Point, Self::Comma].into_iter().filter(|it| fits(*it)))
+    }
+
     /// The one that all of a file's cells agree on.
     pub fn of_all(cells: impl Iterator<Item = Self>) -> Self {
         let mut shown = cells.filter(|it| *it != Self::Unknown);

@@ -19,6 +19,8 @@ pub struct Looks {
     pub merged: Vec<Dimensions>,
     /// Each run of equal cells that hold a time, and the text that they show.
     pub times: Vec<(Dimensions, String)>,
+    /// The row and column of each formula that has neither a value nor a text, not even an empty one.
+    pub bare_formulas: Vec<(u32, u32)>,
 }
 
 pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
@@ -53,8 +55,12 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
                 let across = count(&tag, "table:number-columns-spanned")?;
                 looks.merged.extend((down.max(across) > 1).then(|| area(down, across)));
                 let shown = shown_text(&mut reader)?;
+                let is_bare = shown.is_none() && attribute(&tag, "office:value-type")?.is_none();
+                if is_bare && attribute(&tag, "table:formula")?.is_some() {
+                    looks.bare_formulas.push((row, column));
+                }
                 if attribute(&tag, "office:time-value")?.is_some() {
-                    looks.times.push((area(rows.max(1), columns), shown));
+                    looks.times.push((area(rows.max(1), columns), shown.unwrap_or_default()));
                 }
                 column = column.saturating_add(columns);
             }
@@ -64,13 +70,16 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
 }
 
 /// Reads to the end of a cell. A comment on it is no part of what it shows.
-fn shown_text(reader: &mut Reader<&[u8]>) -> Result<String> {
-    let (mut shown, mut depth) = (String::new(), 1);
+fn shown_text(reader: &mut Reader<&[u8]>) -> Result<Option<String>> {
+    let (mut shown, mut depth) = (None::<String>, 1);
     while depth > 0 {
         match reader.read_event()? {
-            Event::Start(tag) if tag.name().as_ref().starts_with("text:") => depth += 1,
+            Event::Start(tag) if tag.name().as_ref().starts_with("text:") => {
+                shown.get_or_insert_default();
+                depth += 1;
+            }
             Event::Start(tag) => _ = reader.read_to_end(tag.name())?,
-            Event::Text(text) => shown += &text,
+            Event::Text(text) => *shown.get_or_insert_default() += &text,
             Event::End(_) | Event::Eof => depth -= 1,
             _ => {}
         }

@@ -14,7 +14,7 @@ use parquet::{
 };
 use serde_json::{Value, json};
 
-use super::{Cell, ColumnsRead, Layout, Take, header::Header};
+use super::{Cell, ColumnsRead, Layout, Take, crs, header::Header};
 
 /// An error names its row, counting from 1.
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
@@ -22,13 +22,18 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let file = File::open(path).map_err(|error| wrong(error.to_string()))?;
     let file = SerializedFileReader::new(file).map_err(|error| wrong(error.to_string()))?;
     let schema = file.metadata().file_metadata().schema();
-    let Declared { geometry, meanings } =
+    let Declared { geometry, meanings, systems } =
         Declared::read(file.metadata().file_metadata()).map_err(wrong)?;
     let names = Vec::from_iter(schema.get_fields().iter().map(|it| it.name().to_owned()));
     if !layout.is_header(names.iter().map(String::as_str).chain(geometry.map(|_| "geometry"))) {
         return Err(wrong(layout.no_header()));
     }
     let mut header = Header::new(layout, names, geometry).map_err(wrong)?;
+    // If none of its geometries is read, `lon` and `lat` may have been taken from any.
+    match header.known().find_map(|place| systems.get(&header.names[place])) {
+        Some(system) => crs::check(system).map_err(wrong)?,
+        None => systems.values().try_for_each(crs::check).map_err(wrong)?,
+    }
 
     // The others are not read at all, since the reader panics on some types, such as an interval.
     let mut places = Vec::from_iter(header.known().chain(header.lookalikes()));

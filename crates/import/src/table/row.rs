@@ -4,7 +4,7 @@ use std::{borrow::Cow, cell, ops::RangeInclusive};
 
 use baton_setup::ExerciseTime;
 
-use super::{Cell, Layout, geometry, notation::Notation};
+use super::{Cell, Layout, cell::DAY_S, geometry, notation::Notation};
 
 pub struct Row<'a> {
     layout: &'a Layout,
@@ -78,6 +78,17 @@ impl<'a> Row<'a> {
 
     /// A number of seconds, a duration in its own unit, or a time such as `00:20:00`.
     pub fn seconds(&self, column: &str, range: RangeInclusive<f64>) -> Result<Option<f64>, String> {
+        // pandas and Polars write a duration to a workbook as a bare fraction of a day.
+        let is_whole = |count: f64| (count - count.round()).abs() < 1e-6;
+        if let Cell::Number(days @ 0.0..1.0) = *self.cell(column)
+            && is_whole(days * DAY_S)
+            && !is_whole(days * 1e3)
+        {
+            let seconds = (days * DAY_S).round();
+            return Err(format!(
+                "{column}: {days} seems to count days. For seconds, write {seconds}"
+            ));
+        }
         let time = self.cell(column).text().ok().and_then(|it| it.parse::<ExerciseTime>().ok());
         match time.map(ExerciseTime::seconds).filter(|seconds| range.contains(seconds)) {
             Some(seconds) => Ok(Some(seconds)),
@@ -112,7 +123,7 @@ impl<'a> Row<'a> {
 
     fn own_notation(&self) -> Notation {
         Notation::of_all(self.layout.columns.iter().zip(&self.cells).map(|it| match it {
-            (column, Some(Cell::Text(text))) if !column.is_text => Notation::shown_by(text),
+            (column, Some(Cell::Text(text))) => column.notation_of(text),
             _ => Notation::Unknown,
         }))
     }

@@ -10,13 +10,14 @@ use calamine::{
 };
 
 use super::{
-    Cell, ColumnsRead, Layout, Take, as_shown, error_at,
+    Cell, ColumnsRead, Layout, Take, as_shown,
+    cell::DAY_S,
+    error_at,
     header::Header,
     heading::Heading,
     open_document::{self, Looks},
 };
 
-const DAY_S: f64 = 86_400.0;
 const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
 const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For a time since the \
                           start, format the cells as [h]:mm:ss";
@@ -39,17 +40,20 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let wrong = |problem| FileError::new(path, problem);
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(&bytes[..]))
         .map_err(|_| wrong("is not a workbook, or has a password".into()))?;
-    let mut sheet = find_sheet(&mut workbook, layout).map_err(wrong)?;
+    let mut read = ColumnsRead::new(path);
+    let mut sheet = find_sheet(&mut workbook, layout, &mut read).map_err(wrong)?;
     let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
     sheet.doubt_times(&looks.times);
     let unsaved = formulas::without_result((&mut workbook, &bytes), &sheet.name, &sheet.cells);
-    for (row, column) in unsaved.map_err(|error| wrong(error.to_string()))? {
+    for (row, column) in
+        unsaved.map_err(|error| wrong(error.to_string()))?.into_iter().chain(looks.bare_formulas)
+    {
         sheet.cells.entry(row).or_default().insert(column, Cell::Other(UNSAVED));
     }
     sheet.fill_merged(&looks.merged, layout);
     let Sheet { mut heading, cells, .. } = sheet;
     let below = cells.range(heading.last_line as u32..).flat_map(|(_, row)| filled(row));
-    heading.name_by_letters(below.map(|(place, _)| place));
+    heading.fit_to(&below.map(|(place, _)| place).collect());
     let (columns, names): (Vec<_>, _) = heading.names.into_iter().unzip();
     let header = Header::new(layout, names, None);
     let mut header = header.map_err(|it| error_at(path, heading.line, it))?;
@@ -62,12 +66,15 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
             header.give((Some(line), None), cell, take).map_err(|it| error_at(path, line, it))?;
         }
     }
-    let mut read = ColumnsRead::new(path);
     header.add_to(&mut read);
     Ok(read)
 }
 
-fn find_sheet(workbook: &mut Workbook, layout: &Layout) -> Result<Sheet, String> {
+fn find_sheet(
+    workbook: &mut Workbook,
+    layout: &Layout,
+    read: &mut ColumnsRead,
+) -> Result<Sheet, String> {
     let mut found = None::<Sheet>;
     for calamine::Sheet { name, typ, visible } in workbook.sheets_metadata().to_vec() {
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
@@ -77,7 +84,10 @@ fn find_sheet(workbook: &mut Workbook, layout: &Layout) -> Result<Sheet, String>
         let text = |(place, cell): (_, &Cell)| Some((place, cell.text().ok()?.into_owned()));
         let texts = |(row, cells)| (row as usize + 1, filled(cells).filter_map(text).collect());
         let rows = cells.iter().map(|(row, cells)| texts((*row, cells)));
-        let Some(heading) = Heading::find(layout, rows) else { continue };
+        let Some(heading) = Heading::find(layout, rows) else {
+            read.unread_sheets.extend((!cells.is_empty()).then_some(name));
+            continue;
+        };
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
@@ -122,7 +132,7 @@ fn looks_of(workbook: &mut Workbook, bytes: &[u8], sheet: &str) -> Result<Looks,
             return open_document::looks_of(bytes, sheet).map_err(|it| it.to_string());
         }
     };
-    Ok(Looks { merged, times: Vec::new() })
+    Ok(Looks { merged, ..Looks::default() })
 }
 
 impl Sheet {

@@ -98,7 +98,13 @@ fn a_system_with_a_height_or_in_the_old_form_is_judged_by_its_datum() {
 
 #[test]
 fn a_formula_that_was_never_worked_out_is_not_read_as_zero_or_empty() {
-    for name in ["formula-zero.xlsx", "formula-unsaved.xls", "formula-unsaved.ods"] {
+    for name in [
+        "formula-zero.xlsx",
+        "formula-time.xlsx",
+        "formula-manual.xlsx",
+        "formula-unsaved.xls",
+        "formula-unsaved.ods",
+    ] {
         assert_says(load(&sample(name)).unwrap_err(), "is a formula whose result was not saved");
     }
     assert_eq!(load(&sample("formula-given.xlsx")).map(|it| it.0), Ok(buses()));
@@ -116,6 +122,7 @@ fn a_header_of_two_rows_loses_no_column() {
     for header in [
         "What,,Journey,,,,,depart_s\nkind,name,lon,lat,to_lon,to_lat,speed_mps,",
         "kind,name,From,,To,,speed_mps,depart_s\n,,lon,lat,to_lon,to_lat,,",
+        "kind,name,lon,lat,Journey,,speed_mps,depart_s\n,,,,to_lon,to_lat,,seconds",
         "kind,name,lon,lat,Journey,,,\n,,,,to_lon,to_lat,speed_mps,depart_s",
     ] {
         assert_eq!(load_text("b.csv", format!("{header}\n{rows}")), Ok(buses()), "{header}");
@@ -138,11 +145,24 @@ fn a_quoted_name_after_a_space_is_not_split_into_two_columns() {
 }
 
 #[test]
+fn a_duration_that_pandas_wrote_in_days_is_not_read_as_seconds() {
+    assert_says(load(&sample("duration-pandas.xlsx")).unwrap_err(), "For seconds, write 1200");
+}
+
+#[test]
+fn a_sheet_that_is_passed_over_is_named() {
+    let said = load(&sample("second-sheet.xlsx")).unwrap().1.to_string();
+    assert!(said.ends_with("; sheets not read, since they lack the columns: Day 2"), "{said}");
+}
+
+#[test]
 fn commas_between_the_cells_do_not_say_what_a_point_means() {
     let text = "kind,x_m,y_m\nfire,1.200,800";
     assert_says(load_text("b.csv", text).unwrap_err(), "x_m: 1.200 could be 1.2 or 1200");
     let shown = load_text("b.csv", format!("{text}\nfire,2.5,1")).unwrap();
     assert_eq!(shown[0].spawn.at.x, 1_200);
+    let by_degrees = load_text("b.csv", "kind,lon,lat,speed_mps\nfire,150.101,-33.499,1.389");
+    assert_eq!(by_degrees.unwrap()[0].spawn.speed, 1_389);
 }
 
 #[test]

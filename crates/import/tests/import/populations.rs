@@ -91,3 +91,13 @@ fn nobody_is_lost_or_doubled_by_how_a_sheet_was_edited() {
         assert_says(read_population(&sample(name), &Projection::new(ORIGIN)).unwrap_err(), cause);
     }
 }
+
+#[test]
+fn a_title_of_several_cells_names_no_column() {
+    let clean = read("x_m,y_m\n1,1\n2,2\n3,3").unwrap();
+    for title in ["Population,3", "Population,Lithgow", "Lithgow,NSW,Australia,census,people"] {
+        for rows in [",x_m,y_m\n0,1,1\n1,2,2\n2,3,3", ",,x_m,y_m\n,0,1,1\n,1,2,2\n,2,3,3"] {
+            assert_eq!(read(&format!("{title}\n{rows}")).as_ref(), Ok(&clean), "{title}");
+        }
+    }
+}

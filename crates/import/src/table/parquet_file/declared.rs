@@ -1,5 +1,7 @@
 //! What a Parquet file says of its own columns: in their types, and in GeoParquet's and Arrow's metadata.
 
+use std::collections::BTreeMap;
+
 use parquet::{
     basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as PhysicalType},
     file::metadata::FileMetaData,
@@ -15,6 +17,8 @@ pub struct Declared {
     pub geometry: Option<usize>,
     /// By place.
     pub meanings: Vec<Meaning>,
+    /// The coordinate systems of GeoArrow's geometries, by column.
+    pub systems: BTreeMap<String, Value>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,9 +50,6 @@ impl Declared {
 
         let primary = columns.iter().position(|it| geo["primary_column"] == it.name());
         let geometry = primary.or_else(|| columns.iter().position(|it| own_crs(it).is_some()));
-        // Where the file does not say which of its geometries counts, any may.
-        let may_count = |name: &str| geometry.is_none_or(|place| columns[place].name() == name);
-        systems.iter().filter(|(name, _)| may_count(name)).try_for_each(|it| crs::check(it.1))?;
         if let Some(place) = geometry {
             let described = &geo["columns"][columns[place].name()];
             crs::check(&described["crs"])?;
@@ -61,7 +62,7 @@ impl Declared {
                 encoding => meanings[place] = shape_of(encoding, &columns[place]),
             }
         }
-        Ok(Self { geometry, meanings })
+        Ok(Self { geometry, meanings, systems })
     }
 }
 

@@ -1,5 +1,5 @@
 //! Which formulas of a sheet have no result. A program that writes them need not work them out, and
-//! each format has its own stand-in for the result.
+//! each format has its own stand-in for the result. OpenDocument's is among its `Looks`.
 
 use std::{
     error::Error,
@@ -10,7 +10,7 @@ use calamine::{Reader, Sheets};
 use quick_xml::events::Event;
 use zip::ZipArchive;
 
-use super::{Cell, Cells, Workbook};
+use super::{Cell, Cells, Workbook, open_document::attribute};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -25,12 +25,13 @@ pub fn without_result(
     let is_blank = |place: &_| matches!(result(place), None | Some(Cell::Empty));
     match workbook {
         _ if formulas.is_empty() => {}
-        Sheets::Xlsx(_) if asks_to_be_calculated(bytes)? => {
-            formulas.retain(|it| is_blank(it) || result(it) == Some(&Cell::Number(0.0)));
+        Sheets::Xlsx(_) if may_be_uncalculated(bytes)? => {
+            let zeros = [Cell::Empty, Cell::Number(0.0), Cell::from_seconds(0.0)];
+            formulas.retain(|it| result(it).is_none_or(|it| zeros.contains(it)));
         }
         Sheets::Xlsx(_) => formulas.retain(|it| result(it).is_none()),
-        // These formats cannot tell no result from empty text. One result shows that all were worked out.
-        _ if formulas.iter().all(is_blank) => {}
+        // This format cannot tell no result from empty text. One result shows that all were worked out.
+        Sheets::Xls(_) if formulas.iter().all(is_blank) => {}
         _ => formulas.clear(),
     }
     Ok(formulas)
@@ -49,14 +50,16 @@ fn places(workbook: &mut Workbook, sheet: &str) -> Result<Vec<(u32, u32)>> {
     Ok(places)
 }
 
-fn asks_to_be_calculated(xlsx: &[u8]) -> Result<bool> {
+fn may_be_uncalculated(xlsx: &[u8]) -> Result<bool> {
     let xml = io::read_to_string(ZipArchive::new(Cursor::new(xlsx))?.by_name("xl/workbook.xml")?)?;
     let mut reader = quick_xml::Reader::from_str(&xml);
     loop {
         match reader.read_event()? {
             Event::Start(tag) | Event::Empty(tag) => {
-                if let Some(flag) = super::open_document::attribute(&tag, "fullCalcOnLoad")? {
-                    return Ok(["1", "true"].contains(&&*flag));
+                let is_set =
+                    |name| attribute(&tag, name).map(|it| it.map(|it| it == "1" || it == "true"));
+                if is_set("fullCalcOnLoad")? == Some(true) || is_set("calcOnSave")? == Some(false) {
+                    return Ok(true);
                 }
             }
             Event::Eof => return Ok(false),
