@@ -260,13 +260,15 @@ impl Journal {
 
     /// Takes the unknown rows of this world to be under way again, so that a recording can settle them,
     /// and gives their numbers. A parent world's row has its answer in none of this world's blocks.
-    pub fn reopen_unknown(&mut self, world: &World) -> BTreeSet<String> {
+    pub fn reopen_unknown(&mut self, world: &World, rows: &[Inject]) -> BTreeSet<String> {
         let History { sent, fates, .. } = &mut self.history;
-        let is_ours =
-            |row: &String| sent.get(row).is_some_and(|it| it.1.valid_from > world.first_tick());
-        let unknown =
-            fates.extract_if(.., |row, fate| matches!(fate, Fate::Unknown { .. }) && is_ours(row));
-        unknown.map(|(row, _)| row).collect()
+        let is_open = |row: &String| {
+            matches!(fates.get(row), Some(Fate::Unknown { .. }))
+                && sent.get(row).is_some_and(|it| it.1.valid_from > world.first_tick())
+        };
+        let reopened = BTreeSet::from_iter(rows.iter().map(|it| it.number.clone()).filter(is_open));
+        fates.retain(|row, _| !reopened.contains(row));
+        reopened
     }
 
     pub fn client(&self) -> ClientId {
