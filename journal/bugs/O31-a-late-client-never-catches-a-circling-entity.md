@@ -38,4 +38,7 @@ The outsider's own test, with seed 1, has met it too: 20 breaches of P7, and a c
 For 120 ticks the client awaited it from the old side, while it came in four times from the other, and blocks were at most four ticks late. Each new command joined that run,
 and `Pursuit::may_come_by` does not count an arrival from another side against it. The later tries came while regions were up to 2.5 s late, on a very busy machine.
 
+One form is fixed. In seed 10000000913002351 a rider's vehicle crossed in every tick, and its command missed for 20 s. The client ignored each answer that it was crossing, since the copy was pinned to before its last arrival.
+Such an answer now counts if it is later than that arrival, and the command is applied at tick 177, seven after its first miss. `a_rider_whose_releases_only_answers_show_is_awaited` tests it.
+
 **Tests.** `commands_catch_an_entity_that_is_refused_at_a_border_again_and_again` and `a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel`, which are expected to fail.

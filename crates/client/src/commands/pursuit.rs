@@ -264,12 +264,14 @@ impl Pursuit {
         }
         let is_news = self.place.region == route.region
             && (self.place.tick < pin || self.misses >= PROMPT_TRIES);
+        // No notice shows a rider leave, so this may be all that we hear of a stay's end.
+        let has_left = self.holder() == Some(route.region) && self.place.tick < tick;
         match why {
             Obstacle::Missed if route.awaits.is_some() => {
                 self.moves = 0;
                 return;
             }
-            Obstacle::Crossing(to) if is_news => {
+            Obstacle::Crossing(to) if is_news || has_left => {
                 self.is_located = false;
                 return self.on_move(self.place.crossing(route.region, to), tick);
             }
@@ -366,6 +368,18 @@ mod tests {
         pursuit.has_given_up = true;
         assert_eq!(cross(&mut pursuit, B, A, 30), Some(Route::to(A)));
         assert_eq!(cross(&mut pursuit, A, B, 32), Some(FROM_A));
+    }
+
+    /// Its vehicle is back in A every other tick, so each copy is pinned to before the last arrival.
+    #[test]
+    fn a_rider_whose_releases_only_answers_show_is_awaited() {
+        let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), true);
+        for arrived in [10, 12].map(Tick) {
+            pursuit.on_news(pursuit.place.after_entry(A, arrived).unwrap(), 0);
+            let copy = (Route::to(A), arrived.minus(1));
+            pursuit.on_obstacle(Obstacle::Crossing(B), copy, arrived.next(), 0);
+        }
+        assert_eq!(pursuit.route(0, Tick(13)), Some(FROM_A));
     }
 
     /// A block has shown the release from A to B at tick 10. At tick 20, B says that it has sent it on to C.
