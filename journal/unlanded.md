@@ -10,4 +10,5 @@ Its commits are gone. Its files were recovered, and are the one commit `bb1209c0
 | tests for the planted bugs that escaped, and a quicker `make planted` | taken, with [their account](planted.md) |
 | the open bugs O80, O82 and O83 | taken, with O80's test |
 | fixes of M501, O70 and of a pause that a liar can move (its C600) | **not yet taken.** They change headers, the council's agenda, the log and a server's answers, so they belong in one new format. C621 is what its fix of M501 leaves |
-| a milder storm in the simulator, for R70 | not taken, since it loosens a fault test |
+| a fix of one form of O31, and the end of the simulator's second gap (R70) | taken, once the same seeds had failed here and been traced to the same causes |
+| fixes of O81 and of a lent entity's card on the map | made anew |

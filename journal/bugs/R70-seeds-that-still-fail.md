@@ -33,3 +33,7 @@ Unrelated changes then steered the seed away, so the gap is still open.
 It failed again after [direct sending](../direct-sending.md) dropped the fixed wait: a client is told of tick 600, after 68 starts of servers in about 3 s.
 The observer was 133 to 233 ticks behind, yet counted as safe in each blackout, and was given new delays then. That first gap is now closed, and the seed passes.
 The mend also steers the seed, so that proves little, and the second gap is still open.
+
+It failed again after the fixes of bugs in format 9, and was traced. The client was 39 ticks behind, which is just safe. Its region then played 100 ticks in 0.7 s, while up to 2.3 s of delayed frames stood on its links.
+That is the second gap, and it is now closed: when a client begins to be spared delays, those under way end too, in order. The judge and the seed are unchanged, and so is the condition for sparing.
+`frames_that_were_delayed_before_a_peril_hold_up_none_after_it` tests it. This steers the seed too, and the storm is milder for a client in peril.

@@ -583,6 +583,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
 ## Found in format 9
 
+- [A700](A700-a-vehicle-that-is-turned-back-stays-held.md): A vehicle that is turned back as it reaches a held border never leaves it (**open**)
+- [A701](A701-a-command-starts-from-a-place-never-reached.md): A command in the tick of a report starts from a place that its entity never reaches (**open**)
+- [A702](A702-a-border-puts-off-a-report.md): A report's 15 s of motion are put off while its entity waits at a border (**open**)
 - [B700](B700-sumo-hung-when-stopped.md): `baton-sumo` said that it had stopped, and did not exit
 - [B701](B701-a-bridge-repeated-old-rows.md): What a bridge heard in a halt or an outage was lost or late
 - [B702](B702-a-removal-was-overwritten.md): A removal was forgotten if its id was used again
@@ -595,14 +598,90 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [B709](B709-a-marking-lost-its-last-sign.md): A DIS marking lost its last signs
 - [B710](B710-start-was-not-sent.md): A simulator that came up after the DIS bridge got no Start/Resume
 - [B711](B711-markers-were-stale-at-a-resume.md): The first Cursor-on-Target round after a resume could be stale when it was sent
+- [B712](B712-the-card-named-the-wrong-commander.md): The map named the wrong commander of a lent or inherited entity
+- [B713](B713-a-replay-hid-a-closure.md): A zoomed-out replay showed a closed region as open
+- [B714](B714-a-card-outlived-a-jump.md): After a jump in a replay, a card showed another time's entity
+- [B715](B715-a-refused-search-was-silence.md): The map took a refused search for a silent gateway
+- [B716](B716-a-backdrop-broke-the-labels.md): A backdrop with a place that is not on earth broke the map's labels
+- [B717](B717-the-map-dropped-a-planned-speed.md): The map's Pause called off a planned speed without asking
+- [B718](B718-unloaded-regions-were-live.md): The map called regions live that the gateway had not loaded
+- [B719](B719-the-map-guessed-the-time.md): The map showed tick 0 when its gateway did not know the time
+- [B720](B720-density-looked-exact.md): The map's count for a density looked exact
+- [B721](B721-curly-quotes-hid-the-form.md): A token in curly quotes left the map without its form
+- [B722](B722-smaller-faults-of-the-map.md): Six smaller faults of the map
+- [B723](B723-a-busy-gateway-ended-sumo.md): A busy gateway ended `baton-sumo`
+- [B724](B724-two-dis-bridges-shared-ids.md): Two agencies' DIS bridges sent different entities under one id
+- [B725](B725-a-bundle-with-no-lengths.md): A DIS bundle whose lengths were zero lost all but its first PDU
+- [B726](B726-the-feeds-gave-wrong-headings.md): DIS kept a report's heading after a `Drive`, and Cursor-on-Target never gave it
+- [B727](B727-a-frame-hid-loans.md): Python's data frame showed no loan
+- [B728](B728-sumo-never-ended-with-a-long-id.md): `baton-sumo` never ended if a car's id was too long for a key
+- [B729](B729-a-greeting-by-the-wrong-clock.md): A TAK bridge whose machine's clock was ahead dropped the server's greeting
+- [B730](B730-a-greeting-moved-a-track-back.md): A TAK event that was heard again moved its entity back
+- [B731](B731-a-silent-track-raced.md): A change of speed did not reach a track that was heard over 15 s ago
+- [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted (**open**)
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
 - [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
+- [G703](G703-a-watch-kept-a-relabelled-entity.md): A watch by label kept an entity that had lost that label
+- [G704](G704-a-find-by-name-read-twice.md): A find by name gave an entity with another name, or needed a region that it did not name
+- [G705](G705-unknown-before-any-server-was-asked.md): An agency or a key was called unknown before any server was asked
+- [G706](G706-an-offer-made-a-name-ambiguous.md): Another agency could stop commands by name
+- [G707](G707-the-view-token-could-not-look-up.md): The view token could not look up a ticket
+- [G708](G708-a-large-sample-lost-an-agencys-share.md): One agency's priorities pushed another below its share of a large sample
+- [G709](G709-lists-went-by-the-wrong-quotas.md): A change of quotas stopped or starved an agency's commands
+- [G710](G710-an-admitted-agency-waited-for-its-server.md): An admitted agency that brought a server could not command until that had started
+- [G711](G711-unread-views-filled-a-gateway.md): Views that nobody read stayed in a gateway's memory
+- [G712](G712-a-large-region-aborted-a-limited-gateway.md): Under `ulimit -v`, a large region aborted the gateway
 - [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
 - [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
+- [G732](G732-a-refused-row-took-effect.md): Reports and removals that were refused took effect
+- [G733](G733-a-spawn-was-answered-from-old-knowledge.md): A spawn with a key got a removed entity, or an older spawn's
+- [G734](G734-a-spawn-overtook-a-retirement.md): A spawn with a key overtook its client's retirement
+- [G735](G735-a-first-report-lost-its-kind.md): A first report lost its kind and label
+- [G736](G736-a-tolerance-dropped-a-report.md): A tolerance dropped a report, though the entity was far away or gone
+- [G737](G737-a-removal-left-a-spawned-entity.md): A removal succeeded and left a spawned entity
+- [G738](G738-a-large-fleet-never-appeared.md): Rows timed out for waiting their turn, so a large fleet never appeared
+- [G739](G739-a-killed-removal-leaked-quota.md): A removal that a crash cut short used up `entities_max` for good
+- [G740](G740-tables-overran-a-gateways-memory.md): Tables of reports took gigabytes of a gateway's memory
+- [G741](G741-one-bad-word-refused-a-batch.md): Over HTTP, one unknown word refused a whole batch
+- [G742](G742-an-older-row-undid-a-left-out-report.md): An older row undid a report that was left out
+- [G743](G743-a-report-after-a-retirement-was-lost.md): A report straight after a confirmed retirement was superseded
+- [G744](G744-a-stalled-gateway-dated-a-report-ahead.md): A gateway that had missed a pause dated a report ahead
+- [G745](G745-an-empty-plan-stopped-an-entity.md): Over gRPC, a drive with an empty plan stopped its entity
+- [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
+- [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
+- [M702](M702-a-slow-newcomer-halts-the-council.md): A slow newcomer halts the council, and then the world
+- [M703](M703-status-passes-a-stopped-region.md): `baton status` exits with 0 while a region stands still
+- [M704](M704-a-countersigned-pause-names-the-wrong-groups.md): A countersigned pause names no group and then moves, or names them all
+- [M705](M705-a-carried-change-is-called-refused.md): A change of the clock that was carried is called refused
+- [M706](M706-a-refused-approval-is-enacted.md): The last `approve` says "refused", and its signature is then used
+- [M707](M707-a-pause-drops-a-planned-speed.md): A pause drops a planned change of speed, and nothing says so
+- [M708](M708-a-stopped-relocation-is-forgotten.md): A stopped `relocate` is forgotten when one server restarts
+- [M709](M709-a-moved-server-that-is-down-is-called-whole.md): "Every group is whole" while a server with a new address is down
+- [M710](M710-an-outage-undoes-a-speed.md): An outage undoes a change of speed
+- [M711](M711-a-planned-resume-undoes-a-speed.md): A planned resume undoes a later change of speed (**open**)
+- [M712](M712-a-split-council-passes-status.md): The council has no quorum, and `baton status` exits with 0
+- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past (**open**)
+- [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
+- [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final (**open**)
+- [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
 - [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent (**open**)
+- [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
 - [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max` (**open**)
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack (**open**)
+- [R700](R700-recorders-with-one-path.md): Two recorders with the same path hid each other's death
+- [R701](R701-fifth-recorder-forgotten.md): With five recorders, the dead one was the one that was forgotten
+- [R702](R702-archived-parts-forgotten.md): A recorder whose parts were archived hid its gap
+- [R703](R703-new-seats-know-no-recorder.md): `relocate` dropped a late recorder's ticks, and nothing said so
+- [R704](R704-half-a-part-passes.md): A finished part that had lost its second half passed the audit
+- [R705](R705-branch-silent-about-cut.md): `baton branch` never said that its recording was cut short
+- [R706](R706-budget-counts-plain-checkpoints.md): Servers dropped history at an eighth of their budget
+- [R707](R707-restart-overruns-budget.md): After a restart, a data folder passed its budget
+- [R709](R709-custody-after-a-gap.md): `baton custody` misreported the far side of a gap
+- [R710](R710-true-founding-called-forged.md): A late server could not be upgraded, since the true founding was called forged
+- [R711](R711-export-denies-admitted-agency.md): `baton export --agency` said that an admitted agency did not exist
+- [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
+- [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
 - [T701](T701-a-merged-header-lost-its-column.md): A name that was merged over two rows of a header lost its column
 - [T702](T702-a-cue-set-off-another-row.md): A cue set off a row that nobody had cued
@@ -620,3 +699,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T714](T714-a-load-replaced-another-world.md): A load replaced another world's file
 - [T715](T715-a-quotation-after-a-space.md): A quoted cell after a space was split
 - [T716](T716-a-ticked-cue-played-by-itself.md): A row that was ticked under `On cue` played by itself
+- [T717](T717-three-silent-readings.md): A duration in days, a second sheet and a misspelt property passed in silence

@@ -21,6 +21,16 @@ impl Inbox {
         self.coming.insert((at, self.count), event);
     }
 
+    /// Has all that is on its way on these links arrive by then, in the order in which it was sent.
+    pub fn hasten(&mut self, by: Moment, is_hastened: impl Fn(Link) -> bool) {
+        let is_late = |(at, _): &(Moment, u64), event: &mut LinkEvent| {
+            let (LinkEvent::Up(link) | LinkEvent::Down(link) | LinkEvent::Frame(link, _)) = event;
+            *at > by && is_hastened(*link)
+        };
+        let late = Vec::from_iter(self.coming.extract_if(.., is_late));
+        self.coming.extend(late.into_iter().map(|((_, count), event)| ((by, count), event)));
+    }
+
     pub fn next_arrival(&self) -> Moment {
         if self.unread.keys().any(|connection| !self.paused.contains(connection)) {
             return Moment(0);

@@ -330,8 +330,22 @@ impl Network {
     }
 
     /// No frame of a client that is in peril is lost. So if it loses its place, it does so while connected.
-    pub fn note_peril(&mut self, client: usize, is_in_peril: bool) {
-        self.spells[client].is_in_peril = is_in_peril;
+    pub fn note_peril(&mut self, now: Moment, client: usize, is_in_peril: bool) {
+        let was_in_peril = mem::replace(&mut self.spells[client].is_in_peril, is_in_peril);
+        if !was_in_peril && self.spares_delays(now, client) {
+            self.end_delays(now, client);
+        }
+    }
+
+    /// Frames that are delayed already would hold up all that are spared after them.
+    fn end_delays(&mut self, now: Moment, client: usize) {
+        let host = self.servers + client;
+        for (from, to) in (0..self.servers).flat_map(|server| [(host, server), (server, host)]) {
+            let (sender, lane) = (self.link(from, 0).party(), &mut self.lanes[from][to]);
+            let by = now + lane.latency;
+            lane.last_arrival = lane.last_arrival.min(by);
+            self.inboxes[to].hasten(by, |link| link.party() == sender);
+        }
     }
 
     /// Delays add up, and can outlast every connection when servers keep restarting. But if no more than
@@ -534,7 +548,7 @@ mod tests {
             let (trouble, until) = (Trouble::Delay(ms(600)), Moment::NEVER);
             let weather = Weather { from: everyone, to: everyone, both_ways: true, trouble, until };
             network.weather.push(weather);
-            network.note_peril(client, is_in_peril);
+            network.note_peril(Moment(0), client, is_in_peril);
             network.send(Moment(0), host, Link::Server(ServerId(0)), Bytes::new());
             let arrived = network.receive(Moment(0) + ms(50), 0);
             let is_delayed = !arrived.iter().any(|event| matches!(event, LinkEvent::Frame(..)));
@@ -545,6 +559,31 @@ mod tests {
         let cases = [(0, false), (0, true), (ROAMER, true)];
         assert_eq!(cases.map(|(client, peril)| is_delayed(client, peril, 0)), [true, false, true]);
         assert!(is_delayed(0, true, 1), "it must do without f servers");
+    }
+
+    #[test]
+    fn frames_that_were_delayed_before_a_peril_hold_up_none_after_it() {
+        let mut network = Network::new(Dice::new(0), (1, 0), ROAMER + 1, ms(1), ms(3_000));
+        let everyone = Hosts::from_iter(0..=1);
+        network.keep_connected(1, ServerId(0));
+        network.tend(Moment(0));
+        let (trouble, until) = (Trouble::Delay(ms(600)), Moment::NEVER);
+        network.weather.push(Weather {
+            from: everyone,
+            to: everyone,
+            both_ways: true,
+            trouble,
+            until,
+        });
+        for (is_in_peril, frame) in [(false, "before"), (true, "after")] {
+            network.note_peril(Moment(0), 0, is_in_peril);
+            network.send(Moment(0), 1, Link::Server(ServerId(0)), frame.into());
+        }
+        let arrived = network.receive(Moment(0) + ms(50), 0);
+        let [_, LinkEvent::Frame(_, first), LinkEvent::Frame(_, second)] = &arrived[..] else {
+            panic!("{arrived:?}")
+        };
+        assert_eq!([first, second], ["before", "after"]);
     }
 
     #[test]
