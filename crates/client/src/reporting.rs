@@ -11,6 +11,7 @@ mod drafting;
 mod lookout;
 mod retirements;
 mod searches;
+mod shortages;
 mod statement;
 mod sweeps;
 mod tolerance;
@@ -27,12 +28,13 @@ use std::{
 use batches::{Batches, Ending, RowId};
 use baton_protocol::{
     AgencyId, Bulletin, Checkpoint, ClientId, CommandId, EntityId, Moment, Notice, Now, Order,
-    Outcome, RegionId, RowReply, Schedule, Tick, World,
+    Outcome, RegionId, Rejection, RowReply, Schedule, Tick, World,
 };
 use drafting::{Errand, SentRow};
 use lookout::Lookout;
 use retirements::Retirements;
 use searches::Searches;
+use shortages::Shortages;
 pub use statement::{KeyHolder, KeyRow, RowFailure, Statement, Tally, Terms};
 use sweeps::Sweeps;
 use track::{Activity, Next, Occasion, Standing};
@@ -87,6 +89,7 @@ pub(crate) struct Reporter {
     searches: Searches,
     lookout: Lookout,
     sweeps: Sweeps,
+    shortages: Shortages,
     retirements: Retirements,
     flights: BTreeMap<CommandId, Flight>,
     next_review: Moment,
@@ -106,6 +109,7 @@ impl Reporter {
             lookout: Lookout::new(client),
             retirements: Retirements::default(),
             sweeps: Sweeps::default(),
+            shortages: Shortages::default(),
             flights: BTreeMap::new(),
             next_review: Moment(0),
             stalls: BTreeMap::new(),
@@ -218,6 +222,11 @@ impl Reporter {
                     return;
                 }
                 track.activity = Activity::Idle;
+                if errand == Errand::Creation
+                    && reply == Some(RowReply::Rejected(Rejection::OverQuota))
+                {
+                    self.shortages.note(track, world);
+                }
                 let next = match reply {
                     _ if errand == Errand::Check => track.on_checked(seen_since, on.batches),
                     Some(reply) => track.on_reply(reply, on),
@@ -406,6 +415,7 @@ impl Reporter {
     }
 
     fn review_tracks(&mut self, served: &BTreeSet<Lane>, out: &Dispatch) {
+        let shortages = std::mem::take(&mut self.shortages);
         let (now, Self { world, tracks, batches, searches, stalls, sweeps, .. }) =
             (out.time.tick, self);
         let idle_max = if tracks.len() > ROWS_MAX { 0 } else { IDLE_REVIEWS_MAX };
@@ -422,6 +432,9 @@ impl Reporter {
             tracks.change(slot, world, |track| {
                 tracing::trace!(key = ?track.key, ?track.standing, ?track.activity, %now, "a key waits");
                 track.wishes.prune(statement::horizon(world, now), batches);
+                if shortages.rule_out(track, world) {
+                    track.on_rejection(Rejection::OverQuota, batches);
+                }
                 let is_under_way =
                     matches!(track.activity, Activity::Queued(_) | Activity::Sent(_));
                 let region = track.destination(world).filter(|_| is_under_way);

@@ -4,9 +4,9 @@ use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, encoded_len};
 
 use super::{
     batches::RowId,
-    track::Outgoing,
+    track::{Outgoing, Standing},
     tracks::{Lane, Slot, Tracks},
-    tuning::{BULLETIN_BYTES_FULL, SEND_ROWS_MAX},
+    tuning::{BULLETIN_BYTES_FULL, SEND_BIRTH_BYTES_FULL, SEND_ROWS_MAX},
 };
 
 /// About what a report takes.
@@ -71,8 +71,12 @@ pub(super) fn draft(
     (now, seen_since): (Tick, Tick),
     tick_hz: u32,
 ) -> Vec<Draft> {
+    let mut begun = 0;
     let next = || {
-        let (slot, track) = tracks.pop(lane)?;
+        let (slot, track) = (begun < SEND_BIRTH_BYTES_FULL).then(|| tracks.pop(lane))??;
+        if track.standing == Standing::Free {
+            begun += track.wishes.birth().map_or(0, |(spawn, _)| encoded_len(&spawn));
+        }
         Some((
             track.take_row(now, seen_since, tick_hz),
             (slot, track.wishes.lead().map(|it| it.row)),

@@ -218,6 +218,10 @@ impl Track {
         self.wishes.on_sent(bulletin, can_act);
     }
 
+    pub fn last_left_for(&self, row: RowId) -> bool {
+        self.sent.lead == Some(row)
+    }
+
     fn step(&self, now: Tick) -> KeyStep {
         let key = self.digest;
         let removed = self.reached.filter(|it| it.is_removal);
@@ -394,7 +398,7 @@ impl Track {
         Next::GoOn
     }
 
-    fn on_rejection(&mut self, why: Rejection, batches: &mut Batches) -> Next {
+    pub fn on_rejection(&mut self, why: Rejection, batches: &mut Batches) -> Next {
         let Sent { bulletin, lead, rank, .. } = self.sent;
         if let Some(row) = lead {
             self.wishes.reject((bulletin, row), &RowFailure::Rejected(why), batches);

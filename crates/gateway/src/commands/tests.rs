@@ -90,3 +90,14 @@ async fn a_retired_key_leaves_what_was_taken_in_doubt_and_has_the_rest_refused()
     let later = gateway.issue(retire());
     assert_eq!(told(gateway.await_answer(later, Instant::now()).await).code, "forbidden");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue G748")]
+async fn a_spawn_with_a_key_that_is_unknown_has_a_ticket() {
+    let gateway = Gateway::new(client(), Duration::from_millis(100));
+    let json = br#"{"spawn": {"kind": "person", "key": "a", "at": {"x_m": 5, "y_m": 5}}}"#;
+    let spawn = gateway.order(Role::Command, crate::http::from_json(json).unwrap());
+    let answer = told(gateway.await_answer(gateway.issue(spawn), Instant::now()).await);
+    assert_eq!(answer.code, "unknown");
+    assert!(answer.ticket.is_some(), "known issue G748: it has none");
+}

@@ -30,3 +30,19 @@ fn keys_that_a_crash_has_left_without_entities_use_up_no_quota() {
         assert_eq!(bench.report([spawn("live", 20)]).spawned[0].1.id, EntityId(1));
     }
 }
+
+#[test]
+fn a_table_that_is_far_over_its_quota_is_refused_without_being_sent_whole() {
+    let small = |it: &mut baton_protocol::Charter| it.agencies[0].quotas.held_bytes_max = 100_000;
+    let mut bench = Bench::new(row(1, Vec::new(), small));
+    bench.run_ticks(20);
+    let tally = bench.report((0..20_000).map(|n| {
+        let mut row = parked(&format!("{n:05}"), 10, Tick(1));
+        let Statement::Position { attributes, .. } = &mut row.statement else { unreachable!() };
+        *attributes = vec![7; if n < 19_999 { 4_000 } else { 0 }][..].into();
+        row
+    }));
+    assert!(tally.failures.iter().all(|(_, it)| *it == RowFailure::Rejected(Rejection::OverQuota)));
+    assert_eq!(tally.failures.last().unwrap().0, 19_998, "the small one fits");
+    assert!(bench.tick() < Tick(200), "it took until tick {}", bench.tick());
+}

@@ -1,0 +1,13 @@
+# G748. A spawn with a key that ends as unknown has no ticket
+
+**State:** open
+
+**Found by.** A tester of the clients.
+
+**How it showed.** Its answer has the code `unknown`, and nothing to look up. Sending it again is safe, and gives the entity.
+
+**Cause.** A ticket names a command, and such a spawn is several steps in bulletins. The client stops taking them when the call ends.
+
+**Not taken.** Keeping the spawn in force would let it take the place of its caller's newer one, as in [G733](G733-a-spawn-was-answered-from-old-knowledge.md). Following only the steps that have left was not tried.
+
+**Tests.** `a_spawn_with_a_key_that_is_unknown_has_a_ticket`, which is expected to fail.
