@@ -648,6 +648,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G743](G743-a-report-after-a-retirement-was-lost.md): A report straight after a confirmed retirement was superseded
 - [G744](G744-a-stalled-gateway-dated-a-report-ahead.md): A gateway that had missed a pause dated a report ahead
 - [G745](G745-an-empty-plan-stopped-an-entity.md): Over gRPC, a drive with an empty plan stopped its entity
+- [G746](G746-a-table-over-quota-took-minutes.md): A table that was far over its quota took minutes to be refused
+- [G747](G747-another-gateways-older-row-beats-a-left-out-report.md): Another gateway's older row undoes a report that was left out (**open**)
+- [G748](G748-a-keyed-spawn-has-no-ticket.md): A spawn with a key that ends as unknown has no ticket (**open**)
 - [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
 - [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
 - [M702](M702-a-slow-newcomer-halts-the-council.md): A slow newcomer halts the council, and then the world
