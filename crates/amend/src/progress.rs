@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use baton_client::{GroupReport, Report};
+use baton_client::{Client, GroupReport, Report};
 use baton_protocol::*;
 
 use crate::Reports;
@@ -106,7 +106,17 @@ pub fn check_quorums(
 }
 
 impl Progress {
-    pub fn new(world: &World, reports: &Reports) -> Self {
+    pub fn of(client: &Client, reports: &Reports) -> Self {
+        let (world, clocks) = (client.world(), BTreeMap::from_iter(client.clocks()));
+        Self::new(world, reports, |server| Some(clocks.get(&server)?.entry(world).next_edition))
+    }
+
+    /// `sitting` gives the edition whose council sits, by the entry that a server holds.
+    fn new(
+        world: &World,
+        reports: &Reports,
+        sitting: impl Fn(ServerId) -> Option<EditionId>,
+    ) -> Self {
         let (newest, mut awaited) = (world.edition(), BTreeMap::<_, Vec<_>>::new());
         let unsigned = newest.enacted().filter(|it| it.bill.seals.is_empty());
         let edition = unsigned.and_then(|it| world.edition_named(it.bill.amendment.amends));
@@ -145,7 +155,10 @@ impl Progress {
         }));
         let council = edition.council();
         let sits = |(server, report): &&(ServerId, Option<Report>)| {
+            let its_council =
+                sitting(*server).and_then(|it| world.edition_named(it)).map(Edition::council);
             council.seat_of(*server).is_some()
+                && its_council == Some(council)
                 && report.as_ref().and_then(|it| it.council).is_some_and(Standing::votes)
         };
         let awaits_council = reports.iter().filter(sits).count() < council.quorum();
@@ -188,8 +201,10 @@ mod tests {
                     }),
                 )
             };
-            Progress::new(&world, &Vec::from_iter(world.edition().server_ids().map(report)))
-                .is_whole
+            Progress::new(&world, &Vec::from_iter(world.edition().server_ids().map(report)), |_| {
+                Some(EditionId::FIRST)
+            })
+            .is_whole
         };
         assert_eq!([0, 1, 2].map(is_whole), [true, true, false]);
     }
@@ -257,7 +272,10 @@ mod tests {
                 };
                 (ServerId(server), Some(report))
             });
-            Progress::new(&fixture.world, &reports).is_whole
+            assert!(
+                Progress::new(&fixture.world, &reports, |_| Some(EditionId::FIRST)).awaits_council
+            );
+            Progress::new(&fixture.world, &reports, |_| Some(EditionId(1))).is_whole
         };
         assert!(is_whole(|_| {}));
         assert!(!is_whole(|it| it.standing = Standing::Restoring));

@@ -63,7 +63,7 @@ impl Submitter<'_> {
                     {
                         break;
                     }
-                    watch(&Progress::new(world, &reports))?;
+                    watch(&Progress::of(self.client, &reports))?;
                     thread::sleep(SURVEY_GAP);
                 }
                 self.enact_step(step)
@@ -77,13 +77,13 @@ impl Submitter<'_> {
 
     /// How far the groups have got, by the servers that answer soon.
     pub fn glance(&self) -> Result<Progress> {
-        Ok(Progress::new(self.client.world(), &self.client.survey(self.timeout.min(BRIEF_SURVEY))?))
+        Ok(Progress::of(self.client, &self.client.survey(self.timeout.min(BRIEF_SURVEY))?))
     }
 
     /// Shows `watch` how far the groups have got until they are whole, even if no server answers for now.
     pub fn follow(&self, mut watch: impl FnMut(&Progress) -> Result<()>) -> Result<()> {
         loop {
-            let progress = Progress::new(self.client.world(), &self.client.survey(self.timeout)?);
+            let progress = Progress::of(self.client, &self.client.survey(self.timeout)?);
             watch(&progress)?;
             if progress.is_whole {
                 return Ok(());

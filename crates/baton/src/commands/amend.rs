@@ -169,7 +169,7 @@ impl Amend {
             }
             Step::Status => {
                 let client = self.connection.open()?;
-                let progress = Progress::new(client.world(), &self.survey(&client)?);
+                let progress = Progress::of(&client, &self.survey(&client)?);
                 self.output.show(&ProgressView::new(client.world(), progress.clone()))?;
                 return Ok(exit_code(progress.is_whole));
             }

@@ -31,7 +31,7 @@ impl CouncilRow {
             CouncilSeat { server: ServerView::new(world, *server), standing }
         };
         let seats = Vec::from_iter(council.servers().iter().map(seat));
-        // While seats change hands, those that are catching up vote in the old council.
+        // A newcomer that is catching up has only yet to hear that it sits.
         let voters = seats
             .iter()
             .filter_map(|it| it.standing)

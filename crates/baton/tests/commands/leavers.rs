@@ -31,6 +31,7 @@ fn up_starts_a_leaver_that_its_group_needs_and_status_counts_its_vote() {
     let region = &status.json()["regions"][0];
     assert_eq!((&region["voting"], &region["leavers"][0]["server"]), (&3.into(), &0.into()));
     assert_eq!(list(&status.json()["unreachable"]).len(), 2);
+    eventually(|| (shell.run("status --json").json()["council"]["quorum"] == true).then_some(()));
     shell.ok("send spawn fire --at 5,5 --agency agency-0");
 }
 

@@ -27,7 +27,7 @@ impl Bills {
         part: Arc<Bill>,
     ) -> Result<bool, ProofError> {
         self.review(chamber);
-        if !chamber.entry.may_enact(&part.amendment) {
+        if !is_next(chamber, &part.amendment) {
             return Ok(false);
         }
         chamber.verifier.bill_part(&part)?;
@@ -50,13 +50,21 @@ impl Bills {
         Ok(is_first)
     }
 
+    /// The one to propose, unless it must wait until the council sits in its new seats.
+    pub fn to_enact(&self, chamber: &Chamber) -> Option<&Arc<Act>> {
+        self.first
+            .as_ref()
+            .map(|(act, _)| act)
+            .filter(|act| chamber.entry.may_enact(&act.amendment))
+    }
+
     pub fn has_checked(&self, act: &Arc<Act>) -> bool {
         self.checked.values().chain(self.first.iter().map(|(first, _)| first)).any(|it| it == act)
     }
 
     /// Drops them all once their number is taken, and adds any that is the council's own.
     pub fn review(&mut self, chamber: &Chamber) {
-        if self.first.as_ref().is_some_and(|(act, _)| !chamber.entry.may_enact(&act.amendment)) {
+        if self.first.as_ref().is_some_and(|(act, _)| !is_next(chamber, &act.amendment)) {
             *self = Self::default();
         }
         let own = Amendment::joining_crews(chamber.world, chamber.world.edition());
@@ -65,6 +73,11 @@ impl Bills {
             self.first = Some((Arc::new(act), Vec::new()));
         }
     }
+}
+
+/// Whether this council may enact it, or the one that is about to sit.
+fn is_next(chamber: &Chamber, amendment: &Amendment) -> bool {
+    chamber.entry.may_enact(amendment) || amendment.amends == chamber.world.edition().id()
 }
 
 /// A sender that repeats a bill begins again at its first region.

@@ -86,7 +86,7 @@ impl Docket {
             |tick| entry.is_behind(tick, unix_us) || (is_interrupted && tick > entry.reached);
         let (moved_us, _) = chamber.sightings.proof(chamber.world);
         let is_urgent = self.motion.is_some()
-            || self.bills.first.is_some()
+            || self.bills.to_enact(chamber).is_some()
             || furthest.is_some_and(moves_clock)
             || (is_interrupted && entry.reached_by(moved_us) > entry.reached)
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
@@ -103,7 +103,7 @@ impl Docket {
             frontier: chamber.frontier.cloned(),
             sightings: chamber.sightings.clone(),
             motion: self.motion.clone(),
-            act: self.bills.first.as_ref().map(|(act, _)| act.clone()),
+            act: self.bills.to_enact(chamber).cloned(),
             rejoins: self.rejoins().collect(),
         }
     }
@@ -163,7 +163,11 @@ impl Docket {
             Some((nonce, _)) => nonce.is_none(),
             None => sits(server) && self.hears(chamber.now, server),
         };
-        let patience = chamber.world.newcomer_time().max(NEWCOMERS_AWAITED);
+        // A bill that waits for the new council may be to retire a key that has leaked.
+        let patience = match self.bills.first {
+            Some(_) => NEWCOMERS_AWAITED,
+            None => chamber.world.newcomer_time().max(NEWCOMERS_AWAITED),
+        };
         let is_overdue = chamber.now - self.newest.1 >= patience;
         council.servers() == chamber.council().servers()
             || (council.servers().iter().filter(|it| can_vote(it)).count() >= council.quorum()

@@ -136,13 +136,13 @@ impl Councillor {
         links.filter_map(other_end).map(|(_, other)| other).collect()
     }
 
-    /// `None` unless the server has a seat, or is about to. All are catching up while seats change hands.
+    /// `None` unless the server has a seat, or is about to. A newcomer is catching up until it sits.
     pub fn standing(&self, world: &World, entry: &ClockEntry) -> Option<Standing> {
         let standing = match self.fence {
             Fence::Forgotten | Fence::Copied(_) => Standing::Rejoining,
             Fence::Doubted(_) => Standing::Doubtful,
             Fence::Above(_) if self.is_cut_off => Standing::CutOff,
-            Fence::Above(_) if entry.council(world) != world.edition().council() => {
+            Fence::Above(_) if entry.council(world).seat_of(self.me).is_none() => {
                 Standing::CatchingUp
             }
             Fence::Above(_) => Standing::Voting,

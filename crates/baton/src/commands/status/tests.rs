@@ -26,7 +26,8 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
         None,
     ];
     let reports = Vec::from_iter(fixture.world.edition().server_ids().zip(reports));
-    let survey = Survey::new(&fixture.world, Tick(100), &reports);
+    let survey =
+        Survey::new(&fixture.world, fixture.world.edition().council(), Tick(100), &reports);
     assert!(!survey.ok);
     assert_eq!(survey.regions[0].progress.as_ref().unwrap().lag_ticks, 40);
     let text = survey.to_string();
@@ -44,7 +45,7 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
 fn row(reports: [Option<Report>; 4]) -> String {
     let world = Fixture::grid(2, 1, 1).world;
     let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-    Survey::new(&world, Tick(100), &reports).regions[0].to_string()
+    Survey::new(&world, world.edition().council(), Tick(100), &reports).regions[0].to_string()
 }
 
 #[test]
@@ -94,7 +95,12 @@ fn survey(f: u8, honest: &[Option<Report>], lie: &Option<Report>, turn: usize) -
     let world = Fixture::grid(1, 1, f).world;
     let mut reports = [honest, &vec![lie.clone(); f.into()]].concat();
     reports.rotate_right(turn);
-    Survey::new(&world, Tick(100), &Vec::from_iter(world.edition().server_ids().zip(reports)))
+    Survey::new(
+        &world,
+        world.edition().council(),
+        Tick(100),
+        &Vec::from_iter(world.edition().server_ids().zip(reports)),
+    )
 }
 
 fn lies() -> [Option<Report>; 4] {
@@ -154,7 +160,7 @@ fn a_throttle_is_shown_with_its_quota_and_how_to_raise_it_unless_only_a_liar_rep
             Some(report)
         });
         let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-        Survey::new(&world, Tick(100), &reports).to_string()
+        Survey::new(&world, world.edition().council(), Tick(100), &reports).to_string()
     };
     assert!(!shown([2, 0, 0, 0]).contains("THROTTLED"));
     let text = shown([1, 0, 1, 0]);
@@ -195,7 +201,12 @@ fn while_replacing(editions: [Option<u16>; 5]) -> Survey {
         report
     };
     let reports = fixture.world.edition().server_ids().zip(editions.map(|it| it.map(says)));
-    Survey::new(&fixture.world, Tick(100), &Vec::from_iter(reports))
+    Survey::new(
+        &fixture.world,
+        fixture.world.edition().council(),
+        Tick(100),
+        &Vec::from_iter(reports),
+    )
 }
 
 #[test]
@@ -232,7 +243,7 @@ fn a_recorder_is_at_risk_on_the_word_of_two_and_has_lost_its_place_only_on_that_
             Some(report)
         });
         let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-        let text = Survey::new(&world, Tick(60), &reports).to_string();
+        let text = Survey::new(&world, world.edition().council(), Tick(60), &reports).to_string();
         ["AT RISK", "LOST"].map(|it| text.contains(&format!("{it}: agency-2's stops at tick 7,")))
     };
     assert_eq!(said([Some(true), None, None, None]), [false, false]);

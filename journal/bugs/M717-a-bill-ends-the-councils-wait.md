@@ -1,0 +1,15 @@
+# M717. A later amendment ends the council's wait, and one fault can then halt it
+
+**State:** open
+
+**Found by.** Reading, during the fix of [M702](M702-a-slow-newcomer-halts-the-council.md). It is what remains of that bug.
+
+**How it shows.** A newcomer to the council has not started after 30 s, and another amendment is submitted. The council hands over with three seats of four. One of those fails before the newcomer starts, within its five minutes.
+The council then has no quorum until that seat returns, or `trust-disk --council` is run on the newcomer.
+
+**Cause.** Only the council of the edition that an amendment amends may enact it, and a newcomer needs an entry before it may vote.
+
+**Fix.** None yet. Waiting the whole five minutes was built, and kept a leaked key alive for that long.
+The old council would have to enact bills that leave the seats alone. That changes which certificate proves an amendment, which is a new format.
+
+**Test.** `the_council_bears_a_fault_after_a_bill_has_ended_its_wait_for_a_newcomer` is expected to fail.
