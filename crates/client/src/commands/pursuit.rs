@@ -199,8 +199,11 @@ impl Pursuit {
                     self.back_off(send);
                 }
             }
-            // The search for those that really are in a stalled region must wait for its ration.
-            Lead::Silence if search == (Search::Near { is_rationed: false }) => {
+            // The search for those that really are in a stalled region must wait for its ration. But one
+            // that has certified that the entity is not there would only say so again.
+            Lead::Silence
+                if search == (Search::Near { is_rationed: false }) && !self.is_astray() =>
+            {
                 self.is_located = true;
             }
             Lead::Nothing | Lead::Silence | Lead::Rumour(_) | Lead::Retired(_) if is_near => {

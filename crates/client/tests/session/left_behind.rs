@@ -146,7 +146,6 @@ fn the_ration_of_searches_shrinks_when_more_crews_stall() {
 
 /// The outsider's seed 18805, whose gateway waits for a second. Only one server is faulty at a time.
 #[test]
-#[should_panic(expected = "known issue O80")]
 fn a_search_does_not_wait_for_a_silent_server_because_another_is_still_shunned() {
     let ticks = |has_lied: bool| {
         let mut bench = driven_out_of(3);
@@ -167,5 +166,5 @@ fn a_search_does_not_wait_for_a_silent_server_because_another_is_still_shunned()
         ticks
     };
     let [usual, after_a_lie] = [false, true].map(ticks);
-    assert!(after_a_lie < usual + 10, "known issue O80: {after_a_lie} ticks, and not {usual}");
+    assert!(after_a_lie < usual + 10, "{after_a_lie} ticks, and not {usual}");
 }
