@@ -48,7 +48,7 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
         let block = request.proofs.then_some(&**certified);
         Some(outgoing::certificate(world, &certified.commit, tick, block))
     };
-    let handoffs = handoffs(gateway, &seen, limit).await?;
+    let (handoffs, failure) = handoffs(gateway, &seen, limit).await?;
     let handoffs = handoffs.iter().map(|handoff| api::Handoff {
         traveller: handoff.traveller.0,
         number: handoff.number,
@@ -62,6 +62,7 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
         commander: outgoing::agency_name(world, commander),
         owners: outgoing::servers(world, &group),
         handoffs: handoffs.collect(),
+        handoffs_problem: failure.map(|why| format!("old blocks could not be read: {why}")),
     })
 }
 
@@ -160,9 +161,14 @@ async fn custody(gateway: &Gateway, seen: &Seen) -> Result<(Vec<ServerId>, Agenc
     search(gateway, move |_| Ok(under(replay.edition_at(region, tick)?))).await
 }
 
-async fn handoffs(gateway: &Gateway, seen: &Seen, limit: u32) -> Result<Vec<Handoff>> {
+/// Those that can be had, and what has kept any earlier one from us.
+async fn handoffs(
+    gateway: &Gateway,
+    seen: &Seen,
+    limit: u32,
+) -> Result<(Vec<Handoff>, Option<Error>)> {
     if limit.min(seen.entity.hops) == 0 {
-        return Ok(Vec::new());
+        return Ok((Vec::new(), None));
     }
     let Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside } = seen.clone();
     let entity = Arc::unwrap_or_clone(entity);
@@ -171,8 +177,8 @@ async fn handoffs(gateway: &Gateway, seen: &Seen, limit: u32) -> Result<Vec<Hand
     let found = Found { region, tick, listed, vehicle: None };
     let origin = gateway.origin.clone();
     let trace = move |patience| match origin {
-        Origin::Live(live) => live.client.handoffs(&found, limit as usize, patience),
-        Origin::Replay(replay) => replay.handoffs(&found, limit as usize, &patience),
+        Origin::Live(live) => Ok(live.client.reachable_handoffs(&found, limit as usize, patience)),
+        Origin::Replay(replay) => Ok((replay.handoffs(&found, limit as usize, &patience)?, None)),
     };
     search(gateway, trace).await
 }

@@ -169,6 +169,8 @@ export interface Found {
   commander: string;
   owners: Server[];
   handoffs: Handoff[];
+  /** Why earlier handoffs could not be read. */
+  handoffs_problem?: string | null;
   name: string | null;
 }
 

@@ -256,7 +256,11 @@ export class Picture {
     };
     const handoffs: Poll<Found> = {
       everyMs: FOUND_EVERY_MS,
-      ask: () => find(HANDOFFS_SHOWN),
+      ask: async () => {
+        const found = await find(HANDOFFS_SHOWN);
+        if (found.handoffs_problem) throw new Error(found.handoffs_problem);
+        return found;
+      },
       take: (found) => {
         this.found.value = found;
         this.handoffsProblem.value = null;
