@@ -18,3 +18,4 @@ Filling merged cells first, as the report proposed, would have left CSV wrong. A
 
 **Attacked.** A tester found that the first fix took `Population,10` above pandas' row numbers for their name, refused a title wider than the header, and let a hint below `cue` replace it.
 Now a row with a number is no part of a header, a name from above needs values below it, and a known name gives way only to a known one (`a_title_of_several_cells_names_no_column`). A repeated header of two rows is refused, and not skipped.
+A second tester found that a group's `time` then replaced the table's own (`a_groups_column_does_not_take_the_place_of_the_tables_own`).

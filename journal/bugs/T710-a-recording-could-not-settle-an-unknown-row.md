@@ -14,3 +14,4 @@ The manual said "Servers keep blocks for about two minutes of the exercise", and
 **Tests.** `an_answer_that_the_servers_have_dropped_is_found_in_a_recording_and_never_guessed`.
 
 **Attacked.** The skipped rows could then undo those with which the director had replaced them. They now stay skipped if another row has commanded the entity. The tester agreed to the manual's new words.
+A second tester found that boarding the entity did not count. It does now.

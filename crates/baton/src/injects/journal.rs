@@ -16,7 +16,7 @@ use baton_protocol::*;
 use baton_setup::make_private_folder;
 use serde::{Deserialize, Serialize};
 
-use super::{Inject, Syntax, names::Settled, number};
+use super::{Inject, Syntax, list::ids_in, names::Settled, number};
 
 const FILE: &str = "journal.jsonl";
 const NEXT_FILE: &str = "journal.next";
@@ -152,7 +152,7 @@ impl History {
         let names_it =
             |number| rows.iter().any(|it| it.number == number && it.named_rows().contains(spawn));
         self.sent.iter().any(|(number, (_, sent))| {
-            sent.order.on_entity().is_some_and(|(id, _)| id == entity) && !names_it(number.as_str())
+            ids_in(&sent.order).contains(&entity) && !names_it(number.as_str())
         })
     }
 

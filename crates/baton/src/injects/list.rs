@@ -20,7 +20,7 @@ const LIKE_CUE: Lookalike = Lookalike {
     name: is_like_cue,
     // Any mark counts, but not a time or a date, as under `Due`.
     cell: |cell| {
-        cell.text().is_ok_and(|it| yes_or_no(&it).unwrap_or(!it.contains(char::is_numeric)))
+        cell.text().is_ok_and(|it| yes_or_no(&it).unwrap_or(!it.starts_with(char::is_numeric)))
     },
     unnamed_cell: |cell| cell.text().is_ok_and(|text| yes_or_no(&text) == Some(true)),
     advice: "if this row is to wait, name the column cue. If not, add a column cue",
@@ -145,7 +145,7 @@ fn yes_or_no(text: &str) -> Option<bool> {
 }
 
 /// As [`Verb::subjects`] lists them.
-fn ids_in(order: &Order) -> Vec<EntityId> {
+pub fn ids_in(order: &Order) -> Vec<EntityId> {
     match order.on_entity() {
         Some((id, Action::Board { vehicle })) => vec![id, *vehicle],
         Some((id, _)) => vec![id],

@@ -97,8 +97,11 @@ fn a_row_waits_or_is_refused_if_the_name_of_its_cue_is_elsewhere_or_lost() {
     }
     write("number,time,,command");
     shell.fails("inject list.csv --report", "column C: if this row is to wait");
-    fs::write(shell.path("list.csv"), "number,time,On cue,command\n1,0,✓,open 0").unwrap();
-    shell.fails("inject list.csv --report", "On cue: if this row is to wait");
+    for mark in ["✓", "Q1"] {
+        fs::write(shell.path("list.csv"), format!("number,time,On cue,command\n1,0,{mark},open 0"))
+            .unwrap();
+        shell.fails("inject list.csv --report", "On cue: if this row is to wait");
+    }
     write("number,time,Control,command\n,,On cue,");
     shell.fails("inject list.csv --report", "On cue: if this row is to wait");
     fs::write(shell.path("list.csv"), ",number,time,command\nyes,1,0,open 0").unwrap();
@@ -115,12 +118,12 @@ fn write_journal(shell: &Shell, lines: &[Value]) {
     fs::write(shell.path(JOURNAL), text).unwrap();
 }
 
-/// `alight 0`, in a copy for a region that had played only tick 0.
+/// `board 5 0`, in a copy for a region that had played only tick 0.
 fn sent(row: &str) -> Value {
-    let order = Order::Pinned(EntityId(0), Action::Alight);
+    let order = Order::Pinned(EntityId(5), Action::Board { vehicle: EntityId(0) });
     let copy =
         Command { number: 1, after: None, valid_from: Tick(1), valid_until: Tick(99), order };
-    json!({"sent": {"row": row, "command": "alight 0", "signed": hex::encode(encode(&copy))}})
+    json!({"sent": {"row": row, "command": "board 5 0", "signed": hex::encode(encode(&copy))}})
 }
 
 fn applied(row: &str) -> Value {
@@ -131,7 +134,7 @@ fn applied(row: &str) -> Value {
 fn a_row_that_was_sent_to_a_late_region_is_not_played_again_under_another_number() {
     let shell = with_waiting_world("--grid 1x1");
     write_journal(&shell, &[sent("1"), applied("1")]);
-    write_list(&shell, "10,tick 40,,,alight 0");
+    write_list(&shell, "10,tick 40,,,board 5 0");
     shell.fails("inject list.csv --report", "row 10 was sent as row 1");
 }
 
@@ -141,7 +144,7 @@ fn a_row_that_was_skipped_for_an_unknown_spawn_stays_so_once_the_director_has_re
     let reason = "row 1 is not known to have made an entity";
     let fate = json!({"state": "skipped", "reason": reason, "before": null});
     let lines = [json!({"ended": {"row": "2", "fate": fate}}), applied("1"), sent("3")];
-    write_list(&shell, &format!("1,0,,,{}\n2,0,,,retire @1\n3,0,,,alight 0", fire("a")));
+    write_list(&shell, &format!("1,0,,,{}\n2,0,,,retire @1\n3,0,,,board 5 0", fire("a")));
     for (lines, state) in [(&lines[..2], "waiting"), (&lines[..], "skipped")] {
         write_journal(&shell, lines);
         assert_eq!(report(&shell, "")["2"]["state"], state);

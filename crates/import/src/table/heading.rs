@@ -70,12 +70,15 @@ impl Heading {
             lacking.filter_map(|it| it.lookalike).any(|it| (it.name)(&name.to_snake_case()))
         };
         let is_taken = |place: &usize| self.names.get(place).is_some_and(is_known);
-        let merged = self.names.iter().filter(|(place, _)| !below.contains_key(place));
-        if layout.is_header(merged.map(|it| it.1.as_str()))
+        let mut merged = self.names.clone();
+        merged.retain(|place, _| !below.contains_key(place));
+        if layout.is_header(merged.values().map(String::as_str))
             && has_no_number(&below)
             && below.iter().any(|(place, it)| !is_taken(place) && (is_known(it) || is_alike(it)))
         {
             below.retain(|place, name| is_known(name) || !is_taken(place));
+            // A group may have a `time` of its own, beside the table's.
+            below.retain(|_, name| !has(layout, &merged, name));
             self.names.retain(|_, name| !has(layout, &below, name));
             self.names.extend(below);
             self.last_line = line;

@@ -156,6 +156,12 @@ fn a_sheet_that_is_passed_over_is_named() {
 }
 
 #[test]
+fn a_groups_column_does_not_take_the_place_of_the_tables_own() {
+    let grouped = load_text("b.csv", "kind,x_m,y_m,Home,\n,,,x_m,y_m\nfire,1,1,7,7");
+    assert_eq!(grouped.unwrap()[0].spawn.at, Point { x: 1_000, y: 1_000 });
+}
+
+#[test]
 fn commas_between_the_cells_do_not_say_what_a_point_means() {
     let text = "kind,x_m,y_m\nfire,1.200,800";
     assert_says(load_text("b.csv", text).unwrap_err(), "x_m: 1.200 could be 1.2 or 1200");
