@@ -7,7 +7,7 @@ mod files;
 #[cfg(test)]
 mod tests;
 
-use std::io;
+use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use files::{CounterFolders, FileCounter};
@@ -28,11 +28,12 @@ pub trait Counter: Send + Sync {
     }
 }
 
-/// The sequence numbers of a log's last two flushes.
+/// The sequence numbers of a log's last two flushes, and those that it has left out.
 #[derive(Clone, Copy, Debug)]
-pub struct LogEnd {
+pub struct LogEnd<'a> {
     pub previous: u64,
     pub last: u64,
+    pub skipped: &'a [Range<u64>],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +60,10 @@ impl Reading {
     pub fn judge(self, log: LogEnd) -> Verdict {
         match self.sequence {
             sequence if sequence > log.last => Verdict::Old(sequence),
+            // An upgrade numbers its flush by the clock, which takes even an old disk past the counter.
+            sequence if log.skipped.iter().any(|it| it.contains(&sequence)) => {
+                Verdict::Old(sequence)
+            }
             // A server may die between a flush and its counting. A counter that is further behind has
             // missed a run, which may have gone on beyond this log.
             sequence if self.is_last && sequence >= log.previous => Verdict::Whole,

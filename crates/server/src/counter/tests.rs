@@ -38,7 +38,7 @@ impl Machine {
     }
 
     fn judge(&self, last: u64) -> Verdict {
-        self.open().judge(LogEnd { previous: last - 1, last })
+        self.open().judge(LogEnd { previous: last - 1, last, skipped: &[] })
     }
 }
 
@@ -133,4 +133,26 @@ fn a_server_whose_key_is_in_a_folder_that_it_cannot_write_still_counts_in_memory
     assert_eq!(machine.judge(6), Verdict::Whole);
     machine.reboot();
     assert_eq!(machine.judge(6), Verdict::Unknown);
+}
+
+#[test]
+fn the_counter_in_memory_follows_a_renamed_folder_and_exposes_what_takes_its_place() {
+    let mut machine = Machine::new();
+    let [first, second, third] = ["a", "b", "c"].map(|name| machine.root.path().join(name));
+    fs::create_dir(&first).unwrap();
+    let has_births = first.metadata().unwrap().created().is_ok();
+    let if_known = |verdict| if has_births { verdict } else { Verdict::Unknown };
+    machine.folders.data = first.clone();
+    machine.run(&[5, 6, 7]);
+    fs::rename(first, &second).unwrap();
+    machine.folders.data = second.clone();
+    assert_eq!(machine.judge(7), if_known(Verdict::Whole));
+
+    machine.run(&[8, 9]);
+    fs::rename(&second, &third).and_then(|()| fs::create_dir(second)).unwrap();
+    assert_eq!(machine.judge(8), Verdict::Old(9));
+    machine.run(&[10, 11]);
+    fs::remove_dir_all(&machine.folders.lasting).unwrap();
+    machine.folders.data = third;
+    assert_eq!(machine.judge(9), if_known(Verdict::Old(11)));
 }

@@ -24,7 +24,11 @@ impl Store {
     /// Sets the fences by what the counter and the anchor say, and counts every flush from now on.
     pub fn judge(&mut self, counter: Arc<dyn Counter>) -> io::Result<Judgement> {
         let last = self.sequence();
-        let verdict = counter.judge(LogEnd { previous: self.index.previous_flush, last });
+        let verdict = counter.judge(LogEnd {
+            previous: self.index.previous_flush,
+            last,
+            skipped: self.skipped(),
+        });
         // The word of `init` or of an operator ends with our first flush, and nothing is signed before that.
         let is_vouched_for = self.index.is_vouched_for || last == FIRST_FLUSH;
         let is_copy = self.doubt_if_copied()?;
@@ -32,7 +36,7 @@ impl Store {
         match verdict {
             Verdict::Old(sequence) => {
                 judgement.is_old = self.replace_fences(|_| Fence::Forgotten);
-                judgement.sequence = sequence;
+                judgement.sequence = sequence.max(last);
                 judgement.must_flush |= judgement.is_old;
             }
             Verdict::Unknown if !is_vouched_for => judgement.must_flush |= self.doubt(),

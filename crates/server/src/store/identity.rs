@@ -72,7 +72,7 @@ fn read_mark(bytes: &[u8]) -> Option<(Hash, ServerId, Format)> {
     Some((id, server, format))
 }
 
-/// Makes a disk that may vote from the start. Do it once, before the server has ever run.
+/// Makes a disk that may vote from the start. Do it once, before the server has voted in any region.
 pub fn init(
     world: &Arc<World>,
     key: &SecretKey,
@@ -80,7 +80,8 @@ pub fn init(
     mut genesis: impl FnMut(RegionId) -> io::Result<Vec<u8>>,
 ) -> Result<(), ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk.clone(), SEGMENT_BYTES)?;
-    if store.sequence() > 0 {
+    let is_new = store.sequence() == 0;
+    if !is_new && !store.has_only_sat_on_council() {
         return Err(ServerError::Initialised);
     }
     for region in world.first_edition().hosted_by(server_with(world, key)?) {
@@ -91,8 +92,23 @@ pub fn init(
         checkpoint_file::write(&*disk, (region, Height(0)), &bytes, &mut || {})?;
         store.append(region, &LogRecord::Fence(Fence::Above(Height(0))));
     }
-    store.trust_council();
-    Ok(store.flush(FIRST_FLUSH)?)
+    if is_new {
+        store.trust_council();
+    }
+    Ok(store.flush(store.sequence() + FIRST_FLUSH)?)
+}
+
+impl Store {
+    /// Whether the council let this server rejoin before any tick was due, and no region has since.
+    /// Whatever disk it had before, it has then never voted in a region.
+    fn has_only_sat_on_council(&self) -> bool {
+        let is_unstarted = |it: &Arc<CertifiedEntry>| {
+            it.entry.leased.max(it.entry.level_max) == self.world.first_tick()
+        };
+        matches!(self.fence(COUNCIL), Fence::Above(_))
+            && self.clock_entry().is_some_and(is_unstarted)
+            && self.regions().all(|region| self.fence(region) == Fence::Forgotten)
+    }
 }
 
 /// Lets a stopped server vote again in groups that lost more than f disks, and so can never commit

@@ -139,3 +139,30 @@ fn a_failed_job_stops_the_later_ones_and_then_the_server() {
     assert!(rig.store.collect_jobs().is_err() && rig.store.collect_jobs().is_err());
     assert!(rig.files("log-").contains(&segment_name(0)));
 }
+
+#[test]
+fn damage_costs_no_vote_if_it_lies_before_all_that_any_region_needs() {
+    let mut rig = Rig::new();
+    rig.store.keep_history(100 * SEGMENT);
+    rig.run(30, &[WEST, EAST]);
+    let halt = rig.store.log.end;
+    // West stays at one height, and its lock grows old.
+    rig.store.append(WEST, &rig.lock(WEST, 31, 0));
+    for round in 1..30 {
+        rig.store.append(WEST, &LogRecord::Vote(vote(WEST, 31, round, VoteKind::Prevote)));
+        rig.run(1, &[EAST]);
+    }
+    let votes = |rig: &Rig| {
+        [WEST, EAST].map(|region| encode(&Vec::from_iter(rig.logged_votes[&region].records())))
+    };
+    let whole = votes(&rig.after_power_loss());
+    for place in rig.store.index.regions[&EAST].blocks.iter().map(|(_, it)| it.flush()).take(58) {
+        let name = segment_name(place.segment);
+        let damaged = rig.with_file(&name, |file| file[place.offset as usize] ^= 1);
+        if fences(&damaged) == [SOUND; 2] {
+            assert!(place < halt && votes(&damaged) == whole, "{place:?}");
+        } else {
+            assert!(place.segment > 1 && damaged.store.is_blank(), "{place:?}");
+        }
+    }
+}

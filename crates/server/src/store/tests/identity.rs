@@ -134,3 +134,32 @@ fn an_older_disk_is_refused_until_it_is_marked_with_our_format() {
     crate::store::identity::mark_format(&*rig.disk, world, ServerId(0)).unwrap();
     assert_eq!(rig.after_power_loss().store.fence(WEST), Fence::Above(Height(0)));
 }
+
+#[test]
+fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_been_leased() {
+    let rejoined = Fence::Above(Height(2));
+    for (council, leased, level_max, is_taken) in [
+        (rejoined, 0, 0, true),
+        (rejoined, 1, 0, false),
+        (rejoined, 0, 1, false),
+        (Fence::Doubted(Height(2)), 0, 0, false),
+        (Fence::Forgotten, 0, 0, false),
+    ] {
+        let mut rig = Rig::new().on(Arc::default());
+        let fixture = rig.fixture.clone();
+        let Fixture { world, server_keys, genesis, .. } = &*fixture;
+        let (leased, level_max) = (Tick(leased), Tick(level_max));
+        let entry = ClockEntry { leased, level_max, ..ClockEntry::clone(world.first_entry()) };
+        rig.store.keep_clock(fixture.certify_entry(entry));
+        rig.store.append(COUNCIL, &LogRecord::Fence(council));
+        rig.flush();
+        let init =
+            || init(world, &server_keys[0], rig.disk.clone(), |it| Ok(genesis[it.index()].clone()));
+        assert_eq!((init().is_ok(), init().is_ok()), (is_taken, false));
+        let store = rig.after_power_loss().store;
+        assert_eq!(
+            (store.fence(WEST) != Fence::Forgotten, store.fence(COUNCIL)),
+            (is_taken, council)
+        );
+    }
+}

@@ -1,7 +1,10 @@
 //! Upgrading a disk from format 8.
 
 use super::*;
-use crate::{store::entry::Entry, testing::at};
+use crate::{
+    store::entry::Entry,
+    testing::{MemoryCounter, at},
+};
 
 /// A disk as format 8 left it: with no fence for the council, and its schedule in the log.
 fn older(mut rig: Rig) -> Rig {
@@ -109,4 +112,20 @@ fn an_upgrade_does_not_hide_that_a_disk_is_an_old_one() {
     let lost = rig.store.sequence() + 1;
     upgrade(&rig, &rig.disk);
     assert!(rig.after_power_loss().store.skipped().iter().any(|it| it.contains(&lost)));
+}
+
+#[test]
+fn an_upgrade_does_not_hide_an_old_disk_from_its_counter() {
+    for (lost, is_moved) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (rig, counter) = (older(played()), Arc::new(MemoryCounter::default()));
+        counter.advance(rig.store.sequence() + lost).unwrap();
+        upgrade(&rig, &rig.disk);
+        if is_moved {
+            let Fixture { world, server_keys, .. } = &*rig.fixture;
+            trust_moved_disk(world, &server_keys[0], rig.disk.clone()).unwrap();
+        }
+        let mut store = rig.after_power_loss().store;
+        assert_eq!(store.judge(counter).unwrap().sequence, store.sequence());
+        assert_eq!(store.is_blank(), lost > 0);
+    }
 }

@@ -1,0 +1,17 @@
+# R714. A `mv` of the data folder made a server doubtful
+
+**State:** fixed
+
+**Found by.** A tester of the core.
+
+**How it showed.** A server was stopped cleanly, and started on its renamed folder. With one mate down, the group halted.
+
+**Cause.** The counter in memory was named by the folder's path.
+
+**Fix.** It has a second name, from the folder's device, inode and time of birth. Both are links to one file, and the greater reading counts.
+
+**Rejected.** The second name alone: a restored backup would miss the counter that exposes it.
+
+**Cost.** One more write of 13 bytes to memory at each flush.
+
+**Tests.** `the_counter_in_memory_follows_a_renamed_folder_and_exposes_what_takes_its_place`.
