@@ -312,6 +312,22 @@ fn a_replica_that_was_cut_off_catches_up_by_blocks_or_by_a_checkpoint() {
 }
 
 #[test]
+fn a_replica_that_is_far_behind_jumps_to_a_checkpoint_only_if_more_than_f_mates_stand_still() {
+    let far = F1.world.limits().keep_ticks + CHECKPOINT_TICKS;
+    for (checkpoint, jumps) in [(CHECKPOINT_TICKS, false), (far, true)] {
+        let (mut story, chain) = behind(checkpoint + 5);
+        let chunk = wire::chunk(checkpoint, &chain.checkpoint);
+        for (wait_ms, mate, is_due) in
+            [(0, A, false), (0, B, false), (1_000, A, false), (0, B, jumps)]
+        {
+            story.run_ms(wait_ms);
+            story.say(mate, Message::Head { commit: Some(chain.head()), ask: true }).unwrap();
+            assert_eq!([A, B, C].iter().any(|it| has_asked_for(&story, *it, &chunk)), is_due);
+        }
+    }
+}
+
+#[test]
 fn an_answer_to_a_fetch_stops_after_about_a_megabyte() {
     let mut story = Story::solo(D);
     let mut chain = story.branch(HOME);
