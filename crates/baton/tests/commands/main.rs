@@ -32,6 +32,7 @@ mod stalls;
 mod stewards;
 mod syncs;
 mod tables;
+mod upgrades;
 mod whereabouts;
 mod world;
 
