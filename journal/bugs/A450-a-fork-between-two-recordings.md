@@ -13,6 +13,6 @@ The same went for parts that were copied into one folder.
 and it exits with 3. A rival without a true certificate is passed over.
 
 **Cost.** Overlapping blocks are unpacked once more, which was not timed. Signatures are checked only where headers differ. Without an overlap nothing more is read.
-`custody`, `export` and `branch` still follow one recording, and do not compare.
+For `custody`, `export` and `branch`, see [R717](R717-readers-follow-one-side-of-a-fork.md).
 
 **Tests.** `a_fork_between_two_whole_recordings_is_reported_however_they_are_joined` and `a_rival_in_a_second_recording_is_a_fork_unless_it_is_uncertified_or_its_roster_has_changed`.

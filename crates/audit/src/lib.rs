@@ -66,6 +66,7 @@ pub use findings::*;
 pub use happenings::Happening;
 pub use owned::Owned;
 pub use recording::*;
+pub use rivals::{RivalError, require_unrivalled};
 pub use schedules::{Schedules, recorded_schedule};
 pub use span::{Span, Spans};
 pub use timeline::*;

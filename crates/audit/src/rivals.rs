@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::{BLOCK_TICKS_MAX, Commit, Evidence, ProofError, RegionId, Tick, Verifier};
 
-use crate::{Auditor, Entry, Recording, RecordingError, log::Site, recording::Selection};
+use crate::{Auditor, Entry, Recording, RecordingError, Span, log::Site, recording::Selection};
 
 /// One region's blocks from all parts, and the first difference between them.
 #[derive(Default)]
@@ -15,14 +15,30 @@ struct Comparison {
     unproven: Option<Tick>,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum RivalError {
+    #[error(transparent)]
+    Recording(#[from] RecordingError),
+    #[error("the recordings hold two certified histories of region {0}: see `baton audit`")]
+    Fork(RegionId),
+}
+
+/// Fails if parts disagree about any tick up to the end of these. Chains that have parted never meet
+/// again, so before their start it reads only where each overlap ends.
+pub fn require_unrivalled(recording: &Recording, ticks: Span) -> Result<(), RivalError> {
+    let is_by_then = |fork: &Evidence| matches!(fork, Evidence::Fork(both) if both.iter().all(|it| it.header.first_tick <= ticks.end));
+    let forks = compare(recording, ticks)?.into_values().filter_map(|it| it.fork);
+    forks.filter(is_by_then).try_for_each(|fork| Err(RivalError::Fork(fork.region())))
+}
+
 /// The world must have the recording's amendments. It reads nothing unless parts overlap.
-pub fn compare_overlaps(
+fn compare(
     recording: &Recording,
-    auditor: &mut Auditor,
-) -> Result<(), RecordingError> {
+    ticks: Span,
+) -> Result<BTreeMap<RegionId, Comparison>, RecordingError> {
     let mut verifier = Verifier::new(recording.world().clone());
     let mut regions = BTreeMap::<RegionId, Comparison>::new();
-    for round in recording.read(Selection::overlaps()) {
+    for round in recording.read(Selection::overlaps(ticks)) {
         let round = round?;
         for entry in round.entries {
             let Entry::Block(block) = entry else { continue };
@@ -34,7 +50,14 @@ pub fn compare_overlaps(
             recent.retain(|it| (oldest..=round.tick).contains(&it.header.last_tick));
         }
     }
-    for (region, Comparison { fork, unproven, .. }) in regions {
+    Ok(regions)
+}
+
+pub fn compare_overlaps(
+    recording: &Recording,
+    auditor: &mut Auditor,
+) -> Result<(), RecordingError> {
+    for (region, Comparison { fork, unproven, .. }) in compare(recording, Span::ALL)? {
         if let Some(fork) = fork {
             auditor.feed(Entry::Evidence(fork));
         } else if let Some(tick) = unproven {

@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use baton_protocol::{RegionId, Tick};
+use baton_protocol::{BLOCK_TICKS_MAX, RegionId, Tick};
 use rayon::iter::{IndexedParallelIterator, IntoParallelRefIterator, ParallelIterator};
 
 use super::{
@@ -84,12 +84,16 @@ impl Catalogue {
     }
 
     /// The parts with a region's tick that another has too, each from the first such tick to the last.
-    pub fn overlaps(&self) -> BTreeMap<PartId, Span> {
+    /// Of those before `wanted` only the last counts, and none of the blocks after it.
+    pub fn overlaps(&self, wanted: Span) -> BTreeMap<PartId, Span> {
         let mut overlaps = BTreeMap::new();
         for (id, part) in self.parts.iter().enumerate() {
             for (region, held) in &part.contents.blocks {
                 for (source, chosen) in self.sources(*region).iter().filter(|(_, it)| *it != id) {
                     let shared = held.shared_with(*source);
+                    let start = wanted.start.min(shared.end).minus(1);
+                    let shared =
+                        shared.shared_with(Span { start, end: wanted.end.plus(BLOCK_TICKS_MAX) });
                     for part in [id, *chosen].into_iter().filter(|_| shared.ticks() > 0) {
                         let ticks = overlaps.entry(part).or_insert(Span::NONE);
                         *ticks = ticks.joined_with(shared);

@@ -26,19 +26,20 @@ pub struct Selection {
     /// If this is set, all else in those ticks is read too: later checkpoints, what clients did, and the
     /// blocks of regions from this number on, which the world does not have.
     pub(super) strangers_from: Option<usize>,
-    /// Whether it is every part's copy of the blocks that several parts have.
-    pub(super) is_overlaps: bool,
+    /// If this is set, it is every part's copy of the blocks that several parts have.
+    pub(super) overlaps: Option<Span>,
 }
 
 impl Selection {
     pub(super) fn new(states: Vec<State>, runs: Spans) -> Self {
         let (until, after, strangers_from) = (Tick::NEVER, None, None);
-        Self { states, runs, until, after, strangers_from, is_overlaps: false }
+        Self { states, runs, until, after, strangers_from, overlaps: None }
     }
 
-    /// Every part's copy of the blocks that several parts have, and the others in the same chunks.
-    pub fn overlaps() -> Self {
-        Self { is_overlaps: true, ..Self::new(Vec::new(), Spans::new()) }
+    /// Every part's copy of the blocks that several parts have, and the others in the same chunks. It
+    /// keeps to these ticks, and to the last tick of an overlap that ends before them.
+    pub fn overlaps(ticks: Span) -> Self {
+        Self { overlaps: Some(ticks), ..Self::new(Vec::new(), Spans::new()) }
     }
 
     pub fn regions(&self) -> impl Iterator<Item = RegionId> {
@@ -109,7 +110,7 @@ pub struct Reading {
 
 impl Reading {
     pub fn new(catalogue: Arc<Catalogue>, selection: Selection) -> Self {
-        let mut wanted = if selection.is_overlaps { catalogue.overlaps() } else { BTreeMap::new() };
+        let mut wanted = selection.overlaps.map(|it| catalogue.overlaps(it)).unwrap_or_default();
         if selection.strangers_from.is_some() {
             let start = selection.after.unwrap_or(Tick(0)).min(selection.ticks().start);
             let ticks = Span { start, end: selection.until };
@@ -215,7 +216,7 @@ impl Reading {
                 let Header { region, checkpoint, .. } = *proof.header;
                 return (subject == Subject::State(region, checkpoint.tick)).then_some(Tick(0));
             }
-            Entry::Block(block) if !self.selection.is_overlaps => block.header(),
+            Entry::Block(block) if self.selection.overlaps.is_none() => block.header(),
             _ => return Some(Tick(0)),
         };
         let end = Span::of(header).end;

@@ -15,6 +15,7 @@ use super::{
     frames::Preamble,
     part_writer::PartWriter,
     series::{Series, Terms},
+    stretches::gaps,
 };
 use crate::{Coverage, Crews, Entry, Span, Spans};
 
@@ -38,6 +39,7 @@ pub struct Recorder {
     newest: Tick,
     /// The edition that the last amendment in it makes.
     edition: EditionId,
+    earlier_gaps: usize,
 }
 
 impl Recorder {
@@ -72,7 +74,12 @@ impl Recorder {
         };
         let spans = Spans::from_iter(world.region_ids().filter_map(span));
         let newest = spans.values().map(|span| span.end).fold(world.first_tick(), Tick::max);
-        Ok((Self::begin(world, dir, lock, Coverage::Passive, newest)?, spans))
+        let gaps_of = |region| gaps(&catalogue, &[region], &Default::default()).len();
+        let earlier_gaps = world.region_ids().map(gaps_of).sum();
+        Ok((
+            Self { earlier_gaps, ..Self::begin(world, dir, lock, Coverage::Passive, newest)? },
+            spans,
+        ))
     }
 
     fn begin(
@@ -102,7 +109,13 @@ impl Recorder {
             reached: BTreeMap::new(),
             newest,
             edition: EditionId::FIRST,
+            earlier_gaps: 0,
         })
+    }
+
+    /// The gaps that the folder had when it was opened, counted by region.
+    pub fn earlier_gaps(&self) -> usize {
+        self.earlier_gaps
     }
 
     /// From now on it signs all that it writes. A client must have verified that.

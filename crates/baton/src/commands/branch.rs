@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_audit::Timeline;
+use baton_audit::{Span, Timeline, require_unrivalled};
 use baton_protocol::*;
 use baton_setup::{Card, WorldFolder, make_private_folder};
 use rayon::{
@@ -59,6 +59,10 @@ pub struct Branch {
     /// We have lost our keys, and with them the means to check the parent. We know it by its id
     #[arg(long)]
     keys_lost: bool,
+    /// The parent's id, as the other agencies know it. --keys-lost needs it if an amendment, and no
+    /// --card, has given us our new key
+    #[arg(long, value_name = "ID")]
+    parent: Option<Hash>,
     #[command(flatten)]
     output: Output,
 }
@@ -77,6 +81,11 @@ impl Branch {
         let folder = new_folder(&self.out)?;
         let recording = self.recording.open()?;
         let (parent, parent_folder) = (recording.world.clone(), recording.home.clone());
+        ensure!(
+            self.parent.is_none_or(|id| id == parent.id()),
+            "the recording's world has the id {}, which is not that of --parent",
+            parent.id()
+        );
         // The branch would be linked to them, and `baton check` would take their marks for ours.
         let sent_keys = WorldFolder::new(&self.recording.folder).keys_folder();
         ensure!(
@@ -89,6 +98,7 @@ impl Branch {
             Some(when) => when.tick_in(&parent)?,
             None => timeline.last_tick()?,
         };
+        require_unrivalled(timeline.recording(), Span::at(tick))?;
         let baton_audit::Branch { edition, genesis } = timeline.branch_at(tick)?;
         recording.line.erase();
         let entities = count_once(&genesis)?;
@@ -116,9 +126,12 @@ impl Branch {
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
         let enrolled = parent_folder.enrolled()?;
-        let mut has_new_keys = enrolled.iter().any(|card| has_replaced_a_lost_key(card, &parent));
+        // Whoever has forged a parent can amend it with our card, so there only its id vouches for it.
+        let mut has_new_keys = self.parent.is_some()
+            && enrolled.iter().any(|card| has_replaced_a_lost_key(card, &parent));
         for path in &self.cards {
-            let gives_us_keys = put_card(&Card::read(path)?, &mut charter, &enrolled);
+            let gives_us_keys =
+                put_card(&Card::read(path)?, &mut charter, &enrolled, parent.edition());
             has_new_keys |= gives_us_keys.with_context(|| path.display().to_string())?;
         }
         let world = with_genesis(charter, &genesis)?;
@@ -135,7 +148,8 @@ impl Branch {
             Ok(()) => folder.mark_branch(&world)?,
             Err(why) => tracing::warn!(
                 "the branch will not pass `baton check`: {why:#}. If we have enrolled again since \
-                 the parent was made, make the branch anew with --keys-lost"
+                 the parent was made, make the branch anew with --keys-lost, and with our --card or \
+                 the id that the other agencies know as --parent"
             ),
         }
         injects::inherit((&parent, &parent_folder), (&world, &folder), timeline.recording())?;
@@ -160,13 +174,29 @@ fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
 
 /// Returns whether the card gives new keys to an agency that has enrolled here. Anyone may have
 /// written the card, so they must be the keys that it has enrolled.
-fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<bool> {
+fn put_card(
+    card: &Card,
+    charter: &mut Charter,
+    enrolled: &[Card],
+    newest: &Edition,
+) -> Result<bool> {
     let keys = |charter: &Charter| {
         let servers = charter.servers.iter().map(|server| server.key);
         Vec::from_iter(charter.agencies.iter().map(|agency| agency.key).chain(servers))
     };
     let before = keys(charter);
     card.replace_in(charter).map_err(anyhow::Error::msg)?;
+    // An amendment leaves a card as it was, with keys that may have leaked.
+    let is_retired = |key: &PublicKey| {
+        let mut servers = newest.server_ids().filter(|it| newest.is_retired(*it));
+        newest.former_holder(key).is_some() || servers.any(|it| newest.server(it).key == *key)
+    };
+    let servers = charter.servers.iter_mut().map(|server| &mut server.key);
+    let given = charter.agencies.iter_mut().map(|agency| &mut agency.key).chain(servers);
+    for (key, kept) in given.zip(&before).filter(|(key, kept)| **key != **kept && is_retired(key)) {
+        remark(format!("The card of {} has the retired key {key}, so {kept} stays.", card.name));
+        *key = *kept;
+    }
     let ours = enrolled.iter().find(|ours| ours.name == card.name && keys(charter) != before);
     ensure!(
         ours.is_none_or(|ours| ours.has_keys_of(card)),

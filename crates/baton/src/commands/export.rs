@@ -10,7 +10,9 @@ mod row;
 use std::{fmt, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use baton_audit::{Progress, Recording, Span, Timeline, TimelineError, recorded_schedule};
+use baton_audit::{
+    Progress, Recording, Span, Timeline, TimelineError, recorded_schedule, require_unrivalled,
+};
 use baton_protocol::Tick;
 use baton_setup::{NewFile, Readers};
 use clap::value_parser;
@@ -99,6 +101,7 @@ impl Export {
         );
         let ticks = Span { start, end: to.map_or_else(|| timeline.last_tick(), Ok)?.max(start) };
         let ticks = timeline.recorded_within(ticks)?;
+        require_unrivalled(&recording, ticks)?;
 
         let new = NewFile::begin(&self.file, Readers::Owner)?;
         let sink = open(world, new.file().try_clone()?, columns(self.events.is_some()))?;

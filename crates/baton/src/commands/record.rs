@@ -40,7 +40,7 @@ silent for --timeout. A recording can be read while it grows, and after a crash.
 command again to go on with it. If the servers have dropped ticks that it lacks, it marks a gap and
 goes on. `baton status` warns before they do, unless the recording has reached its --until.
 
-Exits with 1 if no tick was recorded in every region, and with 3 if it has had to leave a gap.")]
+Exits with 1 if no tick was recorded in every region, and with 3 if the recording has a gap.")]
 pub struct RecordCommand {
     /// A new folder for the recording, or one to go on with
     folder: PathBuf,
@@ -73,7 +73,7 @@ struct Recorded {
     /// The first and the last tick that every region has.
     ticks: Option<[Tick; 2]>,
     evidence: usize,
-    /// Those that this run has left, counted by region.
+    /// Those that this run has left or found, counted by region.
     gaps: u64,
 }
 
@@ -101,7 +101,7 @@ impl RecordCommand {
             folder.write_world(&world)?;
         }
 
-        let metrics = Metrics::new();
+        let (metrics, earlier_gaps) = (Metrics::new(), recorder.earlier_gaps() as u64);
         if let Some(address) = self.metrics {
             let address = metrics.listen(address, self.folder.clone())?;
             remark(format!("its metrics are at http://{address}/metrics"));
@@ -130,7 +130,7 @@ impl RecordCommand {
         let recorded = Recorded {
             ticks: recording_client.ticks().map(|ticks| [ticks.start, ticks.end]),
             evidence: recording_client.evidence(),
-            gaps: metrics.gaps.get(),
+            gaps: earlier_gaps + metrics.gaps.get(),
         };
         recording_client.finish()?;
         self.output.show(&recorded)?;
@@ -147,6 +147,9 @@ impl fmt::Display for Recorded {
         match self.ticks {
             Some([first, last]) => write!(f, "ticks {first} to {last} are recorded")?,
             None => write!(f, "no tick is recorded in every region")?,
+        }
+        if self.gaps > 0 {
+            write!(f, ", but for gaps")?;
         }
         writeln!(f, ", with {} proofs of misbehaviour", self.evidence)
     }

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::{
     exercise::{await_recorded, branch_after_a_retirement},
+    gateways::{Gateway, answer},
     relay::Relay,
     shell::{Background, Shell, eventually, list},
     world::{all_voting, with_world},
@@ -241,4 +242,18 @@ fn a_watch_from_before_a_branch_is_refused() {
     shell.ok("clock start -w again");
     shell.fails("watch 0 -w again --from 0 --ticks 1", "before this branch");
     shell.ok(&format!("watch 0 -w again --from {first} --ticks 1"));
+}
+
+#[test]
+fn a_report_from_before_a_branch_makes_no_entity_in_it() {
+    let shell = with_world("--grid 1x1");
+    let first = branch_after_a_retirement(&shell).1.as_u64().unwrap();
+    let _up = shell.up("again");
+    shell.ok("clock start -w again");
+    let gateway = Gateway::start(&shell, "agency-0", "-w again");
+    for (tick, due) in [(first - 1, r#""superseded":1"#), (first, r#""applied":1"#)] {
+        let row = json!({"key": "car 1", "x_m": 5, "y_m": 5, "tick": tick});
+        let answer = answer(gateway.ask("/v1/reports", &row.to_string()));
+        assert!(answer.contains(due), "{answer}");
+    }
 }

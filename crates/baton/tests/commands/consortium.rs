@@ -168,9 +168,20 @@ fn a_key_and_a_quota_are_changed_and_an_agency_joins_with_no_server() {
     assert_eq!(exported["rows"], 1);
     shell.ok("branch kept again --at 1 -w fire");
     shell.ok("check again");
-    shell.ok("branch kept rescued --at 1 -w anew --keys-lost");
+    // All that this folder has given out is its card, so it could be shown just this by a forger.
+    let rescue = "--at 1 -w anew --keys-lost";
+    shell.ok(&format!("branch kept unknown {rescue}"));
+    shell.fails("check unknown", "no branch that we have made");
+    let another = shell.json("init another")["id"].take();
+    let [parent, another] = [shell.json("check fire")["id"].take(), another]
+        .map(|id| format!("{rescue} --parent {}", id.as_str().unwrap()));
+    shell.fails(&format!("branch kept forged {another}"), "not that of --parent");
+    shell.ok(&format!("branch kept rescued {parent}"));
     shell.ok("check rescued");
     shell.fails("status -w again --key stolen.key", "not the key of any agency");
+    shell.ok("branch kept moved --at 1 -w fire --card fire/fire.card.toml");
+    shell.ok("check moved");
+    shell.fails("status -w moved --key stolen.key --timeout 1", "not the key of any agency");
 }
 
 #[test]
@@ -245,4 +256,40 @@ fn a_move_that_was_stopped_is_kept_by_the_servers_that_the_council_has_moved_to(
     eventually(|| (shell.run("status").code == Some(0)).then_some(()));
     shell.ok(&approve);
     await_whole(&shell, ".", 4);
+}
+
+/// Its key is a copy, as systemd makes at each start, and it may not write beside the world file.
+#[test]
+fn the_recorders_service_keeps_an_amendment_and_stops_if_that_retires_its_key() {
+    let (shell, _servers) = running_world();
+    steal_key(&shell, "fire");
+    fs::create_dir(shell.path("state")).unwrap();
+    let unit = include_str!("../../../../deploy/baton-recorder.service")
+        .replace("${STATE_DIRECTORY}", "state")
+        .replace("${CREDENTIALS_DIRECTORY}/agency.key", "stolen.key")
+        .replace("/etc/baton", shell.path("thief").to_str().unwrap())
+        .replace(":9500", ":0 --timeout 2");
+    let start = || {
+        for line in unit.lines().filter_map(|line| line.strip_prefix("ExecStartPre=")) {
+            let mut sh = std::process::Command::new("sh");
+            sh.args(["-c", line.trim_start_matches('-')]).current_dir(shell.path("."));
+            assert!(sh.output().unwrap().status.success() || line.starts_with('-'));
+        }
+        let line = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/baton"));
+        shell.start(line.unwrap())
+    };
+    let recorder = start();
+    await_recorded(&shell, "state/kept", 1);
+    agree(&shell, "rekey fire", &["fire", "police"]);
+    assert_eq!(recorder.wait().code(), Some(2));
+    assert!(shell.path("state/amendments/1.bin").exists());
+
+    await_whole(&shell, "fire", 1);
+    let world = baton_setup::WorldFolder::new(shell.path("fire"));
+    let amended = world.read_world().unwrap().into();
+    world.read_amendments(&amended).unwrap();
+    let fire = baton_protocol::Party::Agency(amended.edition().agency_named("fire").unwrap());
+    fs::copy(world.key_file(&amended, fire), shell.path("stolen.key")).unwrap();
+    let _recorder = start();
+    await_recorded(&shell, "state/kept", shell.json("clock -w fire")["tick"].as_u64().unwrap());
 }

@@ -21,14 +21,20 @@ fn owing_few_ticks(options: &str) -> Shell {
     shell
 }
 
-/// A fast world that owes clients only a few ticks, and whose recorder has been stopped.
+/// A world that owes clients only a few ticks, and has yet to start.
+fn forgetful_world(history_mib: Option<u32>) -> (Shell, Background) {
+    let mut shell = owing_few_ticks("--grid 1x1 --population 10");
+    shell.variables.extend(history_mib.map(|mib| ("BATON_HISTORY_MIB", mib.to_string())));
+    let (up, _) = shell.up(".");
+    (shell, up)
+}
+
+/// Such a world that runs fast, and whose recorder has been stopped.
 fn without_its_recorder(
     history_mib: Option<u32>,
     beside: Option<&str>,
 ) -> (Shell, Vec<Background>) {
-    let mut shell = owing_few_ticks("--grid 1x1 --population 10");
-    shell.variables.extend(history_mib.map(|mib| ("BATON_HISTORY_MIB", mib.to_string())));
-    let (up, _) = shell.up(".");
+    let (shell, up) = forgetful_world(history_mib);
     let recorder = shell.start("record kept");
     let beside = beside.map(|line| shell.start(line));
     shell.ok("clock start --speed 10");
@@ -99,7 +105,8 @@ fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_
     let (shell, _up) = without_its_recorder(Some(0), Some("record theirs --agency agency-1"));
     eventually(|| shell.run("status").out.contains("RECORDING LOST: agency-0").then_some(()));
     let last = shell.json("clock pause")["tick"].as_u64().unwrap();
-    shell.ends_with(3, &format!("record kept --until {last}"));
+    // The second run finds the gap that the first has left.
+    (0..2).for_each(|_| _ = shell.ends_with(3, &format!("record kept --until {last}")));
 
     let audit = shell.run("audit kept --json");
     let findings = audit.json();
@@ -117,6 +124,7 @@ fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_
     );
     shell.fails(&format!("branch kept again --at {}", after + 1), "is in a gap");
     shell.ends_with(3, "custody 0 kept");
+    shell.is_unknown("custody 77777 kept", "GAP: ");
     let replayed = |recordings: &str| {
         let replay = Gateway::start(&shell, "agency-0", &format!("--replay {recordings}"));
         [after, after + 1, until].map(|at| answer(replay.ask(&format!("/v1/snapshot?at={at}"), "")))
@@ -150,4 +158,15 @@ fn a_recorder_goes_on_though_a_region_has_moved_to_other_servers_meanwhile() {
     shell.ok(&format!("amend submit {}", signed(&shell, "relocate 1 --beside 0", &[0, 1, 2])));
     shell.ok(&format!("record kept --until {}", tick()));
     assert_eq!(shell.json("audit kept")["gaps"], json!([]));
+}
+
+#[test]
+fn a_recorder_that_stops_before_the_first_tick_is_warned_of() {
+    let (shell, _up) = forgetful_world(Some(0));
+    let recorder = shell.start("record kept");
+    // With no region in it, the file has two hashes, an id and a count.
+    eventually(|| fs::read(shell.path("kept/recorder.place")).ok().filter(|it| it.len() > 76));
+    assert_eq!(recorder.end("TERM").code(), Some(1));
+    shell.ok("clock start --speed 10");
+    eventually(|| shell.run("status").out.contains("agency-0's stops at tick 0").then_some(()));
 }

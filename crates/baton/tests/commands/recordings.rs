@@ -201,3 +201,16 @@ fn recorders_share_a_world_and_their_folders_are_read_together_or_as_one() {
     }
     assert_eq!(shell.json("audit west"), together);
 }
+
+#[test]
+fn an_export_gives_a_borrowers_command_to_the_borrower() {
+    let shell = with_world("--grid 1x1");
+    let _up = shell.up(".");
+    let engine = &shell.json("send spawn vehicle --at 5,5")["entity"];
+    shell.ok(&format!("send offer {engine} agency-1"));
+    let accepted = shell.json(&format!("send --agency agency-1 accept {engine}"));
+    shell.ok(&format!("record kept --until {}", accepted["certificate"]["tick"]));
+    assert_eq!(shell.json("export kept a.geojson --events=applied --agency agency-1")["rows"], 1);
+    let written = fs::read_to_string(shell.path("a.geojson")).unwrap();
+    assert!(written.contains("agency-1") && !written.contains("agency-0"), "{written}");
+}

@@ -323,6 +323,8 @@ impl Track {
                 self.follow(id, on.world);
             }
             (RowReply::Free { revives_from }, _) => {
+                // A branch does not know its parent's removals.
+                let revives_from = revives_from.max(on.world.first_tick());
                 let (sent, removal) = (self.sent, removal_before(revives_from));
                 let applied = self.remover.take().or(sent.lead.filter(|_| sent.rank == removal));
                 self.standing = Standing::Free;

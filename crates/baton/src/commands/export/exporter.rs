@@ -36,7 +36,7 @@ impl<'a> Exporter<'a> {
         let owned =
             scene.regions().par_iter().flat_map_iter(|it| scene.owned_by(*it, filter.entities()));
         let mut owned: Vec<_> =
-            owned.filter(|it| filter.passes(it)).map(|it| (it.entity.id, it)).collect();
+            owned.filter(|it| filter.passes(it, None)).map(|it| (it.entity.id, it)).collect();
         // In this order the columns compress well.
         owned.par_sort_unstable_by_key(|(id, owned)| (*id, owned.is_set_aside, owned.owner));
         let moment = maker.moment(tick);
@@ -54,7 +54,7 @@ impl<'a> Exporter<'a> {
         let passes = |(happening, told): &(&Happening, Told)| {
             (names.is_empty() || names.iter().any(|name| name == told.name))
                 && match happening.subject() {
-                    Some(owned) => filter.passes(&owned),
+                    Some(owned) => filter.passes(&owned, told.agency),
                     None => filter.passes_without_entity(told.agency),
                 }
         };

@@ -102,10 +102,11 @@ impl Filter {
         Some(&self.entities).filter(|ids| !ids.is_empty())
     }
 
-    pub fn passes(&self, Owned { entity, position, .. }: &Owned) -> bool {
+    /// An `agency` that an event names takes the place of the entity's.
+    pub fn passes(&self, Owned { entity, position, .. }: &Owned, agency: Option<AgencyId>) -> bool {
         (self.kinds.is_empty() || self.kinds.contains(&entity.kind))
             && self.entities().is_none_or(|ids| ids.contains(&entity.id))
-            && self.passes_agency(Some(entity.agency))
+            && self.passes_agency(agency.or(Some(entity.agency)))
             && self.area.is_none_or(|area| area.contains(*position))
             && self.label.admits(entity)
     }

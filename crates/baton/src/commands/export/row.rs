@@ -15,7 +15,7 @@ use crate::{
 pub struct Row<'a> {
     pub moment: Moment,
     pub region: RegionId,
-    /// The entity's, or else the one that the event names.
+    /// The one that the event names, or else the entity's.
     pub agency: Option<&'a str>,
     pub subject: Option<Subject<'a>>,
     pub event: Option<Box<Told>>,
@@ -177,7 +177,10 @@ impl<'a> Rows<'a> {
         let (moment, region) = (self.moment(happening.tick), happening.region);
         let (agency, event) = (told.agency.map(|it| self.agency(it)), Some(Box::new(told)));
         match happening.subject() {
-            Some(owned) => Row { event, ..self.of_entity(moment, &owned) },
+            Some(owned) => {
+                let row = self.of_entity(moment, &owned);
+                Row { event, agency: agency.or(row.agency), ..row }
+            }
             None => Row { moment, region, agency, subject: None, event },
         }
     }

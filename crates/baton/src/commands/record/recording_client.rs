@@ -65,6 +65,8 @@ pub struct RecordingClient {
     is_over: bool,
     /// Why it cannot go on.
     failure: Option<Error>,
+    /// When it last had a key that the servers take.
+    key_held: Moment,
     surveys_open: usize,
     next_survey: Moment,
     next_sync: Moment,
@@ -85,12 +87,12 @@ impl RecordingClient {
             Track::new(spans.get(&region).copied(), place_file.reached(region), from, start)
         };
         let tracks = BTreeMap::from_iter(regions.iter().map(|region| (*region, track(*region))));
-        if tracks.values().any(|track| track.written() > track.reached()) {
+        if tracks.values().any(|track| track.written() > track.reached().max(Some(from))) {
             tracing::warn!(
                 "the newest parts have left the folder, so their ticks are recorded again"
             );
         }
-        place_file.save(&written(&tracks))?;
+        place_file.save(&places(&tracks))?;
         recorder.sign_as(agency_with(&world, key)?, key.clone());
         metrics.regions.set(regions.len() as f64);
         let mut recording_client = Self {
@@ -106,6 +108,7 @@ impl RecordingClient {
             offences: BTreeSet::new(),
             is_over: false,
             failure: None,
+            key_held: start,
             surveys_open: 0,
             next_survey: start,
             next_sync: start,
@@ -146,6 +149,12 @@ impl RecordingClient {
         {
             self.recorder.sign_as(agency, key);
         }
+        // A service gets its key only at a start, so it must stop in order to get the new one.
+        if self.session.world().edition().former_holder(&self.endpoint.key()).is_none() {
+            self.key_held = moment;
+        } else if moment >= self.key_held + self.patience {
+            self.failure.get_or_insert(Error::KeyRetired);
+        }
         self.recorder.append_amendments(self.session.world())?;
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
@@ -172,7 +181,7 @@ impl RecordingClient {
     }
 
     fn note_place(&mut self) -> Result<()> {
-        let (ticks, file) = (written(&self.tracks), &mut self.place_file);
+        let (ticks, file) = (places(&self.tracks), &mut self.place_file);
         if let Some(recording) = file.former_id {
             self.session.tell_recorded(&RecorderPlace { recording, ticks: BTreeMap::new() });
         }
@@ -216,7 +225,7 @@ impl RecordingClient {
 
     pub fn finish(mut self) -> Result<()> {
         self.recorder.finish()?;
-        self.place_file.save(&written(&self.tracks))?;
+        self.place_file.save(&places(&self.tracks))?;
         self.failure.map_or(Ok(()), Err).context("the recording ends here")
     }
 
@@ -343,6 +352,10 @@ impl RecordingClient {
     }
 }
 
-fn written(tracks: &BTreeMap<RegionId, Track>) -> BTreeMap<RegionId, Tick> {
-    tracks.iter().filter_map(|(region, track)| Some((*region, track.written()?))).collect()
+/// The tick after which each region is to go on, even if it has no block yet.
+fn places(tracks: &BTreeMap<RegionId, Track>) -> BTreeMap<RegionId, Tick> {
+    tracks
+        .iter()
+        .filter_map(|(region, it)| Some((*region, it.written().or(it.reached())?)))
+        .collect()
 }

@@ -33,6 +33,8 @@ pub enum Stage {
 
 impl Track {
     pub fn new(ticks: Option<Span>, archived: Option<Tick>, from: Tick, now: Moment) -> Self {
+        // Whoever asks for a later beginning is not owed the ticks before it.
+        let archived = archived.filter(|tick| ticks.is_some() || from <= *tick);
         let stage = if ticks.is_some() { Stage::Following } else { Stage::Seeking };
         Self {
             ticks,

@@ -43,7 +43,11 @@ impl fmt::Display for RecorderRow {
                 f,
                 "RECORDING AT RISK: {agency}'s stops at tick {tick}, and the servers will soon drop the next"
             )?;
-            write!(f, "  Run its `baton record` again now. If it is over, add `--until {tick}`.")
+            write!(
+                f,
+                "  Run its `baton record` again now. If it is over, add `--until {}`.",
+                tick.0.max(1)
+            )
         }
     }
 }

@@ -1,0 +1,17 @@
+# R708. In a branch, an old report brought a removed entity back
+
+**State:** fixed
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** A key was reported at tick 22 and removed at tick 47. In a later branch the old row was sent again, and made an entity.
+
+**Cause.** A branch has only the keys of live entities, so its homes know of no removal.
+
+**Fix.** The client takes a free key to have been removed just before the world's first tick. So an earlier report is `superseded`.
+
+**Rejected.** Carrying the removals over: events lack a removal's own tick, so recordings would give different ids. Refusing in the region: stored branches hold its replies.
+
+**What is left.** A removal that was dated at the branch's own tick, or ahead of it, is still forgotten for reports of those few ticks.
+
+**Tests.** `a_report_from_before_a_branch_makes_no_entity_in_it`.
