@@ -1,6 +1,9 @@
 //! A recorder that is down while the exercise goes on.
 
-use std::fs;
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use serde_json::json;
 
@@ -8,7 +11,7 @@ use crate::{
     amendments::signed,
     exercise::await_recorded,
     gateways::{Gateway, answer},
-    shell::{Background, Shell, eventually, list},
+    shell::{Background, PATIENCE, Shell, eventually, list},
     world::with_waiting_world,
 };
 
@@ -43,6 +46,21 @@ fn without_its_recorder(
     (shell, beside.into_iter().chain([up]).collect())
 }
 
+/// A server trims when a segment is full. That takes 3,840 flushes of this small world, and a busy machine
+/// makes fewer in a second. The third segment is prepared once the first has been left.
+fn await_full_segments(shell: &Shell) {
+    let has_moved_on = |server| {
+        let files = fs::read_dir(shell.path(&format!("data/server-{server}"))).unwrap();
+        let mut names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+        names.any(|name| name.strip_prefix("log-").and_then(|it| it.parse().ok()) >= Some(3))
+    };
+    let deadline = Instant::now() + 5 * PATIENCE;
+    while !(0..4).all(has_moved_on) {
+        assert!(Instant::now() < deadline, "the servers never filled a segment");
+        thread::sleep(Duration::from_millis(200));
+    }
+}
+
 #[test]
 fn a_recorder_goes_on_after_many_times_keep_ticks() {
     let (shell, _up) = without_its_recorder(None, None);
@@ -70,6 +88,7 @@ fn status_says_that_a_recorder_is_losing_its_place_until_its_agency_records_agai
         eventually(|| Some(shell.run("status")).filter(|it| it.out.contains(words))).code.unwrap()
     };
     assert_ne!(says("agency-0's stops at tick"), 0);
+    await_full_segments(&shell);
     assert_ne!(says("RECORDING LOST"), 0);
     let last = &shell.json("clock pause")["tick"];
     eventually(|| (shell.run("status --agency agency-1").code == Some(0)).then_some(()));
@@ -93,6 +112,7 @@ fn a_dead_recorder_is_warned_of_beside_one_with_its_path_and_marks_its_gap_witho
         }
     }
     shell.ok("clock resume");
+    await_full_segments(&shell);
     eventually(|| shell.run("status").out.contains("RECORDING LOST").then_some(()));
     let last = &shell.json("clock pause")["tick"];
     shell.ends_with(3, &format!("record kept --until {last}"));
@@ -103,6 +123,7 @@ fn a_dead_recorder_is_warned_of_beside_one_with_its_path_and_marks_its_gap_witho
 #[test]
 fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_in() {
     let (shell, _up) = without_its_recorder(Some(0), Some("record theirs --agency agency-1"));
+    await_full_segments(&shell);
     eventually(|| shell.run("status").out.contains("RECORDING LOST: agency-0").then_some(()));
     let last = shell.json("clock pause")["tick"].as_u64().unwrap();
     // The second run finds the gap that the first has left.

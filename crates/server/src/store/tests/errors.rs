@@ -152,3 +152,14 @@ fn a_power_cut_during_a_replay_takes_no_events_that_a_checkpoint_covers() {
     store.on_replayed(&rig.header(EAST, 1), &noise(rig.block_bytes));
     assert_eq!(rig.on(disk.inner.after_power_loss()).blocks(WEST), [1, 2, 3, 4, 5, 6, 7]);
 }
+
+#[test]
+#[should_panic(expected = "known issue R725")]
+fn a_start_does_not_wait_for_history_that_only_the_budget_keeps() {
+    let mut rig = Rig::new();
+    rig.store.keep_history(100 * SEGMENT);
+    rig.run(10 * KEEP_STEPS, &[WEST, EAST]);
+    let disk = Flaky::copy_of(&rig, None);
+    disk.refuse("log-00000002");
+    assert!(open(&rig.fixture, disk).is_ok(), "known issue R725: it reads every segment first");
+}
