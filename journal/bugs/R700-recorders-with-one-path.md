@@ -8,7 +8,9 @@
 
 **Cause.** The servers knew a recording by the hash of its path, so the live recorder replaced the dead one's place each second.
 
-**Fix.** The id is random, and is kept in `recorder.place`. A folder that is run under another path or with other regions draws a new id and ends the old one, since a copy may run beside its original. A recording with no such file ends the id of its path.
+**Fix.** The id is random, and is kept in `recorder.place`. A folder that is run under another path or with other regions draws a new id, since a copy may run beside its original. It keeps the ids that it had at the same path, and goes on ending them.
+
+**What failed.** The first fix ended any former id, once. A tester showed that a copy then ended its original's warning, and that a restart left a false one. So a recording that is moved still leaves a warning behind, as it always did.
 
 **The same mistake elsewhere.** A recorder that stopped on an error told the servers to forget it, as if it had reached its `--until`. It now leaves its place.
 

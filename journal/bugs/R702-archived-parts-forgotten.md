@@ -10,6 +10,8 @@
 
 **Fix.** Blocks count even with no checkpoint before them, and `recorder.place` has each region's last tick. A gap is measured from the later of the two.
 
+**What failed.** Counting only the gaps beyond the saved tick. With a damaged part moved away, the recorder then marked a gap and exited with 0. Every gap that it marks now counts.
+
 **Rejected.** Going on from the saved tick. A part may have been moved away because it was damaged, and its ticks would then be skipped while the servers still had them.
 
 **Cost.** So a crew's newest part is still recorded again if it is missing, now with a warning. One small file is replaced each minute.

@@ -1,6 +1,6 @@
 # R707. After a restart, a data folder passed its budget
 
-**State:** fixed
+**State:** open
 
 **Found by.** A tester of long and heavy runs.
 
@@ -8,9 +8,9 @@
 
 **Cause.** A start took all that the last run had written to be as young as that run's end, so nothing was trimmed for `keep_ticks`.
 
-**Fix.** The horizons move while the log is read, as they did when it was written. Only what was not overdue at a run's end is renewed.
+**Fix.** In part. The horizons move while the log is read, as they did when it was written. Only what was not overdue at a run's end is renewed.
 
 **What failed.** Renewing only what was younger than `keep_ticks`. A halted region's last ticks are older than that, and were dropped as it caught up after a restart, before its clients were back. A fault test showed it.
-So a budget that holds under twice `keep_ticks` and three checkpoints can still be passed for a while.
+So a budget that holds under twice `keep_ticks` and three checkpoints can still be passed for a while: a tester saw 229 MiB with budgets of 160 and 200.
 
-**Tests.** `a_disk_that_has_filled_its_budget_goes_on_being_trimmed_after_a_restart`.
+**Tests.** `a_disk_that_has_filled_its_budget_goes_on_being_trimmed_after_a_restart`. `a_restart_does_not_push_the_disk_over_its_budget` is expected to fail.

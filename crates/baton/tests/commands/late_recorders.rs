@@ -185,8 +185,8 @@ fn a_recorder_goes_on_though_a_region_has_moved_to_other_servers_meanwhile() {
 fn a_recorder_that_stops_before_the_first_tick_is_warned_of() {
     let (shell, _up) = forgetful_world(Some(0));
     let recorder = shell.start("record kept");
-    // With no region in it, the file has two hashes, an id and a count.
-    eventually(|| fs::read(shell.path("kept/recorder.place")).ok().filter(|it| it.len() > 76));
+    // With no region in it, the file has three hashes, two ids and two counts.
+    eventually(|| fs::read(shell.path("kept/recorder.place")).ok().filter(|it| it.len() > 120));
     assert_eq!(recorder.end("TERM").code(), Some(1));
     shell.ok("clock start --speed 10");
     eventually(|| shell.run("status").out.contains("agency-0's stops at tick 0").then_some(()));

@@ -182,12 +182,8 @@ impl RecordingClient {
 
     fn note_place(&mut self) -> Result<()> {
         let (ticks, file) = (places(&self.tracks), &mut self.place_file);
-        if let Some(recording) = file.former_id {
+        for &recording in &file.former_ids {
             self.session.tell_recorded(&RecorderPlace { recording, ticks: BTreeMap::new() });
-        }
-        // New ticks show that the servers are there to hear that.
-        if self.tracks.iter().all(|(region, it)| it.written() > file.reached(*region)) {
-            file.former_id = None;
         }
         if now().steady >= self.next_save || ticks.keys().any(|it| file.reached(*it).is_none()) {
             file.save(&ticks)?;
@@ -286,13 +282,13 @@ impl RecordingClient {
 
     fn on_block(&mut self, block: &VerifiedBlock) -> Result<()> {
         let Header { region, first_tick, checkpoint, .. } = **block.header();
-        if let Some(after) = self.track(region).written().filter(|it| it.next() < first_tick) {
-            tracing::warn!(%region, %after, before = %first_tick, "the servers have dropped ticks");
-            self.metrics.gaps.inc();
-        }
         for entry in
             self.track(region).on_block(CertifiedBlock::clone(&block.certified), now().steady)
         {
+            if let Entry::Gap { after, .. } = entry {
+                tracing::warn!(%region, %after, before = %first_tick, "the servers have dropped ticks");
+                self.metrics.gaps.inc();
+            }
             self.recorder.append(&entry)?;
         }
         if self.track(region).wants(checkpoint) {

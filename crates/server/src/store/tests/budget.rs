@@ -202,3 +202,21 @@ fn no_recorder_makes_a_disk_fetch_more_than_its_budget_holds() {
     assert!(backfill_for_a_recorder(&mut rig, 30));
     assert_eq!(rig.is_lost(), Some(true));
 }
+
+#[test]
+#[should_panic(expected = "known issue R707")]
+fn a_restart_does_not_push_the_disk_over_its_budget() {
+    let (mut rig, budget) = (Rig { block_bytes: 3_000, ..Rig::new() }, 9 * SEGMENT);
+    for failure in ["with no restart", "known issue R707: after a restart"] {
+        rig.store.keep_history(budget);
+        for _ in 0..10 * KEEP_STEPS {
+            rig.run(1, &[WEST, EAST]);
+            assert!(
+                rig.disk_bytes() <= budget + 2 * SEGMENT,
+                "{failure}, {} bytes",
+                rig.disk_bytes()
+            );
+        }
+        rig = rig.after_power_loss();
+    }
+}
