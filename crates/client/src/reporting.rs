@@ -62,6 +62,8 @@ enum Cargo {
 struct Flight {
     region: RegionId,
     cargo: Cargo,
+    not_before: Tick,
+    /// When it was made, or was last seen to wait only for its turn.
     since: Moment,
 }
 
@@ -158,9 +160,10 @@ impl Reporter {
         }
         self.searches.census.iter_mut().for_each(|it| it.on_block(&block.commit().header));
         self.lookout.on_block(block, &mut self.tracks);
-        let mut open = None::<Answer>;
+        let (mut open, mut has_births) = (None::<Answer>, false);
         block.each_notice(|tick, notice| {
             if let Notice::Replied { row, reply } = notice {
+                has_births |= reply == RowReply::Created;
                 return open.iter_mut().for_each(|answer| answer.replies.push((row, reply)));
             }
             open.take().into_iter().for_each(|answer| self.on_answer(answer, block));
@@ -185,6 +188,10 @@ impl Reporter {
             }
         });
         open.into_iter().for_each(|answer| self.on_answer(answer, block));
+        // Only now can the tracks of its new entities be found by their ids.
+        if has_births {
+            self.lookout.on_block(block, &mut self.tracks);
+        }
     }
 
     fn on_answer(&mut self, answer: Answer, block: &Receipt) {
@@ -358,7 +365,7 @@ impl Reporter {
             }
         }
         out.updates.divert(id);
-        self.flights.insert(id, Flight { region, cargo, since: out.now.steady });
+        self.flights.insert(id, Flight { region, cargo, not_before, since: out.now.steady });
     }
 
     /// A bulletin has ended with no replies, or has got no id. Its rows are made anew, unless the clock
@@ -395,7 +402,7 @@ impl Reporter {
     /// Returns the lanes whose regions have been taking our commands since the last review.
     fn review_flights(&mut self, out: &mut Dispatch) -> BTreeSet<Lane> {
         let (earlier, mut served) = (std::mem::take(&mut self.stalls), BTreeSet::new());
-        for (id, Flight { region, since, cargo }) in &self.flights {
+        for (id, Flight { region, since, not_before, cargo }) in &mut self.flights {
             let known = self.progress.entry((id.agency, *region)).or_default();
             if let Some(progress) = out.commander.progress(*id).filter(|it| it > known) {
                 *known = progress;
@@ -403,6 +410,10 @@ impl Reporter {
             }
             if out.commander.stalled_for(out.now, *id).is_some() {
                 self.stalls.insert(*region, earlier.get(region).map_or(0, |reviews| reviews + 1));
+            }
+            // Made anew, it would lose its place in the line.
+            if served.contains(&(id.agency, *region)) && *not_before <= out.time.tick {
+                *since = out.now.steady;
             }
             if out.now.steady >= *since + BULLETIN_PATIENCE {
                 out.commander.withdraw(*id);

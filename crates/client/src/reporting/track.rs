@@ -114,6 +114,8 @@ pub(super) struct Track {
     after: Tick,
     /// The newest statement that the world is known to have.
     reached: Option<Rank>,
+    /// The entity that last answered a spawn, and a tick by which it was born.
+    spawned: Option<(EntityId, Tick)>,
     sent: Sent,
     /// The row that has removed its last entity, until the home has been told.
     remover: Option<RowId>,
@@ -138,6 +140,7 @@ impl Track {
             tries: 0,
             after: Tick(0),
             reached: None,
+            spawned: None,
             sent: Sent::default(),
             remover: None,
             applied: None,
@@ -153,7 +156,11 @@ impl Track {
         self.idle_reviews = 0;
         self.reached.into_iter().for_each(|it| wish.slip_past(it));
         let rank = wish.statement.rank();
-        if rank.is_some() && rank <= self.reached && !wish.is_current {
+        // A removal from after a spawn is for that entity, unless it repeats the newest.
+        let follows_spawn = rank.zip(self.spawned).is_some_and(|(it, (id, born))| {
+            it.is_removal && self.id() == Some(id) && born <= it.tick && rank != self.reached
+        });
+        if rank.is_some() && rank <= self.reached && !wish.is_current && !follows_spawn {
             return batches.end(wish.row, Ending::Superseded);
         }
         self.wishes.add(wish);
@@ -349,6 +356,7 @@ impl Track {
             }
             RowReply::Created | RowReply::Live => {
                 let is_new = reply == RowReply::Created;
+                self.spawned = self.spawned.filter(|it| it.0 == id).or(Some((id, on.tick)));
                 let holder = KeyHolder { id, is_new, tick: on.tick, block: on.block.clone() };
                 let retirement = on.retirements.first_from(id, on.tick);
                 let last = retirement.map(|it| it.after);

@@ -8,7 +8,7 @@ pub const BULLETIN_BYTES_FULL: usize = 24 << 10;
 pub const SEND_ROWS_MAX: usize = 8 << 10;
 /// One send reserves ids for no more entities than take this much to create.
 pub const SEND_BIRTH_BYTES_FULL: usize = 256 << 10;
-/// A bulletin that has not left after this long is taken back, and its rows are made anew.
+/// A bulletin whose line has not moved for this long is taken back, and its rows are made anew.
 pub const BULLETIN_PATIENCE: Duration = Duration::from_secs(5);
 
 /// However long its rows wait their turn, a batch gets no more than this on top of its timeout.

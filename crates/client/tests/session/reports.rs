@@ -88,12 +88,17 @@ impl Bench {
 
     /// Another client of ours has this played in a region.
     fn interfere(&mut self, region: RegionId, order: Order) {
+        let tick = self.slip_in(region, order);
+        self.run_until(|it| it.groups[region.index()].region.tip().tick >= tick);
+    }
+
+    fn slip_in(&mut self, region: RegionId, order: Order) -> Tick {
         let tick = self.tick().next();
         let (number, valid_until) = (tick.0.into(), tick.plus(50));
         let list = vec![Command { number, after: None, valid_from: tick, valid_until, order }];
         let list = Commands { region, agency: US, client: ClientId(99), tick, list };
         self.group(region).offer(Hashed::new(list), 0);
-        self.run_until(|bench| bench.groups[region.index()].region.tip().tick >= tick);
+        tick
     }
 
     /// Each entity as it was born.

@@ -46,3 +46,24 @@ fn a_table_that_is_far_over_its_quota_is_refused_without_being_sent_whole() {
     assert_eq!(tally.failures.last().unwrap().0, 19_998, "the small one fits");
     assert!(bench.tick() < Tick(200), "it took until tick {}", bench.tick());
 }
+
+#[test]
+fn a_report_gets_its_turn_behind_a_steady_backlog_of_commands() {
+    let slow = |charter: &mut baton_protocol::Charter| charter.agencies[0].quotas.commands_max = 1;
+    let crowd = vec![crate::fake::vehicle(5, 0, Plan::Stop); 1_000];
+    let mut bench = Bench::new(row(1, crowd, slow));
+    bench.run_ticks(20);
+    bench.report([parked("a", 10, Tick(1))]);
+    let command = |bench: &mut Bench, n| {
+        let order = Order::Entity(EntityId(n), Action::Set(Attributes::default()));
+        bench.ask(|session, now| session.send(now, US, order)).unwrap();
+    };
+    (0..200).for_each(|n| command(&mut bench, n));
+    let ticket = bench.begin_report(US, vec![parked("a", 20, Tick(2))], 0);
+    for n in 200..800 {
+        command(&mut bench, n);
+        bench.run_ticks(1);
+    }
+    assert!(bench.last_word(ticket).is_some(), "later commands have gone ahead");
+    assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+}

@@ -132,3 +132,42 @@ fn an_undated_report_in_the_tick_of_a_confirmed_retirement_makes_an_entity() {
         assert_eq!((bench.tally(ticket).applied, bench.owners().len()), (expected, expected));
     }
 }
+
+fn owners_after_a_late_removal(restarts: bool) -> Vec<RegionId> {
+    let mut bench = bench();
+    let born =
+        bench.report([removal("a", bench.tick().plus(40)), spawn("a", 10)]).spawned[0].1.tick;
+    restarts.then(|| bench.restart());
+    bench.run_ticks(4);
+    assert_eq!(bench.report([removal("a", born.next())]).failures, []);
+    bench.owners()
+}
+
+#[test]
+fn a_removal_from_a_past_tick_takes_the_entity_that_its_client_had_spawned_by_then() {
+    assert_eq!(owners_after_a_late_removal(false), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue G752")]
+fn a_removal_from_a_past_tick_takes_the_entity_that_another_client_had_spawned_by_then() {
+    assert_eq!(owners_after_a_late_removal(true), [], "known issue G752: it is superseded");
+}
+
+#[test]
+#[should_panic(expected = "known issue G753")]
+fn a_retirement_does_not_overtake_a_spawn_though_another_client_frees_the_key() {
+    let digest = |key: &str| spawn(key, 0).key.digest();
+    let key = (0..99).map(|n| n.to_string()).find(|it| digest(it).home(3) == EAST).unwrap();
+    let mut bench = bench();
+    bench.report([spawn(&key, 10)]);
+    bench.restart();
+    bench.group(EAST).holds_lists_ms = 2_000;
+    let ticket = bench.begin_report(US, vec![spawn(&key, 10)], 0);
+    retire_first(&mut bench);
+    bench.run_until(|it| it.answers().count() > 0 && it.groups[EAST.index()].waiting() > 0);
+    bench.group(EAST).holds_lists_ms = 0;
+    let steps = vec![KeyStep::Unbind { key: digest(&key), id: Some(FIRST), revives_from: Tick(0) }];
+    bench.interfere(EAST, Order::Bulletin(EAST, Bulletin { steps, reports: Vec::new() }.into()));
+    assert_eq!(holder(&mut bench, ticket), FIRST, "known issue G753: it makes a new entity");
+}

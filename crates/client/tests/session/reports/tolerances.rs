@@ -64,3 +64,24 @@ fn a_report_that_was_left_out_supersedes_another_clients_older_row() {
     bench.restart();
     assert_eq!(counts(bench.report([older])), [0, 0, 1], "known issue G747: it is applied");
 }
+
+#[test]
+fn a_report_is_sent_if_another_client_has_moved_its_entity_in_the_block_of_its_birth() {
+    let mut bench = bench();
+    bench.subscribe(WEST, 1);
+    let ticket = bench.begin_report(US, vec![parked("a", 10, bench.tick())], 1_000);
+    let creates = |it: &Command| matches!(&it.order, Order::Bulletin(_, it) if matches!(it.steps[..], [KeyStep::Create(_)]));
+    let is_creation = |request: &_| {
+        let baton_protocol::Request::Commands(lists) = request else { return false };
+        lists.iter().any(|it| it.commands.list.iter().any(creates))
+    };
+    bench.run_until(|bench| bench.count_requests(is_creation) > 0);
+    // After a stall, one block has both.
+    bench.group(WEST).is_stalled = true;
+    bench.run_ticks(3);
+    bench.slip_in(WEST, report_of(FIRST, bench.tick()));
+    bench.run_ticks(2);
+    bench.group(WEST).is_stalled = false;
+    assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+    assert!(!is_left_out(&mut bench));
+}
