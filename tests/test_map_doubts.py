@@ -79,6 +79,23 @@ def test_a_replay_of_many_regions_shows_the_closures_and_the_card_of_its_own_tim
     page.unroute_all(behavior="ignoreErrors")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B743")
+def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world):
+    world = make_world("--grid", "17x16", "--tick-hz", 2)
+    live = world.gateway()
+    close_region_0(world, live)
+    last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("record", "kept", "--until", last)
+    for process in [live, *world.servers.values()]:
+        process.kill()
+    replay = world.gateway("--replay", world.folder / "kept")
+    # Of two ticks in a row, at most one has a checkpoint.
+    for tick in (last - 1, last):
+        region = replay.json(f"/v1/status?at={tick}")["regions"][0]
+        assert region["tick"] == tick, "known issue B743: it is as at its last checkpoint"
+    assert region["closed"]
+
+
 def test_a_search_that_the_gateway_refuses_is_not_taken_for_silence(world, page):
     page.goto(world.gateway("--web", MAP).map_link)
     page.get_by_label("Tag").fill("north,")

@@ -12,4 +12,4 @@
 
 **Cost.** Up to 200,000 stamps in memory. A deletion from a phone whose clock is so slow that it predates the marker is `late`. A bridge keeps nothing on disk, so after its restart taky's greeting still brings a deleted marker back.
 
-**Tests.** `test_markers_that_were_deleted_or_dropped_stay_so_when_their_old_events_come_again`, `removals_overtake_and_are_overtaken_also_across_the_hour`, `an_older_event_is_late_at_any_age_unless_the_newest_was_from_a_clock_that_was_ahead`.
+**Tests.** `test_markers_that_were_deleted_or_dropped_stay_so_when_their_old_events_come_again`, `removals_overtake_and_are_overtaken_also_across_the_hour`, `an_older_event_is_late_if_it_is_overtaken_repeated_or_stale`. The rule for TAK has since been replaced: see [B733](B733-a-slow-phone-was-ignored.md).

@@ -254,6 +254,24 @@ def test_an_entity_faces_as_it_was_reported_until_it_is_driven(make_world, simul
     assert math.degrees(yaw) == approx(90, abs=0.1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B737")
+def test_an_entity_that_is_driven_and_stopped_does_not_turn_back(make_world):
+    world = make_world()
+    gateway = world.gateway()
+    report(gateway, key="engine", lon=LON, lat=LAT, heading_deg=270)
+    parked = entity(gateway, "engine")
+    gateway.send(drive={"id": parked["id"], "speed_mps": 1, "plan": {"coast": {"heading_deg": 90}}})
+    entity(gateway, "engine", lambda it: it["x_m"] > parked["x_m"])
+    eventually(lambda: b'course="90.0"' in gateway.open("/v1/cot").read(), "it to go east")
+    world.run("send", "drive", parked["id"])
+
+    def standing():
+        return b'speed="0.00"' in (events := gateway.open("/v1/cot").read()) and events
+
+    events = eventually(standing, "it to stop")
+    assert b'course="270.0"' not in events, "known issue B737: it faces west again"
+
+
 def test_it_has_no_address_of_its_own(tmp_path):
     command = [BATON, "bridge", "dis"]
     refused = subprocess.run(

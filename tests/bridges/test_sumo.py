@@ -6,10 +6,12 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
+from urllib.error import HTTPError
 from xml.etree import ElementTree
 
 import grpc
@@ -38,6 +40,7 @@ NODES = {
     "f": (150.09, -33.495),
 }
 EDGES = ["ab", "bc", "cd", "da", "ef"]
+SAVE_AT_10_S = "--save-state.times 10 --save-state.files s.xml --save-state.transportables"
 CARS = 40
 STAYING = {f"vehicle/{name}" for name in [*range(CARS), "engine"]} | {"person/0"}
 
@@ -226,6 +229,20 @@ def test_it_goes_on_from_a_state_that_sumo_saved(make_world, scenario, truth, tm
     assert all(before[key]["id"] == after[key]["id"] for key in STAYING)
 
 
+def end_s(scenario, folder, options):
+    """When the routes in the folder's r.xml end."""
+    play = """if True:
+        import sys
+        from baton.sumo.scenario import Scenario
+        scenario = Scenario(sys.argv[1], sys.argv[2:])
+        while not scenario.is_over and scenario.next_time_s < 2_000:
+            scenario.step()
+        print(scenario.next_time_s)"""
+    options = f"-r r.xml --begin 0 --verbose false --default.speeddev 0 {options}"
+    command = [sys.executable, "-c", play, scenario, *options.split()]
+    return float(subprocess.check_output(command, cwd=folder, timeout=PATIENCE_S))
+
+
 def test_a_saved_state_with_people_who_wait_ends_when_the_whole_scenario_does(scenario, tmp_path):
     ride = '<ride from="ab" to="bc" lines="L"/>'
     people = (f'<person id="{n}" depart="0" departPos="45">{ride}</person>' for n in range(3))
@@ -234,22 +251,53 @@ def test_a_saved_state_with_people_who_wait_ends_when_the_whole_scenario_does(sc
         <vehicle id="bus" depart="20" line="L"><route edges="ab bc"/>
         <stop edge="ab" endPos="50" duration="5"/><stop edge="bc" duration="5"/></vehicle>
         {"".join(cars)}</routes>""")
-    play = """if True:
-        import sys
-        from baton.sumo.scenario import Scenario
-        scenario = Scenario(sys.argv[1], sys.argv[2:])
-        while not scenario.is_over and scenario.next_time_s < 2_000:
-            scenario.step()
-        print(scenario.next_time_s)"""
-
-    def end_s(options):
-        options = f"-r r.xml --begin 0 --verbose false --default.speeddev 0 {options}"
-        command = [sys.executable, "-c", play, scenario, *options.split()]
-        return float(subprocess.check_output(command, cwd=tmp_path, timeout=PATIENCE_S))
-
-    whole_s = end_s("--save-state.times 10 --save-state.files s.xml --save-state.transportables")
+    whole_s = end_s(scenario, tmp_path, SAVE_AT_10_S)
     assert 700 < whole_s < 900
-    assert end_s("--load-state s.xml") == pytest.approx(whole_s, abs=5)
+    assert end_s(scenario, tmp_path, "--load-state s.xml") == pytest.approx(whole_s, abs=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B739")
+def test_a_saved_state_with_a_waiting_container_plays_its_last_car(scenario, tmp_path):
+    (tmp_path / "r.xml").write_text("""<routes>
+        <container id="c" depart="0" departPos="45">
+        <transport from="ab" to="ab" arrivalPos="100" lines="L"/></container>
+        <vehicle id="bus" depart="25" line="L"><route edges="ab"/>
+        <stop edge="ab" endPos="50" duration="5"/><stop edge="ab" endPos="100" duration="5"/>
+        </vehicle><trip id="late" depart="700" from="ab" to="bc"/></routes>""")
+    end_s(scenario, tmp_path, SAVE_AT_10_S)
+    assert end_s(scenario, tmp_path, "--load-state s.xml") > 700, "known issue B739: it ends early"
+
+
+def test_from_now_is_not_reckoned_while_no_region_answers(make_world, scenario):
+    world = make_world("--outage", 600)
+    gateway = world.gateway()
+    eventually(lambda: phase(gateway) == "running", "the clock")
+    for server in world.servers.values():
+        server.kill()
+
+    def is_out():
+        return all(it["health"] == "unreachable" for it in gateway.json("/v1/status")["regions"])
+
+    eventually(is_out, "the outage")
+    start(world, gateway.address, scenario, "--from-now")
+    time.sleep(4)
+    assert "--offset" not in (world.folder.parent / "sumo.log").read_text()
+    world.start_servers()
+    said(world, "--offset")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B740")
+def test_cars_set_off_in_a_sound_region_while_another_is_halted(make_world):
+    world = make_world("--servers", 8)
+    gateway = world.gateway("--timeout", 3)
+    for number in (6, 7):
+        world.servers[number].kill()
+    cars = {"key": [f"sumo/vehicle/{n}" for n in range(200)], "x_m": 5, "y_m": 5}
+    try:
+        failures = gateway.json("/v1/reports", cars)["failures"]
+    except HTTPError as error:
+        failures = [error]
+    assert not failures, "known issue B740: a car whose key's home is halted does not appear"
 
 
 def test_after_an_outage_the_traffic_goes_on_from_the_tick_that_was_reached(

@@ -224,6 +224,25 @@ def test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it(make_worl
         assert seen["x_m"] - mark["x_m"] == approx(20 * (at_s - sent.timestamp()), abs=40)
 
 
+def test_an_event_that_waits_for_the_servers_in_a_pause_does_not_go_stale(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway = world.gateway()
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    for server in world.servers.values():
+        server.pause()
+    bridge = taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    # Several, since a busy machine may hold one up until it is stale.
+    for number in range(5):
+        phone.send(position(f"crew-{number}", stale=6))
+        time.sleep(1)
+    time.sleep(6)
+    for server in world.servers.values():
+        server.resume()
+    eventually(lambda: "taken" in bridge.received(), "the crew to be kept for the resume")
+
+
 def test_each_direction_can_be_had_alone(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()

@@ -16,8 +16,8 @@ pub struct Heard {
 /// When a packet was sent, by its sender's clock. It only puts one thing's packets in order.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Stamp {
-    /// `came_us` is by the servers' clocks.
-    Utc { sent_us: i64, came_us: i64 },
+    /// `came_us` is by the servers' clocks. An event that is repeated has the same `digest`.
+    Utc { sent_us: i64, came_us: i64, digest: u64 },
     /// Microseconds. The hour may have begun at any time, such as when the sender started.
     PastTheHour(i64),
 }
@@ -34,16 +34,8 @@ pub struct Sighting {
     pub label: Label,
     /// The thing is gone if no more is heard of it for this long.
     pub lifetime: Duration,
-}
-
-impl Sighting {
-    pub(crate) fn move_on(&mut self, seconds: f64) {
-        for (at, on) in self.at.iter_mut().zip(&mut self.a_second_on) {
-            // The step may cross the date line.
-            let step = (*on - *at + 180.0).rem_euclid(360.0) - 180.0;
-            (*at, *on) = (*at + step * seconds, *on + step * seconds);
-        }
-    }
+    /// For how long the thing had gone on from `at` when this was heard.
+    pub age: Duration,
 }
 
 /// Why a packet changes nothing.

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use baton_client::{Client, KeyRow, RowFailure, Time};
@@ -69,6 +69,20 @@ impl Inlet {
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// By the servers' clocks.
+    pub fn unix_us(&self, then: Instant) -> i64 {
+        self.client.time().unix_us - then.elapsed().as_micros() as i64
+    }
+
+    /// The wall time for which the exercise's clock has run since then, at its present speed.
+    pub fn run_since(&self, then: Instant) -> Duration {
+        let (schedule, tick_hz) = (self.client.schedule(), self.client.world().tick_hz());
+        let [first, last] =
+            [then, Instant::now()].map(|it| Beat::at(&schedule, tick_hz, self.unix_us(it)));
+        let run_s = f64::from(last.tick.since(first.tick)) / f64::from(tick_hz) / last.speed;
+        Duration::try_from_secs_f64(run_s).unwrap_or_default().min(then.elapsed())
     }
 
     fn now(&self) -> Duration {

@@ -5,17 +5,25 @@ use std::{collections::HashMap, mem, time::Duration};
 
 use baton_protocol::EntityKey;
 
-use crate::Stamp;
+use crate::{Sighting, Stamp};
 
 /// No network holds a packet back for this long.
 const OVERTAKEN: Duration = Duration::from_secs(5);
 const HOUR_US: i64 = 3_600_000_000;
+/// A server repeats a thing's last event, and a few deletions or late ones may have followed that.
+const DIGESTS: usize = 4;
 
-/// The newest stamp of each thing, and when it came.
 pub struct Order {
     room: usize,
-    recent: HashMap<EntityKey, (Stamp, Duration)>,
-    earlier: HashMap<EntityKey, (Stamp, Duration)>,
+    recent: HashMap<EntityKey, Past>,
+    earlier: HashMap<EntityKey, Past>,
+}
+
+/// The stamp that a thing was last taken with, when that came, and which events it has had lately.
+struct Past {
+    stamp: Stamp,
+    heard: Duration,
+    digests: [Option<u64>; DIGESTS],
 }
 
 impl Order {
@@ -24,29 +32,65 @@ impl Order {
         Self { room, recent: HashMap::new(), earlier: HashMap::new() }
     }
 
-    /// An earlier stamp may also come from a clock that has been set back, or has begun again.
-    pub fn is_overtaken(&self, key: &EntityKey, stamp: Stamp, now: Duration) -> bool {
-        let Some(&(newest, heard)) = self.recent.get(key).or_else(|| self.earlier.get(key)) else {
-            return false;
-        };
-        let is_close = |behind_us| {
-            (1..OVERTAKEN.as_micros() as i64).contains(&behind_us) && now < heard + OVERTAKEN
-        };
-        match (newest, stamp) {
-            (Stamp::Utc { sent_us: newest_us, came_us }, Stamp::Utc { sent_us, .. }) => {
-                sent_us < newest_us.min(came_us) || is_close(newest_us - sent_us)
+    /// A packet that is late stays so, if it is repeated.
+    pub fn is_late(
+        &mut self,
+        key: &EntityKey,
+        stamp: Stamp,
+        sighting: Option<&Sighting>,
+        now: Duration,
+    ) -> bool {
+        let Some(past) = self.past(key) else { return false };
+        let is_late = past.overtakes(stamp, sighting, now);
+        if is_late {
+            past.remember(stamp);
+        }
+        is_late
+    }
+
+    pub fn note(&mut self, key: EntityKey, stamp: Stamp, now: Duration) {
+        let digests = self.past(&key).map(|past| past.digests).unwrap_or_default();
+        let mut past = Past { stamp, heard: now, digests };
+        past.remember(stamp);
+        self.recent.insert(key, past);
+        if self.recent.len() > self.room {
+            self.earlier = mem::take(&mut self.recent);
+        }
+    }
+
+    fn past(&mut self, key: &EntityKey) -> Option<&mut Past> {
+        self.recent.get_mut(key).or_else(|| self.earlier.get_mut(key))
+    }
+}
+
+impl Past {
+    /// An earlier stamp may also come from another sender's clock, or one that has begun again.
+    fn overtakes(&self, stamp: Stamp, sighting: Option<&Sighting>, now: Duration) -> bool {
+        let overtaken_us = OVERTAKEN.as_micros() as i64;
+        let is_close = |behind_us| (1..overtaken_us).contains(&behind_us);
+        match (self.stamp, stamp) {
+            (_, Stamp::Utc { digest, .. }) if self.digests.contains(&Some(digest)) => true,
+            (
+                Stamp::Utc { sent_us: last_us, came_us: last_came_us, .. },
+                Stamp::Utc { sent_us, came_us, .. },
+            ) => {
+                let is_older = sent_us < last_us.min(last_came_us) || is_close(last_us - sent_us);
+                let is_soon = came_us - last_came_us < overtaken_us;
+                is_older && sighting.is_some_and(|seen| is_soon || seen.lifetime.is_zero())
             }
-            (Stamp::PastTheHour(newest_us), Stamp::PastTheHour(us)) => {
-                is_close((newest_us - us).rem_euclid(HOUR_US))
+            (Stamp::PastTheHour(last_us), Stamp::PastTheHour(us)) => {
+                is_close((last_us - us).rem_euclid(HOUR_US)) && now < self.heard + OVERTAKEN
             }
             _ => false,
         }
     }
 
-    pub fn note(&mut self, key: EntityKey, stamp: Stamp, now: Duration) {
-        self.recent.insert(key, (stamp, now));
-        if self.recent.len() > self.room {
-            self.earlier = mem::take(&mut self.recent);
+    fn remember(&mut self, stamp: Stamp) {
+        if let Stamp::Utc { digest, .. } = stamp
+            && !self.digests.contains(&Some(digest))
+        {
+            self.digests.rotate_right(1);
+            self.digests[0] = Some(digest);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod decode;
 mod framing;
+mod intake;
 mod link;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
@@ -9,6 +10,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use baton_gateway::{CotFeed, Tls};
 pub use decode::decode;
 pub use framing::Framer;
+use intake::Intake;
 use link::Link;
 use tokio_rustls::rustls::pki_types::ServerName;
 
@@ -42,7 +44,7 @@ pub fn start(bridge: &Bridge, settings: Settings) -> Result<(), StartError> {
         connector: Arc::new(tls.client_config(&authority)?).into(),
         feed: CotFeed::from(bridge.outgoing(&filter)?),
         sends,
-        inlet: receives.then(|| bridge.inlet(LEFTOVER_GRACE)),
+        intake: receives.then(|| Intake::open(bridge.inlet(LEFTOVER_GRACE))),
         metrics: bridge.metrics.clone(),
     };
     tokio::spawn(link.keep_up());

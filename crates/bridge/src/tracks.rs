@@ -66,7 +66,7 @@ impl Tracks {
         sighting: Option<Sighting>,
         now: Duration,
     ) -> Result<(), Dropped> {
-        if self.order.is_overtaken(&key, stamp, now) {
+        if self.order.is_late(&key, stamp, sighting.as_ref(), now) {
             return Err(Dropped::Late);
         }
         let is_followed = self.all.contains_key(&key);
@@ -84,9 +84,11 @@ impl Tracks {
             },
         };
         self.order.note(key.clone(), stamp, now);
+        // A source may have any number of things elsewhere, and tell of each every few seconds.
+        let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
         if let Some(seen) = live {
             self.all.entry(key).or_default().see(seen, now);
-        } else if is_followed || (has_room && !self.has_adopted_all) {
+        } else if is_followed || (has_room && may_be_left) {
             self.all.entry(key).or_default().end(now);
         }
         outcome
@@ -150,7 +152,7 @@ impl Tracks {
 impl Track {
     /// Its entity would go on by the exercise's time, which may be slower.
     fn has_coasted(&self, now: Duration) -> bool {
-        self.sighting.as_ref().is_some_and(|(_, heard)| now > *heard + COAST)
+        self.sighting.as_ref().is_some_and(|(seen, heard)| now + seen.age > *heard + COAST)
     }
 
     fn see(&mut self, seen: Sighting, now: Duration) {
@@ -174,7 +176,7 @@ impl Track {
             return Some(Statement::Removal(beat.tick));
         }
         let (seen, heard) = self.sighting.clone()?;
-        let lead_s = now.as_secs_f64() - (heard + beat.age).as_secs_f64();
+        let lead_s = (now + seen.age).as_secs_f64() - (heard + beat.age).as_secs_f64();
         let report = report(world, &seen, lead_s, beat.tick, beat.speed).ok()?;
         self.is_moving = report.velocity != Velocity::default();
         let Sighting { kind, label, .. } = seen;

@@ -109,6 +109,7 @@ fn heard(
     let (at, altitude_m) = earth::geodetic(location);
     let r#type = types::term_of(state.entity_type);
     let sighting = Sighting {
+        age: Duration::ZERO,
         at,
         a_second_on: earth::geodetic(earth::moved(location, velocity(state), 1.0)).0,
         altitude_m: Some(altitude_m),

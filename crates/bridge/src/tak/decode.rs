@@ -1,6 +1,10 @@
 //! From one event's XML to what it says.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
 
 use baton_gateway::COT_UID_PREFIX;
 use baton_protocol::{COAST_SECONDS, Kind, LabelParts, Name, Point};
@@ -31,7 +35,8 @@ pub fn decode(xml: &[u8], now_us: i64) -> Result<Heard, Dropped> {
     let needed = |element, name| fields.text(element, name).ok_or(Dropped::Malformed);
     let code = needed("event", "type")?;
     let id = needed(if code == DELETE { "link" } else { "event" }, "uid")?.to_owned();
-    let stamp = Stamp::Utc { sent_us: fields.time_us("time").unwrap_or(now_us), came_us: now_us };
+    let sent_us = fields.time_us("time").unwrap_or(now_us);
+    let stamp = Stamp::Utc { sent_us, came_us: now_us, digest: digest(&fields, sent_us) };
     if id.starts_with(COT_UID_PREFIX) {
         return Err(Dropped::Echo);
     } else if code == DELETE {
@@ -40,6 +45,17 @@ pub fn decode(xml: &[u8], now_us: i64) -> Result<Heard, Dropped> {
     let kind = kind_of(code).ok_or(Dropped::Irrelevant)?;
     let sighting = sighting(&fields, kind, now_us).ok_or(Dropped::Malformed)?;
     Ok(Heard { id, stamp, sighting: Some(sighting) })
+}
+
+/// A server may spell an event anew when it repeats it, so this goes by what it says.
+fn digest(fields: &Fields, sent_us: i64) -> u64 {
+    let bits = |element, name| fields.number(element, name).map(f64::to_bits);
+    let place = ["lat", "lon", "hae"].map(|name| bits("point", name));
+    let motion = ["course", "speed"].map(|name| bits("track", name));
+    let mut hasher = DefaultHasher::new();
+    (sent_us, fields.time_us("stale"), fields.text("event", "type"), place, motion)
+        .hash(&mut hasher);
+    hasher.finish()
 }
 
 fn kind_of(code: &str) -> Option<Kind> {
@@ -77,6 +93,7 @@ fn sighting(fields: &Fields, kind: Kind, now_us: i64) -> Option<Sighting> {
         kind,
         label: LabelParts { name, r#type, ..LabelParts::default() }.into(),
         lifetime: Duration::from_micros(lifetime_us.try_into().unwrap_or_default()),
+        age: Duration::ZERO,
     })
 }
 

@@ -3,7 +3,6 @@
 use std::{
     io::{self, ErrorKind},
     pin::pin,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -17,8 +16,8 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls::pki_types::ServerName};
 
-use super::{decode::decode, framing::Framer};
-use crate::{Heard, Stamp, inlet::Inlet, metrics::Metrics};
+use super::{framing::Framer, intake::Intake};
+use crate::metrics::Metrics;
 
 /// For a handshake, for a round to be read, and for any byte to be acknowledged.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -31,7 +30,7 @@ pub struct Link {
     pub connector: TlsConnector,
     pub feed: CotFeed,
     pub sends: bool,
-    pub inlet: Option<Arc<Inlet>>,
+    pub intake: Option<Intake>,
     pub metrics: Metrics,
 }
 
@@ -66,18 +65,13 @@ impl Link {
 
     async fn read(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
         let (mut framer, mut bytes) = (Framer::default(), vec![0; 16 << 10]);
-        // An event is judged by the time, so none is read until that is known.
-        let linked_us = match &self.inlet {
-            Some(inlet) => inlet.confirmed_time().await.unix_us,
-            None => 0,
-        };
+        let (linked, mut events) = (Instant::now(), Vec::new());
         while let length @ 1.. = from.read(&mut bytes).await? {
-            let Some(inlet) = &self.inlet else { continue };
-            let now_us = self.feed.selection().vantage().time().unix_us;
-            framer.push(&bytes[..length], |event| {
-                let heard = event.and_then(|event| decode(event, now_us));
-                inlet.hear(heard.map(|it| up_to_date(it, linked_us)));
-            });
+            let Some(intake) = &self.intake else { continue };
+            framer.push(&bytes[..length], |event| events.push(event.map(<[u8]>::to_vec)));
+            for event in events.drain(..) {
+                intake.push(event, linked).await;
+            }
         }
         Err(io::Error::new(ErrorKind::UnexpectedEof, "it has hung up"))
     }
@@ -91,15 +85,4 @@ impl Link {
         }
         Ok(())
     }
-}
-
-/// An event from before the link is the server's greeting, and its thing has moved on since. Any
-/// other is taken as from now, since its sender's clock may be slow.
-fn up_to_date(mut heard: Heard, linked_us: i64) -> Heard {
-    if let (Stamp::Utc { sent_us, came_us }, Some(seen)) = (heard.stamp, &mut heard.sighting)
-        && sent_us < linked_us
-    {
-        seen.move_on((came_us - sent_us) as f64 / 1e6);
-    }
-    heard
 }

@@ -30,6 +30,7 @@ fn sighting(tracks: &Tracks, x_m: i32) -> Sighting {
         kind: Kind::Aircraft,
         label: Label::BLANK,
         lifetime: 12 * SECOND,
+        age: Duration::ZERO,
     }
 }
 
@@ -225,16 +226,63 @@ fn removals_overtake_and_are_overtaken_also_across_the_hour() {
     assert_eq!(see(&mut tracks, 20, 3_599), Err(Dropped::Late));
 }
 
-#[test]
-fn an_older_event_is_late_at_any_age_unless_the_newest_was_from_a_clock_that_was_ahead() {
+/// Which of these TAK events are taken. Each has the seconds at which it was sent and came, and for
+/// which it is good, unless it is a deletion.
+fn taken<const N: usize>(events: [(u32, u32, Option<u32>); N]) -> [bool; N] {
     let mut tracks = tracks();
-    let sent_and_came = [(100, 100), (70, 101), (99, 900), (36_000, 901), (902, 902)];
-    let outcomes = sent_and_came.map(|(sent_s, came_s): (u32, u32)| {
+    events.map(|(sent_s, came_s, good_s)| {
         let [sent_us, came_us] = [sent_s, came_s].map(|it| i64::from(it) * 1_000_000);
-        let seen = Some(sighting(&tracks, 20));
-        tracks.hear(key(), Stamp::Utc { sent_us, came_us }, seen, came_s * SECOND).is_ok()
+        let stamp = Stamp::Utc { sent_us, came_us, digest: sent_s.into() };
+        let seen = good_s.map(|it| Sighting { lifetime: it * SECOND, ..sighting(&tracks, 20) });
+        tracks.hear(key(), stamp, seen, came_s * SECOND).is_ok()
+    })
+}
+
+const LIVE: Option<u32> = Some(3_600);
+
+#[test]
+fn an_older_event_is_late_if_it_is_overtaken_repeated_or_stale() {
+    let older = [(100, 100, LIVE), (70, 101, LIVE), (70, 899, LIVE), (99, 900, Some(0))];
+    assert_eq!(taken(older), [true, false, false, false]);
+    assert_eq!(taken([(36_000, 901, LIVE), (902, 902, LIVE)]), [true; 2]);
+}
+
+#[test]
+fn a_phone_whose_clock_is_slow_moves_and_deletes_anothers_marker() {
+    let events = [(100, 100, LIVE), (80, 110, LIVE), (111, 111, LIVE), (82, 112, None)];
+    assert_eq!(taken(events), [true; 4]);
+}
+
+#[test]
+#[should_panic(expected = "known issue B742")]
+fn a_phone_whose_clock_is_slow_moves_a_marker_that_another_has_just_placed() {
+    let [_, is_moved] = taken([(100, 100, LIVE), (73, 103, LIVE)]);
+    assert!(is_moved, "known issue B742: the move is taken for an event that was overtaken");
+}
+
+#[test]
+fn a_deleted_marker_from_a_clock_that_is_ahead_is_late_when_it_is_repeated() {
+    assert_eq!(taken([(130, 100, LIVE), (137, 107, None), (130, 110, LIVE)]), [true, true, false]);
+}
+
+#[test]
+fn an_unknown_thing_outside_the_world_makes_no_row() {
+    let mut tracks = tracks();
+    assert_eq!(see(&mut tracks, -20, 0), Err(Dropped::OutsideTheWorld));
+    assert_eq!(rows(&mut tracks, 1), []);
+}
+
+#[test]
+fn a_thing_that_is_heard_of_late_stands_fifteen_seconds_after_its_event() {
+    let mut tracks = tracks();
+    let a_second_on = sighting(&tracks, 22).at;
+    let walker = Sighting { a_second_on, age: 11 * SECOND, ..sighting(&tracks, 20) };
+    tracks.hear(key(), stamp(0), Some(walker), Duration::ZERO).unwrap();
+    let said = [0, 5].map(|tick| match rows(&mut tracks, tick).remove(0).statement {
+        Statement::Position { report, .. } => (report.at.x, report.velocity.x),
+        other => panic!("{other:?}"),
     });
-    assert_eq!(outcomes, [true, false, false, true, true]);
+    assert_eq!(said, [(42_000, 2_000), (50_000, 0)]);
 }
 
 #[test]

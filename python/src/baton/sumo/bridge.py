@@ -41,9 +41,7 @@ class Bridge:
         ground, tick_hz = Ground(scenario, self._gateway.world), self._gateway.world.tick_hz
         if not ground.meets_the_world():
             raise ScenarioError(f"the network is outside the world. It needs {extent(scenario)}")
-        while not self._progress.sound_regions:
-            time.sleep(GLANCE_S)
-            self._progress.refresh()
+        self.wait_for_a_region()
         last_tick, reported_at = -1, time.monotonic()
         while not scenario.is_over:
             exercise_s = scenario.next_time_s - offset_s
@@ -70,6 +68,12 @@ class Bridge:
 
     def now(self) -> Time:
         return outlasting_a_gateway(self._gateway.clock.time)
+
+    def wait_for_a_region(self) -> None:
+        """Until one is sound, the tick that is due may be one that the clock goes back from."""
+        while not self._progress.sound_regions:
+            time.sleep(GLANCE_S)
+            self._progress.refresh()
 
     def wait_for(self, tick: int) -> int:
         """The present tick, once the clock runs and has come to this one."""

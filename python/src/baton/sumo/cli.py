@@ -99,6 +99,7 @@ def play(scenario: Scenario, gateway: Gateway, args: argparse.Namespace) -> None
     tell_of_a_wait(began := bridge.now())
     offset_s = scenario.next_time_s if args.offset is None else args.offset
     if args.from_now:
+        bridge.wait_for_a_region()
         offset_s -= math.ceil(bridge.wait_for(0) / gateway.world.tick_hz)
     say(f"playing as {gateway.world.agency}, with --offset={offset_s:.12g}")
     if bridge.play(scenario, offset_s) < began.tick:
