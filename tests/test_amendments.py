@@ -72,3 +72,14 @@ def test_an_admitted_agency_commands_before_its_server_has_started(make_world):
     parks = admit(world, "parks", "--server", f"127.0.0.1:{free_ports()}")
     for place in ["500,500", "1500,500"]:
         assert "applied" in world.run("send", "spawn", "person", "--at", place, *parks, *PATIENT)
+
+
+def test_a_gateway_that_holds_other_agencies_keys_signs_with_their_new_ones(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway(agency=None)
+    for agency in ["agency-1", "agency-2", "agency-3"]:
+        enact(world, agency, "rekey", agency)
+    with baton.connect(gateway.address, role="control") as director:
+        director.snapshot()
+        director.clock.pause()
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")

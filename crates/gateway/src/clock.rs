@@ -4,7 +4,7 @@ mod countersign;
 
 use std::{sync::Arc, thread};
 
-use baton_client::Client;
+use baton_client::{Client, KeyFinder};
 use baton_protocol::*;
 use baton_setup::ExerciseTime;
 
@@ -28,17 +28,20 @@ impl Gateway {
     }
 
     /// From now on, signs our own changes of the clock with these other agencies' keys too, as far as
-    /// they are needed. Only the first call counts.
-    pub fn cosign_with(&self, keys: Vec<SecretKey>) {
-        self.cosigners.get_or_init(|| keys);
+    /// they are needed. `successor` is asked for one that an amendment has replaced. Only the first call counts.
+    pub fn cosign_with(&self, keys: Vec<SecretKey>, successor: KeyFinder) {
+        self.cosigners.get_or_init(|| (keys, successor));
     }
 
     fn cosign(&self, signed: &mut SignedMotion) {
         let world = self.world();
-        for key in self.cosigners.get().into_iter().flatten() {
+        let Some((keys, successor)) = self.cosigners.get() else { return };
+        for key in keys {
             if signed.signatures.count() <= world.f() {
+                let rekeyed = world.edition().former_holder(&key.public());
+                let newer = rekeyed.and_then(|agency| successor(world, agency));
                 // Its agency may have lost its seats since.
-                signed.sign(world, key).ok();
+                signed.sign(world, newer.as_ref().unwrap_or(key)).ok();
             }
         }
     }

@@ -203,7 +203,7 @@ fn connect(connection: &Connection, countersign: Option<String>) -> Result<Opene
     });
     let (lenders, keys) = cosigners(connection, &client);
     let gateway = baton_gateway::Gateway::new(client, connection.timeout);
-    gateway.cosign_with(keys);
+    gateway.cosign_with(keys, connection.identity.key_finder()?);
     if let Some(director) = director {
         gateway.countersign(director?).context("--countersign")?;
     }
