@@ -10,6 +10,6 @@
 
 **Fix.** The gateway gives the entity and the handoffs that it has, as `baton where` does. The new field `handoffs_problem` says why others are missing.
 
-**What is left.** Such a find still takes the whole timeout, and lacks that handoff. An entity does not say when it last arrived, so nothing tells the search where to begin.
+**What is left.** Such a find still takes the whole timeout, and lacks that handoff (G717). An entity does not say when it last arrived, so nothing tells the search where to begin.
 
 **Tests.** `test_an_entity_is_found_though_its_handoff_cannot_be_read_in_time`.
