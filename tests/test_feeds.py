@@ -1,5 +1,6 @@
 """Streams and feeds say what they lack, and last through silence, a proxy and a want of threads."""
 
+import contextlib
 import json
 import re
 import resource
@@ -8,7 +9,7 @@ import subprocess
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPResponse
+from http.client import HTTPResponse, IncompleteRead
 from pathlib import Path
 from urllib.error import HTTPError
 from xml.etree import ElementTree
@@ -278,3 +279,52 @@ def test_a_large_region_is_loaded_only_under_a_limit_that_it_fits(
     assert snapshot(cramped) == 503
     assert snapshot(gateway_within(4_000_000, world, monkeypatch, tmp_path)) == 200
     assert cramped.json("/v1/world")
+
+
+def test_a_region_is_loaded_under_a_limit_of_just_over_a_gibibyte(world, monkeypatch, tmp_path):
+    """That is what the allocator would reserve at once, if it could."""
+    gateway = gateway_within(1_250_000, world, monkeypatch, tmp_path)
+    assert gateway.open("/v1/snapshot?region=0").status == 200
+
+
+@pytest.mark.parametrize("kib", ["unlimited", 950_000])
+def test_views_that_are_not_read_are_refused_before_they_fill_the_gateway(
+    kib, make_world, monkeypatch, tmp_path
+):
+    """Each has 14 MB, which is far more than the sockets hold."""
+    world = make_world("--population", 500_000, "--size", "20000x20000", waits=True)
+    gateway = gateway_within(kib, world, monkeypatch, tmp_path)
+    assert gateway.json("/v1/snapshot?kind=fire")
+    unread = []
+    try:
+        while len(unread) < 80:
+            unread.append(gateway.open("/v1/view?limit=500000"))
+    except HTTPError as refusal:
+        code = json.load(refusal)["error"]["code"]
+    else:
+        # On a busy machine the first are cut off before the last have been made.
+        with pytest.raises((IncompleteRead, OSError)):
+            unread[0].read()
+        return
+    assert code == "exhausted"
+    assert gateway.json("/v1/world")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue G718")
+def test_a_gateway_outlives_a_loaded_region_that_outgrows_its_limit(
+    make_world, monkeypatch, tmp_path
+):
+    """The region grows by 200 MB, which is far more than the allocator has in hand."""
+    world = make_world("--grid", "1x1")
+    others = [world.gateway(agency=f"agency-{n}") for n in range(4)]
+    gateway = gateway_within(800_000, world, monkeypatch, tmp_path)
+    heavy = {"spawn": {"kind": "person", "at": {"x_m": 5, "y_m": 5}, "attributes": "00" * 4000}}
+    with gateway.open("/v1/watch?kind=fire") as watch, ThreadPoolExecutor(4) as pool:
+        watch.readline()
+        limit_address_space(gateway, 0)
+        for _ in range(50):
+            list(pool.map(lambda it: it.json("/v1/commands", {"commands": [heavy] * 250}), others))
+            assert gateway.child.poll() is None, "known issue G718: it has aborted"
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        gateway.child.wait(PATIENCE_S)
+    assert gateway.child.poll() is None, "known issue G718: it has aborted"

@@ -12,4 +12,4 @@
 
 **Cost.** One more copy of such an answer. gRPC's `GetWorld` and `Find` are not covered.
 
-**Tests.** `whole_answers_that_are_not_read_fill_a_budget_until_they_are_cut_off` tests the budget and the deadline. That the routes use them was shown only by the trial.
+**Tests.** `whole_answers_that_are_not_read_fill_a_budget_until_they_are_cut_off` tests the budget and the deadline. `test_views_that_are_not_read_are_refused_before_they_fill_the_gateway` goes through the route.

@@ -11,8 +11,8 @@
 **Fix.** Under a limit, a checkpoint is downloaded only if there is room for ten times its certified size. Regions of 15 and 29 MiB raised the peak by 132 and 262 MiB. Until there is room, a read of that region is `unavailable`.
 Regions of 240,000 to a million people under twelve limits, from 350 to 2,000 MiB, aborted no gateway.
 
-**Cost.** Under a limit of over 1 GiB the process starts with about that much of its address space taken, which counts as used. So a region of 240,000 is loaded under 1,000 MiB, and not under 1,400.
+**Cost.** It refused regions that fit, under limits of just over 1 GiB (G714).
 
-**What is left.** Nothing checks a region that grows once it is loaded. A replay reads a checkpoint before it knows the size.
+**What is left.** Nothing checks a region that grows once it is loaded (G718). A replay reads a checkpoint before it knows the size.
 
 **Tests.** `test_a_large_region_is_loaded_only_under_a_limit_that_it_fits`.

@@ -16,6 +16,7 @@ use crate::{
     api,
     budget::Budget,
     error::{Code, Result},
+    headroom::unused_address_space,
     mirror::Listing,
     seen::Seen,
     work::{Permits, blocking, produced},
@@ -35,6 +36,8 @@ const UNSENT_MAX: usize = 16_000_000;
 const PARTS_WEIGHT: usize = 100_000;
 /// An answer that is already encoded counts as one entity for each so many bytes.
 const ENTITY_BYTES: usize = 40;
+/// What an unsent entity takes once it has changed.
+const CHANGED_ENTITY_BYTES: u64 = 190;
 /// It is passed on in parts of this size.
 pub const PART_BYTES: usize = 64 << 10;
 
@@ -62,7 +65,7 @@ impl Answers {
     /// An answer that was made whole, in parts. It is in the budget until it is read or cut off.
     pub fn deal_out(&self, whole: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
         let mut share = self.unsent.share();
-        share.claim(whole.len() / ENTITY_BYTES)?;
+        share.claim_within(whole.len() / ENTITY_BYTES, room())?;
         Ok(produced(async move |reader| {
             let _share = share;
             for part in whole.chunks(PART_BYTES) {
@@ -105,7 +108,7 @@ impl Turn {
                 let unsent;
                 (unsent, listing) = blocking(move || (listing.detach(), listing)).await;
                 turn = None;
-                share.claim(unsent + PARTS_WEIGHT)?;
+                share.claim_within(unsent + PARTS_WEIGHT, room())?;
             }
             if !hand_over(&reader, part).await? || is_last {
                 return Ok(());
@@ -124,6 +127,11 @@ impl Answers {
             () = self.turns.needed_after(GRACE) => false,
         }
     }
+}
+
+/// How many unsent entities would fit under the limit on address space, even if they all changed.
+fn room() -> usize {
+    unused_address_space().map_or(usize::MAX, |bytes| (bytes / CHANGED_ENTITY_BYTES) as usize)
 }
 
 /// Returns whether the reader is still there.

@@ -40,8 +40,14 @@ impl Share {
 
     /// The same, but it fails if they do not fit. A reader that is alone always fits.
     pub fn claim(&mut self, entities: usize) -> Result<()> {
+        self.claim_within(entities, usize::MAX)
+    }
+
+    /// The same, where all the readers together have `room` for so many, whatever the budget allows.
+    pub fn claim_within(&mut self, entities: usize, room: usize) -> Result<()> {
         let (others, Budget { most, readers, .. }) = (self.set(entities), &self.budget);
-        if others == 0 || others + entities <= *most {
+        let most = room.min(*most);
+        if others == 0 || others + entities <= most {
             return Ok(());
         }
         let problem = format!("{readers} may hold {most} entities together");

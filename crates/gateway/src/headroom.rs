@@ -68,18 +68,20 @@ impl Headroom {
     }
 }
 
-/// Under a limit on address space, starts this program anew with one arena for glibc's allocator.
-/// Otherwise each thread reserves 64 MiB of that space for good. Call it before anything is done.
+/// Under a limit on address space, starts this program anew with allocators that reserve little of it.
+/// Otherwise glibc's takes 64 MiB for each thread, and mimalloc 1 GiB at a time, which then looks used.
+/// Call it before anything is done.
 pub fn fit_address_space() -> io::Result<()> {
-    const ARENAS: &str = "MALLOC_ARENA_MAX";
-    if unused_address_space().is_none() || env::var_os(ARENAS).is_some() {
+    let mut settings = vec![("MALLOC_ARENA_MAX", "1"), ("MIMALLOC_ARENA_RESERVE", "64MiB")];
+    settings.retain(|(name, _)| env::var_os(name).is_none());
+    if unused_address_space().is_none() || settings.is_empty() {
         return Ok(());
     }
-    Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).env(ARENAS, "1").exec())
+    Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).envs(settings).exec())
 }
 
 /// `None` if there is no limit. Only Linux tells how much is in use.
-fn unused_address_space() -> Option<u64> {
+pub fn unused_address_space() -> Option<u64> {
     let limit = getrlimit(Resource::As).current?;
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kib = status.split_once("VmSize:")?.1.split_whitespace().next()?.parse::<u64>().ok()?;
