@@ -153,11 +153,8 @@ def check_going_on(world, expected):
     same("later, the fire", b"Played on".hex(), now[rows[0]["entity"]]["attributes"])
     stored = {e["id"]: e for e in expected["entities"]}
     for entity in stored.values():
-        same(
-            f"later, entity {entity['id']}",
-            pick(entity, "agency kind riders"),
-            now.get(entity["id"]),
-        )
+        lasting = pick(entity, "agency kind riders key report_tick offered_to lent_to")
+        same(f"later, entity {entity['id']}", lasting, now.get(entity["id"]))
         assert now[entity["id"]]["hops"] >= entity["hops"], f"entity {entity['id']} has lost hops"
     spawned, retired = (
         {c["entity"] for c in expected["commands"] if verb in c["command"]}

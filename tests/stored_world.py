@@ -137,7 +137,8 @@ class StoredWorld:
 
     def snapshot(self, *args):
         found = self.json("snapshot", *args)
-        fields = "id agency kind region at_m speed_mps attributes hops status vehicle"
+        fields = "id agency kind region at_m speed_mps attributes hops status vehicle name type"
+        fields += " priority tags key report_tick altitude_m heading_deg offered_to lent_to"
         entities = sorted((pick(e, fields) for e in found["entities"]), key=lambda e: e["id"])
         for entity in entities:
             entity["riders"] = [e["id"] for e in entities if e["vehicle"] == entity["id"]]

@@ -13,7 +13,7 @@ pub struct Progress {
     /// The newest that agencies have signed, and so the members'.
     pub edition: EditionId,
     pub hash: Hash,
-    /// A newer one, by which an upgraded world only joins its crews. Nobody need wait for that.
+    /// A newer one, which only upgrades have made. Nobody need wait for that.
     pub crews_edition: Option<EditionId>,
     /// Whether every region has adopted the edition, and every member of a group whose seats have
     /// changed has passed the change and can be counted on, as can each server with a new address.
@@ -118,9 +118,12 @@ impl Progress {
         sitting: impl Fn(ServerId) -> Option<EditionId>,
     ) -> Self {
         let (newest, mut awaited) = (world.edition(), BTreeMap::<_, Vec<_>>::new());
-        let unsigned = newest.enacted().filter(|it| it.bill.seals.is_empty());
-        let edition = unsigned.and_then(|it| world.edition_named(it.bill.amendment.amends));
-        let (edition, crews_edition) = (edition.unwrap_or(newest), unsigned.map(|_| newest.id()));
+        let before_upgrade = |edition: &&Edition| {
+            let unsigned = edition.enacted().filter(|it| it.bill.seals.is_empty())?;
+            world.edition_named(unsigned.bill.amendment.amends)
+        };
+        let edition = std::iter::successors(Some(newest), before_upgrade).last().unwrap_or(newest);
+        let crews_edition = Some(newest.id()).filter(|it| *it != edition.id());
         let groups = GroupReport::all(world, reports);
         let clauses =
             world.amendments_after(EditionId::FIRST).flat_map(|it| &it.bill.amendment.clauses);

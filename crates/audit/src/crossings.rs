@@ -47,8 +47,8 @@ pub struct Judgement {
 }
 
 pub enum Grounds {
-    /// The entity and its riders, as they arrived.
-    Arrived(Vec<Entity>, Records),
+    /// The entity and its riders, as they arrived, and the destination's edition then.
+    Arrived(Vec<Entity>, Records, EditionId),
     /// The destination's state when it refused, with each agency's live entities, and the records
     /// that each could still bring.
     Refused {
@@ -194,7 +194,7 @@ fn holds_cause(span: Span, effect: Tick) -> bool {
 
 fn report_unreleased(judgement: &Judgement, log: &mut Log) {
     let (kind, id) = match &judgement.grounds {
-        Grounds::Arrived(party, _) => (Breach::Seizure, party.first().map(|entity| entity.id)),
+        Grounds::Arrived(party, ..) => (Breach::Seizure, party.first().map(|entity| entity.id)),
         Grounds::Refused { id, .. } => (Breach::ConsumedOutOfOrder, Some(*id)),
         Grounds::Unknown => (Breach::ConsumedOutOfOrder, None),
     };
@@ -206,7 +206,7 @@ fn report_unreleased(judgement: &Judgement, log: &mut Log) {
 fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &mut Log) {
     let site = Site::at(judgement.to, judgement.tick).of(release.id);
     match &judgement.grounds {
-        Grounds::Arrived(party, _) if party[0].id != release.id => {
+        Grounds::Arrived(party, ..) if party[0].id != release.id => {
             log.report(Breach::Vanished, site, "another entity was accepted in its place");
             return report_unreleased(judgement, log);
         }
@@ -217,8 +217,9 @@ fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &m
             let message = format_args!("it is a copy that region {} did not own", judgement.from);
             log.report(Breach::Duplicate, site, message);
         }
-        Grounds::Arrived(party, records) => {
-            check_arrival(world, release, judgement, party, log);
+        Grounds::Arrived(party, records, edition) => {
+            let edition = world.edition_named(*edition).expect("the block has been verified");
+            check_arrival(world, edition, release, judgement, party, log);
             if *records != release.records {
                 let message = "its records are not those that it was released with";
                 log.report(Breach::AlteredInTransit, site, message);
@@ -293,8 +294,14 @@ pub fn verdict_on_records(party: &[Entity], records: &Records, records_left: &[i
     short.map_or(Verdict::Accept, |agency| Verdict::Refuse(Refusal::TooManyRecords(agency)))
 }
 
+/// Whether no wait at a border delays its motion, since that is a report's.
+pub fn keeps_time(edition: &Edition, entity: &Entity) -> bool {
+    edition.plays_format10() && entity.plan == Plan::Stop && entity.extras.fix.is_some()
+}
+
 fn check_arrival(
     world: &World,
+    edition: &Edition,
     release: &Frozen,
     judgement: &Judgement,
     arrived: &[Entity],
@@ -312,7 +319,8 @@ fn check_arrival(
     let passed = judgement.tick.since(release.stops);
     for (sent, came) in release.party.iter().zip(arrived) {
         let late = sent.id == release.id && passed > world.limits().prompt_ticks;
-        let motion = if late { sent.motion.delayed(passed) } else { sent.motion };
+        let is_delayed = late && !keeps_time(edition, sent);
+        let motion = if is_delayed { sent.motion.delayed(passed) } else { sent.motion };
         if *came != (Entity { hops: sent.hops.saturating_add(1), motion, ..sent.clone() }) {
             let message = format_args!("it is not as region {} released it", judgement.from);
             log.report(Breach::AlteredInTransit, site.of(sent.id), message);

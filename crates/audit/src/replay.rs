@@ -73,6 +73,8 @@ pub struct Replay {
     now: Tick,
     /// That of the block which is being replayed.
     edition: EditionId,
+    /// The first tick that was replayed by the rules of format 10.
+    format10_from: Tick,
     live: Population,
     frozen: Digest,
     /// Refused entities whose ids were live here when they came back.
@@ -102,6 +104,7 @@ impl Replay {
         let named = checkpoint.header.as_ref().map_or(EditionId::FIRST, |it| it.next_edition());
         let mut replay = Self {
             edition: named.min(world.edition().id()),
+            format10_from: Tick::NEVER,
             region,
             bounds: world.region(region).bounds,
             now: checkpoint.header.map_or(world.first_tick(), |header| header.last_tick),
@@ -193,6 +196,9 @@ impl Replay {
 
     pub fn tick(&mut self, events: Vec<Event>) {
         self.now = self.now.next();
+        if self.edition().plays_format10() {
+            self.format10_from = self.format10_from.min(self.now);
+        }
         // Most entities are in no cache. In a loop of their own, many are fetched at once.
         for event in &events {
             if let Event::Moved { id, .. }

@@ -60,6 +60,8 @@ pub enum Clause {
         agency: AgencyId,
         heir: AgencyId,
     },
+    /// Blocks are played by the rules of format 10 from now on. Only an older world needs it.
+    Format10,
 }
 
 /// What agencies sign.
@@ -80,11 +82,23 @@ impl Amendment {
         Self { amends: edition.id(), follows: edition.hash(), clauses }
     }
 
-    /// The one by which a world from format 8 joins its crews, if this edition has yet to. It changes no
-    /// member, so the council enacts it unsigned.
-    pub fn joining_crews(world: &World, edition: &Edition) -> Option<Self> {
-        let is_due = world.is_older_than_its_council() && !edition.has_crews();
-        is_due.then(|| Self::to(edition, vec![Clause::Crews]))
+    /// The one that gives an older world what a new one has from the start, if this edition lacks any of
+    /// that. The council enacts it by itself.
+    pub fn upgrading(world: &World, edition: &Edition) -> Option<Self> {
+        let lacks_crews = world.is_older_than_its_council() && !edition.has_crews();
+        let crews = lacks_crews.then_some(Clause::Crews);
+        let rules = (!edition.plays_format10()).then_some(Clause::Format10);
+        let clauses = Vec::from_iter(crews.into_iter().chain(rules));
+        (!clauses.is_empty()).then(|| Self::to(edition, clauses))
+    }
+
+    /// Whether it is that one, as far as this or an earlier format knew it. It changes no member, so it
+    /// needs no signature.
+    fn only_upgrades(&self, world: &World, edition: &Edition) -> bool {
+        Self::upgrading(world, edition).is_some_and(|mut due| {
+            due.clauses.truncate(self.clauses.len().max(1));
+            due == *self
+        })
     }
 
     /// The edition that it makes.

@@ -94,6 +94,23 @@ pub(crate) fn rest_from(motion: Motion, tick: Tick, tick_hz: u32) -> Motion {
     Motion { from: motion.position(tick, tick_hz), since: tick, ..motion }
 }
 
+/// Whether its motion is what is left of a report. No plan lies behind such a motion.
+pub(crate) fn follows_report(entity: &Entity) -> bool {
+    entity.plan == Plan::Stop && entity.extras.fix.is_some()
+}
+
+/// The part of the world for which an entity leaves `region` by its border with `neighbour`.
+pub(crate) fn beyond_border(region: Rect, neighbour: Rect, world: Rect) -> Rect {
+    let span = |axis: fn(Point) -> i32| {
+        let [(min, max), (their_min, their_max), (first, end)] =
+            [region, neighbour, world].map(|it| (axis(it.min), axis(it.max)));
+        let from = if their_min < min { first } else { their_min };
+        (from, if their_max > max { end } else { their_max })
+    };
+    let (x, y) = (span(|it| it.x), span(|it| it.y));
+    Rect { min: Point { x: x.0, y: y.0 }, max: Point { x: x.1, y: y.1 } }
+}
+
 /// Whether `velocity` leads away from `bounds` across each side that `outside` lies beyond.
 pub(crate) fn heads_out(velocity: Velocity, outside: Point, bounds: Rect) -> bool {
     let beyond = Offset::between(bounds.clamp(outside), outside);

@@ -1,7 +1,7 @@
 //! The layout of a part's file.
 //!
 //! ```text
-//! baton recording 9       the first line
+//! baton recording 10      the first line
 //! preamble
 //! label, packed entries   for each chunk
 //! no label, contents, index   once the part is finished

@@ -148,7 +148,7 @@ impl Replay {
 
     fn steered(&mut self, before: Entity, motion: Motion, status: Status) -> Effect {
         let Entity { id, speed, motion: old, .. } = before;
-        let place = self.place(&before);
+        let place = self.starting_point(&before);
         let keeps_leg =
             motion.leg == old.leg && (motion.until == old.until || before.status != Status::Free);
         let may_stand = status == Status::Free || status == before.status;
@@ -183,7 +183,7 @@ impl Replay {
                 }
                 self.put(after.clone());
             }
-            _ => self.set_off(after.clone(), self.place(&before)),
+            _ => self.set_off(after.clone(), self.starting_point(&before)),
         }
         Effect::Changed(Box::new([before, after]), guests)
     }
@@ -223,7 +223,7 @@ impl Replay {
             if **after != alighted(rider.clone(), after.motion) {
                 self.report(Breach::Seizure, id, "it was altered as its vehicle was retired");
             }
-            self.set_off((**after).clone(), self.place(vehicle));
+            self.set_off((**after).clone(), self.starting_point(vehicle));
             unloaded = Some(id);
             rest.next();
         }

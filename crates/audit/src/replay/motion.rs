@@ -6,6 +6,7 @@ use baton_protocol::*;
 use super::{Replay, population::Slot};
 use crate::{
     Breach,
+    crossings::keeps_time,
     effect::within_speed,
     log::{Log, Site},
 };
@@ -28,6 +29,26 @@ impl Replay {
         }
     }
 
+    /// Where the motion must start that a command gives to a live entity.
+    pub(super) fn starting_point(&self, entity: &Entity) -> Point {
+        let place = self.place(entity);
+        if self.edition().plays_format10() { self.bounds.clamp(place) } else { place }
+    }
+
+    /// Whether it waits at a border that its report does not have it beyond at this tick.
+    pub(super) fn has_come_away(&self, entity: &Entity, tick: Tick) -> bool {
+        let (Status::Held { to, .. } | Status::Refused { to, .. }) = entity.status else {
+            return false;
+        };
+        let is_beyond = |place| {
+            self.world.bounds().contains(place)
+                && self.world.region_at(self.bounds.widened().clamp(place)) == Some(to)
+        };
+        self.format10_from <= tick
+            && keeps_time(self.edition(), entity)
+            && !is_beyond(entity.motion.position(tick, self.world.tick_hz()))
+    }
+
     pub(super) fn position(&self, motion: &Motion) -> Point {
         motion.position(self.now, self.world.tick_hz())
     }
@@ -35,6 +56,12 @@ impl Replay {
     /// A `Moved` with no command.
     pub(super) fn woke(&mut self, id: EntityId, motion: Motion) {
         let Some(entity) = self.subject(id) else { return };
+        if self.has_come_away(&entity, self.now) && motion == entity.motion {
+            self.handoffs.abandoned += u64::from(matches!(entity.status, Status::Held { .. }));
+            self.charge(entity.agency, WAKE_COST, WAKE_COST);
+            self.put(Entity { status: Status::Free, ..entity });
+            return;
+        }
         let mut place = self.place(&entity);
         let ran_out = entity.motion.until <= self.now && self.bounds.contains(place);
         if entity.status == Status::Free && !self.world.bounds().contains(place) {
@@ -83,7 +110,7 @@ impl Replay {
         let outside = |tick| !self.bounds.contains(motion.position(tick, self.world.tick_hz()));
         let (mut inside, mut beyond) = (slot.written, last);
         if status != Status::Free {
-            return None;
+            return self.has_come_away(&slot.entity, last).then_some(Lapse::Kept(id, last));
         } else if outside(inside) {
             return Some(Lapse::Astray(id, inside));
         } else if !outside(beyond) {
@@ -102,14 +129,16 @@ impl Replay {
 pub enum Lapse {
     Astray(EntityId, Tick),
     RanOut(EntityId, Tick),
+    Kept(EntityId, Tick),
 }
 
 impl Lapse {
     pub fn report(self, region: RegionId, log: &mut Log) {
-        let (Self::Astray(id, tick) | Self::RanOut(id, tick)) = self;
+        let (Self::Astray(id, tick) | Self::RanOut(id, tick) | Self::Kept(id, tick)) = self;
         let (kind, message) = match self {
             Self::Astray(..) => (Breach::Astray, "it left its region, neither released nor held"),
             Self::RanOut(..) => (Breach::MissedWake, "its motion ran out, and it got no new one"),
+            Self::Kept(..) => (Breach::MissedWake, "it waits at a border that its report has left"),
         };
         log.report(kind, Site::at(region, tick).of(id), message);
     }

@@ -2,8 +2,8 @@
 
 use baton_audit::{Breach, Coverage};
 use baton_protocol::{
-    AgencyId, CommandId, Entity, EntityId, Event, Fix, Kind, Motion, Outcome, Point, RegionId,
-    Reported, RowReply, Tick, Velocity,
+    AgencyId, CommandId, Entity, EntityId, Event, Fix, Format, Kind, Motion, Outcome, Point,
+    RegionId, Reported, RowReply, Status, Tick, Velocity,
 };
 
 use crate::story::{
@@ -59,6 +59,27 @@ fn a_report_has_only_the_effects_that_the_rules_give_it() {
     }
     reporting([bulletin(OWNER), report(|it| it.motion.from.x = 250_000)])
         .breaks(&[(Breach::Astray, "neither released nor held")]);
+}
+
+#[test]
+fn from_format_10_a_reported_entity_waits_for_just_as_long_as_it_is_beyond_its_border() {
+    let (from, velocity) = (Point { x: 100_900, y: 500 }, Velocity { x: -2_000, y: 0 });
+    let motion = Motion { from, velocity, since: Tick(0), until: Tick(300), leg: 0 };
+    let status = Status::Refused { to: EAST, retry: Tick(99) };
+    let mut car = Entity { motion, status, ..standing(Kind::Vehicle, 0, 0) };
+    car.extras.edit(|parts| parts.fix = Some(Fix::at(Tick(0))));
+    let freed = |story: &Story, tick| story.at(WEST, tick, [Event::Moved { id: FIRST, motion }]);
+
+    let story = Story::new([car.clone()]);
+    freed(&story, 10).passes();
+    freed(&story, 11).breaks(&[(Breach::MissedWake, "its report has left")]);
+    story.breaks(&[(Breach::MissedWake, "its report has left")]);
+    let undue = [(Breach::Seizure, "no cause"), (Breach::Teleport, "jumps"), (Breach::Astray, "")];
+    freed(&story, 9).breaks(&undue);
+
+    let older = Story::with([car], |charter| charter.format = Format(9));
+    older.passes();
+    freed(&older, 10).breaks(&undue[..2]);
 }
 
 /// The region's first entity gets the key "car".

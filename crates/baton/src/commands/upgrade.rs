@@ -79,7 +79,8 @@ impl Upgrade {
     pub fn run(self) -> Result<ExitCode> {
         let (world, folder) = open_world(&self.world)?;
         if !world.is_older_than_its_council() {
-            say(format!("{} was made in format {FORMAT}, and needs no upgrade", world.name()))?;
+            let format = world.first_edition().format();
+            say(format!("{} was made in format {format}, and needs no upgrade", world.name()))?;
             return Ok(ExitCode::SUCCESS);
         }
         // These come before the disks, since they may have an amendment that adds one of our servers.

@@ -67,7 +67,7 @@ impl Bills {
         if self.first.as_ref().is_some_and(|(act, _)| !is_next(chamber, &act.amendment)) {
             *self = Self::default();
         }
-        let own = Amendment::joining_crews(chamber.world, chamber.world.edition());
+        let own = Amendment::upgrading(chamber.world, chamber.world.edition());
         if let Some(own) = own.filter(|it| chamber.entry.may_enact(it)) {
             let act = Act { amendment: Hashed::new(own), seals: Vec::new(), closings: Vec::new() };
             self.first = Some((Arc::new(act), Vec::new()));

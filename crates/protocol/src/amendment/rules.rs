@@ -88,7 +88,7 @@ impl Amendment {
                 let is_known = region.index() < edition.groups().len();
                 Some([is_known.then(|| edition.steward(*region)), Some(*agency)])
             }
-            Clause::Crews => Some([None, None]),
+            Clause::Crews | Clause::Format10 => Some([None, None]),
             Clause::Admit(_) | Clause::Quotas { .. } | Clause::Expel { .. } => None,
         });
         let concerned = concerned.collect::<Option<Vec<_>>>()?;
@@ -117,7 +117,7 @@ impl Amendment {
         let (most, affair) = (2 * seated.len() / 3 + 1, self.affair_of(edition));
         let count_but = |own| seated.intersection(signers).filter(|it| Some(**it) != own).count();
         if count_but(None) >= most
-            || Self::joining_crews(world, edition).as_ref() == Some(self)
+            || self.only_upgrades(world, edition)
             || affair.is_some_and(|own| signers.contains(&own) && count_but(affair) >= f)
         {
             return Ok(());

@@ -92,7 +92,7 @@ impl Execution<'_> {
 
     /// The entity free and still where it is now, with nothing to do.
     fn halted(&self, entity: &Entity) -> Entity {
-        let motion = Motion::still(self.position(entity), self.now);
+        let motion = Motion::still(self.starting_point(entity), self.now);
         Entity { plan: Plan::Stop, motion, status: Status::Free, ..entity.clone() }
     }
 
@@ -107,9 +107,10 @@ impl Execution<'_> {
             motion.velocity = Offset::from(heading).at_speed(speed);
         }
         if status != Status::Free && heads_out(motion.velocity, motion.from, self.bounds) {
-            return self.set_waiting(slot, motion, status);
+            let since = if self.keeps_time(entity) { self.now } else { motion.since };
+            return self.set_waiting(slot, Motion { since, ..motion }, status);
         }
-        let (from, since) = (self.position(entity), motion.since.max(self.now));
+        let (from, since) = (self.starting_point(entity), motion.since.max(self.now));
         self.set_moving(slot, Motion { from, since, ..motion });
     }
 

@@ -130,7 +130,10 @@ impl Execution<'_> {
         if self.entity(slot).extras.fix.is_some_and(|newest| newest.tick > tick) {
             return Err(RowReply::Superseded);
         }
-        if self.has_used_its_share(agency) || self.require_record(agency).is_err() {
+        if self.has_used_its_share(agency)
+            || self.awaits_place(slot, &Action::Retire)
+            || self.require_record(agency).is_err()
+        {
             return Err(RowReply::Busy);
         }
         self.note_removal(agency, id, revives_from);

@@ -138,7 +138,6 @@ fn reports_neither_pass_a_closure_nor_ask_it_more_often() {
 }
 
 #[test]
-#[should_panic(expected = "known issue A702")]
 fn an_entity_that_is_let_in_late_is_where_its_report_has_it_by_then() {
     for is_closed in [true, false] {
         let mut land = parked();
@@ -149,12 +148,11 @@ fn an_entity_that_is_let_in_late_is_where_its_report_has_it_by_then() {
         land.cut.clear();
         land.close(B, &[]);
         land.run(40);
-        assert_eq!(land.position(FIRST), metres(114, 50), "known issue A702: it moves on late");
+        assert_eq!(land.position(FIRST), metres(114, 50), "it moves on late");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue A702")]
 fn a_reported_entity_waits_at_a_border_only_while_its_report_has_it_beyond() {
     let ways = [(-1_000, 0, metres(90, 95)), (0, 1_000, metres(105, 110))];
     for (is_severed, (x, y, end)) in [true, false].into_iter().flat_map(|it| ways.map(|w| (it, w)))
@@ -166,7 +164,7 @@ fn a_reported_entity_waits_at_a_border_only_while_its_report_has_it_beyond() {
         land.report(A, FIRST, PositionReport { velocity, ..seen(metres(105, 95), land.now) });
         land.run(400);
         let is_free = land.home(FIRST).is_some() && land.entity(FIRST).status == Status::Free;
-        assert!(is_free, "known issue A702: it waits for good");
+        assert!(is_free, "it waits for good");
         assert_eq!(land.position(FIRST), end);
     }
 }

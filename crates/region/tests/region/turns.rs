@@ -48,46 +48,42 @@ fn insist(land: &mut Land, id: EntityId, action: &Action) {
 }
 
 #[test]
-#[should_panic(expected = "known issue A700")]
 fn a_vehicle_that_is_turned_back_as_it_reaches_a_held_border_leaves_it() {
     for action in [drive_to(metres(10, 50)), Action::Steer(WEST)] {
         let mut land = about_to_be_held();
         land.act(FIRST, action);
         land.run(20);
-        assert_eq!(land.entity(FIRST).status, Status::Free, "known issue A700: it stays held");
+        assert_eq!(land.entity(FIRST).status, Status::Free, "it stays held");
         assert!(land.position(FIRST).x < 81_000);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue A700")]
 fn a_rider_who_gets_off_as_its_vehicle_reaches_a_held_border_stands_on_this_side() {
     for (id, action) in [(SECOND, Action::Alight), (FIRST, Action::Retire)] {
         let mut land = about_to_be_held();
         land.act(id, action);
-        assert_eq!(land.position(SECOND), AT_THE_BORDER, "known issue A700: it waits to cross");
+        assert_eq!(land.position(SECOND), AT_THE_BORDER, "it waits to cross");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue A701")]
 fn a_drive_in_the_tick_of_a_report_beyond_a_closed_border_starts_from_that_border() {
     let mut land = about_to_be_reported(&[Kind::Vehicle]);
     insist(&mut land, FIRST, &drive_to(metres(90, 50)));
     land.run(20);
-    assert_eq!(land.entity(FIRST).status, Status::Free, "known issue A701: it stays refused");
+    assert_eq!(land.entity(FIRST).status, Status::Free, "it stays refused");
     assert_eq!(land.position(FIRST), metres(90, 50));
 }
 
 #[test]
-#[should_panic(expected = "known issue A701")]
 fn a_rider_who_gets_off_in_the_tick_of_a_report_stands_where_its_vehicle_got_to() {
     for (closed, place) in [(&[][..], metres(150, 50)), (&[Kind::Vehicle], AT_THE_BORDER)] {
         for (id, action) in [(SECOND, Action::Alight), (FIRST, Action::Retire)] {
             let mut land = about_to_be_reported(closed);
             insist(&mut land, id, &action);
             land.run(2);
-            assert_eq!(land.position(SECOND), place, "known issue A701: it is inside the closure");
+            assert_eq!(land.position(SECOND), place, "it is inside the closure");
         }
     }
 }

@@ -25,13 +25,13 @@ pub(crate) fn server_with(world: &World, key: &SecretKey) -> Result<ServerId, Se
     }
 }
 
-/// Refuses a disk of another format, world or server. If the identity file is missing or damaged,
-/// it writes ours.
+/// Refuses a disk of another world or server, or one that needs an upgrade. Any other is marked as ours
+/// before anything is logged that an older Baton could not read.
 pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), ServerError> {
     match disk_format(disk, world, me)? {
-        None => Ok(mark_format(disk, world, me)?),
         Some(FORMAT) => Ok(()),
-        Some(older) => Err(ServerError::NotUpgraded(older)),
+        Some(older @ format8::FORMAT) => Err(ServerError::NotUpgraded(older)),
+        None | Some(_) => Ok(mark_format(disk, world, me)?),
     }
 }
 

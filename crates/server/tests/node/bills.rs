@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use baton_group::{CouncilMessage, Message};
 use baton_protocol::{
-    Amendment, Bill, Clause, ClockChange::Pause, EditionId, LinkEvent, Request, Seat, ServerId,
-    encode, testing::Fixture,
+    Amendment, Bill, Clause, ClockChange::Pause, EditionId, Format, LinkEvent, Request, Seat,
+    ServerId, encode, testing::Fixture,
 };
 
 use crate::{
@@ -46,6 +46,16 @@ fn amended_once() -> (Crews, u32) {
 fn give(crews: &mut Crews, server: u16, bill: Bill) {
     let frame = encode(&Request::Bill(Arc::new(bill)));
     crews.testnet.deliver(ServerId(server), LinkEvent::Frame(CLIENT, frame.into()));
+}
+
+#[test]
+fn a_world_of_format_9_takes_up_format_10_by_itself() {
+    let mut crews = Crews::with(|charter| charter.format = Format(9));
+    crews.run_ms(10_000);
+    assert!(crews.node(0).world().edition().plays_format10());
+    assert_eq!(crews.entry(7).enacted, EditionId(1));
+    assert_eq!([HOME, BORDERING].map(|it| crews.replica(0, it).edition), [EditionId(1); 2]);
+    crews.assert_level();
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
-use baton_protocol::{CertifiedEntry, EntryProof, FORMAT, Frontier, Party, ServerId, World};
+use baton_protocol::{CertifiedEntry, EntryProof, Frontier, Party, ServerId, World, format8};
 use baton_server::{Survey, survey_disk, upgrade_disk};
 use baton_setup::{FoundingFile, WorldFolder};
 use baton_transport::now;
@@ -43,7 +43,7 @@ pub fn survey_all(
 
 impl OwnDisk {
     pub fn is_upgraded(&self) -> bool {
-        self.survey.format == Some(FORMAT) && self.survey.entry.is_some()
+        self.survey.format > Some(format8::FORMAT) && self.survey.entry.is_some()
     }
 
     pub fn has_later_schedule(&self, file: &FoundingFile) -> bool {

@@ -163,3 +163,18 @@ fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_be
         );
     }
 }
+
+#[test]
+fn a_disk_of_format_9_keeps_its_votes_and_is_marked_as_ours_when_it_is_opened() {
+    let mut rig = Rig::new();
+    rig.run(3, &[WEST]);
+    let world = rig.fixture.world.clone();
+    let mark = encode(&(world.id(), ServerId(0), Format(9)));
+    let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
+    files::write_whole(&*rig.disk, "identity", parts.into_iter(), &mut || {}).unwrap();
+
+    let rig = rig.after_power_loss();
+    assert_eq!(rig.store.fence(WEST), Fence::Above(Height(0)));
+    let format = crate::store::identity::disk_format(&*rig.disk, &world, ServerId(0));
+    assert_eq!(format.unwrap(), Some(FORMAT));
+}
