@@ -115,6 +115,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [changed-tests-consensus](changed-tests-consensus.md): a second reader on the tests that the fixes of long heights and of the loan changed.
 - [bugs/](bugs/README.md): one file for each bug that was found in `b7cb232` or later, with its state.
 - [bugs](bugs.md): the earlier bugs, with how each was found, its cause and its test.
+- [format10](format10.md): a block's edition names the rules that it is played by.
 - [unlanded](unlanded.md): what became of the work after `066d6f8d` that was refused.
 - [planted](planted.md): a whole run of the planted bugs, and those that escaped.
 - [suspicions](suspicions.md): what became of the things that the review of `b7cb232` suspected.

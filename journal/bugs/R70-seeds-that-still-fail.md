@@ -35,5 +35,6 @@ The observer was 133 to 233 ticks behind, yet counted as safe in each blackout, 
 The mend also steers the seed, so that proves little, and the second gap is still open.
 
 It failed again after the fixes of bugs in format 9, and was traced. The client was 39 ticks behind, which is just safe. Its region then played 100 ticks in 0.7 s, while up to 2.3 s of delayed frames stood on its links.
-That is the second gap, and it is now closed: when a client begins to be spared delays, those under way end too, in order. The judge and the seed are unchanged, and so is the condition for sparing.
+That is the second gap, and it is now narrower: when a client begins to be spared delays, those under way end too, in order. The judge and the seed are unchanged, and so is the condition for sparing.
 `frames_that_were_delayed_before_a_peril_hold_up_none_after_it` tests it. This steers the seed too, and the storm is milder for a client in peril.
+A second reader found the old test wrong, by this trace, and the new one as strict about the promise. Delayed frames still stand if the peril came first, or the delay had just ended.

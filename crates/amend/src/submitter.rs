@@ -68,9 +68,14 @@ impl Submitter<'_> {
                 }
                 self.enact_step(step)
             };
-            go_on().context(OutcomeUnknown(
-                "its first steps are enacted: submit it again for the rest".into(),
-            ))?;
+            go_on().map_err(|error| match self.taker_of(&step.amendment) {
+                Some(other) if other != step.amendment.hash() => {
+                    error.context("its first steps are enacted, and the rest never will be")
+                }
+                _ => error.context(OutcomeUnknown(
+                    "its first steps are enacted: submit it again for the rest".into(),
+                )),
+            })?;
         }
         Ok(())
     }

@@ -236,12 +236,13 @@ fn an_agency_proposes_another_as_a_steward() {
     (0..4).for_each(|region| _ = shell.ok(&format!("send -w roads close {region} aircraft")));
 }
 
-#[test]
-fn a_move_that_was_stopped_is_kept_by_the_servers_that_the_council_has_moved_to() {
-    let shell = with_world("--grid 2x2 --servers 8");
-    let key = |id: u16| format!("keys/agency-{}.server-{}.key", id % 4, id / 4);
-    let serve = |id| shell.start(&format!("serve --key {}", key(id)));
-    let mut servers = Vec::from_iter((0..8).map(serve));
+fn serve_one_of_eight(shell: &Shell, id: u16) -> Background {
+    shell.start(&format!("serve --key keys/agency-{}.server-{}.key", id % 4, id / 4))
+}
+
+/// The servers, the command that makes the move, and its line.
+fn move_up_to_the_last_step(shell: &Shell) -> (Vec<Background>, Background, String) {
+    let mut servers = Vec::from_iter((0..8).map(|id| serve_one_of_eight(shell, id)));
     eventually(|| (shell.run("status").code == Some(0)).then_some(()));
     let proposal = shell.json("amend propose relocate 0 --agency agency-0");
     let approve = format!("amend approve {}", proposal["id"].as_str().unwrap());
@@ -250,9 +251,28 @@ fn a_move_that_was_stopped_is_kept_by_the_servers_that_the_council_has_moved_to(
     drop(servers.pop());
     let mover = shell.start(&format!("{approve} --agency agency-2"));
     eventually(|| (shell.run("amend status --json").json()["edition"] == 3).then_some(()));
-    await_whole(&shell, ".", 3);
+    await_whole(shell, ".", 3);
+    (servers, mover, approve)
+}
+
+#[test]
+fn a_move_whose_rest_another_amendment_has_overtaken_is_not_called_unknown() {
+    let shell = with_world("--grid 2x2 --servers 8");
+    let (_servers, mover, _) = move_up_to_the_last_step(&shell);
+    let rival = shell.json("amend propose quota agency-0 --entities-max 500 --agency agency-0");
+    for agency in 1..3 {
+        let id = rival["id"].as_str().unwrap();
+        shell.ok(&format!("amend approve {id} --agency agency-{agency} --no-wait"));
+    }
+    assert_eq!(mover.wait().code(), Some(2));
+}
+
+#[test]
+fn a_move_that_was_stopped_is_kept_by_the_servers_that_the_council_has_moved_to() {
+    let shell = with_world("--grid 2x2 --servers 8");
+    let (mut servers, mover, approve) = move_up_to_the_last_step(&shell);
     drop((mover, servers.drain(..4)));
-    servers.extend([0, 1, 2, 3, 7].map(serve));
+    servers.extend([0, 1, 2, 3, 7].map(|id| serve_one_of_eight(&shell, id)));
     eventually(|| (shell.run("status").code == Some(0)).then_some(()));
     shell.ok(&approve);
     await_whole(&shell, ".", 4);
