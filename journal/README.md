@@ -116,6 +116,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [bugs/](bugs/README.md): one file for each bug that was found in `b7cb232` or later, with its state.
 - [bugs](bugs.md): the earlier bugs, with how each was found, its cause and its test.
 - [format10](format10.md): a block's edition names the rules that it is played by.
+- [older-faults](older-faults.md): the faults, limits and loosened tests that were known at `066d6f8d`, with ids that begin with K.
 - [unlanded](unlanded.md): what became of the work after `066d6f8d` that was refused.
 - [planted](planted.md): a whole run of the planted bugs, and those that escaped.
 - [suspicions](suspicions.md): what became of the things that the review of `b7cb232` suspected.
