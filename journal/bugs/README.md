@@ -583,9 +583,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
 ## Found in format 9
 
-- [A700](A700-a-vehicle-that-is-turned-back-stays-held.md): A vehicle that is turned back as it reaches a held border never leaves it (**open**)
-- [A701](A701-a-command-starts-from-a-place-never-reached.md): A command in the tick of a report starts from a place that its entity never reaches (**open**)
-- [A702](A702-a-border-puts-off-a-report.md): A report's 15 s of motion are put off while its entity waits at a border (**open**)
+- [A700](A700-a-vehicle-that-is-turned-back-stays-held.md): A vehicle that is turned back as it reaches a held border never leaves it
+- [A701](A701-a-command-starts-from-a-place-never-reached.md): A command in the tick of a report starts from a place that its entity never reaches
+- [A702](A702-a-border-puts-off-a-report.md): A report's 15 s of motion are put off while its entity waits at a border
 - [B700](B700-sumo-hung-when-stopped.md): `baton-sumo` said that it had stopped, and did not exit
 - [B701](B701-a-bridge-repeated-old-rows.md): What a bridge heard in a halt or an outage was lost or late
 - [B702](B702-a-removal-was-overwritten.md): A removal was forgotten if its id was used again
@@ -619,6 +619,17 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [B730](B730-a-greeting-moved-a-track-back.md): A TAK event that was heard again moved its entity back
 - [B731](B731-a-silent-track-raced.md): A change of speed did not reach a track that was heard over 15 s ago
 - [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted (**open**)
+- [B733](B733-a-slow-phone-was-ignored.md): A deletion or a move from a TAK phone with a slow clock was lost
+- [B734](B734-unread-tak-events-were-lost.md): A TAK bridge that started in a pause, before the servers, lost events
+- [B735](B735-a-greeted-track-overshot.md): After a new link, a TAK track went on for more than 15 s
+- [B736](B736-a-fast-phones-marker-came-back.md): A deleted marker from a phone whose clock was ahead came back with a new link
+- [B737](B737-a-stopped-entity-turns-back.md): An entity that is driven and then stopped faces as it was last reported (**open**)
+- [B738](B738-from-now-in-an-outage.md): `baton-sumo --from-now` in an outage began the traffic late
+- [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early (**open**)
+- [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one (**open**)
+- [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
+- [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event (**open**)
+- [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints (**open**)
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
 - [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
@@ -632,6 +643,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G710](G710-an-admitted-agency-waited-for-its-server.md): An admitted agency that brought a server could not command until that had started
 - [G711](G711-unread-views-filled-a-gateway.md): Views that nobody read stayed in a gateway's memory
 - [G712](G712-a-large-region-aborted-a-limited-gateway.md): Under `ulimit -v`, a large region aborted the gateway
+- [G713](G713-a-find-failed-for-its-handoffs.md): A find failed because its handoffs took too long to read
 - [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
 - [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
 - [G732](G732-a-refused-row-took-effect.md): Reports and removals that were refused took effect
@@ -651,6 +663,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G746](G746-a-table-over-quota-took-minutes.md): A table that was far over its quota took minutes to be refused
 - [G747](G747-another-gateways-older-row-beats-a-left-out-report.md): Another gateway's older row undoes a report that was left out (**open**)
 - [G748](G748-a-keyed-spawn-has-no-ticket.md): A spawn with a key that ends as unknown has no ticket (**open**)
+- [G749](G749-a-tolerance-missed-a-rival-at-birth.md): A tolerance missed what was done in the block of an entity's birth
+- [G750](G750-reports-starved-behind-commands.md): Reports never got their turn behind a backlog of commands
+- [G751](G751-a-dated-removal-left-a-spawned-entity.md): A removal from a tick just past left a spawned entity
+- [G752](G752-a-dated-removal-leaves-anothers-spawn.md): A removal from a past tick leaves an entity that another gateway spawned (**open**)
+- [G753](G753-a-retirement-overtakes-a-spawn-of-a-freed-key.md): A retirement overtakes a spawn, if another gateway frees the key (**open**)
 - [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
 - [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
 - [M702](M702-a-slow-newcomer-halts-the-council.md): A slow newcomer halts the council, and then the world
@@ -658,7 +675,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M704](M704-a-countersigned-pause-names-the-wrong-groups.md): A countersigned pause names no group and then moves, or names them all
 - [M705](M705-a-carried-change-is-called-refused.md): A change of the clock that was carried is called refused
 - [M706](M706-a-refused-approval-is-enacted.md): The last `approve` says "refused", and its signature is then used
-- [M707](M707-a-pause-drops-a-planned-speed.md): A pause drops a planned change of speed, and nothing says so
+- [M707](M707-a-pause-drops-a-planned-speed.md): A pause drops a planned change of speed, and nothing says so (**open**)
 - [M708](M708-a-stopped-relocation-is-forgotten.md): A stopped `relocate` is forgotten when one server restarts
 - [M709](M709-a-moved-server-that-is-down-is-called-whole.md): "Every group is whole" while a server with a new address is down
 - [M710](M710-an-outage-undoes-a-speed.md): An outage undoes a change of speed
@@ -668,7 +685,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
 - [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final (**open**)
 - [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
-- [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent (**open**)
+- [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it (**open**)
+- [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
+- [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent
 - [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
 - [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max` (**open**)
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack (**open**)
@@ -679,10 +698,26 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R704](R704-half-a-part-passes.md): A finished part that had lost its second half passed the audit
 - [R705](R705-branch-silent-about-cut.md): `baton branch` never said that its recording was cut short
 - [R706](R706-budget-counts-plain-checkpoints.md): Servers dropped history at an eighth of their budget
-- [R707](R707-restart-overruns-budget.md): After a restart, a data folder passed its budget
+- [R707](R707-restart-overruns-budget.md): After a restart, a data folder passed its budget (**open**)
+- [R708](R708-branch-revives-removed-key.md): In a branch, an old report brought a removed entity back
 - [R709](R709-custody-after-a-gap.md): `baton custody` misreported the far side of a gap
 - [R710](R710-true-founding-called-forged.md): A late server could not be upgraded, since the true founding was called forged
 - [R711](R711-export-denies-admitted-agency.md): `baton export --agency` said that an admitted agency did not exist
+- [R712](R712-killed-world-runs-after-upgrade.md): A killed world that was upgraded quickly ran off by itself
+- [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group (**open**)
+- [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful
+- [R715](R715-late-init-disks.md): Servers that were started before `init-disks` could not be mended by it (**open**)
+- [R716](R716-slow-return-replays-history.md): A returning server replayed all history while its group waited
+- [R717](R717-readers-follow-one-side-of-a-fork.md): `custody`, `export` and `branch` followed one side of a fork in silence
+- [R718](R718-upgrade-hides-old-disk.md): `baton upgrade` hid an old disk from its counter
+- [R719](R719-card-restores-retired-key.md): `branch --card` gave a retired key its agency back
+- [R720](R720-recorder-ignores-retired-key.md): A recorder whose key was retired stayed alive, and recorded nothing
+- [R721](R721-recorder-dead-before-start.md): A recorder that died before the first tick was never warned of
+- [R722](R722-rerun-recorder-denies-gap.md): A recorder that was run again denied its gap
+- [R723](R723-custody-denies-entity-in-gap.md): `baton custody` denied an entity that had lived in a gap
+- [R724](R724-export-blames-lender.md): An export gave a borrower's commands to the lender
+- [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s (**open**)
+- [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity

@@ -72,7 +72,7 @@ fn read_mark(bytes: &[u8]) -> Option<(Hash, ServerId, Format)> {
     Some((id, server, format))
 }
 
-/// Makes a disk that may vote from the start. Do it once, before the server has voted in any region.
+/// Makes a disk that may vote from the start. Do it once, before the server has ever run.
 pub fn init(
     world: &Arc<World>,
     key: &SecretKey,
@@ -80,8 +80,7 @@ pub fn init(
     mut genesis: impl FnMut(RegionId) -> io::Result<Vec<u8>>,
 ) -> Result<(), ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk.clone(), SEGMENT_BYTES)?;
-    let is_new = store.sequence() == 0;
-    if !is_new && !store.has_only_sat_on_council() {
+    if store.sequence() > 0 {
         return Err(ServerError::Initialised);
     }
     for region in world.first_edition().hosted_by(server_with(world, key)?) {
@@ -92,23 +91,8 @@ pub fn init(
         checkpoint_file::write(&*disk, (region, Height(0)), &bytes, &mut || {})?;
         store.append(region, &LogRecord::Fence(Fence::Above(Height(0))));
     }
-    if is_new {
-        store.trust_council();
-    }
-    Ok(store.flush(store.sequence() + FIRST_FLUSH)?)
-}
-
-impl Store {
-    /// Whether the council let this server rejoin before any tick was due, and no region has since.
-    /// Whatever disk it had before, it has then never voted in a region.
-    fn has_only_sat_on_council(&self) -> bool {
-        let is_unstarted = |it: &Arc<CertifiedEntry>| {
-            it.entry.leased.max(it.entry.level_max) == self.world.first_tick()
-        };
-        matches!(self.fence(COUNCIL), Fence::Above(_))
-            && self.clock_entry().is_some_and(is_unstarted)
-            && self.regions().all(|region| self.fence(region) == Fence::Forgotten)
-    }
+    store.trust_council();
+    Ok(store.flush(FIRST_FLUSH)?)
 }
 
 /// Lets a stopped server vote again in groups that lost more than f disks, and so can never commit
