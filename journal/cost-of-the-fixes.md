@@ -190,3 +190,19 @@ The last also ran once on the release, with links 39 ms late. Its p99 handoff wa
 - Each change by itself, and any commit after `61c9f007`. `field-stampede` ran only at `0759d2bd`.
 - `cinderline`, `cinderline-field`, `evacuation-x4`, `outage` and `demo`.
 - A second store's extra sync, and a power cut without one. A drill's power cut keeps the counter, so `blackout` shows neither.
+
+## The fixes of format 10
+
+`066d6f8d` ran in turn with the fixes, on a quiet 32-core AMD EPYC: `baton-lab run scenarios/NAME.toml --set duration_s=15`. Both programs came from one release build.
+The fixes had format 10, but not yet G714 and later, G749 to G751, or R708 and R712 to R724. Times are p99s in ms, and each cell has the three runs in order. Every audit passed, and nothing was lost or unanswered.
+
+| | field, before | after | field-feeds, before | after |
+| --- | --- | --- | --- | --- |
+| handoff | 103, 100, 59 | 99, 105, 57 | 95, 93, 92 | 96, 95, 96 |
+| transfer | 153, 150, 109 | 149, 155, 107 | 144, 141, 132 | 145, 143, 145 |
+| command | 175, 173, 171 | 170, 181, 174 | 186, 198, 191 | 193, 188, 184 |
+| report | | | 381, 335, 326 | 379, 371, 372 |
+| servers' cores | 6.4, 6.2, 5.8 | 6.2, 6.3, 5.8 | 7.3, 7.0, 6.7 | 7.4, 7.1, 7.4 |
+| clients' cores | 1.80, 1.75, 1.64 | 1.76, 1.80, 1.69 | 2.35, 2.30, 2.17 | 2.44, 2.39, 2.45 |
+
+field shows no cost. With reports, the median run takes about 5% more CPU, and a report's p99 is 37 ms longer. No fix was timed by itself.

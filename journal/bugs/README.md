@@ -5,6 +5,125 @@ Its line *Found by* says who found the bug: a reader, or the checker or test tha
 A bug's name is a letter for its area and a number. It is fixed unless its line says otherwise, and [the README](../../README.md#known-issues) describes what is left.
 Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
+## State
+
+[The README](../../README.md#known-issues) lists the open bugs, worst first. O82 is open too, in the outsider alone. O82, O83 and R727 have no test.
+[Found in format 9](#found-in-format-9) lists all that was found at `066d6f8d` or in its fixes. A find in a fix is often in that fix's own file.
+
+### The first testers' finds at 066d6f8d
+
+| the testers' names for it | bug | state |
+| --- | --- | --- |
+| command_applies_twice, applied_command_called_expired | G700 | fixed |
+| kept_tick_called_gone, kept_tick_called_gone_after_rot | G701 | fixed |
+| liars_stop_gateways_clock | G702 | fixed |
+| watch_keeps_relabelled_entity | G703 | fixed |
+| find_by_name_gives_another_name, find_by_name_needs_unnamed_region | G704 | fixed |
+| admitted_agency_unknown_to_send, python_frame_loses_new_agency, rekey_locks_out_other_machine | G705 | fixed |
+| offer_blocks_own_name | G706 | fixed |
+| view_token_cannot_look_up | G707 | fixed |
+| priority_crowds_out_agency | G708 | fixed |
+| raised_quota_stops_commands, lowered_quota_starves_gateway | G709 | fixed |
+| admitted_agency_cannot_command | G710 | fixed |
+| unread_views_fill_gateway | G711 | fixed |
+| gateway_aborts_under_ulimit | G712 | fixed |
+| expelled_gateway_says_unknown | G730 | fixed |
+| python_unavailable_took_effect | G731 | fixed |
+| refused_report_applies_later, paused_removal_takes_effect, refused_rows_take_effect | G732 | fixed |
+| keyed_spawn_gets_removed_id, old_keyed_spawn_wins | G733 | fixed |
+| keyed_spawn_overtakes_retire | G734 | fixed, but for G753 |
+| first_report_loses_kind_and_label | G735 | fixed |
+| tolerance_drops_report | G736 | fixed, but for G747 |
+| removal_leaves_spawned_entity | G737 | fixed, but for G752 |
+| large_fleet_never_appears, keyed_spawns_time_out_in_turn | G738 | fixed |
+| killed_removal_leaks_quota | G739 | fixed |
+| grpc_reports_fill_gateway, reports_overrun_memory_limit | G740 | fixed |
+| bad_word_fails_whole_batch | G741 | fixed |
+| relocate_loses_history | M700 | fixed |
+| relocate_drops_recorders_ticks_unwarned | M701 | fixed, but for R727 |
+| slow_newcomer_halts_council | M702 | fixed, but for M717 |
+| status_passes_stopped_region | M703 | fixed |
+| countersigned_pause_names_wrong_groups | M704 | fixed |
+| carried_change_called_refused | M705 | fixed |
+| refused_approval_is_enacted | M706 | fixed |
+| pause_drops_planned_speed | M707 | **open** |
+| stopped_relocation_is_forgotten | M708 | fixed |
+| late_speed_change_leaps | M713 | **open** |
+| liar_backdates_change | M714 | fixed, but for 0.1 s for each round |
+| silent_leaders_stall_busy_group, wiped_leaders_stall_busy_group | O83 | **open** |
+| dead_recorder_with_same_path_unwarned | R700 | fixed |
+| dead_recorder_of_five_unwarned | R701 | fixed |
+| recorder_forgets_archived_parts | R702 | fixed |
+| truncated_part_passes_audit | R704 | fixed, but for R728 |
+| branch_silent_about_cut | R705 | fixed |
+| history_dropped_below_budget | R706 | fixed |
+| restart_overruns_history_budget | R707 | **open** |
+| branch_revives_removed_key | R708 | fixed |
+| custody_wrong_after_gap | R709 | fixed |
+| late_upgrade_calls_founding_forged | R710 | fixed |
+| export_denies_admitted_agency | R711 | fixed |
+| killed_world_runs_after_upgrade | R712 | fixed, but for a world with over two minutes of `outage_s` left, which gets a warning |
+| old_rot_halts_group | R713 | **open** |
+| renamed_folder_halts_group | R714 | fixed |
+| late_init_disks_never_starts | R715 | **open** |
+| slow_return_replays_all_history | R716 | fixed |
+| numeric_name_commands_another_entity | T700 | fixed |
+| merged_header_drops_the_cue_column | T701 | fixed |
+| cue_sets_off_another_row | T702 | fixed |
+| list_saved_as_csv_plays_rows_twice | T703 | fixed |
+| uncalculated_formulas_play_at_once | T704 | fixed |
+| geoarrow_crs_is_ignored | T705 | fixed |
+| thousands_point_read_as_decimal | T706 | fixed |
+| branch_refuses_list_with_a_name, branch_refuses_event_list_with_names | T707 | fixed |
+| admitted_agency_cannot_use_names | T708 | fixed |
+| recording_cannot_settle_an_unknown_row | T710 | fixed |
+| halted_region_holds_up_the_whole_list | T712 | **open** |
+| sumo_hangs_on_sigterm | B700 | fixed |
+| tak_marker_lost_in_halt, tak_late_after_outage | B701 | fixed |
+| removal_in_pause_lost | B702 | fixed |
+| deletion_after_restart_lost | B703 | fixed |
+| sumo_ends_early_after_load_state | B704 | fixed, but for B739 |
+| sumo_ahead_after_outage | B705 | fixed |
+| sumo_stalls_on_halted_region | B706 | fixed, but for B740 |
+| tak_drop_track_ignored | B707 | fixed |
+| tak_deleted_marker_returns, overtaken_packet_wins | B708 | fixed, but for B732 and B742 |
+| dis_marking_cut | B709 | fixed |
+| dis_start_not_sent | B710 | fixed |
+| cot_stale_at_resume | B711 | fixed |
+| the map's ten faults, and six smaller ones | B712 to B722 | fixed, but for B743 |
+| three smaller faults of the map: "standing" at a dead border, a vehicle drawn inside a region that refused it, and a gap with `--with` | | **not tried** |
+| ordinary files that were refused or misread | T709, T717 | fixed. Still refused: DuckDB's interval, `0 days 00:20:00`, tags as a list in Parquet, a short row of CSV, compound codes in GeoJSON |
+| a run of CI that hung, and nginx | B700, T711 | fixed |
+| a stampede at f = 2 that did not drain | | **not traced** |
+| three seeds that aborted a server | S700 | fixed |
+| seeds 909101113, 10909100412 and 909101356, and those with unanswered commands while agencies change | M501, G709 | **not traced** or run again |
+
+### Older faults
+
+The ids are those of [the older faults](../older-faults.md).
+
+| state | ids |
+| --- | --- |
+| fixed | L561, O71, K20 (M536), K80 (B700, T711), K81 (S701) |
+| fixed in part | K3 (M701; R727 is left), K14 (R717; not in a replay), K28 (R720; not run under systemd), K55 (T710), K66 (for 77 promises), O31 (riders), R70 |
+| open, with a fix in [the work that did not land](../unlanded.md) | M501, O70, K12 (M715) |
+| open, and not yet tried | all the others |
+
+### Still to do
+
+- **Seeds that fail, untraced:** 100002000000700055, 100002000000710001 and 3000000700002, which also fail at `066d6f8d`. 100002000000000013 failed on some builds. 1000000000000000519 needed larger links. All these ran in format 9, and the format steers a seed.
+- **`make planted`** has not run whole. [Five bugs escape](../planted.md), and eleven tests were taken off their bugs.
+- The simulator does not stall a client's links to single groups, nor play an admission in two steps, or an upgrade to format 10.
+- **Tests that nobody has seen fail without their fix,** though most of their scripts did: G730, G740, G743, G744, R704, R709, R710, R716, R717, R719, R723, B714, B727, B730, B731, B733, B735, B736, B741, and the second fixes of M702 and T701 to T717.
+- **Leads, from reading:**
+  - The player of an event list counts f servers of the whole world in `send_due`.
+  - An old cue whose row is not in the list stays tied to no command. A cue for `retire @1` outlives an edit of row 1.
+  - `baton status` does not flag a group that missed a pause and plays on.
+  - `trust-disk` may hide a disk that is old by exactly one flush.
+  - A removal that is dated at or after a branch's tick is forgotten in it.
+  - The gateway's service and `inject --key` do not stop on a retired key.
+  - Under `ulimit -v`, nothing checks a region that grows once it is loaded.
+
 ## Consensus and old disks
 
 - [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
@@ -718,6 +837,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R724](R724-export-blames-lender.md): An export gave a borrower's commands to the lender
 - [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s (**open**)
 - [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
+- [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it (**open**)
+- [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged (**open**)
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity

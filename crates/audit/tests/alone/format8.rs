@@ -181,3 +181,12 @@ fn a_recorder_goes_on_with_a_long_recording_without_reading_its_beginning() {
     // A copy that ends before its bookmark is read from its beginning.
     assert_eq!(spans(&whole[..early.len()]), due([10, 10, 5]));
 }
+
+#[test]
+#[should_panic(expected = "known issue R728")]
+fn a_copy_that_ends_before_its_bookmark_is_damaged() {
+    let entries = frames(&handoff().until(10).entries());
+    let whole = file(Coverage::Passive, &entries, OPENING_BYTES + entries.len());
+    let copy = folder(&whole[..entries.len()]);
+    assert!(Recorder::resume(&world(), copy.path()).is_err(), "known issue R728");
+}
