@@ -114,7 +114,7 @@ The ids are those of [the older faults](../older-faults.md).
 - **Seeds that fail, untraced:** 100002000000700055, 100002000000710001 and 3000000700002, which also fail at `066d6f8d`. 100002000000000013 failed on some builds. 1000000000000000519 needed larger links. All these ran in format 9, and the format steers a seed.
 - **`make planted`** has not run whole. [Five bugs escape](../planted.md), and eleven tests were taken off their bugs.
 - The simulator does not stall a client's links to single groups, nor play an admission in two steps, or an upgrade to format 10.
-- **Tests that nobody has seen fail without their fix,** though most of their scripts did: G730, G740, G743, G744, R704, R709, R710, R716, R717, R719, R723, B714, B727, B730, B731, B733, B735, B736, B741, and the second fixes of M702 and T701 to T717.
+- **Tests that nobody has seen fail without their fix,** though most of their scripts did: G730, G740, G743, G744, R704, R709, R710, R716, R717, R719, R723, M536, B714, B727, B730, B731, B733, B735, B736, B741, and the second fixes of M702, R700 and T701 to T717. The second fix of R702 has no test.
 - **Leads, from reading:**
   - The player of an event list counts f servers of the whole world in `send_due`.
   - An old cue whose row is not in the list stays tied to no command. A cue for `retire @1` outlives an edit of row 1.
@@ -122,7 +122,7 @@ The ids are those of [the older faults](../older-faults.md).
   - `trust-disk` may hide a disk that is old by exactly one flush.
   - A removal that is dated at or after a branch's tick is forgotten in it.
   - The gateway's service and `inject --key` do not stop on a retired key.
-  - Under `ulimit -v`, nothing checks a region that grows once it is loaded.
+  - gRPC's `GetWorld` and `Find` are outside the budget for unread answers, and a view counts only once it is made.
 
 ## Consensus and old disks
 
@@ -763,6 +763,11 @@ The ids are those of [the older faults](../older-faults.md).
 - [G711](G711-unread-views-filled-a-gateway.md): Views that nobody read stayed in a gateway's memory
 - [G712](G712-a-large-region-aborted-a-limited-gateway.md): Under `ulimit -v`, a large region aborted the gateway
 - [G713](G713-a-find-failed-for-its-handoffs.md): A find failed because its handoffs took too long to read
+- [G714](G714-larger-limit-refused-a-region.md): Under a larger `ulimit -v`, a region that fitted was not loaded
+- [G715](G715-unread-views-aborted-a-limited-gateway.md): Under `ulimit -v`, unread views aborted the gateway
+- [G716](G716-cosigning-kept-old-keys.md): A gateway signed with other agencies' old keys after a rekey
+- [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff (**open**)
+- [G718](G718-loaded-region-outgrows-the-limit.md): Under `ulimit -v`, a loaded region that grows aborts the gateway (**open**)
 - [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
 - [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
 - [G732](G732-a-refused-row-took-effect.md): Reports and removals that were refused took effect
