@@ -2,7 +2,7 @@
 
 **State:** open
 
-**Found by.** The fixer of G712.
+**Found by.** The author of the fix of G712.
 
 **How it showed.** A gateway watched a region, and had no address space to spare. Large entities were spawned there through other gateways, and it ended.
 

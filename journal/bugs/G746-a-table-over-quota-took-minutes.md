@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** The fixer of [G738](G738-a-large-fleet-never-appeared.md), which caused it. No release had it.
+**Found by.** The author of the fix of [G738](G738-a-large-fleet-never-appeared.md), which caused it. No release had it.
 
 **How it showed.** Ten tables of 50,000 new keys, with 4 KB of attributes each, had no answer after 170 s.
 

@@ -2,7 +2,7 @@
 
 **State:** open
 
-**Found by.** The fixer of [G742](G742-an-older-row-undid-a-left-out-report.md), of which it is the rest.
+**Found by.** The author of the fix of [G742](G742-an-older-row-undid-a-left-out-report.md), of which it is the rest.
 
 **How it showed.** A report from T+40 is left out. A report or removal from T+20 through another gateway, or after a restart, is then applied. The next report puts the entity right.
 
