@@ -13,3 +13,6 @@
 **Cost.** Four digests for each thing. An event that a network holds back for over 5 s is taken.
 
 **Tests.** `a_phone_whose_clock_is_slow_moves_and_deletes_anothers_marker`. `an_older_event_is_late_if_it_is_overtaken_repeated_or_stale` replaces a test that demanded this bug.
+
+**Attacked.** A tester showed that an event which was 1 s older won again after 6 s, and that four deletions made the bridge forget the marker. Both are mended:
+`an_event_that_is_a_little_older_is_late_however_long_it_was_held_up` restores the case that the replaced test lost, and `a_marker_that_was_deleted_many_times_is_late_when_it_is_repeated` is new.

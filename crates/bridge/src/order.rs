@@ -10,7 +10,7 @@ use crate::{Sighting, Stamp};
 /// No network holds a packet back for this long.
 const OVERTAKEN: Duration = Duration::from_secs(5);
 const HOUR_US: i64 = 3_600_000_000;
-/// A server repeats a thing's last event, and a few deletions or late ones may have followed that.
+/// A server repeats a thing's last event, and a few late ones may have followed that.
 const DIGESTS: usize = 4;
 
 pub struct Order {
@@ -23,7 +23,8 @@ pub struct Order {
 struct Past {
     stamp: Stamp,
     heard: Duration,
-    digests: [Option<u64>; DIGESTS],
+    /// Those of deletions and stale events, and then those of live ones, which they must not push out.
+    digests: [[Option<u64>; DIGESTS]; 2],
 }
 
 impl Order {
@@ -43,15 +44,21 @@ impl Order {
         let Some(past) = self.past(key) else { return false };
         let is_late = past.overtakes(stamp, sighting, now);
         if is_late {
-            past.remember(stamp);
+            past.remember(stamp, sighting);
         }
         is_late
     }
 
-    pub fn note(&mut self, key: EntityKey, stamp: Stamp, now: Duration) {
+    pub fn note(
+        &mut self,
+        key: EntityKey,
+        stamp: Stamp,
+        sighting: Option<&Sighting>,
+        now: Duration,
+    ) {
         let digests = self.past(&key).map(|past| past.digests).unwrap_or_default();
         let mut past = Past { stamp, heard: now, digests };
-        past.remember(stamp);
+        past.remember(stamp, sighting);
         self.recent.insert(key, past);
         if self.recent.len() > self.room {
             self.earlier = mem::take(&mut self.recent);
@@ -69,14 +76,20 @@ impl Past {
         let overtaken_us = OVERTAKEN.as_micros() as i64;
         let is_close = |behind_us| (1..overtaken_us).contains(&behind_us);
         match (self.stamp, stamp) {
-            (_, Stamp::Utc { digest, .. }) if self.digests.contains(&Some(digest)) => true,
+            (_, Stamp::Utc { digest, .. })
+                if self.digests.as_flattened().contains(&Some(digest)) =>
+            {
+                true
+            }
             (
                 Stamp::Utc { sent_us: last_us, came_us: last_came_us, .. },
                 Stamp::Utc { sent_us, came_us, .. },
             ) => {
-                let is_older = sent_us < last_us.min(last_came_us) || is_close(last_us - sent_us);
+                let is_older = sent_us < last_us.min(last_came_us);
                 let is_soon = came_us - last_came_us < overtaken_us;
-                is_older && sighting.is_some_and(|seen| is_soon || seen.lifetime.is_zero())
+                sighting.is_some_and(|seen| {
+                    is_close(last_us - sent_us) || is_older && (is_soon || seen.lifetime.is_zero())
+                })
             }
             (Stamp::PastTheHour(last_us), Stamp::PastTheHour(us)) => {
                 is_close((last_us - us).rem_euclid(HOUR_US)) && now < self.heard + OVERTAKEN
@@ -85,12 +98,14 @@ impl Past {
         }
     }
 
-    fn remember(&mut self, stamp: Stamp) {
+    fn remember(&mut self, stamp: Stamp, sighting: Option<&Sighting>) {
+        let is_live = sighting.is_some_and(|seen| !seen.lifetime.is_zero());
+        let digests = &mut self.digests[usize::from(is_live)];
         if let Stamp::Utc { digest, .. } = stamp
-            && !self.digests.contains(&Some(digest))
+            && !digests.contains(&Some(digest))
         {
-            self.digests.rotate_right(1);
-            self.digests[0] = Some(digest);
+            digests.rotate_right(1);
+            digests[0] = Some(digest);
         }
     }
 }

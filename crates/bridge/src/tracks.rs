@@ -71,7 +71,7 @@ impl Tracks {
         }
         let is_followed = self.all.contains_key(&key);
         let has_room = is_followed || self.all.len() < TRACKS_MAX;
-        let (live, outcome) = match sighting {
+        let (live, outcome) = match sighting.clone() {
             None => (None, Ok(())),
             Some(seen) if seen.lifetime.is_zero() => {
                 (None, if is_followed { Ok(()) } else { Err(Dropped::Late) })
@@ -83,7 +83,7 @@ impl Tracks {
                 Err(why) => return Err(why),
             },
         };
-        self.order.note(key.clone(), stamp, now);
+        self.order.note(key.clone(), stamp, sighting.as_ref(), now);
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
         if let Some(seen) = live {

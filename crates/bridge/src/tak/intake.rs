@@ -66,3 +66,18 @@ fn with_age(mut heard: Heard, live_us: i64) -> Heard {
     }
     heard
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue B745")]
+    fn a_slow_phones_live_event_long_after_the_greeting_is_not_aged() {
+        let event = br#"<event version="2.0" uid="plane" type="a-f-A" how="m-g"
+            time="1970-01-01T00:00:58Z" start="1970-01-01T00:00:58Z" stale="1970-01-01T00:05:00Z">
+            <point lat="-33.5" lon="150.1" hae="0" ce="1" le="1"/></event>"#;
+        let heard = with_age(decode(event, 68_000_000).unwrap(), 60_000_000);
+        assert_eq!(heard.sighting.unwrap().age, Duration::ZERO, "known issue B745");
+    }
+}

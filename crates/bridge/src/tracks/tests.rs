@@ -300,3 +300,33 @@ fn under_a_slow_clock_a_silent_thing_is_stopped_after_fifteen_seconds_of_wall_ti
     });
     assert_eq!(said, [Some((20_000, 20_000)), None, Some((50_000, 0)), None]);
 }
+
+#[test]
+fn an_event_that_is_a_little_older_is_late_however_long_it_was_held_up() {
+    assert_eq!(taken([(100, 100, LIVE), (99, 900, LIVE)]), [true, false]);
+    assert_eq!(taken([(100, 100, None), (99, 106, LIVE)]), [true, false]);
+}
+
+#[test]
+fn a_marker_that_was_deleted_many_times_is_late_when_it_is_repeated() {
+    let gone = |second| (second, second, None);
+    let [.., is_back] =
+        taken([(100, 100, LIVE), gone(110), gone(111), gone(112), gone(113), (100, 200, LIVE)]);
+    assert!(!is_back);
+}
+
+#[test]
+#[should_panic(expected = "known issue B744")]
+fn a_deletion_that_was_held_up_leaves_a_marker_that_was_placed_anew() {
+    let [_, is_deleted] = taken([(100, 100, LIVE), (99, 106, None)]);
+    assert!(!is_deleted, "known issue B744");
+}
+
+#[test]
+#[should_panic(expected = "known issue B746")]
+fn a_thing_that_left_the_world_while_the_bridge_was_down_is_removed() {
+    let mut tracks = tracks();
+    assert_eq!(see(&mut tracks, -20, 0), Err(Dropped::OutsideTheWorld));
+    tracks.adopt(key(), 300 * SECOND);
+    assert_eq!(rows(&mut tracks, 1), [removal(1)], "known issue B746");
+}
