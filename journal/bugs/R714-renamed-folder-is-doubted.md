@@ -1,6 +1,6 @@
 # R714. A `mv` of the data folder made a server doubtful
 
-**State:** fixed
+**State:** open
 
 **Found by.** A tester of the core.
 
@@ -8,10 +8,13 @@
 
 **Cause.** The counter in memory was named by the folder's path.
 
-**Fix.** It has a second name, from the folder's device, inode and time of birth. Both are links to one file, and the greater reading counts.
+**Built, and withdrawn.** It has a second name, from the folder's device, inode and time of birth. Both are links to one file, and the greater reading counts.
 
 **Rejected.** The second name alone: a restored backup would miss the counter that exposes it.
 
 **Cost.** One more write of 13 bytes to memory at each flush.
 
 **Tests.** `the_counter_in_memory_follows_a_renamed_folder_and_exposes_what_takes_its_place`.
+It is expected to fail.
+
+**Attacked.** The fix is in `7f1fc6e1`. A tester copied a world, renamed the original, ran the copy, and then started three of the originals. The second name vouched for them, and an acknowledged entity was lost. Without the fix the group halts.

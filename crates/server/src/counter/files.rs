@@ -11,7 +11,6 @@ use std::{
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
-    time::UNIX_EPOCH,
 };
 
 use baton_protocol::{ServerId, World, decode, encode};
@@ -42,7 +41,7 @@ impl CounterFolders {
 }
 
 pub struct FileCounter {
-    volatile: Vec<Cell>,
+    volatile: Option<Cell>,
     lasting: Option<Cell>,
     is_second_store: bool,
     at_start: Reading,
@@ -69,7 +68,7 @@ impl FileCounter {
                 tracing::warn!(%error, "with no `--counter` folder, a reboot will put the disk in doubt");
             }),
         };
-        let (volatile, lasting) = (volatile.unwrap_or_default(), lasting.ok());
+        let (volatile, lasting) = (volatile.ok(), lasting.ok());
         let at_start = volatile.iter().chain(&lasting).map(|cell| cell.at_start).max();
         let (at_start, is_second_store) = (at_start.unwrap_or_default(), folders.is_second_store);
         Ok(Self { volatile, lasting, is_second_store, at_start, run: Mutex::default() })
@@ -131,22 +130,15 @@ impl Counter for FileCounter {
     }
 }
 
-/// It has two names. That of the data's path exposes a backup that is put in its place, and that of the
-/// folder itself follows a `mv`. They are one file, unless both were in use before.
-fn open_volatile(folders: &CounterFolders, name: &str) -> io::Result<Vec<Cell>> {
+fn open_volatile(folders: &CounterFolders, name: &str) -> io::Result<Cell> {
     let own = || PathBuf::from(format!("/dev/shm/baton-{}", geteuid().as_raw()));
     let folder = folders.volatile.clone().unwrap_or_else(own);
     // The file is never synced, so one that has outlasted a boot must not be found. And copies of a
     // world that run on one machine must not share it.
     let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
-    let named = |place: &[u8]| {
-        folder.join(format!("{name}-{:.16}", blake3::hash(&[&boot, place].concat()).to_hex()))
-    };
-    let data = folders.data.metadata()?;
-    let birth = data.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    let mut paths = vec![named(folders.data.canonicalize()?.as_os_str().as_encoded_bytes())];
-    paths.extend(birth.map(|birth| named(&encode(&(data.dev(), data.ino(), birth.as_nanos())))));
-    paths.sort_by_cached_key(|path| !path.exists());
+    let place = blake3::hash(
+        &[&boot, folders.data.canonicalize()?.as_os_str().as_encoded_bytes()].concat(),
+    );
     let open = || {
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
         // Anyone may make a name in `/dev/shm`, and whoever can write the counter can vouch for a disk.
@@ -154,13 +146,7 @@ fn open_volatile(folders: &CounterFolders, name: &str) -> io::Result<Vec<Cell>> 
         if !about.is_dir() || about.uid() != geteuid().as_raw() || about.mode() & 0o022 != 0 {
             return Err(io::Error::other("it is not a folder that this user alone can write in"));
         }
-        let open_one = |path: &PathBuf| {
-            if *path != paths[0] && !path.exists() {
-                fs::hard_link(&paths[0], path)?;
-            }
-            Cell::open(path.clone())
-        };
-        paths.iter().map(open_one).collect()
+        Cell::open(folder.join(format!("{name}-{:.16}", place.to_hex())))
     };
     open().map_err(|error| naming(&folder, error))
 }
