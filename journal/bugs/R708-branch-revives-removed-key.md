@@ -8,7 +8,8 @@
 
 **Cause.** A branch has only the keys of live entities, so its homes know of no removal.
 
-**Fix.** The client takes a free key to have been removed just before the world's first tick. So an earlier report is `superseded`.
+**Fix.** The client refuses a report from before the world's first tick, as `expired`, if its key is free.
+The first fix called it `superseded`. A tester showed that this dropped the rows of keys that had never existed, with no failure listed.
 
 **Rejected.** Carrying the removals over: events lack a removal's own tick, so recordings would give different ids. Refusing in the region: stored branches hold its replies.
 

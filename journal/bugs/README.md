@@ -7,7 +7,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
 ## State
 
-[The README](../../README.md#known-issues) lists the open bugs, worst first. O82 is open too, in the outsider alone. O82, O83 and R727 have no test.
+[The README](../../README.md#known-issues) lists the open bugs, worst first. O82 is open too, in the outsider alone. O82, O83, R727 and the rest of R712 have no test.
 [Found in format 9](#found-in-format-9) lists all that was found at `066d6f8d` or in its fixes. A find in a fix is often in that fix's own file.
 
 ### The first testers' finds at 066d6f8d
@@ -62,9 +62,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | custody_wrong_after_gap | R709 | fixed |
 | late_upgrade_calls_founding_forged | R710 | fixed |
 | export_denies_admitted_agency | R711 | fixed |
-| killed_world_runs_after_upgrade | R712 | fixed, but for a world with over two minutes of `outage_s` left, which gets a warning |
+| killed_world_runs_after_upgrade | R712 | fixed, but for a world with over two minutes of `outage_s` left, which gets only a warning. That part is **open**, with no test |
 | old_rot_halts_group | R713 | **open** |
-| renamed_folder_halts_group | R714 | fixed |
+| renamed_folder_halts_group | R714 | **open** |
 | late_init_disks_never_starts | R715 | **open** |
 | slow_return_replays_all_history | R716 | fixed |
 | numeric_name_commands_another_entity | T700 | fixed |
@@ -114,7 +114,7 @@ The ids are those of [the older faults](../older-faults.md).
 - **Seeds that fail, untraced:** 100002000000700055, 100002000000710001 and 3000000700002, which also fail at `066d6f8d`. 100002000000000013 failed on some builds. 1000000000000000519 needed larger links. All these ran in format 9, and the format steers a seed.
 - **`make planted`** has not run whole. [Five bugs escape](../planted.md), and eleven tests were taken off their bugs.
 - The simulator does not stall a client's links to single groups, nor play an admission in two steps, or an upgrade to format 10.
-- **Tests that nobody has seen fail without their fix,** though most of their scripts did: G730, G740, G743, G744, R704, R709, R710, R716, R717, R719, R723, M536, B714, B727, B730, B731, B733, B735, B736, B741, and the second fixes of M702, R700 and T701 to T717. The second fix of R702 has no test.
+- **Tests that nobody has seen fail without their fix,** though most of their scripts did: G730, G740, G743, G744, R704, R709, R710, R716, R717, R719, R723, M536, B714, B727, B730, B731, B733, B735, B736, B741, and the second fixes of B733, M702, R700, R708 and T701 to T717. The second fix of R702 has no test.
 - **Leads, from reading:**
   - The player of an event list counts f servers of the whole world in `send_due`.
   - An old cue whose row is not in the list stays tied to no command. A cue for `retire @1` outlives an edit of row 1.
@@ -749,6 +749,9 @@ The ids are those of [the older faults](../older-faults.md).
 - [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event (**open**)
 - [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints (**open**)
+- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew (**open**)
+- [B745](B745-a-new-link-throws-a-track-ahead.md): After a new link, a slow phone's track is thrown ahead (**open**)
+- [B746](B746-a-departed-thing-stays.md): A thing that left the world while the bridge was down stays (**open**)
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
 - [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
@@ -829,7 +832,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R711](R711-export-denies-admitted-agency.md): `baton export --agency` said that an admitted agency did not exist
 - [R712](R712-killed-world-runs-after-upgrade.md): A killed world that was upgraded quickly ran off by itself
 - [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group (**open**)
-- [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful
+- [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful (**open**)
 - [R715](R715-late-init-disks.md): Servers that were started before `init-disks` could not be mended by it (**open**)
 - [R716](R716-slow-return-replays-history.md): A returning server replayed all history while its group waited
 - [R717](R717-readers-follow-one-side-of-a-fork.md): `custody`, `export` and `branch` followed one side of a fork in silence
@@ -844,6 +847,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
 - [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it (**open**)
 - [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged (**open**)
+- [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card (**open**)
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity

@@ -251,7 +251,7 @@ fn a_report_from_before_a_branch_makes_no_entity_in_it() {
     let _up = shell.up("again");
     shell.ok("clock start -w again");
     let gateway = Gateway::start(&shell, "agency-0", "-w again");
-    for (tick, due) in [(first - 1, r#""superseded":1"#), (first, r#""applied":1"#)] {
+    for (tick, due) in [(first - 1, "expired"), (first, r#""applied":1"#)] {
         let row = json!({"key": "car 1", "x_m": 5, "y_m": 5, "tick": tick});
         let answer = answer(gateway.ask("/v1/reports", &row.to_string()));
         assert!(answer.contains(due), "{answer}");

@@ -313,3 +313,28 @@ fn the_recorders_service_keeps_an_amendment_and_stops_if_that_retires_its_key() 
     let _recorder = start();
     await_recorded(&shell, "state/kept", shell.json("clock -w fire")["tick"].as_u64().unwrap());
 }
+
+#[test]
+#[should_panic(expected = "known issue R729")]
+fn an_old_card_gives_no_retired_key_to_a_branch_of_a_branch() {
+    let (shell, servers) = running_world();
+    agree(&shell, "rekey fire", &["fire", "police"]);
+    await_whole(&shell, "fire", 1);
+    let last = shell.json("send -w fire spawn vehicle --at 50,50")["certificate"]["tick"].take();
+    shell.ok(&format!("record kept -w fire --until {last}"));
+    drop(servers);
+    let _servers = AGENCIES.map(|it| {
+        shell.ok(&format!("branch kept {it}-again --at {last} -w {it}"));
+        shell.ok(&format!("init-disks {it}-again"));
+        shell.start(&format!("serve -w {it}-again --key {it}/keys/{it}.server-0.key"))
+    });
+    steal_key(&shell, "police");
+    fs::rename(shell.path("stolen.key"), shell.path("roads-again/keys/police.key")).unwrap();
+    shell.ok("clock start -w roads-again");
+    shell.ok(&format!("record later -w fire-again --until {}", last.as_u64().unwrap() + 1));
+    shell.run("branch later third -w fire-again --card fire/fire.card.toml");
+    let card = fs::read_to_string(shell.path("fire/fire.card.toml")).unwrap();
+    let retired = card.lines().find(|line| line.starts_with("key = ")).unwrap();
+    let third = fs::read_to_string(shell.path("third/world.toml")).unwrap();
+    assert!(!third.contains(retired), "known issue R729");
+}

@@ -67,7 +67,7 @@ fn a_recording_is_resumed_after_a_stop_a_crash_or_a_torn_write() {
         let last = parts.filter(|path| path.file_prefix().unwrap() == "crew-000").max().unwrap();
         // The start of a chunk, which follows the first line and the preamble.
         let whole = fs::read(&last).unwrap();
-        fs::write(last, [&whole, &whole[85..][..torn_bytes]].concat()).unwrap();
+        fs::write(last, [&whole, &whole[86..][..torn_bytes]].concat()).unwrap();
         let findings = shell.json("audit kept");
         assert_eq!((&findings["start_tick"], &findings["entities"]), (&json!(0), &json!(500)));
         assert_eq!(findings["cut_short"], end == "KILL");

@@ -330,12 +330,12 @@ impl Track {
                 self.follow(id, on.world);
             }
             (RowReply::Free { revives_from }, _) => {
-                // A branch does not know its parent's removals.
-                let revives_from = revives_from.max(on.world.first_tick());
                 let (sent, removal) = (self.sent, removal_before(revives_from));
                 let applied = self.remover.take().or(sent.lead.filter(|_| sent.rank == removal));
                 self.standing = Standing::Free;
                 self.reach(removal, (applied, Some(sent.bulletin)), on.batches);
+                // A branch does not know whether its parent removed the key.
+                self.wishes.refuse_reports_before(on.world.first_tick(), on.batches);
             }
             (_, Standing::At(id, _) | Standing::Unborn(id)) => {
                 self.standing = Standing::At(id, on.block.region());

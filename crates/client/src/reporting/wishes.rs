@@ -214,6 +214,16 @@ impl Wishes {
         });
     }
 
+    pub fn refuse_reports_before(&mut self, first: Tick, batches: &mut Batches) {
+        self.end_among(self.all.len(), batches, |wish| {
+            wish.rank().filter(|it| !it.is_removal && it.tick < first)?;
+            Some(Ending::Failed(match wish.open_steps > 0 || wish.may_have_acted {
+                true => RowFailure::Unknown,
+                false => RowFailure::Rejected(baton_protocol::Rejection::Expired),
+            }))
+        });
+    }
+
     /// Gives up the wishes for which no row waits any more. And those from after `horizon`, as when the
     /// clock has been set back, since they would supersede every true report until then.
     pub fn prune(&mut self, horizon: Tick, batches: &mut Batches) {
