@@ -354,7 +354,8 @@ impl Ledger {
         let end = site.region.and_then(|region| self.ends.get(region.index()));
         // An acknowledgement after the recording's end cannot be checked. The exception is a
         // command that history has already answered for good, which cannot take effect later.
-        if end.is_some_and(|end| site.tick > Some(*end)) && !self.answered.contains(id) {
+        let is_later = end.is_some_and(|end| site.tick > Some(*end));
+        if is_later && !self.answered.contains(id) {
             // Either the region lost the command or the recorder fell behind. We cannot tell which,
             // so it does not pass.
             let message = format_args!("{} was acknowledged after the recording ends", name(id));
@@ -362,7 +363,11 @@ impl Ledger {
             return self.log.report(Breach::Uncheckable, site, message);
         }
         self.counts.lost += 1;
-        let message = format_args!("{} was acknowledged there, and is not in that tick", name(id));
+        let why = match is_later {
+            true => "after the recording ends, but had its final answer before",
+            false => "and is not in that tick",
+        };
+        let message = format_args!("{} was acknowledged there, {why}", name(id));
         self.log.report(Breach::LostCommand, site, message);
     }
 }

@@ -101,9 +101,11 @@ pub fn scan(
                 let label = label(&entry, world.first_tick(), indexer.newest);
                 indexer.add(&label, start, frames.offset());
             }
-            Err(RecordingProblem::Truncated(_)) if is_passive => {
+            // A recorder that went on took the empty last frame away before it said so.
+            Err(RecordingProblem::Truncated(_)) if is_passive && start + HEAD_BYTES >= synced => {
                 break Ending::Cut { unread_bytes: 0 };
             }
+            Err(RecordingProblem::Truncated(_)) if is_passive => break Ending::Damaged(start),
             // A few zeros look like the last frame.
             Err(RecordingProblem::Damaged(_)) | Ok(None) if is_unsynced => {
                 break Ending::Cut { unread_bytes: frames.size - start };

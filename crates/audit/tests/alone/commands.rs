@@ -119,7 +119,7 @@ fn an_acknowledgement_with_no_effect_is_lost_unless_the_recording_ends_before_it
     story.and([told_applied(RegionId(3), 21)]).breaks(&[(LostCommand, "")]);
     let story = story.at(WEST, 10, rejected(Rejection::Impossible));
     story.and([told_applied(WEST, 10)]).breaks(&[(LostCommand, "")]);
-    story.and([told_applied(WEST, 21)]).breaks(&[(LostCommand, "")]);
+    story.and([told_applied(WEST, 21)]).breaks(&[(LostCommand, "had its final answer before")]);
 }
 
 #[test]
@@ -248,4 +248,11 @@ fn only_an_agency_that_is_declared_unrecorded_may_command_without_an_offer() {
     story.and([Entry::Unrecorded(OWNER)]).passes();
     story.and([Entry::Unrecorded(AgencyId(2))]).breaks(&[(AppliedUnoffered, "")]);
     story.at(WEST, 11, applied(1)).and([Entry::Unrecorded(OWNER)]).breaks(&[(AppliedTwice, "")]);
+}
+
+#[test]
+#[should_panic(expected = "known issue K15")]
+fn a_watcher_tells_a_command_that_was_replayed_later_from_a_reused_id() {
+    let again = story().at(WEST, 10, applied(1)).at(WEST, 20, applied(1));
+    assert!(watched(&again).passes().reused_ids.is_empty(), "known issue K15");
 }

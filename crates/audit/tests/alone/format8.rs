@@ -75,21 +75,25 @@ fn every_cut_and_every_flipped_byte_is_an_error() {
 #[test]
 fn damage_to_a_passive_recording_never_passes_for_a_cut() {
     let whole = finished(Coverage::Passive, &[NOTE, NOTE]);
+    assert!(
+        !audit(&whole).unwrap().cut_short && audit(&whole[..whole.len() - 1]).unwrap().cut_short
+    );
     for index in 0..whole.len() {
         let mut flipped = whole.clone();
         flipped[index] ^= 0x40;
         assert!(audit(&flipped).is_err(), "byte {index}");
+        assert_eq!(audit(&whole[..index]).is_err(), index < whole.len() - 12, "cut at {index}");
     }
 }
 
 #[test]
-fn a_passive_recording_that_is_cut_anywhere_gives_its_whole_entries_and_says_so() {
-    let whole = finished(Coverage::Passive, &[NOTE, NOTE]);
+fn a_passive_recording_that_is_cut_after_its_last_sync_gives_its_whole_entries_and_says_so() {
+    let whole = [file(Coverage::Passive, &[], 0), frames(&[NOTE, NOTE])].concat();
     for length in OPENING_BYTES..=whole.len() {
         let dir = folder(&whole[..length]);
         let entries = Recording::open(&world(), dir.path()).unwrap().entries().unwrap();
         assert_eq!(entries.len(), (length - OPENING_BYTES) / (12 + encoded_len(&NOTE)));
-        assert_eq!(audit(&whole[..length]).unwrap().cut_short, length < whole.len());
+        assert!(audit(&whole[..length]).unwrap().cut_short);
     }
 }
 
@@ -178,15 +182,13 @@ fn a_recorder_goes_on_with_a_long_recording_without_reading_its_beginning() {
     let mut unreadable = whole.clone();
     unreadable[OPENING_BYTES..early.len()].fill(0xff);
     assert_eq!(spans(&unreadable), due([15, 10, 10]));
-    // A copy that ends before its bookmark is read from its beginning.
-    assert_eq!(spans(&whole[..early.len()]), due([10, 10, 5]));
 }
 
 #[test]
-#[should_panic(expected = "known issue R728")]
 fn a_copy_that_ends_before_its_bookmark_is_damaged() {
     let entries = frames(&handoff().until(10).entries());
     let whole = file(Coverage::Passive, &entries, OPENING_BYTES + entries.len());
-    let copy = folder(&whole[..entries.len()]);
-    assert!(Recorder::resume(&world(), copy.path()).is_err(), "known issue R728");
+    let copy = &whole[..entries.len()];
+    assert!(matches!(audit(copy), Err(RecordingProblem::Damaged(_))));
+    assert!(matches!(refusal_to_go_on(copy), RecordingProblem::Damaged(_)));
 }

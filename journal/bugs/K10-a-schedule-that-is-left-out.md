@@ -1,0 +1,14 @@
+# K10. A recording that lacks the newest schedule gives wrong wall times
+
+**State:** open
+
+**Found by.** A reader of the journal.
+
+**How it showed.** Whoever hands over a recording can leave out the last changes of the clock. An export then dates the later ticks by the schedule before.
+
+**Cause.** No block names the schedule under which it was played. So such a recording is, byte for byte, an honest one of a world in which the clock was not changed.
+
+**To try.** Leaving `time` empty beyond the last tick that a recorded entry counts as reached would be true. It would also empty the last seconds of every honest recording, and change the exports of stored ones, so it was not done.
+A header that names a schedule would need a voting rule, since a group's servers learn of a change at different times.
+
+**Tests.** `a_recording_that_lacks_the_newest_schedule_gives_no_wrong_time`, which is expected to fail.
