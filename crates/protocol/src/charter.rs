@@ -48,6 +48,18 @@ pub struct Parent {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub expelled: Vec<(AgencyId, AgencyId)>,
+    /// The keys that its forebears have retired, which no card may bring back. Agencies may know of different
+    /// ones, so the world's id leaves them out.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_keys: Vec<PublicKey>,
+}
+
+impl Parent {
+    /// One that had all its first members.
+    pub fn new(world: Hash, tick: Tick) -> Self {
+        Self { world, tick, retired: Vec::new(), expelled: Vec::new(), retired_keys: Vec::new() }
+    }
 }
 
 impl Charter {

@@ -186,7 +186,7 @@ impl fmt::Display for WorldText<'_> {
             "origin = {:?}  # longitude, latitude of the south-west corner",
             charter.origin
         )?;
-        if let Some(Parent { world, tick, retired, expelled }) = &charter.parent {
+        if let Some(Parent { world, tick, retired, expelled, retired_keys }) = &charter.parent {
             write!(f, "parent = {{ world = \"{world}\", tick = {tick}")?;
             if !retired.is_empty() {
                 write!(f, ", retired = {:?}", Vec::from_iter(retired.iter().map(|it| it.0)))?;
@@ -195,6 +195,10 @@ impl fmt::Display for WorldText<'_> {
                 let pairs =
                     Vec::from_iter(expelled.iter().map(|(agency, heir)| [agency.0, heir.0]));
                 write!(f, ", expelled = {pairs:?}")?;
+            }
+            if !retired_keys.is_empty() {
+                let keys = Vec::from_iter(retired_keys.iter().map(PublicKey::to_string));
+                write!(f, ", retired_keys = {keys:?}")?;
             }
             writeln!(f, " }}  # it is a branch")?;
         }

@@ -1,6 +1,7 @@
 //! `baton branch`.
 
 use std::{
+    collections::BTreeSet,
     fmt, fs,
     os::unix::fs::{PermissionsExt, symlink},
     path::PathBuf,
@@ -116,12 +117,8 @@ impl Branch {
         for (region, heir) in members.heirs_to_seatless_stewards() {
             charter.regions[region.index()].steward = heir;
         }
-        charter.parent = Some(Parent {
-            world: parent.id(),
-            tick,
-            retired,
-            expelled: members.expelled().collect(),
-        });
+        let expelled = members.expelled().collect();
+        charter.parent = Some(Parent { retired, expelled, ..Parent::new(parent.id(), tick) });
         charter.format = FORMAT;
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
@@ -129,11 +126,13 @@ impl Branch {
         // Whoever has forged a parent can amend it with our card, so there only its id vouches for it.
         let mut has_new_keys = self.parent.is_some()
             && enrolled.iter().any(|card| has_replaced_a_lost_key(card, &parent));
+        let mut retired_keys = retired_keys(&parent);
         for path in &self.cards {
             let gives_us_keys =
-                put_card(&Card::read(path)?, &mut charter, &enrolled, parent.edition());
+                put_card(&Card::read(path)?, &mut charter, &enrolled, &mut retired_keys);
             has_new_keys |= gives_us_keys.with_context(|| path.display().to_string())?;
         }
+        charter.parent.iter_mut().for_each(|it| it.retired_keys.extend(&retired_keys));
         let world = with_genesis(charter, &genesis)?;
 
         make_private_folder(&self.out)?;
@@ -172,13 +171,24 @@ fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
     sound.next().with_context(|| format!("amendment {then} is neither recorded nor beside --world"))
 }
 
+/// The keys that a world or its forebears once had, and that count no longer.
+fn retired_keys(world: &World) -> BTreeSet<PublicKey> {
+    let newest = world.edition();
+    let editions = (0..=u16::MAX).map_while(|id| world.edition_named(EditionId(id)));
+    let agencies = editions.flat_map(Edition::agencies).map(|agency| agency.key);
+    let servers = newest.server_ids().filter(|it| newest.is_retired(*it));
+    let inherited = world.parent().into_iter().flat_map(|it| it.retired_keys);
+    let agencies = agencies.filter(|key| newest.former_holder(key).is_some());
+    agencies.chain(servers.map(|it| newest.server(it).key)).chain(inherited).collect()
+}
+
 /// Returns whether the card gives new keys to an agency that has enrolled here. Anyone may have
 /// written the card, so they must be the keys that it has enrolled.
 fn put_card(
     card: &Card,
     charter: &mut Charter,
     enrolled: &[Card],
-    newest: &Edition,
+    retired: &mut BTreeSet<PublicKey>,
 ) -> Result<bool> {
     let keys = |charter: &Charter| {
         let servers = charter.servers.iter().map(|server| server.key);
@@ -187,16 +197,21 @@ fn put_card(
     let before = keys(charter);
     card.replace_in(charter).map_err(anyhow::Error::msg)?;
     // An amendment leaves a card as it was, with keys that may have leaked.
-    let is_retired = |key: &PublicKey| {
-        let mut servers = newest.server_ids().filter(|it| newest.is_retired(*it));
-        newest.former_holder(key).is_some() || servers.any(|it| newest.server(it).key == *key)
-    };
     let servers = charter.servers.iter_mut().map(|server| &mut server.key);
     let given = charter.agencies.iter_mut().map(|agency| &mut agency.key).chain(servers);
-    for (key, kept) in given.zip(&before).filter(|(key, kept)| **key != **kept && is_retired(key)) {
-        remark(format!("The card of {} has the retired key {key}, so {kept} stays.", card.name));
-        *key = *kept;
+    let mut replaced = Vec::new();
+    for (key, former) in given.zip(&before).filter(|(key, former)| **key != **former) {
+        if retired.contains(key) {
+            remark(format!(
+                "The card of {} has the retired key {key}, so {former} stays.",
+                card.name
+            ));
+            *key = *former;
+        } else {
+            replaced.push(*former);
+        }
     }
+    retired.extend(replaced.into_iter().filter(|it| !keys(charter).contains(it)));
     let ours = enrolled.iter().find(|ours| ours.name == card.name && keys(charter) != before);
     ensure!(
         ours.is_none_or(|ours| ours.has_keys_of(card)),

@@ -315,7 +315,6 @@ fn the_recorders_service_keeps_an_amendment_and_stops_if_that_retires_its_key() 
 }
 
 #[test]
-#[should_panic(expected = "known issue R729")]
 fn an_old_card_gives_no_retired_key_to_a_branch_of_a_branch() {
     let (shell, servers) = running_world();
     agree(&shell, "rekey fire", &["fire", "police"]);
@@ -332,9 +331,9 @@ fn an_old_card_gives_no_retired_key_to_a_branch_of_a_branch() {
     fs::rename(shell.path("stolen.key"), shell.path("roads-again/keys/police.key")).unwrap();
     shell.ok("clock start -w roads-again");
     shell.ok(&format!("record later -w fire-again --until {}", last.as_u64().unwrap() + 1));
-    shell.run("branch later third -w fire-again --card fire/fire.card.toml");
+    shell.ok("branch later third -w fire-again --card fire/fire.card.toml");
     let card = fs::read_to_string(shell.path("fire/fire.card.toml")).unwrap();
     let retired = card.lines().find(|line| line.starts_with("key = ")).unwrap();
     let third = fs::read_to_string(shell.path("third/world.toml")).unwrap();
-    assert!(!third.contains(retired), "known issue R729");
+    assert!(!third.contains(retired));
 }
