@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::{
     Cell, Column, ColumnsRead, Layout, Lookalike, Row,
+    exported::Exported,
     labels::label_of,
     places::{GEOMETRY, LAT, LON, Place},
     read_table,
@@ -57,6 +58,14 @@ const LAYOUT: Layout = Layout {
         Column::new("heading_deg"),
         Column::new("turn_s"),
         Column::new("radius_m"),
+        // Those of an export, which are only looked at.
+        Column::new("tick").text().may_repeat(),
+        Column::new("exercise_s").text().may_repeat(),
+        Column::new("entity").text().may_repeat(),
+        Column::new("vx_mps").text().may_repeat(),
+        Column::new("vy_mps").text().may_repeat(),
+        Column::new("aboard").text().may_repeat(),
+        Column::new("key").text().may_repeat(),
     ],
     needs: &[&["kind", "geometry"], &["kind", "lon", "lat"], &["kind", "x_m", "y_m"]],
     is_row: |row| kind_of(row).is_ok(),
@@ -80,7 +89,11 @@ impl<'a> Importer<'a> {
 
     /// After an error it has the entities of the rows before the bad one.
     pub fn read(&mut self, path: &Path) -> Result<ColumnsRead, FileError> {
-        read_table(path, &LAYOUT, |row| self.add(row))
+        let mut exported = Exported::default();
+        let mut read =
+            read_table(path, &LAYOUT, |row| exported.add(row).and_then(|()| self.add(row)))?;
+        read.caveat = (!exported.is_empty()).then(|| exported.to_string());
+        Ok(read)
     }
 
     fn add(&mut self, row: &Row) -> Result<(), String> {

@@ -2,6 +2,7 @@
 //! entities, a population and an event list are each a [`Layout`] of it.
 
 mod entities;
+mod exported;
 mod labels;
 mod places;
 mod population;

@@ -382,3 +382,13 @@ fn files_from_windows_are_read_and_their_bad_rows_named_by_the_right_line() {
     write("none.geojson", &[r#"{"features": []}"#]);
     shell.ok("init w --load agency-0=none.geojson");
 }
+
+#[test]
+fn two_ditto_marks_do_not_swallow_a_row_with_a_faulty_part() {
+    let shell = with_world("");
+    for faulty in [",00:06:00,open 0", "2,six,open 0", "2,00:06:00,opne 0", ",six,opne 0"] {
+        let list = format!("number,time,command,note\n1,00:05:00,open 0,\"\n{faulty},\"\n");
+        fs::write(shell.path("e.csv"), list).unwrap();
+        shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
+    }
+}

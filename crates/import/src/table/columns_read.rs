@@ -16,6 +16,8 @@ pub struct ColumnsRead {
     unused: BTreeSet<String>,
     /// A workbook's other sheets that are visible and not empty.
     pub(super) unread_sheets: Vec<String>,
+    /// What else of the file is not kept.
+    pub(crate) caveat: Option<String>,
 }
 
 impl ColumnsRead {
@@ -25,6 +27,7 @@ impl ColumnsRead {
             used: BTreeMap::new(),
             unused: BTreeSet::new(),
             unread_sheets: Vec::new(),
+            caveat: None,
         }
     }
 
@@ -53,7 +56,7 @@ impl fmt::Display for ColumnsRead {
                 listed(self.unread_sheets.iter().cloned())
             )?;
         }
-        Ok(())
+        self.caveat.iter().try_for_each(|caveat| write!(f, "; {caveat}"))
     }
 }
 

@@ -113,12 +113,18 @@ impl<'a> Csv<'a> {
         }
         // Two stray quotation marks in one column, such as ditto marks, are correct CSV for one long
         // cell, and merge the rows.
-        let is_row = |line: &&Vec<&str>| {
-            line.len() == cells.len()
-                && (layout.is_row)(&header.row(|place| Cell::from_text(line[place])))
+        let merges_rows = |place: usize| {
+            let mut lines = self.unquote(cells, place);
+            lines.retain(|line| line.len() == cells.len());
+            let is_row =
+                |line: &&Vec<&str>| (layout.is_row)(&header.row(|at| Cell::from_text(line[at])));
+            // Marks that are alone in their cells give a row away, however faulty it is.
+            let edges = [BREAKS[0], BREAKS[1], self.separator.into()];
+            let text = cells[place].trim_matches(' ');
+            let are_alone = text.starts_with(edges) && text.ends_with(edges);
+            lines.iter().filter(|line| are_alone || is_row(line)).count() > 1
         };
-        let mut long = (0..cells.len()).filter(|place| cells[*place].contains(BREAKS));
-        if long.any(|place| self.unquote(cells, place).iter().filter(is_row).count() > 1) {
+        if (0..cells.len()).filter(|place| cells[*place].contains(BREAKS)).any(merges_rows) {
             return Err(UNCLOSED.into());
         }
         Ok(())

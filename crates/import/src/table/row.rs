@@ -47,6 +47,12 @@ impl<'a> Row<'a> {
         self.cells[self.index_of(column)].as_ref().is_some_and(|cell| !cell.is_missing())
     }
 
+    /// Its text there, if it has any. The column does not count as used for that.
+    pub fn peek(&self, column: &str) -> String {
+        let cell = self.cells[self.index_of(column)].as_ref();
+        cell.and_then(|cell| cell.text().ok()).unwrap_or_default().into()
+    }
+
     pub fn is_in_file(&self, column: &str) -> bool {
         self.cells[self.index_of(column)].is_some()
     }

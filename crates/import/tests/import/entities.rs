@@ -293,3 +293,20 @@ fn a_label_is_read_apart_from_the_attributes() {
     let both = load(&sample("name-and-attributes.parquet")).unwrap().0.remove(0).spawn;
     assert_eq!((both.label.name.as_deref(), &*both.attributes), (Some("Bus 1"), &b"x"[..]));
 }
+
+#[test]
+fn an_export_says_what_it_loses_and_gives_no_entity_twice() {
+    let export = "tick,exercise_s,entity,kind,x_m,y_m,vx_mps,vy_mps,aboard,key
+        20,1,7,vehicle,5,5,2.5,0,,bus
+        20,1,8,person,5,5,2.5,0,7,
+        20,1,9,fire,9,9,0,0,,\n";
+    let (entrants, read) = load(&saved("export.csv", export).1).unwrap();
+    assert_eq!(entrants.len(), 3);
+    let said = read.to_string();
+    assert!(said.contains("2 that moved will stand, 1 riders are set down, and 1 lose"), "{said}");
+    let two_ticks = format!("{export}21,1.05,7,vehicle,5.1,5,2.5,0,,bus");
+    let refusal = load_text("export.csv", two_ticks).unwrap_err().to_string();
+    assert!(refusal.contains("has entity 7 more than once"), "{refusal}");
+    let no_export = "entity,entity,kind,x_m,y_m\nfire,a,vehicle,5,5\nfire,b,vehicle,6,6";
+    assert_eq!(load_text("fleet.csv", no_export).unwrap().len(), 2);
+}
