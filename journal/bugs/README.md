@@ -795,6 +795,12 @@ The ids are those of [the older faults](../older-faults.md).
 - [G751](G751-a-dated-removal-left-a-spawned-entity.md): A removal from a tick just past left a spawned entity
 - [G752](G752-a-dated-removal-leaves-anothers-spawn.md): A removal from a past tick leaves an entity that another gateway spawned (**open**)
 - [G753](G753-a-retirement-overtakes-a-spawn-of-a-freed-key.md): A retirement overtakes a spawn, if another gateway frees the key (**open**)
+- [K8](K8-ditto-marks-swallowed-a-faulty-row.md): Two ditto marks swallowed a faulty row
+- [K9](K9-a-cue-was-dated-by-a-wrong-clock.md): A branch dated a cue by a wrong clock
+- [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times (**open**)
+- [K11](K11-the-audit-spoke-of-a-tick-that-it-lacked.md): The audit spoke of a tick that it had not seen
+- [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id (**open**)
+- [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
 - [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
 - [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
 - [M702](M702-a-slow-newcomer-halts-the-council.md): A slow newcomer halts the council, and then the world
@@ -846,8 +852,8 @@ The ids are those of [the older faults](../older-faults.md).
 - [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s (**open**)
 - [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
 - [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it (**open**)
-- [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged (**open**)
-- [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card (**open**)
+- [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged
+- [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
@@ -862,9 +868,11 @@ The ids are those of [the older faults](../older-faults.md).
 - [T709](T709-ordinary-files-were-refused.md): Ordinary files were refused
 - [T710](T710-a-recording-could-not-settle-an-unknown-row.md): A row that was once unknown could not be settled from a recording
 - [T711](T711-a-hung-test-held-the-whole-run.md): A test that hung held the whole run, and a fresh machine lacked nginx
-- [T712](T712-a-halted-region-holds-up-a-list.md): One halted region holds up the rows for all the others (**open**)
+- [T712](T712-a-halted-region-holds-up-a-list.md): One halted region holds up the rows for all the others
 - [T713](T713-a-branch-retired-another-entity.md): A branch retired another entity than its parent did
 - [T714](T714-a-load-replaced-another-world.md): A load replaced another world's file
 - [T715](T715-a-quotation-after-a-space.md): A quoted cell after a space was split
 - [T716](T716-a-ticked-cue-played-by-itself.md): A row that was ticked under `On cue` played by itself
 - [T717](T717-three-silent-readings.md): A duration in days, a second sheet and a misspelt property passed in silence
+- [T800](T800-a-damaged-recording-hid-an-answer.md): A damaged recording made a row unknown, though the servers had its answer
+- [T801](T801-a-report-showed-a-skipped-row-as-waiting.md): In a branch with no journal, `--report` called a row waiting that would be skipped

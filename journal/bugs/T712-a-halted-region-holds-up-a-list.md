@@ -1,6 +1,6 @@
 # T712. One halted region holds up the rows for all the others
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of setting up and directing an exercise, on real processes.
 
@@ -8,6 +8,7 @@
 
 **Cause.** Each row that is under way has a thread, and `UNDER_WAY_MAX` allows 256 for the whole world.
 
-**To try.** A row needs a thread only to look for its entity or its answer. Poll the replies, and count for each region. A higher limit alone would only move the bug. No fix has been built.
+**Fix.** A row waits in a task, so the limit is gone. Only a search for an entity and the reading of a recording take a thread, and each ends by itself. The client paces the commands, as it does a gateway's.
+A count for each region was tried on paper: a row for an entity has no region until its copy leaves.
 
-**Tests.** `hundreds_of_rows_for_a_halted_region_hold_up_none_for_a_sound_one`, which is expected to fail.
+**Tests.** `hundreds_of_rows_for_a_halted_region_hold_up_none_for_a_sound_one`.

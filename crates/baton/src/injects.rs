@@ -19,6 +19,7 @@ mod playhead;
 mod report;
 mod syntax;
 mod turn;
+mod under_way;
 mod waiting;
 
 pub use cues::Cues;

@@ -1,10 +1,17 @@
 //! `baton inject`.
 
-use std::{path::PathBuf, process::ExitCode, sync::atomic::Ordering, time::SystemTime};
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    sync::atomic::Ordering,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::Recording;
+use baton_client::{ClockError, Options};
 use baton_console::OutcomeUnknown;
+use baton_protocol::{ClientId, World};
 
 use crate::{
     connection::{Identity, agency_with},
@@ -16,6 +23,8 @@ use crate::{
     stop,
     view::agency_name,
 };
+
+const TIME_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Play a Master Scenario Events List: each row once, at its exercise time or on a controller's word
 #[derive(clap::Args)]
@@ -71,34 +80,38 @@ impl Inject {
         if self.cue.is_none() {
             remark_on(&list, &cues, history.syntax);
         }
+        // A branch that was made without the parent's journal cannot tell which of its past rows
+        // were played. They are taken to have been.
+        let past = list.rows.iter().filter(|row| row.is_before(world.first_tick()));
+        let past = past.map(|row| (row.number.clone(), Fate::before_branch(world.first_tick())));
         if self.report {
+            history.fates.extend(past.filter(|_| history.client.is_none()));
             self.output.show(&Report::new(&world, &list, &history, &cues))?;
             return Ok(ExitCode::SUCCESS);
         }
-        let rows = list.rows;
+        let rows = &list.rows;
         if let Some(number) = &self.cue {
             let row = rows.iter().find(|row| row.number == injects::normal_number(number));
             let row = row.with_context(|| {
                 format!("{} has no row {number} with a command", self.list.display())
             })?;
             ensure!(row.on_cue, "row {number} does not wait for a cue");
-            if let Some(Fate::Skipped { reason, .. }) = history.fates.get(number) {
+            if let Some(Fate::Skipped { reason, .. }) = history.fates.get(&row.number) {
                 bail!("row {number} was skipped, since {reason}: mend it before you cue it");
             }
             cues.give(row, SystemTime::now())?;
             say(format!("Row {number} has its cue: {}", row.description))?;
+            if history.client.is_none() {
+                self.clock_error(&world).map_or(Ok(()), |error| cues.note_clock(row, error))?;
+            }
             return Ok(ExitCode::SUCCESS);
         }
         self.recording.iter().try_for_each(|dir| Recording::open(&world, dir).map(drop))?;
 
-        // A branch that was made without the parent's journal cannot tell which of its past rows
-        // were played. They are taken to have been.
-        let past = rows.iter().filter(|row| row.is_before(world.first_tick()));
-        let past = past.map(|row| (row.number.clone(), Fate::before_branch(world.first_tick())));
         let mut journal = Journal::open(&world, &folder, past)?;
         journal.keep_names(list.names)?;
         let stopping = stop::flag()?;
-        let mut player = Player::start(&self.identity, &rows, (journal, &cues), self.recording)?;
+        let mut player = Player::start(&self.identity, rows, (journal, &cues), self.recording)?;
         while !player.is_done() && !stopping.load(Ordering::Relaxed) {
             for row in player.turn()? {
                 self.output.show(&RowView::new(&world, row, player.journal().history(), &cues))?;
@@ -109,6 +122,13 @@ impl Inject {
             bail!(OutcomeUnknown(format!("row {} may have taken effect", row.number)));
         }
         Ok(exit_code(!rows.iter().any(|row| matches!(fate(row), Some(Fate::Rejected { .. })))))
+    }
+
+    /// How wrong this machine's clock is, if the servers are there to say.
+    fn clock_error(&self, world: &World) -> Option<ClockError> {
+        let client = self.identity.connect(Options::new(ClientId(rand::random()))).ok()?;
+        let regions = Vec::from_iter(world.region_ids());
+        client.confirm_time(&regions, TIME_PATIENCE).wait().ok()?.clock_error
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_client::ClockError;
 use baton_protocol::Hash;
 use baton_setup::{NewFile, Readers, make_private_folder};
 use serde::{Deserialize, Serialize};
@@ -31,9 +32,17 @@ pub struct Cues {
 pub struct Cue {
     /// When it was first given, by this machine's clock. So a copy of the folder keeps their order.
     pub at: SystemTime,
+    /// How far that clock was ahead of the servers', if no player had yet put that in the journal.
+    pub clock_ahead_us: Option<i64>,
     /// Formats 8 and 9 kept neither of these. Such a cue fits its row as that is when a player starts.
     world: Option<Hash>,
     command: Option<String>,
+}
+
+impl Cue {
+    fn bare(at: SystemTime) -> Self {
+        Self { at, clock_ahead_us: None, world: None, command: None }
+    }
 }
 
 impl Cues {
@@ -53,8 +62,17 @@ impl Cues {
 
     /// Does nothing to a row that has its cue already.
     pub fn give(&self, row: &Inject, now: SystemTime) -> Result<()> {
-        let at = self.given_at(row).unwrap_or(now);
-        self.keep(&row.number, Cue { at, world: None, command: Some(row.command.clone()) })
+        let given = self.read(&row.number).filter(|_| self.given_at(row).is_some());
+        self.keep(
+            &row.number,
+            Cue { command: Some(row.command.clone()), ..given.unwrap_or(Cue::bare(now)) },
+        )
+    }
+
+    pub fn note_clock(&self, row: &Inject, error: ClockError) -> Result<()> {
+        let note =
+            |cue| self.keep(&row.number, Cue { clock_ahead_us: Some(error.ahead_us), ..cue });
+        self.read(&row.number).map_or(Ok(()), note)
     }
 
     pub fn given_at(&self, row: &Inject) -> Option<SystemTime> {
@@ -99,10 +117,11 @@ impl Cues {
     /// A file of format 9 has only nanoseconds of Unix time. One of format 8 is empty, and its own time counts.
     fn read(&self, number: &str) -> Option<Cue> {
         let text = fs::read_to_string(self.path(number)).ok()?;
-        let bare = |at| Cue { at, world: None, command: None };
         let cue = match text.trim().parse() {
-            Ok(nanos) => bare(UNIX_EPOCH + Duration::from_nanos(nanos)),
-            _ if text.is_empty() => bare(fs::metadata(self.path(number)).ok()?.modified().ok()?),
+            Ok(nanos) => Cue::bare(UNIX_EPOCH + Duration::from_nanos(nanos)),
+            _ if text.is_empty() => {
+                Cue::bare(fs::metadata(self.path(number)).ok()?.modified().ok()?)
+            }
             _ => serde_json::from_str(&text).ok()?,
         };
         cue.world.is_none_or(|it| it == self.world).then_some(cue)

@@ -62,8 +62,8 @@ fn inherit_cues(
     }
     let due_us = recorded_schedule(recording).due(first);
     for (row, cue) in cues {
-        let given_us =
-            cue.at.duration_since(UNIX_EPOCH)?.as_micros() as i64 - history.clock_ahead_us;
+        let ahead_us = cue.clock_ahead_us.unwrap_or(history.clock_ahead_us);
+        let given_us = cue.at.duration_since(UNIX_EPOCH)?.as_micros() as i64 - ahead_us;
         let was_sent = history.sent.get(row).is_some_and(|(_, sent)| sent.valid_from <= first);
         match due_us {
             _ if was_sent => new.keep(row, cue)?,

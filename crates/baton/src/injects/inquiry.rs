@@ -1,13 +1,13 @@
 //! Finding what came of a command that an earlier run had sent, in the certified blocks.
 
-use std::{collections::BTreeMap, path::Path, slice, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, slice};
 
 use anyhow::Result;
 use baton_audit::{Recording, vouched_blocks};
 use baton_client::{Client, Error, Issued};
 use baton_protocol::*;
-
-const GLANCE: Duration = Duration::from_millis(5);
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::task::spawn_blocking;
 
 /// The tick of a final answer, and the answer.
 pub type Finding = (Tick, Result<Option<EntityId>, Rejection>);
@@ -103,38 +103,53 @@ pub fn consult(recording: &Recording, inquiries: &mut [Inquiry]) -> Result<()> {
 
 /// Looks in the recording, and then asks the servers. It fails if a block that might hold the answer
 /// is with neither.
-pub fn find_answer(
+pub async fn find_answer(
     client: &Client,
     mut inquiry: Inquiry,
-    recording: Option<&Path>,
+    recording: Option<PathBuf>,
 ) -> Result<Option<Finding>> {
-    if let Some(recording) = recording {
-        consult(&Recording::open(client.world(), recording)?, slice::from_mut(&mut inquiry))?;
+    let mut consulted = Ok(());
+    if let Some(folder) = recording {
+        let world = client.world().clone();
+        let read = move |inquiry: &mut _| {
+            consult(&Recording::open(&world, &folder)?, slice::from_mut(inquiry))
+        };
+        (consulted, inquiry) = spawn_blocking(move || (read(&mut inquiry), inquiry)).await?;
     }
     if inquiry.found.is_some() {
         return Ok(inquiry.found);
     }
 
-    // The regions take turns, so that one which is halted hides no answer in another.
-    let mut streams = Vec::new();
+    // The regions are read side by side, so that one which is halted hides no answer in another.
+    let mut regions = FuturesUnordered::new();
     for (region, next) in inquiry.unread() {
-        streams.push(client.subscribe(region, Some(next))?);
+        regions.push(ask_region(client, &inquiry, region, next));
     }
-    let mut gap = Ok(None);
-    while !streams.is_empty() {
-        for blocks in std::mem::take(&mut streams) {
-            match blocks.next(GLANCE) {
-                Ok(block) => match answer_in(&block.ticks, &inquiry) {
-                    Some(found) => return Ok(Some(found)),
-                    None if block.header().last_tick < inquiry.until => streams.push(blocks),
-                    None => {}
-                },
-                Err(Error::TimedOut(_)) => streams.push(blocks),
-                Err(error) => gap = Err(error.into()),
-            }
+    let mut gap = None;
+    while let Some(read) = regions.next().await {
+        match read {
+            Ok(Some(found)) => return Ok(Some(found)),
+            Ok(None) => {}
+            Err(error) => gap = Some(error),
         }
     }
-    gap
+    gap.map_or(Ok(None), |gap| consulted.and(Err(gap.into())))
+}
+
+async fn ask_region(
+    client: &Client,
+    inquiry: &Inquiry,
+    region: RegionId,
+    next: Tick,
+) -> Result<Option<Finding>, Error> {
+    let blocks = client.subscribe(region, Some(next))?;
+    loop {
+        let block = blocks.next_async().await?;
+        let found = answer_in(&block.ticks, inquiry);
+        if found.is_some() || block.header().last_tick >= inquiry.until {
+            return Ok(found);
+        }
+    }
 }
 
 fn answer_in(ticks: &[(Tick, Vec<Event>)], inquiry: &Inquiry) -> Option<Finding> {

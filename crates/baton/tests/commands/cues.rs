@@ -2,8 +2,10 @@
 
 use std::{fs, process::Command};
 
+use serde_json::Value;
+
 use crate::{
-    shell::list,
+    shell::{eventually, list},
     world::{step, with_waiting_world},
 };
 
@@ -48,4 +50,30 @@ fn cues_play_in_the_order_in_which_they_were_given_from_a_copy_of_their_folder()
     shell.ok("clock start");
     let played = shell.ok("inject list.csv");
     assert_eq!(Vec::from_iter(played.lines().skip(1).map(|line| &line[..1])), given);
+}
+
+#[test]
+fn a_cue_knows_how_wrong_its_clock_was_though_no_player_ever_ran() {
+    let shell = with_waiting_world("--grid 1x1");
+    fs::write(shell.path("list.csv"), "number,time,cue,command\n1,,yes,open 0").unwrap();
+    let (up, _) = shell.up(".");
+    let first = step(&shell, 10);
+    let last = step(&shell, 20);
+    shell.ok(&format!("record kept --until {last}"));
+    let path = shell.path("injects/agency-0/cue-1");
+    // On a busy machine the servers may not answer in time.
+    let (mut cue, ahead_us) = eventually(|| {
+        shell.ok("inject list.csv --cue 1");
+        let cue: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        cue["clock_ahead_us"].as_i64().map(|ahead_us| (cue, ahead_us))
+    });
+    assert!(up.end("TERM").success());
+
+    // This is the file that a machine leaves whose clock is an hour slow.
+    cue["at"]["secs_since_epoch"] =
+        (cue["at"]["secs_since_epoch"].as_u64().unwrap() - 3_600).into();
+    cue["clock_ahead_us"] = (ahead_us - 3_600_000_000).into();
+    fs::write(path, cue.to_string()).unwrap();
+    shell.ok(&format!("branch kept again --at {first}"));
+    assert_eq!(shell.json("inject list.csv -w again --report")["rows"][0]["state"], "awaits_cue");
 }
