@@ -108,6 +108,10 @@ fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
         Action::SetDown => Some(Entity { invited: None, ..before }),
         Action::Offer(to) => Some(before.with_loan(Some(Loan::Offered(to)))),
         Action::Accept => before.offered_to().map(|by| before.with_loan(Some(Loan::Accepted(by)))),
+        // The replay checks the invitation, since that depends on the edition.
+        Action::Recall if before.lent_to().is_some() => {
+            Some(Entity { invited: after.invited, ..before.with_loan(None) })
+        }
         Action::Recall => before.extras.loan.map(|_| before.with_loan(None)),
         Action::Alight if riding => Some(alighted(before, motion)),
         _ => None,

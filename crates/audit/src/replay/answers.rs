@@ -172,6 +172,12 @@ impl Replay {
         if after.lent_to().is_some_and(|by| before.extras.loan.map(Loan::to) != Some(by)) {
             self.report(Breach::Seizure, after.id, "it was borrowed without an offer");
         }
+        let is_returned = before.lent_to().is_some() && after.lent_to().is_none();
+        if is_returned
+            && after.invited != before.invited.filter(|_| !self.edition().plays_format10())
+        {
+            self.report(Breach::WrongEffect, after.id, "its loan ended with the wrong invitation");
+        }
         self.check_growth(Holding::of(&before), &after);
         let course = |entity: &Entity| (entity.motion, entity.status);
         match after.status {

@@ -339,6 +339,15 @@ fn each_step_of_a_loan_is_for_one_side_or_both() {
         }
     }
     step(BORROWER, Action::Accept, None, lent).breaks(&[(Seizure, "without an offer"), DISOBEYED]);
+
+    let inviting = Entity { invited: Some(BORROWER), ..eastbound(1_000) };
+    let recall = |invited| {
+        let events = becoming(&inviting, |it| it.invited = invited);
+        let story = Story::new(vec![inviting.clone().with_loan(lent)]);
+        story.obeying(command_id(1), Order::Entity(FIRST, Action::Recall), (WEST, 10), events)
+    };
+    recall(None).passes();
+    recall(Some(BORROWER)).breaks(&[(WrongEffect, "wrong invitation")]);
 }
 
 #[test]

@@ -74,6 +74,9 @@ impl Execution<'_> {
             Action::Invite(agency) => Entity { invited: *agency, ..entity.clone() },
             Action::Offer(to) => entity.clone().with_loan(Some(Loan::Offered(*to))),
             Action::Accept => entity.clone().with_loan(entity.offered_to().map(Loan::Accepted)),
+            Action::Recall if entity.lent_to().is_some() && self.edition.plays_format10() => {
+                Entity { invited: None, ..entity.clone().with_loan(None) }
+            }
             Action::Recall => entity.clone().with_loan(None),
             Action::SetDown => return self.set_guests_down(slot),
             Action::Board { vehicle } => Entity {

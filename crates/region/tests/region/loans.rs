@@ -1,7 +1,8 @@
 //! Agency 0 lends the first entity to agency 1.
 
 use baton_protocol::{
-    Action, AgencyId, Command, Kind, Obstacle, Order, Outcome, Plan, Rejection, Status,
+    Action, AgencyId, Command, FORMAT, Format, Kind, Obstacle, Order, Outcome, Plan, Rejection,
+    Status,
 };
 
 use crate::land::{A, B, EAST, FIRST, Land, SECOND, entity, metres};
@@ -106,4 +107,21 @@ fn a_borrower_cannot_pose_as_the_next_ones_client() {
     land.act(FIRST, Action::Recall);
     land.act(FIRST, Action::Offer(AgencyId(2)));
     assert_eq!(does(&mut land, 2, Action::Accept), APPLIED);
+}
+
+#[test]
+fn a_borrowers_invitation_ends_with_the_loan_but_for_blocks_of_format_9() {
+    let guests = Some(AgencyId(2));
+    for (format, left) in [(Format(9), guests), (FORMAT, None)] {
+        let bus = entity(Kind::Vehicle, metres(95, 50), Plan::Stop);
+        let mut land = Land::with(&[bus], |charter| charter.format = format);
+        for action in [Action::Invite(guests), OFFER, Action::Recall, OFFER] {
+            land.act(FIRST, action);
+        }
+        assert_eq!(land.entity(FIRST).invited, guests, "an offer's end leaves it");
+        for action in [Action::Accept, Action::Invite(guests), Action::Recall] {
+            assert_eq!(does(&mut land, BORROWER, action), APPLIED);
+        }
+        assert_eq!(land.entity(FIRST).invited, left);
+    }
 }
