@@ -1,6 +1,6 @@
 //! A region's events, each with the entity that it is about.
 
-use baton_protocol::{Entity, EntityId, Event, Outcome, Point, RegionId, Tick, Velocity};
+use baton_protocol::{AgencyId, Entity, EntityId, Event, Outcome, Point, RegionId, Tick, Velocity};
 use rustc_hash::FxHashMap;
 
 use crate::{Owned, replay::Replay};
@@ -10,15 +10,22 @@ pub struct Happening {
     pub tick: Tick,
     pub region: RegionId,
     pub event: Event,
-    subject: Option<(Entity, Point, Velocity)>,
+    subject: Option<(Entity, AgencyId, Point, Velocity)>,
 }
 
 impl Happening {
     /// The entity at the end of that tick, or as it left the region in that tick. `None` if the event is
     /// about none that the region had live.
     pub fn subject(&self) -> Option<Owned<'_>> {
-        let &(ref entity, position, velocity) = self.subject.as_ref()?;
-        Some(Owned { owner: self.region, entity, position, velocity, is_set_aside: false })
+        let &(ref entity, commander, position, velocity) = self.subject.as_ref()?;
+        Some(Owned {
+            owner: self.region,
+            entity,
+            commander,
+            position,
+            velocity,
+            is_set_aside: false,
+        })
     }
 }
 
@@ -30,7 +37,7 @@ pub fn replay_tick(replay: &mut Replay, region: RegionId, events: Vec<Event>) ->
         let entity = subject(&event).and_then(|id| replay.find(id).or(leavers.get(&id)));
         let subject = entity
             .map(|it| replay.listed(it))
-            .map(|it| (it.entity.clone(), it.position, it.velocity));
+            .map(|it| (it.entity.clone(), it.commander, it.position, it.velocity));
         Happening { tick: replay.now(), region, event, subject }
     };
     events.into_iter().map(happening).collect()

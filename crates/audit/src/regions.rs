@@ -121,18 +121,12 @@ impl Regions {
                 let motion = &release.party[0].motion;
                 let place = motion.position(release.stops.min(now), self.world.tick_hz());
                 let velocity = velocity(motion, now, now < release.stops);
-                Owned {
-                    owner,
-                    entity,
-                    position: bounds.clamp(place),
-                    velocity,
-                    is_set_aside: false,
-                }
+                replay.owned(entity, bounds.clamp(place), velocity)
             })
         });
         let set_aside = replay.set_aside().iter().map(|entity| {
             let position = bounds.clamp(entity.motion.from);
-            Owned { owner, entity, position, velocity: Velocity::default(), is_set_aside: true }
+            Owned { is_set_aside: true, ..replay.owned(entity, position, Velocity::default()) }
         });
         let is_wanted = |it: &Owned| only.is_none_or(|ids| ids.contains(&it.entity.id));
         owned.extend(frozen.chain(set_aside).filter(is_wanted));

@@ -168,7 +168,12 @@ impl Replay {
         let Entity { motion, status, .. } = *self.carrier(entity);
         let velocity = velocity(&motion, self.now, status == Status::Free);
         let position = self.bounds.clamp(self.place(entity));
-        Owned { owner: self.region, entity, position, velocity, is_set_aside: false }
+        self.owned(entity, position, velocity)
+    }
+
+    pub fn owned<'a>(&self, entity: &'a Entity, position: Point, velocity: Velocity) -> Owned<'a> {
+        let commander = self.edition().commander_of(entity.keeper());
+        Owned { owner: self.region, entity, commander, position, velocity, is_set_aside: false }
     }
 
     /// For ticks that an earlier replay has counted.

@@ -213,4 +213,12 @@ fn an_export_gives_a_borrowers_command_to_the_borrower() {
     assert_eq!(shell.json("export kept a.geojson --events=applied --agency agency-1")["rows"], 1);
     let written = fs::read_to_string(shell.path("a.geojson")).unwrap();
     assert!(written.contains("agency-1") && !written.contains("agency-0"), "{written}");
+
+    let tick = &accepted["certificate"]["tick"];
+    shell.ok(&format!("export kept b.geojson --agency agency-1 --to {tick}"));
+    let written: serde_json::Value =
+        serde_json::from_slice(&fs::read(shell.path("b.geojson")).unwrap()).unwrap();
+    let [row] = list(&written["features"]) else { panic!("{written}") };
+    let values = ["tick", "agency", "commander"].map(|column| &row["properties"][column]);
+    assert_eq!(values, [tick, &"agency-0".into(), &"agency-1".into()]);
 }

@@ -73,6 +73,7 @@ const ENTITY: &[Column] = &[
     optional("type", Values::Text(|row| label(row)?.r#type.as_deref())),
     required("priority", Values::Text(|row| Some(label(row)?.priority.word()))),
     optional("tags", Values::Text(|row| row.subject.as_ref()?.tags.as_deref())),
+    required("commander", Values::Text(|row| Some(row.subject.as_ref()?.commander))),
 ];
 
 fn label<'a>(row: &'a Row) -> Option<&'a Label> {

@@ -23,7 +23,7 @@ pub struct Choice {
     /// Only these entities
     #[arg(long = "entity", value_name = "ID", value_delimiter = ',')]
     entities: Vec<EntityId>,
-    /// Only what these agencies command
+    /// Only what these agencies own or command
     #[arg(long = "agency", value_name = "NAME", value_delimiter = ',')]
     agencies: Vec<String>,
     /// Only what these regions own, such as 0-7,12
@@ -103,10 +103,14 @@ impl Filter {
     }
 
     /// An `agency` that an event names takes the place of the entity's.
-    pub fn passes(&self, Owned { entity, position, .. }: &Owned, agency: Option<AgencyId>) -> bool {
+    pub fn passes(
+        &self,
+        Owned { entity, commander, position, .. }: &Owned,
+        agency: Option<AgencyId>,
+    ) -> bool {
         (self.kinds.is_empty() || self.kinds.contains(&entity.kind))
             && self.entities().is_none_or(|ids| ids.contains(&entity.id))
-            && self.passes_agency(agency.or(Some(entity.agency)))
+            && [entity.agency, *commander].iter().any(|it| self.passes_agency(agency.or(Some(*it))))
             && self.area.is_none_or(|area| area.contains(*position))
             && self.label.admits(entity)
     }

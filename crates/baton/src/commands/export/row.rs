@@ -32,6 +32,7 @@ pub struct Moment {
 pub struct Subject<'a> {
     pub entity: Entity,
     pub kind: &'a str,
+    pub commander: &'a str,
     pub name: Option<Name>,
     /// With commas between them.
     pub tags: Option<String>,
@@ -146,7 +147,7 @@ impl<'a> Rows<'a> {
     }
 
     pub fn of_entity(&self, moment: Moment, owned: &Owned) -> Row<'_> {
-        let &Owned { owner, entity, position, velocity, is_set_aside } = owned;
+        let &Owned { owner, entity, commander, position, velocity, is_set_aside } = owned;
         let (status, aboard) = match entity.status {
             _ if is_set_aside => ("set_aside", None),
             Status::Free => ("free", None),
@@ -162,6 +163,7 @@ impl<'a> Rows<'a> {
         let subject = Subject {
             entity: entity.clone(),
             kind,
+            commander: self.agency(commander),
             name,
             tags,
             position,

@@ -1,0 +1,13 @@
+# R800. An export named the lender as commander
+
+**State:** fixed
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** No column named a lent engine's borrower, and `--agency` of the borrower gave no rows. `custody` began with "commanded by" the lender.
+
+**Cause.** The documents called an entity's agency "who commands it", which loans and heirs have made false.
+
+**Fix.** The last column is `commander`, by the edition of that tick, and `--agency` chooses by both. `agency` keeps its values, on which programs and loads rely, and is now described as "whose" it is.
+
+**Tests.** `an_export_gives_a_borrowers_command_to_the_borrower`.
