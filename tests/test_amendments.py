@@ -2,10 +2,13 @@
 
 import json
 import shutil
+import subprocess
+import tomllib
 
 import baton
+import pytest
 
-from conftest import PATIENCE_S, eventually, free_ports
+from conftest import BATON, PATIENCE_S, eventually, free_ports
 
 PATIENT = ["--timeout", PATIENCE_S]
 
@@ -46,6 +49,13 @@ def test_a_folder_that_lacks_an_admission_can_name_the_new_agency(world):
     folder = second_folder(world, "where", "agency-0")
     found = world.run("where", "E7", "--of", "parks", "--world", folder, "--json", *PATIENT)
     assert json.loads(found)["entity"]["id"] == theirs
+    listed = world.folder / "list.csv"
+    listed.write_text(f"number,time,command\n1,0,invite id={ours} parks")
+    # It asks only for a moment, which a busy machine may not meet.
+    folders = (second_folder(world, f"list-{attempt}", "agency-0") for attempt in range(5))
+    check = [BATON, "inject", listed, "--report"]
+    assert any(not subprocess.run(check, cwd=it, timeout=PATIENCE_S).returncode for it in folders)
+    world.run("check")
 
 
 def test_a_frame_names_an_agency_that_was_admitted_after_python_connected(world, gateway):
@@ -83,3 +93,21 @@ def test_a_gateway_that_holds_other_agencies_keys_signs_with_their_new_ones(make
         director.snapshot()
         director.clock.pause()
     eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+
+
+def test_a_second_try_gives_back_no_key_that_the_first_has_changed(world):
+    world.run("record", "kept", "--until", 2)
+    # It stands for the parent: it shares the keys, and hears of no amendment.
+    parent = world.folder.parent / "parent"
+    shutil.copytree(world.folder, parent, ignore=shutil.ignore_patterns("data", "keys"))
+    (parent / "keys").symlink_to(world.folder / "keys")
+    enact(world, "leak", "rekey", "agency-2")
+    branch = [BATON, "branch", world.folder / "kept", "second"]
+    said = subprocess.run(branch, cwd=parent, capture_output=True, check=True, timeout=PATIENCE_S)
+    first, second = (
+        tomllib.loads((it / "world.toml").read_text()) for it in [parent, parent / "second"]
+    )
+    if second["agency"][2]["key"] == first["agency"][2]["key"]:
+        assert b"agency-2 gets a key that it has changed" in said.stderr
+        pytest.xfail("known issue R801")
+    pytest.fail("R801 is fixed, so make this a plain test")

@@ -705,6 +705,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [A700](A700-a-vehicle-that-is-turned-back-stays-held.md): A vehicle that is turned back as it reaches a held border never leaves it
 - [A701](A701-a-command-starts-from-a-place-never-reached.md): A command in the tick of a report starts from a place that its entity never reaches
 - [A702](A702-a-border-puts-off-a-report.md): A report's 15 s of motion are put off while its entity waits at a border
+- [A800](A800-a-borrowers-invitation-outlasted-the-loan.md): A borrower's invitation outlasted the loan
 - [B700](B700-sumo-hung-when-stopped.md): `baton-sumo` said that it had stopped, and did not exit
 - [B701](B701-a-bridge-repeated-old-rows.md): What a bridge heard in a halt or an outage was lost or late
 - [B702](B702-a-removal-was-overwritten.md): A removal was forgotten if its id was used again
@@ -854,6 +855,8 @@ The ids are those of [the older faults](../older-faults.md).
 - [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it (**open**)
 - [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged
 - [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card
+- [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
+- [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gives back a key that the first has changed (**open**)
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
@@ -876,3 +879,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [T717](T717-three-silent-readings.md): A duration in days, a second sheet and a misspelt property passed in silence
 - [T800](T800-a-damaged-recording-hid-an-answer.md): A damaged recording made a row unknown, though the servers had its answer
 - [T801](T801-a-report-showed-a-skipped-row-as-waiting.md): In a branch with no journal, `--report` called a row waiting that would be skipped
+- [T802](T802-a-row-that-was-put-off-played-at-once.md): A row that was put off in an outage played at its old time
+- [T803](T803-a-list-was-refused-for-an-old-edition.md): A list, a bridge and a feed were refused for an agency that had been admitted
+- [T804](T804-check-failed-after-an-admission.md): `baton check` failed a world of `baton init` after an admission

@@ -25,8 +25,9 @@ pub fn check_is_as_we_signed(world: &World, folder: &WorldFolder) -> Result<()> 
         as_enrolled.map_err(|problem| anyhow!("{} has enrolled here, and {problem}", card.name))?;
     }
     let ours = folder.own_agencies(world);
-    // A folder with every key has nobody to distrust, and `baton init` makes entities without loads.
-    if ours.len() == world.edition().members().count() {
+    // A folder with every founder's key has nobody to distrust, and `baton init` makes entities without loads.
+    let edition = world.edition();
+    if world.first_edition().agency_ids().all(|it| ours.contains(&edition.commander_of(it))) {
         return Ok(());
     }
     for Agency { name, .. } in ours.into_iter().map(|agency| world.edition().agency(agency)) {

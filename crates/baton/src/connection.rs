@@ -11,6 +11,7 @@ use crate::{output::listed, parse, world_path::WorldPath};
 
 /// Servers that do not know a key refuse it at once, so only one that hangs takes so long.
 const ADMISSION_PATIENCE: Duration = Duration::from_secs(5);
+const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A world, and the agency to act as in it.
 #[derive(clap::Args)]
@@ -51,9 +52,8 @@ impl Connection {
     pub fn ask_for_agency(&self, client: &Client, name: &str) -> Result<AgencyId> {
         let world = client.world();
         if let Err(unknown) = agency_named(world, name) {
-            // A client takes in no such answer until it has the servers' amendments.
-            let asked = client.confirm_present(&Vec::from_iter(world.region_ids()), self.timeout);
-            asked.wait().with_context(|| format!("{unknown}, unless the servers know of more"))?;
+            let asked = learn_amendments(client, self.timeout);
+            asked.with_context(|| format!("{unknown}, unless the servers know of more"))?;
         }
         agency_named(world, name)
     }
@@ -145,6 +145,16 @@ impl Identity {
         ensure!(world.edition().is_member(agency), "{name} has been expelled");
         Ok(folder.read_key(world, Party::Agency(agency))?)
     }
+}
+
+/// For a command that must also work with the servers down, and may name what an amendment has changed.
+pub fn glance_at_amendments(client: &Client) {
+    _ = learn_amendments(client, GLANCE_PATIENCE);
+}
+
+/// A client takes in no answer about the present until it has the servers' amendments.
+fn learn_amendments(client: &Client, timeout: Duration) -> Result<(), Error> {
+    client.confirm_present(&Vec::from_iter(client.world().region_ids()), timeout).wait().map(drop)
 }
 
 fn ask_if_admitted(world: &Arc<World>, key: &SecretKey) -> Result<(), Error> {

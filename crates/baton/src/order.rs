@@ -1,6 +1,6 @@
 //! An order as it is typed: after `baton send`, and in an event list.
 
-use std::{str::FromStr, time::Duration};
+use std::{fmt, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::*;
@@ -9,6 +9,16 @@ use crate::{
     labels::LabelOptions,
     parse::{self, Place},
 };
+
+/// A reason to refuse an order that an amendment may have ended.
+#[derive(Debug)]
+pub struct Amendable(pub String);
+
+impl fmt::Display for Amendable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// An entity, by its id or its name, or as `@7` for whichever row 7 of an event list has spawned.
 #[derive(Clone)]
@@ -182,7 +192,7 @@ impl Verb {
         };
         let named = |name: String| {
             let agency = world.edition().agency_named(&name);
-            agency.with_context(|| format!("there is no agency named {name:?}"))
+            agency.with_context(|| Amendable(format!("there is no agency named {name:?}")))
         };
         Ok(match self {
             Self::Spawn { kind, at, attributes, course, label } => {

@@ -133,6 +133,13 @@ impl Branch {
             has_new_keys |= gives_us_keys.with_context(|| path.display().to_string())?;
         }
         charter.parent.iter_mut().for_each(|it| it.retired_keys.extend(&retired_keys));
+        for Agency { name, .. } in
+            charter.agencies.iter().filter(|it| parent_folder.has_seen_changed(&it.key))
+        {
+            tracing::warn!(
+                "{name} gets a key that it has changed in another branch. If that has leaked, change it again before the start"
+            );
+        }
         let world = with_genesis(charter, &genesis)?;
 
         make_private_folder(&self.out)?;

@@ -9,7 +9,7 @@ use anyhow::Result;
 use baton_bridge::Bridge;
 
 use crate::{
-    connection::Connection,
+    connection::{Connection, glance_at_amendments},
     monitor::http::{self, Page},
     output::say,
     stop,
@@ -57,7 +57,11 @@ impl BridgeCommand {
         baton_gateway::fit_address_space()?;
         let usual_name = if matches!(self.protocol, Protocol::Dis(_)) { "dis" } else { "tak" };
         let name = self.name.as_deref().unwrap_or(usual_name);
-        let bridge = Bridge::new(self.connection.open()?, self.connection.timeout, name)?;
+        let client = self.connection.open()?;
+        if self.filter.is_some() {
+            glance_at_amendments(&client);
+        }
+        let bridge = Bridge::new(client, self.connection.timeout, name)?;
         let (registry, gateway) = (bridge.registry(), bridge.gateway().clone());
         let page = move |path: &str| match path {
             "/metrics" => Page::of_metrics(&registry),

@@ -20,7 +20,7 @@ use baton_protocol::SecretKey;
 
 use self::replay::ReplayOptions;
 use crate::{
-    connection::{Connection, agency_with},
+    connection::{Connection, agency_with, glance_at_amendments},
     output::{listed, say},
     stop,
     view::agency_name,
@@ -131,7 +131,13 @@ impl Gateway {
         let Opened { gateway, routes, tokens, remarks } =
             match self.replay.open(&self.connection)? {
                 Some(replay) => replay,
-                None => connect(&self.connection, self.countersign)?,
+                None => {
+                    let client = self.connection.open()?;
+                    if self.cot_filter.is_some() {
+                        glance_at_amendments(&client);
+                    }
+                    serve_live(client, &self.connection, self.countersign)?
+                }
             };
         let advice =
             "without an agency's own folder, give --tokens a folder for the gateway's tokens";
@@ -193,8 +199,11 @@ impl Gateway {
     }
 }
 
-fn connect(connection: &Connection, countersign: Option<String>) -> Result<Opened> {
-    let client = connection.open()?;
+fn serve_live(
+    client: Client,
+    connection: &Connection,
+    countersign: Option<String>,
+) -> Result<Opened> {
     let tokens = connection.folder()?.tokens_folder(&agency_name(client.world(), client.agency()));
     let director = countersign.map(|name| {
         let director = connection.ask_for_agency(&client, &name).context("--countersign")?;

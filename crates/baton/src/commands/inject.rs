@@ -3,18 +3,18 @@
 use std::{
     path::PathBuf,
     process::ExitCode,
-    sync::atomic::Ordering,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::Recording;
-use baton_client::{ClockError, Options};
+use baton_client::{Client, ClockError, Options};
 use baton_console::OutcomeUnknown;
-use baton_protocol::{ClientId, World};
+use baton_protocol::{ClientId, Verifier, World};
 
 use crate::{
-    connection::{Identity, agency_with},
+    connection::{Identity, agency_with, glance_at_amendments},
     injects::{
         self, Cues, EventList, Fate, History, Journal, Player, Report, RowView, Syntax,
         check_edits, read_list,
@@ -73,7 +73,11 @@ impl Inject {
         let (_, home) = self.identity.world()?;
         let folder = home.injects_folder(&agency_name(&world, agency));
         let mut history = History::read(&world, &folder)?;
-        let list = read_list(&self.list, (&world, &home), agency, &history)?;
+        let connect =
+            || Client::connect_with(world.clone(), &key, Options::new(ClientId(rand::random())));
+        let learn_amendments =
+            || connect().iter().for_each(|client| bring_up_to_date(&world, client));
+        let list = read_list(&self.list, (&world, &home), agency, &history, learn_amendments)?;
         history.reopen_mended(&world, &list.rows);
         check_edits(&self.list, &list, &history)?;
         let cues = Cues::open(world.id(), &folder)?;
@@ -102,7 +106,10 @@ impl Inject {
             cues.give(row, SystemTime::now())?;
             say(format!("Row {number} has its cue: {}", row.description))?;
             if history.client.is_none() {
-                self.clock_error(&world).map_or(Ok(()), |error| cues.note_clock(row, error))?;
+                connect()
+                    .ok()
+                    .and_then(clock_error)
+                    .map_or(Ok(()), |error| cues.note_clock(row, error))?;
             }
             return Ok(ExitCode::SUCCESS);
         }
@@ -123,13 +130,21 @@ impl Inject {
         }
         Ok(exit_code(!rows.iter().any(|row| matches!(fate(row), Some(Fate::Rejected { .. })))))
     }
+}
 
-    /// How wrong this machine's clock is, if the servers are there to say.
-    fn clock_error(&self, world: &World) -> Option<ClockError> {
-        let client = self.identity.connect(Options::new(ClientId(rand::random()))).ok()?;
-        let regions = Vec::from_iter(world.region_ids());
-        client.confirm_time(&regions, TIME_PATIENCE).wait().ok()?.clock_error
+/// A client has its own copy of the world.
+fn bring_up_to_date(world: &Arc<World>, client: &Client) {
+    glance_at_amendments(client);
+    let mut verifier = Verifier::new(world.clone());
+    for enacted in client.world().amendments_after(world.edition().id()) {
+        _ = verifier.learn(enacted.clone());
     }
+}
+
+/// How wrong this machine's clock is, if the servers are there to say.
+fn clock_error(client: Client) -> Option<ClockError> {
+    let regions = Vec::from_iter(client.world().region_ids());
+    client.confirm_time(&regions, TIME_PATIENCE).wait().ok()?.clock_error
 }
 
 /// Says how the list was read.

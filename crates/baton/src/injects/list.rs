@@ -13,7 +13,7 @@ use super::{
     names::{Names, Settled},
     number,
 };
-use crate::order::{Subject, Verb};
+use crate::order::{Amendable, Subject, Verb};
 
 /// Were the cue's column not read, its rows would play by themselves.
 const LIKE_CUE: Lookalike = Lookalike {
@@ -91,18 +91,27 @@ struct Typed {
     verb: Verb,
 }
 
+/// `learn_amendments` is called before a row is refused for what the world may no longer be.
 pub fn read_list(
     path: &Path,
     (world, folder): (&World, &WorldFolder),
     agency: AgencyId,
     history: &History,
+    learn_amendments: impl Fn(),
 ) -> Result<EventList, FileError> {
     let (rows, notes, places) = Default::default();
     let (parser, names) =
         (Typed::command(), Names::new(world, folder, agency, history.names.clone()));
     let mut list = List { world, agency, history, parser, rows, notes, places, names };
     list.recall_names();
-    let columns = read_table(path, &LAYOUT, |row| list.add(row).map_err(|it| format!("{it:#}")))?;
+    let mut add = |row: &Row| match list.add(row) {
+        Err(refusal) if refusal.is::<Amendable>() => {
+            learn_amendments();
+            list.add(row)
+        }
+        added => added,
+    };
+    let columns = read_table(path, &LAYOUT, |row| add(row).map_err(|it| format!("{it:#}")))?;
     // A row further down may give the name, so this waits for the whole list.
     for row in list.rows.iter_mut().filter(|row| !history.sent.contains_key(&row.number)) {
         for subject in row.verb.subjects() {
@@ -284,7 +293,7 @@ impl List<'_> {
                 let name = &edition.agency(steward).name;
                 ensure!(
                     steward == self.agency,
-                    "only its steward, {name}, may close region {region}"
+                    Amendable(format!("only its steward, {name}, may close region {region}"))
                 );
                 true
             }

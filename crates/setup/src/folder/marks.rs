@@ -74,6 +74,22 @@ impl WorldFolder {
         self.keys_folder().join(format!("branch-made-{}", branch.id()))
     }
 
+    /// Notes the agencies' keys that a world has changed, for the others that share these keys.
+    pub(super) fn mark_changed_keys(&self, world: &World) -> Result<(), FileError> {
+        let editions = (0..=u16::MAX).map_while(|id| world.edition_named(EditionId(id)));
+        let pairs = editions.flat_map(|it| it.agencies().iter().zip(world.edition().agencies()));
+        let mut changed = pairs.filter(|(then, now)| then.key != now.key);
+        changed.try_for_each(|(then, _)| file::replace(&self.changed_mark(&then.key), &[]))
+    }
+
+    pub fn has_seen_changed(&self, key: &PublicKey) -> bool {
+        self.changed_mark(key).exists()
+    }
+
+    fn changed_mark(&self, key: &PublicKey) -> PathBuf {
+        self.keys_folder().join(format!("changed-{key}"))
+    }
+
     /// Notes that a server's key was made for an amendment of this world.
     pub fn mark_drafted(&self, world: &World, key: &PublicKey) -> Result<(), FileError> {
         file::replace(&self.drafted_mark(key), world.id().to_string().as_bytes())

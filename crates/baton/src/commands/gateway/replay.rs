@@ -87,7 +87,7 @@ fn played(
     let OpenRecording { world, home, .. } = open;
     let folder = home.injects_folder(&agency_name(world, agency));
     let history = History::read(world, &folder)?;
-    let list = read_list(list, (world, home), agency, &history)?;
+    let list = read_list(list, (world, home), agency, &history, || {})?;
     let cues = Cues::open(world.id(), &folder)?;
     Ok(serde_json::to_value(Report::new(world, &list, &history, &cues).until(end))?)
 }
