@@ -882,3 +882,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [T802](T802-a-row-that-was-put-off-played-at-once.md): A row that was put off in an outage played at its old time
 - [T803](T803-a-list-was-refused-for-an-old-edition.md): A list, a bridge and a feed were refused for an agency that had been admitted
 - [T804](T804-check-failed-after-an-admission.md): `baton check` failed a world of `baton init` after an admission
+- [T805](T805-a-restarted-player-played-a-row-early.md): A player that was restarted in an outage played rows before their time

@@ -81,14 +81,22 @@ impl Waiter {
 
     /// For a command that an earlier run had left without an answer. Where a region or an entity
     /// remembers it for as long as it is valid, sending it again is quicker than to wait for that.
-    pub async fn take_up(&self, issued: &Issued, sent_to: Option<&[RegionId]>) -> Result<Ending> {
+    pub async fn take_up(
+        &self,
+        issued: &Issued,
+        not_before: Tick,
+        sent_to: Option<&[RegionId]>,
+    ) -> Result<Ending> {
         if is_only_copy(&issued.command) {
             return self.look_up(issued, sent_to).await;
         }
         if issued.command.is_unpinned_retirement() {
             return self.recall(issued, sent_to).await;
         }
-        let ending = self.await_answer(issued.id, &self.client.send_again(issued.clone())?).await?;
+        // A copy is valid from its region's next tick, which may be before its row's time.
+        let mut repeat = issued.clone();
+        repeat.command.valid_from = repeat.command.valid_from.max(not_before);
+        let ending = self.await_answer(issued.id, &self.client.send_again(repeat)?).await?;
         self.look_behind(ending, issued, sent_to).await
     }
 
