@@ -10,6 +10,9 @@
 
 **Fix.** None. These were weighed, and not built. A file of deletions breaks the promise that a bridge keeps nothing on disk. Dating the greeting by its own time lets the world's removal win, but only for 6,000 ticks, and loses every older marker that is live. Sending the server a stale event for the marker speaks in another's name, and `--only in` forbids it.
 
+**Why none is whole.** Take two histories. In one a marker is placed while the bridge is down. In the other it is placed and deleted then. taky greets the new bridge with the same bytes, the world has seen neither,
+and no file of the bridge's could differ. So any bridge is wrong in one of them, as is every phone that connects. A deletion that the earlier bridge heard could be kept, but only on disk, or in the world for 6,000 ticks.
+
 **Cost.** None.
 
 **Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, which is expected to fail.

@@ -1,6 +1,6 @@
 # B742. A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
 
-**State:** open
+**State:** fixed, but for B800
 
 **Found by.** A tester of the bridges' fixes.
 
@@ -8,8 +8,10 @@
 
 **Cause.** An event does not say which phone sent it, so this one looks like an older event that a newer one has overtaken.
 
-**Fix.** None. Taking every event in the order of its coming would bring back [B708](B708-an-older-packet-won.md).
+**Fix.** Under [the rule of order](../tak-order.md), only a machine's report is late for coming straight after another. An event that cancels a track is a removal, as `t-x-d-d` is.
 
-**Cost.** None.
+**What is left.** [B800](B800-a-slow-clock-looks-like-a-slow-link.md).
 
-**Tests.** `a_phone_whose_clock_is_slow_moves_a_marker_that_another_has_just_placed`, which is expected to fail.
+**Cost.** A move of a marker that is 5 s or more older than the last is taken, as in `066d6f8d`.
+
+**Tests.** `a_phone_whose_clock_is_slow_moves_a_marker_that_another_has_just_placed`, `an_event_tells_whether_any_phone_may_have_sent_it`, `phones_with_wrong_clocks_move_and_delete_a_marker_straight_after_each_other`.

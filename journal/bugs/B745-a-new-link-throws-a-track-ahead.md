@@ -1,6 +1,6 @@
 # B745. After a new link, a slow phone's track is thrown ahead
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the bridges, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `with_age` takes every event that is stamped before the link for a greeting.
 
-**To try.** Age only a thing's first event on a link.
+**Fix.** Only a thing's first event on a link is aged, within 5 s of its making, and the error that its clock last showed is taken off.
 
-**Tests.** `a_slow_phones_live_event_long_after_the_greeting_is_not_aged`, which is expected to fail.
+**What is left.** A new bridge has seen no clock. It takes a slow phone's greeting for an old one, until that phone's next event.
+
+**Tests.** `only_a_greeting_has_waited_and_for_as_long_whatever_its_clock`, `a_slow_phones_live_event_long_after_the_greeting_is_not_aged`.

@@ -1,6 +1,6 @@
 # B746. A thing that left the world while the bridge was down stays
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the bridges, on real processes.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The greeting comes before the bridge adopts the entity, and `adopt` does not ask what was heard.
 
-**Tests.** `a_thing_that_left_the_world_while_the_bridge_was_down_is_removed`, which is expected to fail.
+**Fix.** An adopted entity goes at once if its thing has been heard of and has no track.
+
+**Tests.** `a_thing_that_left_the_world_while_the_bridge_was_down_is_removed`.

@@ -243,6 +243,24 @@ def test_an_event_that_waits_for_the_servers_in_a_pause_does_not_go_stale(make_w
     eventually(lambda: "taken" in bridge.received(), "the crew to be kept for the resume")
 
 
+def test_nothing_times_out_in_a_pause_that_the_bridge_has_missed(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    began = gateway.json("/v1/time")["exercise_s"]
+    phone.send(position("crew", stale=15))
+    entity(gateway, "tak/crew")
+    bridge.pause()
+    world.run("clock", "pause")
+    time.sleep(15)
+    bridge.resume()
+    world.run("clock", "resume")
+    phone.send(position("later"))
+    entity(gateway, "tak/later")
+    # On a busy machine the clock itself may have run for that long.
+    assert "tak/crew" in by_key(gateway) or gateway.json("/v1/time")["exercise_s"] > began + 12
+
+
 def test_each_direction_can_be_had_alone(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()

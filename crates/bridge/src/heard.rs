@@ -16,10 +16,34 @@ pub struct Heard {
 /// When a packet was sent, by its sender's clock. It only puts one thing's packets in order.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Stamp {
-    /// `came_us` is by the servers' clocks. An event that is repeated has the same `digest`.
-    Utc { sent_us: i64, came_us: i64, digest: u64 },
+    Utc(EventStamp),
     /// Microseconds. The hour may have begun at any time, such as when the sender started.
     PastTheHour(i64),
+}
+
+/// Only `sent_us` is by the sender's clock. The other times are by the servers'.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct EventStamp {
+    pub sent_us: i64,
+    pub came_us: i64,
+    /// When its link was made.
+    pub linked_us: i64,
+    /// An event that is repeated has the same.
+    pub digest: u64,
+    pub act: Act,
+}
+
+/// What a TAK event does, which tells who may have sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    /// A machine tells where a thing is, as it will again.
+    Report,
+    /// Someone places or moves a marker, from any phone.
+    Mark,
+    /// Someone deletes a thing or cancels its track, from any phone.
+    Removal,
+    /// A report or a mark that went stale on its way.
+    Lapsed,
 }
 
 #[derive(Clone, Debug, PartialEq)]

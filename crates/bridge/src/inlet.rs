@@ -13,6 +13,8 @@ use tokio::time::sleep;
 use crate::{Dropped, Heard, metrics::Metrics, stopwatch::Stopwatch, tracks::Tracks};
 
 const GLANCE: Duration = Duration::from_millis(50);
+/// If a glance takes longer, packets may have been lost or still be unread.
+const STALL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_secs(1);
 /// A rejection may pass too, as when a quota is raised or a rider alights, but seldom soon.
 const RETRY_REJECTED: Duration = Duration::from_secs(5);
@@ -91,16 +93,26 @@ impl Inlet {
 
     async fn keep_reporting(self: Arc<Self>) {
         let (client, mut last_tick) = (&self.client, None);
+        let mut seen_running: Option<Instant> = None;
         loop {
             sleep(GLANCE).await;
             let time = self.confirmed_time().await;
             lock(&self.stopwatch).set_running(time.phase.is_running());
+            // The stopwatch has run on while we were stalled or cut off, even through a pause.
+            let (now, looked) = (self.now(), Instant::now());
+            if let Some(then) = seen_running
+                && let Some(deaf) = (looked - then).checked_sub(STALL)
+            {
+                let stood = (looked - then).saturating_sub(self.run_since(then));
+                lock(&self.tracks).prolong(stood, deaf, now);
+            }
+            seen_running = time.phase.is_running().then_some(looked);
             let beat =
                 Beat::at(&client.schedule(), client.world().tick_hz(), client.time().unix_us);
             if !time.phase.is_running() || last_tick.replace(beat.tick) == Some(beat.tick) {
                 continue;
             }
-            let rows = lock(&self.tracks).rows(self.now(), beat);
+            let rows = lock(&self.tracks).rows(now, beat);
             if !rows.is_empty() {
                 // A row that waits for a halted region must not hold up the next tick's.
                 tokio::spawn(self.clone().report(rows));

@@ -16,4 +16,4 @@ pub mod tak;
 mod tracks;
 
 pub use bridge::{Bridge, StartError};
-pub use heard::{Dropped, Heard, Sighting, Stamp};
+pub use heard::{Act, Dropped, EventStamp, Heard, Sighting, Stamp};

@@ -1,17 +1,18 @@
-//! Which packets a newer one has overtaken. It remembers things that are gone too, since a TAK
-//! server greets each new link with markers that have been deleted.
+//! Which packets are late, and for how long the others have waited. It remembers things that are
+//! gone too, since a TAK server greets each new link with markers that have been deleted.
+
+mod events;
 
 use std::{collections::HashMap, mem, time::Duration};
 
 use baton_protocol::EntityKey;
+use events::{Events, NEAR_US};
 
-use crate::{Sighting, Stamp};
+use crate::Stamp;
 
-/// No network holds a packet back for this long.
-const OVERTAKEN: Duration = Duration::from_secs(5);
+const NEAR: Duration = Duration::from_micros(NEAR_US as u64);
+
 const HOUR_US: i64 = 3_600_000_000;
-/// A server repeats a thing's last event, and a few late ones may have followed that.
-const DIGESTS: usize = 4;
 
 pub struct Order {
     room: usize,
@@ -19,12 +20,10 @@ pub struct Order {
     earlier: HashMap<EntityKey, Past>,
 }
 
-/// The stamp that a thing was last taken with, when that came, and which events it has had lately.
-struct Past {
-    stamp: Stamp,
-    heard: Duration,
-    /// Those of deletions and stale events, and then those of live ones, which they must not push out.
-    digests: [[Option<u64>; DIGESTS]; 2],
+enum Past {
+    Tak(Events),
+    /// The stamp that a thing was last taken with, and when that came.
+    Dis(i64, Duration),
 }
 
 impl Order {
@@ -33,79 +32,36 @@ impl Order {
         Self { room, recent: HashMap::new(), earlier: HashMap::new() }
     }
 
-    /// A packet that is late stays so, if it is repeated.
-    pub fn is_late(
-        &mut self,
-        key: &EntityKey,
-        stamp: Stamp,
-        sighting: Option<&Sighting>,
-        now: Duration,
-    ) -> bool {
-        let Some(past) = self.past(key) else { return false };
-        let is_late = past.overtakes(stamp, sighting, now);
-        if is_late {
-            past.remember(stamp, sighting);
-        }
-        is_late
+    pub fn knows(&self, key: &EntityKey) -> bool {
+        self.recent.contains_key(key) || self.earlier.contains_key(key)
     }
 
-    pub fn note(
-        &mut self,
-        key: EntityKey,
-        stamp: Stamp,
-        sighting: Option<&Sighting>,
-        now: Duration,
-    ) {
-        let digests = self.past(&key).map(|past| past.digests).unwrap_or_default();
-        let mut past = Past { stamp, heard: now, digests };
-        past.remember(stamp, sighting);
-        self.recent.insert(key, past);
-        if self.recent.len() > self.room {
-            self.earlier = mem::take(&mut self.recent);
-        }
-    }
-
-    fn past(&mut self, key: &EntityKey) -> Option<&mut Past> {
-        self.recent.get_mut(key).or_else(|| self.earlier.get_mut(key))
-    }
-}
-
-impl Past {
-    /// An earlier stamp may also come from another sender's clock, or one that has begun again.
-    fn overtakes(&self, stamp: Stamp, sighting: Option<&Sighting>, now: Duration) -> bool {
-        let overtaken_us = OVERTAKEN.as_micros() as i64;
-        let is_close = |behind_us| (1..overtaken_us).contains(&behind_us);
-        match (self.stamp, stamp) {
-            (_, Stamp::Utc { digest, .. })
-                if self.digests.as_flattened().contains(&Some(digest)) =>
-            {
-                true
-            }
-            (
-                Stamp::Utc { sent_us: last_us, came_us: last_came_us, .. },
-                Stamp::Utc { sent_us, came_us, .. },
-            ) => {
-                let is_older = sent_us < last_us.min(last_came_us);
-                let is_soon = came_us - last_came_us < overtaken_us;
-                sighting.is_some_and(|seen| {
-                    is_close(last_us - sent_us) || is_older && (is_soon || seen.lifetime.is_zero())
-                })
-            }
-            (Stamp::PastTheHour(last_us), Stamp::PastTheHour(us)) => {
-                is_close((last_us - us).rem_euclid(HOUR_US)) && now < self.heard + OVERTAKEN
+    pub fn is_late(&mut self, key: &EntityKey, stamp: Stamp, now: Duration) -> bool {
+        match (self.recent.get_mut(key).or_else(|| self.earlier.get_mut(key)), stamp) {
+            (Some(Past::Tak(events)), Stamp::Utc(event)) => events.is_late(event),
+            (Some(Past::Dis(last_us, heard)), Stamp::PastTheHour(us)) => {
+                (1..NEAR_US).contains(&(*last_us - us).rem_euclid(HOUR_US)) && now < *heard + NEAR
             }
             _ => false,
         }
     }
 
-    fn remember(&mut self, stamp: Stamp, sighting: Option<&Sighting>) {
-        let is_live = sighting.is_some_and(|seen| !seen.lifetime.is_zero());
-        let digests = &mut self.digests[usize::from(is_live)];
-        if let Stamp::Utc { digest, .. } = stamp
-            && !digests.contains(&Some(digest))
-        {
-            digests.rotate_right(1);
-            digests[0] = Some(digest);
+    /// Puts a packet in force, and says for how long it had waited at its server.
+    pub fn take(&mut self, key: EntityKey, stamp: Stamp, now: Duration) -> Duration {
+        let known = self.recent.remove(&key).or_else(|| self.earlier.remove(&key));
+        let (past, waited) = match stamp {
+            Stamp::PastTheHour(us) => (Past::Dis(us, now), Duration::ZERO),
+            Stamp::Utc(event) => {
+                let mut events =
+                    if let Some(Past::Tak(it)) = known { it } else { Events::default() };
+                let waited = events.take(event);
+                (Past::Tak(events), waited)
+            }
+        };
+        self.recent.insert(key, past);
+        if self.recent.len() > self.room {
+            self.earlier = mem::take(&mut self.recent);
         }
+        waited
     }
 }

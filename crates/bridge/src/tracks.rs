@@ -22,6 +22,8 @@ const TRACKS_MAX: usize = 100_000;
 const COAST: Duration = Duration::from_secs(COAST_SECONDS as u64);
 /// In exercise time. With a fast clock, an entity would otherwise stand still between two packets.
 const RENEWAL_SECONDS: u32 = COAST_SECONDS * 2 / 3;
+/// Two of a simulator's heartbeats, and some slack.
+const REPRIEVE: Duration = Duration::from_secs(12);
 
 pub struct Tracks {
     world: Arc<World>,
@@ -66,12 +68,12 @@ impl Tracks {
         sighting: Option<Sighting>,
         now: Duration,
     ) -> Result<(), Dropped> {
-        if self.order.is_late(&key, stamp, sighting.as_ref(), now) {
+        if self.order.is_late(&key, stamp, now) {
             return Err(Dropped::Late);
         }
         let is_followed = self.all.contains_key(&key);
         let has_room = is_followed || self.all.len() < TRACKS_MAX;
-        let (live, outcome) = match sighting.clone() {
+        let (live, outcome) = match sighting {
             None => (None, Ok(())),
             Some(seen) if seen.lifetime.is_zero() => {
                 (None, if is_followed { Ok(()) } else { Err(Dropped::Late) })
@@ -83,20 +85,31 @@ impl Tracks {
                 Err(why) => return Err(why),
             },
         };
-        self.order.note(key.clone(), stamp, sighting.as_ref(), now);
+        let waited = self.order.take(key.clone(), stamp, now);
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
         if let Some(seen) = live {
-            self.all.entry(key).or_default().see(seen, now);
+            self.all.entry(key).or_default().see(Sighting { age: seen.age + waited, ..seen }, now);
         } else if is_followed || (has_room && may_be_left) {
             self.all.entry(key).or_default().end(now);
         }
         outcome
     }
 
-    /// Takes on an entity that an earlier bridge left.
+    /// Takes on an entity that an earlier bridge left. A thing that was heard of and has no track is gone.
     pub fn adopt(&mut self, key: EntityKey, expires: Duration) {
+        let expires = if self.order.knows(&key) { Duration::ZERO } else { expires };
         self.all.entry(key).or_insert(Track { expires: Some(expires), ..Track::default() });
+    }
+
+    /// Gives back time for which the clock has turned out to have stood still. Nor was a thing silent
+    /// while the bridge was `deaf`, so it gets a little while to be heard again.
+    pub fn prolong(&mut self, stood: Duration, deaf: Duration, now: Duration) {
+        for Track { expires, sighting, .. } in self.all.values_mut() {
+            let silent = sighting.as_ref().map_or(stood, |(_, heard)| now.saturating_sub(*heard));
+            *expires =
+                expires.map(|it| (it + stood.min(silent)).max((it + deaf).min(now + REPRIEVE)));
+        }
     }
 
     pub fn finish_adopting(&mut self) {

@@ -15,7 +15,7 @@ use quick_xml::{
     events::{BytesStart, Event},
 };
 
-use crate::{Dropped, Heard, Sighting, Stamp};
+use crate::{Act, Dropped, EventStamp, Heard, Sighting, Stamp};
 
 /// The elements that are read, each with its parent.
 const WANTED: [(&str, &str); 5] = [
@@ -36,15 +36,31 @@ pub fn decode(xml: &[u8], now_us: i64) -> Result<Heard, Dropped> {
     let code = needed("event", "type")?;
     let id = needed(if code == DELETE { "link" } else { "event" }, "uid")?.to_owned();
     let sent_us = fields.time_us("time").unwrap_or(now_us);
-    let stamp = Stamp::Utc { sent_us, came_us: now_us, digest: digest(&fields, sent_us) };
+    let digest = digest(&fields, sent_us);
+    let stamp =
+        |act| Stamp::Utc(EventStamp { sent_us, came_us: now_us, linked_us: 0, digest, act });
     if id.starts_with(COT_UID_PREFIX) {
         return Err(Dropped::Echo);
     } else if code == DELETE {
-        return Ok(Heard { id, stamp, sighting: None });
+        return Ok(Heard { id, stamp: stamp(Act::Removal), sighting: None });
     }
     let kind = kind_of(code).ok_or(Dropped::Irrelevant)?;
     let sighting = sighting(&fields, kind, now_us).ok_or(Dropped::Malformed)?;
-    Ok(Heard { id, stamp, sighting: Some(sighting) })
+    Ok(Heard { id, stamp: stamp(act_of(&fields, &sighting)), sighting: Some(sighting) })
+}
+
+fn act_of(fields: &Fields, seen: &Sighting) -> Act {
+    let is_by_machine = fields.text("event", "how").is_some_and(|how| how.starts_with('m'));
+    if fields.cancels_its_track() {
+        Act::Removal
+    } else if seen.lifetime.is_zero() {
+        Act::Lapsed
+    } else if is_by_machine && seen.kind != Kind::Fire {
+        Act::Report
+    } else {
+        // No fire tells of itself, and libraries write `how="m-g"` into every event.
+        Act::Mark
+    }
 }
 
 /// A server may spell an event anew when it repeats it, so this goes by what it says.
@@ -81,10 +97,8 @@ fn sighting(fields: &Fields, kind: Kind, now_us: i64) -> Option<Sighting> {
     let step = Point { x: millimetres(east * speed)?, y: millimetres(north * speed)? };
     let name = fields.text("contact", "callsign").and_then(|it| Name::in_bytes(it.as_bytes()));
     let r#type = fields.text("event", "type")?.parse().ok();
-    // This is how a sender cancels a track.
-    let is_dropped = fields.time_us("start").is_some_and(|start_us| stale_us <= start_us);
     // A sender whose clock is ahead gets no longer than it has asked for.
-    let lifetime_us = if is_dropped { 0 } else { stale_us - now_us.max(stamp_us) };
+    let lifetime_us = if fields.cancels_its_track() { 0 } else { stale_us - now_us.max(stamp_us) };
     Some(Sighting {
         at,
         a_second_on: Projection::new(at).lon_lat(step),
@@ -130,6 +144,12 @@ impl Fields {
         self.text(element, name)?.parse().ok().filter(|number: &f64| number.abs() < UNKNOWN)
     }
 
+    fn cancels_its_track(&self) -> bool {
+        self.time_us("stale")
+            .zip(self.time_us("start"))
+            .is_some_and(|(stale, start)| stale <= start)
+    }
+
     fn time_us(&self, name: &str) -> Option<i64> {
         Some(DateTime::parse_from_rfc3339(self.text("event", name)?).ok()?.timestamp_micros())
     }
@@ -148,7 +168,26 @@ fn attributes(element: &BytesStart) -> Option<HashMap<String, String>> {
 
 #[cfg(test)]
 mod tests {
-    use super::decode;
+    use super::{Act, Stamp, decode};
+
+    #[test]
+    fn an_event_tells_whether_any_phone_may_have_sent_it() {
+        for (code, how, stale_s, act) in [
+            ("a-f-G", "m-g", 59, Act::Report),
+            ("a-h-G", "h-g-i-g-o", 59, Act::Mark),
+            ("a-h-X-i-f", "m-g", 59, Act::Mark),
+            ("a-f-G", "m-g", 10, Act::Removal),
+            ("a-f-G", "m-g", 11, Act::Lapsed),
+        ] {
+            let xml = format!(
+                r#"<event uid="a" type="{code}" how="{how}" time="1970-01-01T00:00:10Z"
+                start="1970-01-01T00:00:10Z" stale="1970-01-01T00:00:{stale_s}Z">
+                <point lat="1" lon="1"/></event>"#
+            );
+            let stamp = decode(xml.as_bytes(), 40_000_000).unwrap().stamp;
+            assert!(matches!(stamp, Stamp::Utc(it) if it.act == act), "{xml}");
+        }
+    }
 
     #[test]
     fn an_event_from_a_clock_that_is_ahead_lasts_no_longer_than_its_sender_meant() {

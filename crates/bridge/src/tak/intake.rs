@@ -47,37 +47,21 @@ impl Intake {
 async fn pass_on(mut arrivals: mpsc::UnboundedReceiver<Arrival>, inlet: Arc<Inlet>) {
     inlet.confirmed_time().await;
     let known = Instant::now();
+    let (mut link, mut linked_us) = (None, 0);
     while let Some(Arrival { event, linked, came, .. }) = arrivals.recv().await {
+        if link.replace(linked) != Some(linked) {
+            linked_us = inlet.unix_us(linked.max(known));
+        }
         // Nothing ages while the clock stands still.
         let aged = if came < known { inlet.run_since(came) } else { Duration::ZERO };
-        let now_us = inlet.unix_us(came) + aged.as_micros() as i64;
-        let heard = event.and_then(|event| decode(&event, now_us));
-        inlet.hear(heard.map(|it| with_age(it, inlet.unix_us(linked.max(known)))));
-    }
-}
-
-/// An event from before `live_us` has waited, here or at the server, and its thing has moved on
-/// since. Any other is taken as from now, since its sender's clock may be slow.
-fn with_age(mut heard: Heard, live_us: i64) -> Heard {
-    if let (Stamp::Utc { sent_us, came_us, .. }, Some(seen)) = (heard.stamp, &mut heard.sighting)
-        && sent_us < live_us
-    {
-        seen.age = Duration::from_micros((came_us - sent_us).try_into().unwrap_or_default());
-    }
-    heard
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue B745")]
-    fn a_slow_phones_live_event_long_after_the_greeting_is_not_aged() {
-        let event = br#"<event version="2.0" uid="plane" type="a-f-A" how="m-g"
-            time="1970-01-01T00:00:58Z" start="1970-01-01T00:00:58Z" stale="1970-01-01T00:05:00Z">
-            <point lat="-33.5" lon="150.1" hae="0" ce="1" le="1"/></event>"#;
-        let heard = with_age(decode(event, 68_000_000).unwrap(), 60_000_000);
-        assert_eq!(heard.sighting.unwrap().age, Duration::ZERO, "known issue B745");
+        let came_us = inlet.unix_us(came);
+        let mut heard = event.and_then(|event| decode(&event, came_us + aged.as_micros() as i64));
+        if let Ok(Heard { stamp: Stamp::Utc(stamp), sighting, .. }) = &mut heard {
+            (stamp.came_us, stamp.linked_us) = (came_us, linked_us);
+            if let Some(seen) = sighting {
+                seen.age = aged;
+            }
+        }
+        inlet.hear(heard);
     }
 }

@@ -6,7 +6,7 @@ use baton_protocol::{EntityKey, Kind, Label, Point, Tick, testing::Fixture};
 use baton_setup::Projection;
 
 use super::{TRACKS_MAX, Tracks, tick_of};
-use crate::{Dropped, Sighting, Stamp};
+use crate::{Act, Dropped, EventStamp, Sighting, Stamp};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -228,14 +228,19 @@ fn removals_overtake_and_are_overtaken_also_across_the_hour() {
 
 /// Which of these TAK events are taken. Each has the seconds at which it was sent and came, and for
 /// which it is good, unless it is a deletion.
-fn taken<const N: usize>(events: [(u32, u32, Option<u32>); N]) -> [bool; N] {
+fn taken_as<const N: usize>(live: Act, events: [(u32, u32, Option<u32>); N]) -> [bool; N] {
     let mut tracks = tracks();
     events.map(|(sent_s, came_s, good_s)| {
         let [sent_us, came_us] = [sent_s, came_s].map(|it| i64::from(it) * 1_000_000);
-        let stamp = Stamp::Utc { sent_us, came_us, digest: sent_s.into() };
+        let act = good_s.map_or(Act::Removal, |it| if it == 0 { Act::Lapsed } else { live });
+        let stamp = EventStamp { sent_us, came_us, linked_us: 0, digest: sent_s.into(), act };
         let seen = good_s.map(|it| Sighting { lifetime: it * SECOND, ..sighting(&tracks, 20) });
-        tracks.hear(key(), stamp, seen, came_s * SECOND).is_ok()
+        tracks.hear(key(), Stamp::Utc(stamp), seen, came_s * SECOND).is_ok()
     })
+}
+
+fn taken<const N: usize>(events: [(u32, u32, Option<u32>); N]) -> [bool; N] {
+    taken_as(Act::Report, events)
 }
 
 const LIVE: Option<u32> = Some(3_600);
@@ -254,10 +259,15 @@ fn a_phone_whose_clock_is_slow_moves_and_deletes_anothers_marker() {
 }
 
 #[test]
-#[should_panic(expected = "known issue B742")]
 fn a_phone_whose_clock_is_slow_moves_a_marker_that_another_has_just_placed() {
-    let [_, is_moved] = taken([(100, 100, LIVE), (73, 103, LIVE)]);
-    assert!(is_moved, "known issue B742: the move is taken for an event that was overtaken");
+    assert_eq!(taken_as(Act::Mark, [(100, 100, LIVE), (73, 103, LIVE)]), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue B800")]
+fn a_slow_phone_moves_a_marker_just_as_its_clock_nears_the_markers_time() {
+    let [_, is_moved] = taken_as(Act::Mark, [(100, 100, LIVE), (99, 129, LIVE)]);
+    assert!(is_moved, "known issue B800: the move is taken for an event that was held up");
 }
 
 #[test]
@@ -316,17 +326,26 @@ fn a_marker_that_was_deleted_many_times_is_late_when_it_is_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "known issue B744")]
 fn a_deletion_that_was_held_up_leaves_a_marker_that_was_placed_anew() {
-    let [_, is_deleted] = taken([(100, 100, LIVE), (99, 106, None)]);
-    assert!(!is_deleted, "known issue B744");
+    let [_, is_deleted] = taken_as(Act::Mark, [(100, 100, LIVE), (99, 106, None)]);
+    assert!(!is_deleted);
 }
 
 #[test]
-#[should_panic(expected = "known issue B746")]
 fn a_thing_that_left_the_world_while_the_bridge_was_down_is_removed() {
     let mut tracks = tracks();
     assert_eq!(see(&mut tracks, -20, 0), Err(Dropped::OutsideTheWorld));
     tracks.adopt(key(), 300 * SECOND);
-    assert_eq!(rows(&mut tracks, 1), [removal(1)], "known issue B746");
+    assert_eq!(rows(&mut tracks, 1), [removal(1)]);
+}
+
+#[test]
+fn a_thing_is_not_silent_while_the_bridge_is_deaf_or_the_clock_stands() {
+    for (lifetime_s, stood_s, gone_s) in [(8, 0, 67), (40, 0, 72), (40, 50, 90), (300, 0, 300)] {
+        let mut tracks = tracks();
+        let seen = Sighting { lifetime: lifetime_s * SECOND, ..sighting(&tracks, 20) };
+        tracks.hear(key(), stamp(0), Some(seen), Duration::ZERO).unwrap();
+        tracks.prolong(stood_s * SECOND, 59 * SECOND, 60 * SECOND);
+        assert_eq!((60..400).find(|it| rows(&mut tracks, *it) == [removal(*it)]), Some(gone_s));
+    }
 }
