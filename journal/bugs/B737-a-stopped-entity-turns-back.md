@@ -1,6 +1,6 @@
 # B737. An entity that is driven and then stopped faces as it was last reported
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the bridges' fixes.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A `Drive` leaves an entity's last report in place. Once it stands, its state says neither that it was driven nor which way it went.
 
-**Fix.** None. A `Drive` would have to change the stored heading, which takes a new format. Undoing [B726](B726-the-feeds-gave-wrong-headings.md) would be worse: every entity that stands, this one too, would face north in TAK.
+**Fix.** From format 10 an entity loses its reported heading when it is driven or taken aboard. The audit demands that. See also [B809](B809-a-steered-entity-drove-backwards.md).
 
-**Cost.** None.
+**What is left.** Once it stands it has no heading, like any entity that was never reported, and the feeds then say north.
 
-**Tests.** `test_an_entity_that_is_driven_and_stopped_does_not_turn_back`, which is expected to fail.
+**Cost.** Format. Its `heading_deg` is absent until its next report.
+
+**Tests.** `test_an_entity_that_is_driven_and_stopped_does_not_turn_back`, `a_reported_heading_lasts_until_its_entity_is_driven_steered_or_carried`.

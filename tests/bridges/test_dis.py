@@ -1,6 +1,7 @@
 """`baton bridge dis`, with opendis for the simulator, and for the geometry."""
 
 import io
+import json
 import math
 import socket
 import subprocess
@@ -254,7 +255,6 @@ def test_an_entity_faces_as_it_was_reported_until_it_is_driven(make_world, simul
     assert math.degrees(yaw) == approx(90, abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B737")
 def test_an_entity_that_is_driven_and_stopped_does_not_turn_back(make_world):
     world = make_world()
     gateway = world.gateway()
@@ -269,7 +269,43 @@ def test_an_entity_that_is_driven_and_stopped_does_not_turn_back(make_world):
         return b'speed="0.00"' in (events := gateway.open("/v1/cot").read()) and events
 
     events = eventually(standing, "it to stop")
-    assert b'course="270.0"' not in events, "known issue B737: it faces west again"
+    assert b'course="270.0"' not in events
+
+    report(gateway, key="steered", lon=LON, lat=LAT, vx_mps=1, heading_deg=90)
+    gateway.send(steer={"id": entity(gateway, "steered")["id"], "heading_deg": 270})
+    steered = entity(gateway, "steered", lambda it: it["vx_mps"] <= 0)
+    # After 15 s it stands, as it may on a busy machine, and then a steer does not turn it.
+    assert "heading_deg" not in steered or not steered["vx_mps"]
+    last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("record", "kept", "--until", last)
+    world.run("audit", "kept")
+
+
+def test_a_thing_keeps_its_entity_though_a_stalled_bridge_has_lost_its_packets(
+    make_world, simulator
+):
+    world = make_world()
+    gateway, bridge = world.gateway(), Bridge(world, "dis", "--listen", "127.0.0.1:0")
+    simulator.beats = {tanker(1): bridge.address}
+    before = entity(gateway, "dis/17:23:1")
+    bridge.pause()
+    simulator.beats = {}
+    time.sleep(13)
+    bridge.resume()
+    time.sleep(1)
+    simulator.beats = {tanker(1, LON + 0.001): bridge.address}
+    assert (
+        entity(gateway, "dis/17:23:1", lambda it: it["x_m"] > before["x_m"])["id"] == before["id"]
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K23")
+def test_a_stranger_who_reaches_the_port_makes_no_entity(make_world):
+    bridge = Bridge(make_world(), "dis", "--listen", "127.0.0.1:0")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
+        stranger.bind(("127.0.0.9", 0))
+        stranger.sendto(tanker(1), bridge.address)
+    assert "taken" not in eventually(bridge.received, "the packet"), "known issue K23"
 
 
 def test_it_has_no_address_of_its_own(tmp_path):

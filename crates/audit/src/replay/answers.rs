@@ -160,7 +160,23 @@ impl Replay {
         Effect::Steered { id, speed, was_moving, velocity: motion.velocity }
     }
 
-    fn changed(&mut self, before: Entity, after: Entity, guests: Guests) -> Effect {
+    /// What is driven, steered or carried loses its reported heading.
+    fn without_heading(&self, entity: &Entity) -> Option<Entity> {
+        let fix = entity.extras.fix.filter(|it| it.heading.is_some())?;
+        let mut entity = entity.clone();
+        entity.extras.edit(|parts| parts.fix = Some(Fix { heading: None, ..fix }));
+        self.edition().plays_format10().then_some(entity)
+    }
+
+    fn changed(&mut self, mut before: Entity, after: Entity, guests: Guests) -> Effect {
+        if let Some(turned) = self.without_heading(&before) {
+            let Entity { motion, status, .. } = after;
+            if after.plan != Plan::Stop || matches!(status, Status::Aboard(_)) {
+                before = turned;
+            } else if after == (Entity { motion, status, ..turned.clone() }) {
+                return self.steered(turned, motion, status);
+            }
+        }
         let identity = |entity: &Entity| (entity.kind, entity.agency, entity.born, entity.hops);
         if identity(&before) != identity(&after) {
             let message = "its kind, agency, birth or hops were changed, which no command can do";

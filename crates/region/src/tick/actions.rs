@@ -88,7 +88,18 @@ impl Execution<'_> {
         self.change(slot, changed);
     }
 
+    /// An entity that is driven, steered or carried no longer faces as it was reported, even once it
+    /// stands. `None` if it has no heading to lose.
+    fn without_heading(&self, entity: &Entity) -> Option<Entity> {
+        entity.extras.fix?.heading.filter(|_| self.edition.plays_format10())?;
+        let mut entity = entity.clone();
+        entity.extras.edit(|parts| parts.fix.iter_mut().for_each(|fix| fix.heading = None));
+        Some(entity)
+    }
+
     fn change(&mut self, slot: Slot, entity: Entity) {
+        let is_moved = entity.plan != Plan::Stop || matches!(entity.status, Status::Aboard(_));
+        let entity = is_moved.then(|| self.without_heading(&entity)).flatten().unwrap_or(entity);
         self.state.population.replace(slot, entity.clone());
         self.events.push(&Event::Changed(Box::new(entity)));
     }
@@ -109,12 +120,22 @@ impl Execution<'_> {
         if motion.velocity != Velocity::default() {
             motion.velocity = Offset::from(heading).at_speed(speed);
         }
-        if status != Status::Free && heads_out(motion.velocity, motion.from, self.bounds) {
+        let waits = status != Status::Free && heads_out(motion.velocity, motion.from, self.bounds);
+        let (motion, status) = if waits {
             let since = if self.keeps_time(entity) { self.now } else { motion.since };
-            return self.set_waiting(slot, Motion { since, ..motion }, status);
+            (Motion { since, ..motion }, status)
+        } else {
+            let (from, since) = (self.starting_point(entity), motion.since.max(self.now));
+            (Motion { from, since, ..motion }, Status::Free)
+        };
+        let leaves_its_report = entity.plan == Plan::Stop && motion.velocity != Velocity::default();
+        if leaves_its_report && let Some(turned) = self.without_heading(entity) {
+            self.change(slot, Entity { motion, status, ..turned });
+        } else if waits {
+            self.set_waiting(slot, motion, status);
+        } else {
+            self.set_moving(slot, motion);
         }
-        let (from, since) = (self.starting_point(entity), motion.since.max(self.now));
-        self.set_moving(slot, Motion { from, since, ..motion });
     }
 
     fn set_guests_down(&mut self, slot: Slot) {

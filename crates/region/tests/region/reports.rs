@@ -81,6 +81,32 @@ fn an_entity_goes_on_from_the_tick_of_its_report_for_fifteen_seconds() {
 }
 
 #[test]
+fn a_reported_heading_lasts_until_its_entity_is_driven_steered_or_carried() {
+    let mut land =
+        Land::new(&[Kind::Vehicle, Kind::Person].map(|it| entity(it, metres(9, 9), Plan::Stop)));
+    let fix = Fix { tick: Tick(1), altitude: Some(5), heading: Some(27_000) };
+    for id in [FIRST, SECOND] {
+        land.report(A, id, PositionReport { fix, ..seen(metres(9, 9), fix.tick) });
+    }
+    let drive = |plan| Action::Drive { speed: 1_000, plan };
+    land.act(FIRST, drive(Plan::Stop));
+    assert_eq!(land.entity(FIRST).extras.fix, Some(fix));
+    land.act(SECOND, Action::Board { vehicle: FIRST });
+    land.act(FIRST, drive(Plan::Coast(Velocity { x: 1, y: 0 })));
+    land.act(FIRST, drive(Plan::Stop));
+    land.act(SECOND, Action::Alight);
+    for id in [FIRST, SECOND] {
+        assert_eq!(land.entity(id).extras.fix, Some(Fix { heading: None, ..fix }));
+    }
+
+    let fix = Fix { tick: land.now, ..fix };
+    land.report(A, FIRST, PositionReport { fix, ..seen(metres(9, 9), fix.tick) });
+    land.act(FIRST, Action::Steer(Velocity { x: 0, y: 1 }));
+    assert_eq!(land.entity(FIRST).extras.fix, Some(Fix { heading: None, ..fix }));
+    assert_eq!(land.entity(FIRST).motion.velocity, Velocity { x: 0, y: 1_000 });
+}
+
+#[test]
 fn only_the_rows_that_fail_are_answered() {
     let mut land =
         Land::new(&[Kind::Vehicle, Kind::Person].map(|it| entity(it, metres(9, 9), Plan::Stop)));
