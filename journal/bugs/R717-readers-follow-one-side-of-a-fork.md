@@ -12,6 +12,6 @@
 
 **Cost.** The overlapping blocks of those ticks are unpacked once more, which was not timed.
 
-**What is left.** `baton gateway --replay` does not compare.
+**Nearby.** For `baton gateway --replay`, see [K14](K14-a-replay-followed-one-side-of-a-fork.md).
 
 **Tests.** `a_fork_between_two_whole_recordings_is_reported_however_they_are_joined`.

@@ -15,6 +15,7 @@ use rustc_hash::FxBuildHasher;
 use crate::{
     Entry, Recording, Span, TimelineError,
     recording::{ChunkCache, Reading, Selection},
+    require_unrivalled,
     timeline::believed_end,
     vouched::Vouched,
 };
@@ -50,11 +51,14 @@ impl Archive {
     }
 
     /// From the first tick that all the recorded regions have, to the last that can be believed.
+    /// It fails if the recording holds both sides of a fork.
     pub fn ticks(&self) -> Result<Span, TimelineError> {
         self.recording.require_undamaged()?;
         let stretches = self.recording.stretches(&self.recording.regions());
         let (first, last) = stretches.first().zip(stretches.last()).ok_or(TimelineError::NoTick)?;
-        Ok(Span { start: first.ticks.start, end: believed_end(&self.recording, last)? })
+        let end = believed_end(&self.recording, last)?;
+        require_unrivalled(&self.recording, Span::at(end))?;
+        Ok(Span { start: first.ticks.start, end })
     }
 
     /// The ticks around this one that the region has without a gap.

@@ -8,7 +8,7 @@ use baton_protocol::{CertifiedBlock, EntityId, RegionId, Tick, World};
 use cursor::Cursor;
 
 use crate::{
-    Branch, Gap, Happening, Owned, Recording, RecordingError, Source, Span, Unvouched,
+    Branch, Gap, Happening, Owned, Recording, RecordingError, RivalError, Source, Span, Unvouched,
     log::region_list,
     recording::Stretch,
     region::{Region, Trace},
@@ -22,6 +22,8 @@ pub enum TimelineError {
     Recording(#[from] RecordingError),
     #[error(transparent)]
     Unvouched(#[from] Unvouched),
+    #[error(transparent)]
+    Rivalled(#[from] RivalError),
     #[error("the world has no region {0}")]
     NoSuchRegion(RegionId),
     #[error(

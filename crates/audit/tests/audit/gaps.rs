@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, ops::Range, path::PathBuf, sync::Arc};
 
 use baton_audit::{
-    Breach, Coverage, Entry, Findings, Recording, Source, Span, Timeline, TimelineError,
+    Archive, Breach, Coverage, Entry, Findings, Recording, Source, Span, Timeline, TimelineError,
     audit_recording, custody, require_unrivalled,
 };
 use baton_protocol::{Entity, Event, Header, Point, RegionId, Seat, Tick, World};
@@ -258,6 +258,8 @@ fn a_fork_between_two_whole_recordings_is_reported_however_they_are_joined() {
         let is_unrivalled = |tick| require_unrivalled(&both, Span::at(tick)).is_ok();
         let ticks = [first_tick.minus(1), first_tick, Tick(TICKS + 500)];
         assert_eq!(ticks.map(is_unrivalled), [true, false, false]);
+        let refusal = Archive::new(both).ticks().unwrap_err().to_string();
+        assert!(refusal.contains("two certified histories of region 1"), "{refusal}");
 
         let apart = [audit_with(&ours, &theirs), audit_with(&theirs, &ours)];
         for file in fs::read_dir(theirs.path()).unwrap().map(Result::unwrap) {

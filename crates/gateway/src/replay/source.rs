@@ -74,7 +74,7 @@ impl Replay {
         })
     }
 
-    fn blocks_after(
+    pub(super) fn blocks_after(
         &self,
         region: RegionId,
         tick: Tick,

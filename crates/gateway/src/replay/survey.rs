@@ -1,9 +1,10 @@
-//! Counting a recording's regions. Those that would cost too much to load are counted from their checkpoints.
+//! Counting a recording's regions. Those that would cost too much to load are counted from their checkpoints,
+//! and are played on from there, a few at a time, to a tick at which a viewer rests.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use baton_client::Error;
@@ -37,9 +38,30 @@ static COUNTERS: Semaphore = Semaphore::const_new(8);
 
 type Counting = Shared<BoxFuture<'static, Result<Arc<Count>, Error>>>;
 
-/// Each region's counts by their checkpoints' ticks, with the one that was last wanted at the back.
 #[derive(Default)]
-pub struct Counts(Mutex<BTreeMap<RegionId, VecDeque<(Tick, Counting)>>>);
+pub struct Counts {
+    by_region: Mutex<BTreeMap<RegionId, Recent<Counting>>>,
+    first_asked: Mutex<Recent<Instant>>,
+}
+
+/// By tick, with the one that was last wanted at the back.
+type Recent<T> = VecDeque<(Tick, T)>;
+
+fn recall<T: Clone>(known: &mut Recent<T>, at: Tick, make: impl FnOnce() -> T) -> T {
+    let place = known.iter().position(|(tick, _)| *tick == at);
+    let value = place.and_then(|it| known.remove(it)).map_or_else(make, |(_, it)| it);
+    known.push_back((at, value.clone()));
+    known.drain(..known.len().saturating_sub(COUNTS_EACH));
+    value
+}
+
+impl Counts {
+    /// A viewer who plays has moved on before a large world could be counted at any one tick.
+    fn is_rested_at(&self, tick: Tick) -> bool {
+        let mut asked = self.first_asked.lock().expect("counting does not panic");
+        recall(&mut asked, tick, Instant::now).elapsed() >= COUNT_TIME
+    }
+}
 
 impl Replay {
     pub(crate) async fn survey(
@@ -73,10 +95,13 @@ impl Replay {
         regions: Vec<RegionId>,
         tick: Tick,
     ) -> Result<BTreeMap<RegionId, Arc<Count>>> {
-        let replay = self.clone();
+        let (replay, is_rested_at) = (self.clone(), self.counts.is_rested_at(tick));
         let begin = move |region| {
             let at = replay.archive.state_tick(region, tick).map_err(unreadable)?;
-            let counting = timeout(COUNT_TIME, replay.counting(region, at));
+            let exact = is_rested_at.then(|| replay.counting(region, tick));
+            let exact = exact.filter(|it| matches!(it.clone().now_or_never(), Some(Ok(_))));
+            let counting =
+                timeout(COUNT_TIME, exact.unwrap_or_else(|| replay.counting(region, at)));
             Ok(counting.map(move |count| count.ok().map(|count| Ok((region, count?)))))
         };
         let begun: Result<Vec<_>> =
@@ -85,25 +110,30 @@ impl Replay {
     }
 
     fn counting(self: &Arc<Self>, region: RegionId, at: Tick) -> Counting {
-        let mut all = self.counts.0.lock().expect("counting does not panic");
-        let known = all.entry(region).or_default();
-        let place = known.iter().position(|(tick, _)| *tick == at);
-        let counting =
-            place.and_then(|it| known.remove(it)).map(|(_, it)| it).unwrap_or_else(|| {
-                let task = AbortOnDropHandle::new(tokio::spawn(self.clone().count(region, at)));
-                task.map(|ended| ended.unwrap_or(Err(Error::Stopped))).boxed().shared()
-            });
-        known.push_back((at, counting.clone()));
-        known.drain(..known.len().saturating_sub(COUNTS_EACH));
-        counting
+        let mut all = self.counts.by_region.lock().expect("counting does not panic");
+        recall(all.entry(region).or_default(), at, || {
+            let task = AbortOnDropHandle::new(tokio::spawn(self.clone().count(region, at)));
+            task.map(|ended| ended.unwrap_or(Err(Error::Stopped))).boxed().shared()
+        })
     }
 
     async fn count(self: Arc<Self>, region: RegionId, at: Tick) -> Result<Arc<Count>, Error> {
         let _turn = COUNTERS.acquire().await;
         // A region's first checkpoint may be from before the tick with which the replay begins.
         let checkpoint = self.checkpoint(region, None, at.max(self.ticks.start), u64::MAX).await?;
-        let count = move || Count::new(&baton_client::Mirror::new(self.world(), checkpoint));
-        Ok(heavy(count).await.into())
+        let count = move || {
+            let mut mirror = baton_client::Mirror::new(self.world(), checkpoint);
+            if mirror.tick() < at {
+                let mut blocks = self.blocks_after(region, mirror.tick())?;
+                while mirror.tick() < at
+                    && let Some(block) = blocks.next()
+                {
+                    mirror.apply_until(&*block?, at)?;
+                }
+            }
+            Ok(Count::new(&mirror).into())
+        };
+        heavy(count).await
     }
 
     /// What is known without reading any region.
