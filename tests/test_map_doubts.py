@@ -79,8 +79,11 @@ def test_a_replay_of_many_regions_shows_the_closures_and_the_card_of_its_own_tim
     page.unroute_all(behavior="ignoreErrors")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B743")
-def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world):
+B743 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B743")
+
+
+@pytest.mark.parametrize("rests", [True, pytest.param(False, marks=B743)])
+def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world, rests):
     world = make_world("--grid", "17x16", "--tick-hz", 2)
     live = world.gateway()
     close_region_0(world, live)
@@ -89,11 +92,68 @@ def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world):
     for process in [live, *world.servers.values()]:
         process.kill()
     replay = world.gateway("--replay", world.folder / "kept")
+
+    def regions(tick):
+        return replay.json(f"/v1/status?at={tick}")["regions"]
+
     # Of two ticks in a row, at most one has a checkpoint.
     for tick in (last - 1, last):
-        region = replay.json(f"/v1/status?at={tick}")["regions"][0]
-        assert region["tick"] == tick, "known issue B743: it is as at its last checkpoint"
-    assert region["closed"]
+        assert rests or regions(tick)[0]["tick"] == tick, "known issue B743: a checkpoint's"
+        eventually(lambda at=tick: {it["tick"] for it in regions(at)} == {at}, "exact counts")
+    assert regions(last)[0]["closed"]
+
+
+def test_a_vehicle_at_a_dead_regions_border_is_not_said_to_stand(make_world, page):
+    world = make_world("--servers", 8, "--grid", "2x1")
+    gateway = world.gateway("--web", MAP)
+    engine = gateway.spawn("vehicle", 990, 500, name="Engine 7")
+    page.goto(gateway.map_link)
+    card = open_card(page, "Engine")
+    expect(card).to_contain_text("standing")
+    for seat in gateway.json("/v1/world")["regions"][1]["group"]:
+        world.servers[seat["server"]].kill()
+    gateway.send(drive={"id": engine, "speed_mps": 20, "plan": {"coast": {"heading_deg": 90}}})
+    # Once its region has given up on the neighbour, it is held and not released.
+    expect(card).to_contain_text(re.compile("crossing a border|held at the border"))
+
+
+def test_a_gap_is_not_said_to_be_in_a_region_that_has_the_tick(make_world, page):
+    world = make_world("--grid", "2x1")
+    live = world.gateway()
+    eventually(lambda: live.json("/v1/snapshot")["tick"] > 20, "some ticks")
+    last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("record", "kept", "--until", last)
+
+    def with_overlapping_gaps(route):
+        told = (answer := route.fetch()).json()
+        if answer.ok:
+            told["recording"]["gaps"] = [{"after": 2, "until": 20, "regions": [0, 1]}]
+        route.fulfill(response=answer, json=told)
+
+    def while_only_region_0_is_lacking(route):
+        status = route.fetch().json()
+        status["regions"][0]["health"] = "unreachable"
+        route.fulfill(json=status)
+
+    page.route("**/v1/world*", with_overlapping_gaps)
+    page.route("**/v1/status*", while_only_region_0_is_lacking)
+    page.goto(world.gateway("--replay", world.folder / "kept", "--web", MAP).map_link)
+    page.get_by_label("Exercise time").fill("3")
+    expect(page.locator(".headline")).to_contain_text("a gap in region 0,")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_page_that_was_busy_does_not_blame_the_gateway(world, page):
+    page.goto(world.gateway("--web", MAP).map_link)
+    expect(page.locator(".headline")).to_have_text("All regions live")
+    more_blame = page.evaluate("""async () => {
+        const blame = () => document.body.innerText.split("gateway stopped answering").length;
+        const before = blame();
+        for (const end = performance.now() + 5000; performance.now() < end; );
+        await new Promise((done) => setTimeout(done, 100));
+        return blame() - before;
+    }""")
+    assert more_blame == 0
 
 
 def test_a_search_that_the_gateway_refuses_is_not_taken_for_silence(world, page):

@@ -11,6 +11,7 @@ import {
   type World,
 } from "../gateway/types";
 import { decodeView, type View } from "../gateway/view";
+import { secondsToBarriers } from "./barriers";
 import { conditions, holds, liars } from "./condition";
 import { fitsAsEntities } from "./detail";
 import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
@@ -166,7 +167,15 @@ export class Picture {
     return this.followScreen(VIEW_EVERY_MS, ask, (answer, isContinued) => {
       const view = answer && this.playhead ? this.played(answer, this.playhead) : answer;
       const before = (isContinued && this.reckoning.peek()) || undefined;
-      this.reckoning.value = view && new Reckoning(view, performance.now(), before);
+      const status = this.status.peek().regions;
+      this.reckoning.value =
+        view &&
+        new Reckoning(
+          view,
+          performance.now(),
+          before,
+          secondsToBarriers(view, this.world.regions, status),
+        );
       this.density.value = null;
       this.extendTrails(view, isContinued);
     });
@@ -299,8 +308,11 @@ class Freshness {
   renew() {
     clearTimeout(this.timer);
     this.isFresh.value = true;
+    // Two timers, so that a page that was busy past the first can still read its answer.
     this.timer = setTimeout(() => {
-      this.isFresh.value = false;
-    }, FRESH_MS);
+      this.timer = setTimeout(() => {
+        this.isFresh.value = false;
+      }, FRESH_MS / 2);
+    }, FRESH_MS / 2);
   }
 }

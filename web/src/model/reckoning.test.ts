@@ -1,5 +1,7 @@
 import { expect, test } from "vitest";
+import type { Kind, Region, RegionStatus } from "../gateway/types";
 import { State, type View } from "../gateway/view";
+import { secondsToBarriers } from "./barriers";
 import { EASE_MS, HORIZON_MS, Reckoning } from "./reckoning";
 
 /** The world's clock is nowhere near the page's, which starts at zero. */
@@ -41,6 +43,22 @@ test("it keeps to the clock's speed, and stops where the clock does", () => {
   expect(after(250, { speed: 10 })).toBeCloseTo(125);
   expect(after(250, { speed: 10, leftS: 1 })).toBeCloseTo(110);
   expect(after(900, { speed: 0 })).toBe(100);
+});
+
+test("none is drawn inside a region that is closed to it, or has stopped", () => {
+  const corner = (x_m: number, y_m: number) => ({ x_m, y_m, lon: 0, lat: 0 });
+  const regions: Region[] = [0, 1].map((region) => ({
+    region,
+    bounds: { south_west: corner(1000 * region, 0), north_east: corner(1000 * region + 1000, 900) },
+    group: [],
+  }));
+  const drawn = (vx: number, closed: Kind[], health: RegionStatus["health"] = "ok") => {
+    const view = { ...viewAt(0, { id: 7, x: 990, vx, kind: 2 }), speed: 10 };
+    const limitsS = secondsToBarriers(view, regions, [{ region: 1, health, closed }]);
+    return new Reckoning(view, 0, undefined, limitsS).at(250).x(0);
+  };
+  expect([drawn(20, ["vehicle"]), drawn(20, [], "unreachable")]).toEqual([1000, 1000]);
+  expect([drawn(20, ["person"]), drawn(-20, ["vehicle"])]).toEqual([1040, 940]);
 });
 
 test("one that is held is never drawn over the border", () => {

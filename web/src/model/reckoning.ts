@@ -29,6 +29,8 @@ export class Reckoning {
     readonly view: View,
     readonly arrivedMs: number,
     before?: Reckoning,
+    /** For each row, the most exercise seconds for which it may go on. */
+    readonly limitsS: Float32Array = new Float32Array(view.id.length).fill(Infinity),
   ) {
     const seenMs = arrivedMs - view.dueUnixMs;
     const knownMs = before?.offsetMs ?? seenMs;
@@ -103,7 +105,7 @@ export class Positions {
   }
 
   private seconds(row: number): number {
-    return isWaiting(this.of.view.state[row]) ? 0 : this.aheadS;
+    return isWaiting(this.of.view.state[row]) ? 0 : Math.min(this.aheadS, this.of.limitsS[row]);
   }
 }
 

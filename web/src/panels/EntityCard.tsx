@@ -2,6 +2,7 @@
 
 import { useEffect, useRef } from "preact/hooks";
 import type { Certificate, Entity, Found, Server } from "../gateway/types";
+import { State } from "../gateway/view";
 import { agencyCss } from "../map/palette";
 import { HANDOFFS_SHOWN, type Picture } from "../model/picture";
 import { capitalised, count, exerciseTime, figure } from "../model/words";
@@ -20,6 +21,9 @@ export function EntityCard({ picture }: { picture: Picture }) {
   const entity = found?.entity;
   const isLive =
     entity && !picture.foundProblem.value && picture.conditions.value[entity.region] === "ok";
+  const state =
+    entity &&
+    (crossingSince(picture, entity) ?? (isLive && { words: doing(entity), tick: entity.tick }));
   const absence = picture.foundProblem.value ? "Not found" : "Asking its region…";
   const hasColour = entity?.kind === "vehicle" || entity?.kind === "aircraft";
   return (
@@ -35,9 +39,7 @@ export function EntityCard({ picture }: { picture: Picture }) {
           <h3>{found ? (found.name ?? capitalised(found.entity.kind)) : absence}</h3>
           <p>
             id {id}
-            {entity &&
-              isLive &&
-              ` · ${doing(entity)} at ${exerciseTime(picture.world, entity.tick)}`}
+            {state && ` · ${state.words} at ${exerciseTime(picture.world, state.tick)}`}
           </p>
         </div>
         <button type="button" aria-label="Close" onClick={close}>
@@ -57,6 +59,14 @@ export function EntityCard({ picture }: { picture: Picture }) {
 function Label({ entity: { type, priority, tags = [] } }: { entity: Entity }) {
   const parts = [type, priority && `${priority} priority`, ...tags.map((tag) => `#${tag}`)];
   return <p class="label">{parts.map((part) => part && <bdi key={part}>{part}</bdi>)}</p>;
+}
+
+/** A find of an entity that is crossing waits for the neighbour, which may be down. A view does not. */
+function crossingSince(picture: Picture, { id, state, tick }: Entity) {
+  const reckoning = picture.reckoning.value;
+  if (!reckoning || reckoning.view.tick <= tick || state === "crossing") return undefined;
+  const isCrossing = reckoning.view.state[reckoning.rowOf(id) ?? -1] === State.crossing;
+  return isCrossing ? { words: "crossing a border", tick: reckoning.view.tick } : undefined;
 }
 
 function doing({ state, to, vehicle, vx_mps, vy_mps }: Entity): string {

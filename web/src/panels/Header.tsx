@@ -129,5 +129,8 @@ function replaySummary(picture: Picture, playhead: Playhead): [string, string] {
         oldWord(picture),
     ];
   const [from, to] = [gap.after, gap.until].map((end) => exerciseTime(world, end));
-  return ["bad", `Replay: a gap in ${regionNames(gap.regions)}, from ${from} to ${to}`];
+  // Gaps that overlap are listed as one, so some of its regions may have this tick.
+  const lacking = gap.regions.filter((region) => picture.conditions.value[region] !== "ok");
+  const where = lacking.length > 0 ? ` in ${regionNames(lacking)}` : "";
+  return ["bad", `Replay: a gap${where}, between ${from} and ${to}`];
 }
