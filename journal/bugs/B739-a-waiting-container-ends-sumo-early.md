@@ -1,6 +1,6 @@
 # B739. From a saved state with a waiting container, `baton-sumo` ends early
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the bridges' fixes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** As in [B704](B704-sumo-ended-early-from-a-saved-state.md), SUMO's count of what is still to happen is short by those who wait in a saved state.
 
-**Fix.** None. People are added back, but libsumo does not list containers. An `--end` for SUMO avoids it.
+**Fix.** The number of those who wait is read from the saved state itself, for people and containers alike.
 
-**Cost.** None.
+**Cost.** The state is read once more. The place of that number is as SUMO 1.28 writes it.
 
-**Tests.** `test_a_saved_state_with_a_waiting_container_plays_its_last_car`, which is expected to fail.
+**Tests.** `test_a_saved_state_with_a_waiting_container_plays_its_last_car`.

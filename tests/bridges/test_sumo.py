@@ -256,16 +256,24 @@ def test_a_saved_state_with_people_who_wait_ends_when_the_whole_scenario_does(sc
     assert end_s(scenario, tmp_path, "--load-state s.xml") == pytest.approx(whole_s, abs=5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B739")
-def test_a_saved_state_with_a_waiting_container_plays_its_last_car(scenario, tmp_path):
+@pytest.mark.parametrize("state", ["s.xml", "s.xml.gz"])
+def test_a_saved_state_with_a_waiting_container_plays_its_last_car(scenario, tmp_path, state):
     (tmp_path / "r.xml").write_text("""<routes>
         <container id="c" depart="0" departPos="45">
         <transport from="ab" to="ab" arrivalPos="100" lines="L"/></container>
         <vehicle id="bus" depart="25" line="L"><route edges="ab"/>
         <stop edge="ab" endPos="50" duration="5"/><stop edge="ab" endPos="100" duration="5"/>
         </vehicle><trip id="late" depart="700" from="ab" to="bc"/></routes>""")
-    end_s(scenario, tmp_path, SAVE_AT_10_S)
-    assert end_s(scenario, tmp_path, "--load-state s.xml") > 700, "known issue B739: it ends early"
+    end_s(scenario, tmp_path, SAVE_AT_10_S.replace("s.xml", state))
+    assert 700 < end_s(scenario, tmp_path, f"--load-state {state}") < 900
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B808")
+def test_random_flows_go_on_from_a_saved_state_as_they_would_have(scenario, tmp_path):
+    flows = (f'<flow id="{it}" from="{it}" to="{it}" end="900" period="exp(0.5)"/>' for it in EDGES)
+    (tmp_path / "r.xml").write_text(f"<routes>{''.join(flows)}</routes>")
+    whole_s = end_s(scenario, tmp_path, f"{SAVE_AT_10_S} --save-state.rng")
+    assert end_s(scenario, tmp_path, "--load-state s.xml") == whole_s, "known issue B808"
 
 
 def test_from_now_is_not_reckoned_while_no_region_answers(make_world, scenario):

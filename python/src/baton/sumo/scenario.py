@@ -1,11 +1,13 @@
 """A SUMO scenario, played in this process. Only this module needs libsumo."""
 
+import gzip
 import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, redirect_stdout
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
+from xml.etree import ElementTree
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +20,8 @@ Points = NDArray[np.float64]
 """A row of two numbers for each point."""
 
 PEDESTRIAN = "pedestrian"
+# Its place among the counts that SUMO saves of its people, and of its containers.
+WAITING_FOR_A_RIDE = 7
 
 
 class ScenarioError(Exception):
@@ -51,7 +55,8 @@ class Scenario:
         self.corners: Points = np.array(libsumo.simulation.getNetBoundary())
         # SUMO leaves those who wait for a ride out of its count of what is still to happen. If they
         # come from a saved state it subtracts them twice, and the count stays short by that many.
-        self._uncounted = sum(map(_waits_for_a_ride, libsumo.person.getIDList()))
+        state = libsumo.simulation.getOption("load-state")
+        self._uncounted = _waiting_in(state) if state else 0
 
     @staticmethod
     def close() -> None:
@@ -114,9 +119,15 @@ class Scenario:
             raise ScenarioError(f"SUMO cannot play {self._config}: {error}") from None
 
 
-def _waits_for_a_ride(person: str) -> bool:
-    rides = libsumo.person.getStage(person).type == libsumo.STAGE_DRIVING
-    return bool(rides) and not libsumo.person.getVehicle(person)
+def _waiting_in(state: str) -> int:
+    """Those who wait for a ride in a saved state. libsumo would not list the containers."""
+    waiting = 0
+    with gzip.open(state) if state.endswith(".gz") else Path(state).open("rb") as file:
+        for _, element in ElementTree.iterparse(file):
+            if element.tag == "transportables":
+                waiting += int(element.attrib["state"].split()[WAITING_FOR_A_RIDE])
+            element.clear()
+    return waiting
 
 
 def _table(rows: Iterator[tuple[float, ...]], width: int) -> NDArray[np.float64]:
