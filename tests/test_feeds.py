@@ -93,6 +93,38 @@ def test_a_sample_keeps_named_engines_among_their_own_agencys_nameless_cars(make
     assert (len(contacts), sum(it.get("callsign") == "engine" for it in contacts)) == (200, 50)
 
 
+def test_a_sample_keeps_engines_among_their_own_agencys_named_cars(make_world):
+    gateway = make_world().gateway()
+    spawn_many(gateway, "vehicle", "car 1", 2500)
+    for number in range(5):
+        spawn_many(gateway, "vehicle", f"engine {number}", 10)
+    with gateway.open("/v1/cot?limit=300") as document:
+        contacts = ElementTree.parse(document).findall("event/detail/contact")
+    assert (len(contacts), sum("engine" in it.get("callsign") for it in contacts)) == (300, 50)
+
+
+def test_events_go_by_wall_time_under_a_fast_clock_and_in_a_pause_with_the_servers_off(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway()
+    gateway.spawn("person", 5, 5, speed_mps=1, plan={"coast": {"heading_deg": 90}})
+
+    def event(remark=""):
+        with gateway.open("/v1/cot") as document:
+            found = ElementTree.parse(document).findall("event")
+        return [it for it in found if remark in it.findtext("detail/remarks")]
+
+    world.run("clock", "speed", 2)
+    eventually(lambda: event()[0].find("detail/track").get("speed") == "2.00", "twice the speed")
+    world.run("clock", "pause")
+    last = eventually(lambda: event("paused") and gateway.json("/v1/time"), "the pause")["tick_due"]
+    eventually(lambda: gateway.json("/v1/entities.geojson")["tick"] == last, "its last tick")
+    for server in world.servers.values():
+        server.kill()
+    eventually(lambda: event("STALE"), "the silence")
+    first = event()[0].get("stale")
+    eventually(lambda: event()[0].get("stale") > first, "the marker to be kept alive")
+
+
 def test_a_quiet_feed_answers_a_ping(world):
     gateway = world.gateway("--cot", "127.0.0.1:0", "--cot-no-auth", "--cot-filter", "kind=fire")
     with socket.create_connection(gateway.cot, PATIENCE_S) as tak:

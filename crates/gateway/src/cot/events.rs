@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use baton_client::Time;
-use baton_protocol::{AgencyId, Point, Rect, Schedule, Tick, World};
+use baton_protocol::{AgencyId, Phase, Point, Rect, Schedule, Tick, World};
 use baton_setup::{ExerciseTime, Projection, wall_time};
 use quick_xml::escape::escape;
 
@@ -28,8 +28,9 @@ pub fn entity(
     let kind = || entity.kind().as_str_name().trim_start_matches("KIND_").to_lowercase();
     let tick = Tick(entity.tick);
     // TAK goes by the wall clock. While the world stands still its newest tick is still the truth,
-    // so markers must not expire.
-    let stands = !now.phase.is_running() && !is_stale;
+    // so markers must not expire. In a pause the servers may be off.
+    let is_at_the_pause = matches!(now.phase, Phase::Paused { .. }) && tick >= now.tick;
+    let stands = is_at_the_pause || !now.phase.is_running() && !is_stale;
     let began_us = played_us(schedule, world.tick_hz(), tick).start;
     let start_us = if stands { now.unix_us } else { began_us.min(now.unix_us) };
     let callsign = escape(entity.name.clone().unwrap_or_else(|| format!("{} {id}", kind())));
@@ -37,7 +38,8 @@ pub fn entity(
     // Rounded first, since a course must be under 360.
     let course = (facing.unwrap_or(vx_mps.atan2(*vy_mps).to_degrees()) * 10.0).round() as i32;
     let course = f64::from(course.rem_euclid(3_600)) / 10.0;
-    let speed = if stands { 0.0 } else { vx_mps.hypot(*vy_mps) };
+    let pace = schedule.speed_at(tick.next()).as_f64();
+    let speed = if stands { 0.0 } else { vx_mps.hypot(*vy_mps) * pace };
 
     let mut remarks = format!(
         "{EXERCISE} Commanded by {}. Owned by region {region}.",

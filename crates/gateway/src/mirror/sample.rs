@@ -5,18 +5,25 @@
 //! and last to those of low priority. Those whose ids hash lowest always come first, so an entity stays
 //! in the sample from one request to the next.
 //!
+//! Within an agency's entities of one kind, the *sorts* take turns in the same way.
+//!
 //! An agency may call all its entities critical. So each keeps half of an equal share, whatever the
 //! others' priorities are.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap, hash::BuildHasher};
 
-use baton_protocol::{AgencyId, Kind, Priority};
-use rustc_hash::{FxHashMap, FxHashSet};
+use baton_protocol::{AgencyId, Entity, Kind, Priority};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::seen::Seen;
 
 /// The most places that a class gets by turns. With more, a large sample would not show where crowds are.
 const TURNS: usize = 1_000;
+/// The most sorts of one class that take turns.
+const SORTS: usize = 32;
+
+/// Whether an entity lacks a type, and a hash of its type, or else of the letters that begin its name.
+type Sort = (bool, u64);
 
 type Rank = (Reverse<Priority>, bool, u64);
 
@@ -34,6 +41,8 @@ enum Class {
 pub struct Sample {
     all: Lowest,
     classes: FxHashMap<(AgencyId, Class), Lowest>,
+    /// The lowest sorts of each `Class::All`, which do not depend on the order of the offers.
+    sorts: FxHashMap<(AgencyId, Class), BTreeMap<Sort, Lowest>>,
     /// Of normal priority, by agency. They make up its share if its classes have too few turns.
     reserves: FxHashMap<AgencyId, Lowest>,
     offered: usize,
@@ -58,10 +67,20 @@ fn rank(Seen { entity, .. }: &Seen) -> Rank {
     )
 }
 
+fn sort(entity: &Entity) -> Option<Sort> {
+    let label = &entity.extras.label;
+    if let Some(r#type) = label.r#type.as_deref() {
+        return Some((false, FxBuildHasher.hash_one(r#type)));
+    }
+    let name = label.name.as_deref().map_or(&entity.attributes[..], str::as_bytes);
+    let word = name.split(|byte| byte.is_ascii() && !byte.is_ascii_alphabetic()).next()?;
+    (!word.is_empty()).then(|| (true, FxBuildHasher.hash_one(word)))
+}
+
 impl Sample {
     pub fn new(limit: usize) -> Self {
-        let (classes, reserves, offered) = Default::default();
-        Self { all: Lowest::new(limit), classes, reserves, offered }
+        let (classes, sorts, reserves, offered) = Default::default();
+        Self { all: Lowest::new(limit), classes, sorts, reserves, offered }
     }
 
     pub fn offer(&mut self, seen: &Seen) {
@@ -78,6 +97,14 @@ impl Sample {
                 if !entity.attributes.is_empty() || entity.extras.label.name.is_some() {
                     offer_among(Class::Named(entity.kind), limit.min(TURNS));
                 }
+                if let Some(sort) = sort(entity) {
+                    let sorts = self.sorts.entry((entity.agency, Class::All(entity.kind)));
+                    let (sorts, empty) = (sorts.or_default(), Lowest::new(limit.min(TURNS)));
+                    sorts.entry(sort).or_insert(empty).offer(rank, seen);
+                    if sorts.len() > SORTS {
+                        sorts.pop_last();
+                    }
+                }
                 // Only another agency can crowd it out, so half of its share is at most a quarter.
                 let reserve = self.reserves.entry(entity.agency);
                 reserve.or_insert_with(|| Lowest::new(limit / 4)).offer(rank, seen);
@@ -88,12 +115,15 @@ impl Sample {
     }
 
     /// The newest copy of each, with those that can best be spared last, and how many were offered.
-    pub fn finish(self) -> (Vec<Seen>, usize) {
+    pub fn finish(mut self) -> (Vec<Seen>, usize) {
         let limit = self.all.limit;
         let (all, copies) = self.all.finish();
         let agencies = FxHashSet::from_iter(self.classes.keys().map(|(agency, _)| *agency)).len();
         let is_any_raised = self.classes.keys().any(|(_, it)| matches!(it, Class::Raised(_)));
-        let classes = self.classes.into_values().map(|class| class.finish().0);
+        let classes = self
+            .classes
+            .into_iter()
+            .map(|(class, whole)| by_sorts(whole, self.sorts.remove(&class).unwrap_or_default()));
         let mut turns = Vec::from_iter(classes.flat_map(|class| class.into_iter().enumerate()));
         turns.sort_unstable_by_key(|(turn, (rank, seen))| {
             (rank.0, *turn, *rank, seen.entity.agency)
@@ -111,6 +141,16 @@ impl Sample {
         chosen.truncate(limit);
         (chosen, passed)
     }
+}
+
+/// A class in the order of its turns. Its sorts share them with the class as a whole.
+fn by_sorts(whole: Lowest, sorts: BTreeMap<Sort, Lowest>) -> Vec<(Rank, Seen)> {
+    let limit = whole.limit;
+    let lists = sorts.into_values().chain([whole]).map(|list| list.finish().0);
+    let mut turns = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
+    turns.sort_unstable_by_key(|(turn, (rank, _))| (*turn, *rank));
+    let order = newest_copies(turns.into_iter().map(|(_, (_, seen))| seen));
+    order.into_iter().take(limit).map(|seen| (rank(&seen), seen)).collect()
 }
 
 /// Each agency's first `share`.
