@@ -1,6 +1,7 @@
 """Clients and folders that have not heard of an amendment."""
 
 import json
+import re
 import shutil
 import subprocess
 import tomllib
@@ -8,7 +9,7 @@ import tomllib
 import baton
 import pytest
 
-from conftest import BATON, PATIENCE_S, eventually, free_ports
+from conftest import BATON, PATIENCE_S, ROOT, Gateway, eventually, free_ports
 
 PATIENT = ["--timeout", PATIENCE_S]
 
@@ -75,6 +76,30 @@ def test_a_machine_that_was_off_during_a_rekey_takes_the_key_that_it_was_given(w
     truck = spawn(world, "--world", folder)
     found = json.loads(world.run("where", truck, "--json", *PATIENT))
     assert found["entity"]["agency"] == "agency-1"
+
+
+def test_the_gateways_service_stops_on_a_retired_key_so_as_to_get_the_new_one(make_world):
+    world = make_world("--grid", "1x1")
+    state = second_folder(world, "state", "agency-1")
+    key = (state / "keys" / "agency-1.key").rename(state.parent / "agency.key")
+    unit = (ROOT / "deploy" / "baton-gateway.service").read_text()
+    unit = unit.replace("${STATE_DIRECTORY}", str(state))
+    unit = unit.replace("${CREDENTIALS_DIRECTORY}", str(key.parent))
+
+    def start():
+        options = re.search(r"ExecStart=\S+ gateway (.+)", unit)[1].split()
+        gateway = Gateway(state.parent / "service.log", *options, *PATIENT)
+        world.cleanup.callback(gateway.kill)
+        gateway.spawn("vehicle", 5, 5)
+        return gateway.child
+
+    service = start()
+    enact(world, "rekey", "rekey", "agency-1")
+    # The unit starts it again after any failure but 2.
+    assert service.wait(PATIENCE_S) == 1
+    [new] = (world.folder / "keys").glob(f"agency-1.{'?' * 16}.key")
+    shutil.copy(new, key)
+    start()
 
 
 def test_an_admitted_agency_commands_before_its_server_has_started(make_world):

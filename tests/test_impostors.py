@@ -228,6 +228,18 @@ def test_the_printed_links_port_is_picked_anew_at_each_start(world, listen):
     assert len(ports) > 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K21")
+def test_a_tool_that_is_set_up_for_http_gives_an_impostor_nothing(world):
+    gateway = world.gateway("--allow-plain-tokens", "--listen", f"127.0.0.1:{free_ports()}")
+    gateway.kill()
+    token, url = gateway.token("view"), f"http://{gateway.address}/v1/world"
+    curl = [need("curl"), "-s", "--noproxy", "*", "-m", str(PATIENCE_S), "--oauth2-bearer", token]
+    with socket.create_server(("127.0.0.1", urlsplit(url).port)) as port:
+        port.settimeout(PATIENCE_S)
+        with subprocess.Popen([*curl, url]), port.accept()[0] as line:
+            assert token.encode() not in line.recv(1 << 16), "known issue K21"
+
+
 def test_without_tls_the_map_neither_asks_for_a_token_nor_opens_with_one(world, listen, page):
     gateway = world.gateway(*listen)
     for start in [gateway.printed_links["view"].partition("#")[0], f"http://{gateway.address}/"]:

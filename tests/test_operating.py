@@ -1,15 +1,18 @@
 """What operators are given: a server's metrics, the alerts on them, and the systemd units."""
 
+import contextlib
 import json
 import re
 import shutil
 import socket
 import subprocess
+import sys
 import urllib.request
 
 import pytest
 
 from conftest import BATON, PATIENCE_S, ROOT, Process, eventually, need
+from stored_world import own_network
 
 DEPLOY = ROOT / "deploy"
 
@@ -46,6 +49,15 @@ def test_promtool_accepts_a_servers_metrics(metrics_url):
     check("promtool", "check", "metrics", given=text)
     assert len(re.findall(r'region_standing\{region="\d",standing="voting"\} 1\n', text)) == 4
     assert scrape(metrics_url.replace("/metrics", "/healthz")) == "ok\n"
+
+
+def test_silent_connections_do_not_hold_up_a_scrape(metrics_url):
+    address = metrics_url.split("/")[2].split(":")
+    with contextlib.ExitStack() as stack:
+        # One after the other, they would take twice as long as the scrape waits.
+        for _ in range(int(PATIENCE_S)):
+            stack.enter_context(socket.create_connection(address, PATIENCE_S))
+        assert "baton_server_healthy" in scrape(metrics_url)
 
 
 def test_silent_endless_and_garbled_requests_do_not_stop_the_metrics(metrics_url):
@@ -112,3 +124,25 @@ def test_systemd_accepts_the_unit_and_baton_its_options(name, tmp_path):
     check("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
     command = re.search(r"ExecStart=(.+)", unit.read_text())[1].split()
     assert "Usage:" in check(*command, "--help")
+
+
+def test_the_services_firewall_keeps_a_strangers_flood_from_filling_the_queue():
+    """Nothing is accepted, and the queue has room for what one address may open in 20 s."""
+    flood = """if True:
+        import socket
+        port = socket.create_server(("127.0.0.1", 7400), backlog=2_400)
+        for _ in range(3_000):
+            with socket.socket() as stranger:
+                stranger.bind(("127.0.0.9", 0))
+                stranger.setblocking(False)
+                stranger.connect_ex(port.getsockname())
+        with socket.socket() as member:
+            member.settimeout(2)
+            print("out" if member.connect_ex(port.getsockname()) else "in")"""
+    unit = (DEPLOY / "baton-server.service").read_text().replace("/etc/baton", str(DEPLOY))
+    load = [need("nft"), *re.search(r"ExecStartPre=\S+nft (.+)", unit)[1].split()]
+    for loads, outcome in [(0, "out"), (2, "in")]:
+        with own_network() as inside:
+            for _ in range(loads):
+                check(*inside, *load)
+            assert check(*inside, sys.executable, "-c", flood).strip() == outcome

@@ -17,6 +17,9 @@ So if a whole queue of nameless connections comes through the filter, half of th
 That capability would let a server that is broken into change its machine's firewall, so it is not given. To accept as fast as the flood comes would let a stranger take most of the server's one thread.
 The kernel also refuses a list of more than 1,360 members, or about half as many before Linux 6.9. That is counted from its limits, and was not tried.
 
+**The service's firewall.** The service now loads `deploy/firewall.nft` as root before it starts, which lets each address finish 100 handshakes a second. SYNs are not counted, since they can be forged in a member's name.
+`test_the_services_firewall_keeps_a_strangers_flood_from_filling_the_queue` shows the queue full without it, on a bare socket. A flood from eight addresses, or from one that members share, still needs the kernel's filter. It was not run under systemd.
+
 **Cost.** Format: a server's two knocks have one tag. The knock and the TLS hello go in one packet. The flood's half-open connections need SYN cookies, which Linux has on by default.
 
 **Tests.** `a_flood_from_an_address_that_members_share_does_not_keep_them_out` was the expected failure. Its flood and limits are as they were, but it had to be fitted to the new filter, and the honest server must now

@@ -20,7 +20,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Gateway, Selection,
+    Gateway, Role, Selection,
     api::outgoing,
     door::Door,
     error::Result,
@@ -154,14 +154,14 @@ pub async fn serve(mut door: Door, tls: Option<TlsAcceptor>, feed: Feed) {
         let serve = visit.serve(async move |socket, badge| match tls {
             Some(tls) => {
                 let certified = in_time(tls.accept(socket)).await?;
-                badge.show();
+                badge.show(Role::View);
                 stream_to(certified, feed).await
             }
             None => {
                 let crowded =
                     |_| io::Error::other(format!("{UNCERTIFIED_MAX} are reading already"));
                 let _place = uncertified.try_acquire().map_err(crowded)?;
-                badge.show();
+                badge.show(Role::View);
                 stream_to(socket, feed).await
             }
         });

@@ -12,6 +12,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     net::{IpAddr, SocketAddr},
+    sync::{Arc, LazyLock, OnceLock},
     time::Duration,
 };
 
@@ -21,6 +22,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::Role;
 
 /// Enough for a TLS handshake and a request over a poor link.
 const GRACE: Duration = Duration::from_secs(2);
@@ -51,17 +54,31 @@ struct Flood {
 struct Stranger {
     from: IpAddr,
     came: Instant,
-    badge: Badge,
+    shown: CancellationToken,
     dismissed: CancellationToken,
 }
 
 /// By which a connection ceases to be a stranger.
 #[derive(Clone, Default)]
-pub struct Badge(CancellationToken);
+pub struct Badge {
+    shown: CancellationToken,
+    place: Arc<OnceLock<Arc<()>>>,
+}
 
 impl Badge {
-    pub fn show(&self) {
-        self.0.cancel();
+    /// Beyond its role's part of the files it stays a stranger, so viewers cannot keep out a controller.
+    pub fn show(&self, role: Role) {
+        /// Each connection that is no stranger has a clone. A process's doors share its files.
+        static KNOWN: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+        let sixteenths = match role {
+            Role::View => 8,
+            Role::Command => 9,
+            Role::Control => 10,
+        };
+        if Arc::strong_count(&KNOWN) as u64 <= files() / 16 * sixteenths {
+            self.place.get_or_init(|| KNOWN.clone());
+            self.shown.cancel();
+        }
     }
 }
 
@@ -122,7 +139,7 @@ impl Door {
             if self.make_room(peer.ip().to_canonical(), places()).await {
                 _ = socket.set_nodelay(true);
                 let (badge, dismissed) = self.seat(peer.ip().to_canonical());
-                let _leaving = badge.0.clone().drop_guard();
+                let _leaving = badge.shown.clone().drop_guard();
                 return Visit { peer, socket, badge, dismissed, _leaving };
             }
         }
@@ -139,7 +156,8 @@ impl Door {
 
     fn seat(&mut self, from: IpAddr) -> (Badge, CancellationToken) {
         let (came, badge, dismissed) = (Instant::now(), Badge::default(), CancellationToken::new());
-        let stranger = Stranger { from, came, badge: badge.clone(), dismissed: dismissed.clone() };
+        let stranger =
+            Stranger { from, came, shown: badge.shown.clone(), dismissed: dismissed.clone() };
         self.strangers.push_back(stranger);
         (badge, dismissed)
     }
@@ -152,7 +170,7 @@ impl Door {
             return true;
         }
         loop {
-            self.strangers.retain(|stranger| !stranger.badge.0.is_cancelled());
+            self.strangers.retain(|stranger| !stranger.shown.is_cancelled());
             if self.strangers.len() < places {
                 return true;
             }
@@ -206,8 +224,11 @@ impl Door {
 
 /// A gateway has up to three doors, and keeps at least a quarter of its files for the servers and for those with tokens.
 fn places() -> usize {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (files / 4).clamp(1, PLACES_MAX) as usize
+    (files() / 4).clamp(1, PLACES_MAX) as usize
+}
+
+fn files() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 #[cfg(test)]
@@ -228,7 +249,7 @@ mod tests {
     async fn only_a_stranger_that_has_had_its_grace_makes_room() {
         let (here, began) = (IpAddr::from([127, 0, 0, 1]), Instant::now());
         let (mut door, seated) = crowded_by(here);
-        seated[0].0.show();
+        seated[0].0.show(Role::View);
         assert_eq!(door.make_room(here, PLACES).now_or_never(), Some(true));
         door.seat(here);
         assert!(door.make_room(here, PLACES).await);

@@ -8,11 +8,13 @@ use std::{
     net::SocketAddr,
     path::PathBuf,
     process::ExitCode,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
-use baton_client::Client;
+use baton_client::{Client, Error};
 use baton_gateway::{
     Cot, CotClients, MapLinks, Role, Routes, Server, Settings, Tls, TokenLink, Tokens,
 };
@@ -108,6 +110,12 @@ pub struct Gateway {
     /// Also stop when standard input ends
     #[arg(long, hide = true)]
     until_end_of_input: bool,
+    // With this a service, which is given its key only at a start, gets the new one after a `rekey`.
+    // It is off because any other gateway takes a new key from its folder, however late that comes.
+    // Turn it on where something starts the gateway again. See journal/bugs/B801-the-gateways-service-kept-a-retired-key.md.
+    /// Exit with 1 if the key is retired and no new one is found, for a service that is then started again
+    #[arg(long, conflicts_with = "replay")]
+    until_key_retired: bool,
     #[command(flatten)]
     replay: ReplayOptions,
     #[command(flatten)]
@@ -128,11 +136,13 @@ struct Opened {
 impl Gateway {
     pub fn run(self) -> Result<ExitCode> {
         baton_gateway::fit_address_space()?;
+        let mut watched = None;
         let Opened { gateway, routes, tokens, remarks } =
             match self.replay.open(&self.connection)? {
                 Some(replay) => replay,
                 None => {
-                    let client = self.connection.open()?;
+                    let client = Arc::new(self.connection.open()?);
+                    watched = self.until_key_retired.then(|| client.clone());
                     if self.cot_filter.is_some() {
                         glance_at_amendments(&client);
                     }
@@ -177,6 +187,7 @@ impl Gateway {
         if self.until_end_of_input {
             stop::on_end_of_input(stop.clone())?;
         }
+        let retired = watched.map(|client| on_retired_key(client, stop.clone()));
         stop::on_signal(stop)?;
 
         say(format!("listening on {}", server.url()))?;
@@ -195,12 +206,34 @@ impl Gateway {
         let link = io::stdout().is_terminal().then(|| server.map_link(Role::View));
         say(format!("the live map: {}", link.unwrap_or(&where_links_are)))?;
         server.wait()?;
+        if let Some(error) = retired.and_then(|it| it.try_recv().ok()) {
+            tracing::error!(%error, "the gateway stops");
+            return Ok(ExitCode::FAILURE);
+        }
         Ok(ExitCode::SUCCESS)
     }
 }
 
+/// It looks twice, since the client takes a moment to change to a new key that it has.
+fn on_retired_key(
+    client: Arc<Client>,
+    stop: impl FnOnce() + Send + 'static,
+) -> mpsc::Receiver<Error> {
+    let (tell, told) = mpsc::channel();
+    let is_retired = move || {
+        thread::sleep(Duration::from_secs(1));
+        matches!(client.check_key(), Err(Error::KeyRetired))
+    };
+    thread::spawn(move || {
+        while !(0..2).all(|_| is_retired()) {}
+        _ = tell.send(Error::KeyRetired);
+        stop();
+    });
+    told
+}
+
 fn serve_live(
-    client: Client,
+    client: Arc<Client>,
     connection: &Connection,
     countersign: Option<String>,
 ) -> Result<Opened> {
