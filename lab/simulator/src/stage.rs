@@ -43,6 +43,8 @@ pub struct Stage {
     /// Whether a director changes its clock.
     pub is_directed: bool,
     pub has_reports: bool,
+    /// Whether groups of four precommit without a polka.
+    pub votes_once: bool,
     pub segment_bytes: u64,
     /// The least time that a frame takes.
     pub latency: Duration,
@@ -184,6 +186,7 @@ impl Stage {
             has_town,
             is_directed,
             has_reports,
+            votes_once: false,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(200..=20_000),
         }

@@ -16,6 +16,7 @@ use stateright::{Model, Property};
 
 pub const AGREEMENT: &str = "one block is certified";
 pub const GOES_ON: &str = "any three honest seats can end the height";
+pub const UNAIDED: &str = "once the liar is mended, the four can end the height with no operator";
 pub const LEVELLED: &str = "a pause can be levelled with every block that a seat has reached";
 pub const CERTIFIED_AT_ONCE: &str = "a block is certified by lone locks";
 pub const OUTVOTED: &str = "a block is certified against a lone lock, which had to end first";
@@ -26,6 +27,8 @@ const FOLLOWERS: [usize; 3] = [1, 2, 3];
 
 #[derive(Clone, Copy, Debug)]
 pub struct OneVote {
+    /// Otherwise every seat takes both votes, which is the default.
+    pub is_on: bool,
     pub rounds: usize,
     pub blocks: Block,
     pub liar: Option<usize>,
@@ -181,7 +184,8 @@ impl OneVote {
             Some(Value::For(it)) => it == block || self.has(Flaw::PrecommitsAfterAnotherPrevote),
         };
         let has_pair = seat != LEADER || self.is_seconded(state, block);
-        fits_prevote
+        self.is_on
+            && fits_prevote
             && ballots.precommits[0].is_none()
             && (ballots.round() == 0 || self.has(Flaw::PrecommitsAfterLeaving))
             && (has_pair || self.has(Flaw::LeaderPrecommitsAlone))
@@ -205,6 +209,21 @@ impl OneVote {
                 steps.push(Step::Precommit { seat, round, value });
             }
         }
+    }
+
+    /// Whether the locks leave some block a quorum in a new round, once everybody has prevoted in round 0.
+    fn can_go_on_unaided(&self, state: &State) -> bool {
+        let votes = |seat: &usize| state.replicas[*seat].disk != Disk::Rejoining;
+        let mut later = state.clone();
+        for seat in self.honest().filter(votes) {
+            later.replicas[seat].ballots.prevotes[0].get_or_insert(Value::Nil);
+        }
+        (0..self.blocks).any(|block| {
+            let backs = |seat: &usize| self.lock_allows(&later, *seat, self.rounds, block);
+            let backers = || (0..SEATS).filter(votes).filter(backs);
+            backers().filter(|it| state.replicas[*it].disk == Disk::Sure).count() >= 3
+                || backers().count() == SEATS
+        })
     }
 
     fn suffer(&self, state: &mut State, mishap: Mishap) {
@@ -299,6 +318,7 @@ impl Model for OneVote {
             Property::<Self>::always(GOES_ON, |model, state| {
                 calm::trios(model, state).all(|trio| trio.can_end_height())
             }),
+            Property::<Self>::always(UNAIDED, Self::can_go_on_unaided),
             Property::<Self>::always(LEVELLED, |model, state| {
                 calm::trios(model, state).all(|trio| trio.can_level())
             }),

@@ -64,6 +64,14 @@ pub struct Serve {
     /// volume than the data
     #[arg(long, env = "BATON_SECOND_STORE")]
     second_store: bool,
+    // With this a block takes one hop and one sync less, and a handoff between agencies 30 ms apart
+    // takes one tick and not two. It is off because a leader that proposes two blocks, just as a mate
+    // reboots or loses its disk, then halts the group until an operator acts. Turn it on where that tick
+    // matters more, and operators are at hand. See journal/bugs/K41-two-proposals-and-a-reboot.md.
+    /// In a group of four, precommit without waiting for the prevotes. That is quicker, but a lying
+    /// leader and a reboot together can then halt the group until `baton trust-disk`
+    #[arg(long, env = "BATON_ONE_VOTE")]
+    one_vote: bool,
     // With this the server ends with its parent, even if that is killed, so none is left running.
     // The gain was not measured. It is off because a service has no input, and would stop at once.
     // Turn it on when a program starts the server with a pipe, as `baton up` does. No journal entry
@@ -105,7 +113,7 @@ impl Serve {
         let monitor = Monitor::new(world.clone(), server.id);
         let metrics = self.metrics.map(|address| monitor.listen(address)).transpose()?;
 
-        let (node, counter) = server.with_disk(|disk| {
+        let (mut node, counter) = server.with_disk(|disk| {
             let opened = FileCounter::open(world, server.id, &counter_folders);
             let opened = Arc::new(opened.map_err(ServerError::SecondStore)?);
             let (world, key, rules) = (world.clone(), server.key.clone(), Arc::new(StandardRules));
@@ -115,6 +123,9 @@ impl Serve {
                 Config { world, key, rules, disk, counter, entropy, segment_bytes, history_bytes };
             Ok((Node::start(config, now())?, opened))
         })?;
+        if self.one_vote {
+            node.vote_once();
+        }
         // A leaver still has the regions that have yet to hand its seats over.
         let regions = node.status().replicas.len();
         tracing::info!(world = %world.id(), %address, regions, "{name} has started");

@@ -80,6 +80,12 @@ impl Crew {
         self.state.patch.replicas.iter_mut().for_each(|it| it.me.builder = builder.clone());
     }
 
+    /// See [`Member::vote_once`](crate::Member::vote_once).
+    pub fn vote_once(&mut self) {
+        self.me.vote_once();
+        self.state.patch.replicas.iter_mut().for_each(|it| it.me.vote_once());
+    }
+
     /// Goes by this schedule from now on. Call [`Crew::advance`] afterwards.
     pub fn follow(&mut self, schedule: Arc<Schedule>, now: Moment) {
         let is_retimed = self.replicas().any(|replica| replica.is_retimed_by(&schedule));

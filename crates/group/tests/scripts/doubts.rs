@@ -115,3 +115,26 @@ fn a_start_recalls_the_stamps_in_the_polka_of_its_lock() {
     story.boot(D);
     assert_eq!(story[D].verifier.highest(Party::Server(C)), Some(stamp));
 }
+
+/// `A` gives `B` and `C` different blocks while `D` is away. It is then mended, and `D` comes back so.
+#[test]
+fn a_leader_that_proposes_twice_as_a_mate_loses_or_doubts_its_disk_halts_no_group() {
+    for fence in [Fence::Doubted(Height(0)), Fence::Forgotten] {
+        let mut story = Story::of(&F1, &[B, C]);
+        let rejoins = vec![Rejoin { seat: seat(A), nonce: Hash::ZERO }];
+        let rival = story.branch(HOME).draft(A, Inputs { rejoins, ..idle() });
+        let blocks = [story.first_block(A), rival];
+        story.hold(|_| true);
+        for (follower, block) in [B, C].into_iter().zip(&blocks) {
+            story.send(A, follower, Message::Vote(story.sign(A, proposal(0, block)))).unwrap();
+            story.send(A, follower, wire::proposed_block(block)).unwrap();
+            assert!(story[follower].has_signed(prevote(0, block)));
+        }
+        story.release();
+        story.boot(D);
+        story.roll_back(D, story[D].disk.clone(), fence);
+        story.restart(A);
+        let is_well = |it: &Server| it.height() > 5 && it.replica.standing() == Standing::Voting;
+        story.run_until(|story| [A, B, C, D].iter().all(|it| is_well(&story[*it])));
+    }
+}

@@ -1,18 +1,19 @@
 //! What a replica sends and logs unasked: enough for progress, and nothing that a liar can multiply.
 
-use crate::harness::*;
+use crate::{harness::*, one_vote::story_of};
 
 #[test]
-fn a_calm_height_costs_a_follower_two_votes_and_five_records() {
-    let mut story = Story::group();
-    story.run_ticks(1);
-    story[C].sent.clear();
-    let logged = story[C].disk.log.len();
-    story.run_ticks(1);
-    let sent = story[C].sent.iter().filter(|letter| letter.to == B);
-    let kinds = sent.map(|letter| letter.vote().map(|vote| vote.kind));
-    assert_eq!(Vec::from_iter(kinds), [Some(VoteKind::Prevote), Some(VoteKind::Precommit)]);
-    assert_eq!(story[C].disk.log.len() - logged, 5);
+fn a_calm_height_costs_a_follower_two_votes_and_four_records_or_five_if_it_votes_once() {
+    for (mut story, records) in [(Story::group(), 4), (story_of(&[A, B, C, D]), 5)] {
+        story.run_ticks(1);
+        story[C].sent.clear();
+        let logged = story[C].disk.log.len();
+        story.run_ticks(1);
+        let sent = story[C].sent.iter().filter(|letter| letter.to == B);
+        let kinds = sent.map(|letter| letter.vote().map(|vote| vote.kind));
+        assert_eq!(Vec::from_iter(kinds), [Some(VoteKind::Prevote), Some(VoteKind::Precommit)]);
+        assert_eq!(story[C].disk.log.len() - logged, records);
+    }
 }
 
 #[test]

@@ -106,11 +106,7 @@ fn a_server_whose_sync_hangs_does_not_say_that_it_can_be_counted_on() {
 #[test]
 fn a_vote_that_is_logged_during_a_sync_waits_for_the_next() {
     let mut testnet = group();
-    assert_eq!(votes_within(&mut testnet, 2 * TICK), []);
-    let votes = |height, sequence| {
-        [VoteKind::Prevote, VoteKind::Precommit].map(|kind| (height, kind, sequence))
-    };
-    let first = end_sync(&mut testnet);
-    assert_eq!(first, votes(11, first[0].2));
-    assert_eq!(end_sync(&mut testnet), votes(12, first[0].2 + 1));
+    assert_eq!(votes_within(&mut testnet, TICK), []);
+    let [(11, VoteKind::Prevote, first)] = end_sync(&mut testnet)[..] else { panic!() };
+    assert_eq!(end_sync(&mut testnet), [(11, VoteKind::Precommit, first + 1)]);
 }

@@ -316,7 +316,11 @@ impl Server {
                 segment_bytes: self.stage.segment_bytes,
                 history_bytes: 0,
             };
-            Node::start(config, self.clock.read(now))
+            let mut node = Node::start(config, self.clock.read(now))?;
+            if self.stage.votes_once {
+                node.vote_once();
+            }
+            Ok::<_, ServerError>(node)
         };
         let mut process = match &self.role {
             Role::Honest => Process::Honest(Box::new(node(&self.disk, self.counter.clone())?)),

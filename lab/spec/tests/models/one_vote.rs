@@ -1,13 +1,14 @@
 //! One vote in round 0 neither forks nor halts a group of four, and each of its rules is needed.
 
 use baton_spec::one_vote::{
-    AGREEMENT, CERTIFIED_AT_ONCE, Flaw, GOES_ON, LEVELLED, Mishap, OUTVOTED, OneVote,
+    AGREEMENT, CERTIFIED_AT_ONCE, Flaw, GOES_ON, LEVELLED, Mishap, OUTVOTED, OneVote, UNAIDED,
 };
 use stateright::{Checker, Model};
 
 use crate::search;
 
-const NOBODY_LIES: OneVote = OneVote { rounds: 2, blocks: 2, liar: None, mishap: None, flaw: None };
+const NOBODY_LIES: OneVote =
+    OneVote { is_on: true, rounds: 2, blocks: 2, liar: None, mishap: None, flaw: None };
 const LEADER_LIES: OneVote = OneVote { liar: Some(0), ..NOBODY_LIES };
 const FOLLOWER_LIES: OneVote = OneVote { liar: Some(3), ..NOBODY_LIES };
 
@@ -100,4 +101,19 @@ fn each_of_these_flaws_halts_the_group() {
 fn a_lock_that_the_council_does_not_believe_holds_up_reads_in_a_pause() {
     let flaws = [Flaw::PairIsNoFrontier, Flaw::LeaderPrecommitsAlone];
     assert_broken(LEVELLED, &flaws.map(|flaw| (NOBODY_LIES, flaw)));
+}
+
+#[test]
+fn only_two_votes_spare_the_operator_when_a_leader_proposes_twice_beside_a_lost_disk() {
+    let trusted = OneVote { rounds: 1, flaw: Some(Flaw::TrustedProposes), ..NOBODY_LIES };
+    let cases = [
+        with(LEADER_LIES, Mishap::Rollback(1)),
+        with(LEADER_LIES, Mishap::LostDisk(1)),
+        with(trusted, Mishap::Trust(0)),
+    ];
+    for model in cases {
+        search::counter_example(model, UNAIDED);
+        let checker = OneVote { is_on: false, ..model }.checker().threads(2).spawn_dfs().join();
+        search::assert_sound(&checker, &[AGREEMENT, GOES_ON, LEVELLED, UNAIDED], &[]);
+    }
 }

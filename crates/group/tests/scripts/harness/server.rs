@@ -117,10 +117,12 @@ impl Server {
         let mut logged_votes = LoggedVotes::default();
         disk.log.iter().for_each(|record| logged_votes.note(record));
         let world = fixture.world.clone();
-        let member = Member::new(world.clone(), Arc::new(StandardRules), HOME, id, 0).unwrap();
+        let mut member = Member::new(world.clone(), Arc::new(StandardRules), HOME, id, 0).unwrap();
+        if one_vote {
+            member.vote_once();
+        }
         let nonce = Hash::of(Domain::Root, &(id, now.steady.0));
-        let mut replica =
-            Replica::new(member.with_one_vote(one_vote), disk.fence(), logged_votes, nonce);
+        let mut replica = Replica::new(member, disk.fence(), logged_votes, nonce);
         let (peers, mut verifier) =
             (Peers::new(world.edition().mates_of(id)), Verifier::new(world.clone()));
         let (mut forward_limit, mut effects) = (ForwardLimit::default(), Vec::new());
