@@ -6,6 +6,23 @@
 
 **How it showed.** As two agencies went from `grind` to `hoard`, region 5 committed nothing for 10 s, which broke P7. Height 890 was decided in round 7. The region then caught up, and no answer was wrong.
 
-**Cause.** Not found. The cores were about 95% busy, and shared with five runs of the witness. The disk was not slow.
+A tester of liars then showed the like at will. With each server paused for up to 0.7 s at a time, two silent seats stopped a group of seven for 18 to 19 s, and two wiped ones for 9 to 10 s.
 
-**Tests.** None.
+**Cause.** The wait for a block is ten queueing delays in round 0, and fourteen in round 1. A delay may be 0.6 s, and the server's own pauses begin the wait afresh. Only a dead proposer was passed over sooner.
+
+**Fix, in part.** A replica probes twice in turn. Once a quorum and the proposer have echoed both, and nothing is proposed, queues count for 0.6 s at most. A proposer that withholds its echo gets 0.6 s beyond the quorum's.
+To give up on a proposer is always safe, and after one lap of the seats every wait is full.
+
+| three runs each | two silent | two wiped |
+| --- | --- | --- |
+| before | 18.0 to 19.2 s | 9.8 s |
+| a withheld echo is awaited for 1.5 s, twice | 12.4 to 13.1 s | 2.9 to 3.1 s |
+| for 1.5 s, once | 7.4 to 7.5 s | |
+| for 0.6 s, once. Chosen | 4.9 to 6.0 s | 3.0 to 3.2 s |
+
+With no 0.6 s for those that do echo, a lightly loaded leader lost its patience too, and two older tests failed.
+
+**What is left.** A liar that sends a proposal and withholds its block still gets the whole wait. An honest leader on a full link looks the same.
+
+**Tests.** `a_leader_that_proposes_nothing_while_a_quorum_echoes_is_excused_for_one_queue`. `a_leader_that_proposes_and_withholds_its_block_holds_a_busy_group_for_under_three_seconds` is expected to fail.
+`a_leader_gets_more_time_while_all_mates_are_strained_but_not_for_one_hiccup` demanded 6 s for a silent leader. It now demands the same figures for one that has proposed.

@@ -154,8 +154,12 @@ impl Probes {
         own.map(|echo| echo.came).into_iter().chain(assumed).min()
     }
 
+    pub fn has_echoed(&self, seat: Seat, probe: ProbeNumber) -> bool {
+        self.echoes.get(seat.index()).is_some_and(|echo| echo.number >= probe)
+    }
+
     /// A time by which 2f mates had echoed this probe or a later one.
-    fn quorum_echoed(&self, turn: &Turn, probe: ProbeNumber) -> Option<Moment> {
+    pub fn quorum_echoed(&self, turn: &Turn, probe: ProbeNumber) -> Option<Moment> {
         let echoed = self.echoes.iter().filter(|echo| echo.number >= probe);
         let mut times = Vec::from_iter(echoed.map(|echo| echo.came));
         times.sort();

@@ -246,12 +246,22 @@ fn absurd_numbers_in_a_heartbeat_do_no_harm() {
 
 /// The same, at a height that begins after this server's heartbeats and hiccups.
 fn patience_after(past: impl FnOnce(&mut Story)) -> u64 {
+    patience_between(past, |_| {})
+}
+
+/// The same, for a block whose proposal has come.
+fn patience_for_block(past: impl FnOnce(&mut Story)) -> u64 {
+    patience_between(past, |story| story.cast(&[A], proposal(0, &story.first_block(A))))
+}
+
+fn patience_between(past: impl FnOnce(&mut Story), opening: impl FnOnce(&mut Story)) -> u64 {
     let mut story = Story::new(&F1);
     story.run_ms(10_000);
     story.boot(D);
     past(&mut story);
     let began = story.now;
     story.admit(D);
+    opening(&mut story);
     story.run_until(|story| !story[D].signed.is_empty());
     (story.now - began).as_millis() as u64
 }
@@ -273,7 +283,7 @@ fn the_distance_is_the_fastest_of_the_last_eight_round_trips() {
 
 #[test]
 fn a_leader_gets_more_time_while_all_mates_are_strained_but_not_for_one_hiccup() {
-    let after = |round_trips: &[u64]| patience_after(|story| heartbeats(story, round_trips));
+    let after = |round_trips: &[u64]| patience_for_block(|story| heartbeats(story, round_trips));
     let calm = after(&[2, 2]);
     assert_eq!(after(&[2, 500, 2]), calm);
     // Ten milliseconds of queueing more than is usual: twice in the allowance, and eight times
@@ -284,6 +294,26 @@ fn a_leader_gets_more_time_while_all_mates_are_strained_but_not_for_one_hiccup()
     let fading = after(&[2, 127, 127, 2, 2, 2, 2, 2, 37, 37]);
     assert!((calm + 800..calm + 970).contains(&fading), "{fading}");
     assert_eq!(after(&[2, 127, 127, 2, 2, 2, 2, 2, 2, 2]), calm);
+}
+
+#[test]
+fn a_leader_that_proposes_nothing_while_a_quorum_echoes_is_excused_for_one_queue() {
+    let calm = patience_after(|story| heartbeats(story, &[2, 2]));
+    assert_eq!(patience_after(|story| heartbeats(story, &[2, 37, 37])), calm + 70);
+    for withholds_its_echo in [false, true] {
+        let waited = patience_after(|story| {
+            heartbeats(story, &[2, 9_000, 9_000]);
+            story.hold(move |letter| withholds_its_echo && letter.from == A);
+        });
+        assert_eq!(waited, calm + 600);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue O83")]
+fn a_leader_that_proposes_and_withholds_its_block_holds_a_busy_group_for_under_three_seconds() {
+    let waited = patience_for_block(|story| heartbeats(story, &[2, 9_000, 9_000]));
+    assert!(waited < 3_000, "known issue O83");
 }
 
 #[test]
