@@ -1,6 +1,6 @@
 # G752. A removal from a past tick leaves an entity that another gateway spawned
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the fixes to reports.
 
@@ -8,6 +8,9 @@
 
 **Cause.** No reply says when an entity was born.
 
-**Not taken.** Sending every such removal would let a repeat take the key's next entity. The region could compare with the birth, but that changes how blocks are played, and was not tried.
+**Fix.** A removal that a later one has overtaken is sent as `RemoveIfBorn`, and the region compares its tick with the birth. The client's memory of its own spawns is deleted.
+A repeat of the newest removal is still superseded unsent, so it cannot take the key's next entity.
 
-**Tests.** `a_removal_from_a_past_tick_takes_the_entity_that_another_client_had_spawned_by_then`, which is expected to fail.
+**Cost.** Such a removal takes a round trip, where it was answered at once.
+
+**Tests.** `a_removal_from_a_past_tick_takes_the_entity_that_another_client_had_spawned_by_then`. `an_overtaken_removal_spares_an_entity_that_was_spawned_after_its_tick` guards the other side.

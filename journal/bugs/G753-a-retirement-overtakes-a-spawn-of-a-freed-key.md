@@ -1,6 +1,6 @@
 # G753. A retirement overtakes a spawn, if another gateway frees the key
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the fixes to reports.
 
@@ -8,6 +8,11 @@
 
 **Cause.** The home says only that the key is free, so the client never learns that the retired entity had it.
 
-**Not taken.** Holding retirements back has the cost given in [G734](G734-a-spawn-overtook-a-retirement.md). Reading the entity's key from its region's past takes a checkpoint, and was not tried.
+**Fix.** From format 10 on, the block of a retirement names the entity's key (`HadKey`). That answers the earlier spawns, whatever the home says.
+The block may be unread when the home answers. So a spawn waits for a later retirement that is still open, if the home shows a removal since that was issued, which none of the client's own retirements explains.
 
-**Tests.** `a_retirement_does_not_overtake_a_spawn_though_another_client_frees_the_key`, which is expected to fail.
+**Not taken.** A home that remembers the key's last id would miss a key that is freed twice.
+
+**Cost.** 25 bytes for each such retirement. A spawn that waits so may be waiting for another entity's retirement.
+
+**Tests.** `a_retirement_does_not_overtake_a_spawn_though_another_client_frees_the_key` and `a_spawn_waits_for_a_later_retirement_that_may_have_freed_its_key_unseen`.

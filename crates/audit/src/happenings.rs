@@ -62,6 +62,8 @@ fn subject(event: &Event) -> Option<EntityId> {
         | Event::BorderSevered(_)
         | Event::Throttled { .. }
         | Event::Lent { .. }
+        | Event::Renewed { .. }
+        | Event::HadKey { .. }
         | Event::Replied { .. }
         | Event::Carried { .. } => None,
     }

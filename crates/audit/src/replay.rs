@@ -271,7 +271,10 @@ impl Replay {
                 self.report(Breach::WrongRelease, None, "records were carried by no handoff");
             }
             Event::Reported(reported) => self.reported_unasked(&reported),
-            Event::Replied { .. } => {
+            Event::HadKey { id, .. } => {
+                self.report(Breach::WrongEffect, id, "it has not just been retired with that key");
+            }
+            Event::Replied { .. } | Event::Renewed { .. } => {
                 self.report(Breach::WrongEffect, None, "a row of no bulletin was answered");
             }
             Event::Changed(entity) => {

@@ -46,7 +46,7 @@ impl Feeds {
 
     pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
         let needs_whole = match owner {
-            Owner::Stream(_) | Owner::Snapshot(_) | Owner::Lookout => true,
+            Owner::Stream(_) | Owner::Snapshot(_) => true,
             Owner::Commands => self.whole_receipts,
             Owner::Tracker => false,
         };

@@ -8,7 +8,6 @@
 mod batches;
 mod census;
 mod drafting;
-mod lookout;
 mod retirements;
 mod searches;
 mod shortages;
@@ -27,11 +26,10 @@ use std::{
 
 use batches::{Batches, Ending, RowId};
 use baton_protocol::{
-    AgencyId, Bulletin, Checkpoint, ClientId, CommandId, EntityId, Moment, Notice, Now, Order,
-    Outcome, RegionId, Rejection, RowReply, Schedule, Tick, World,
+    AgencyId, Bulletin, Checkpoint, CommandId, EntityId, Moment, Notice, Now, Order, Outcome,
+    RegionId, Rejection, RowReply, Schedule, Tick, World,
 };
 use drafting::{Errand, SentRow};
-use lookout::Lookout;
 use retirements::Retirements;
 use searches::Searches;
 use shortages::Shortages;
@@ -45,7 +43,6 @@ use wishes::Wish;
 use crate::{
     Error, Failure, News, Receipt, Ticket, Time,
     commands::Commander,
-    feed::Feeds,
     fetch::Fetches,
     locate::{Lead, Locator},
     update::Updates,
@@ -89,7 +86,6 @@ pub(crate) struct Reporter {
     tracks: Tracks,
     batches: Batches,
     searches: Searches,
-    lookout: Lookout,
     sweeps: Sweeps,
     shortages: Shortages,
     retirements: Retirements,
@@ -102,13 +98,12 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(world: Arc<World>, client: ClientId) -> Self {
+    pub fn new(world: Arc<World>) -> Self {
         Self {
             world,
             tracks: Tracks::default(),
             batches: Batches::default(),
             searches: Searches::default(),
-            lookout: Lookout::new(client),
             retirements: Retirements::default(),
             sweeps: Sweeps::default(),
             shortages: Shortages::default(),
@@ -132,9 +127,6 @@ impl Reporter {
         }
         batches.open(batch, rows.len(), steady, terms.timeout);
         self.retirements.last_batch = batch;
-        if terms.tolerance_mm > 0 {
-            self.lookout.on_tolerance(agency, now);
-        }
         for (row, KeyRow { key, statement }) in rows.into_iter().enumerate() {
             let row = RowId { batch, row };
             if let Err(why) = statement.check(world, now) {
@@ -149,8 +141,8 @@ impl Reporter {
     }
 
     /// The caller has issued a command to retire this entity.
-    pub fn on_retirement(&mut self, command: CommandId, id: EntityId) {
-        self.retirements.add(command, id);
+    pub fn on_retirement(&mut self, command: CommandId, id: EntityId, now: Tick) {
+        self.retirements.add(command, id, now);
     }
 
     /// Takes any block that the session has verified, in whatever order they come.
@@ -159,11 +151,9 @@ impl Reporter {
             return;
         }
         self.searches.census.iter_mut().for_each(|it| it.on_block(&block.commit().header));
-        self.lookout.on_block(block, &mut self.tracks);
-        let (mut open, mut has_births) = (None::<Answer>, false);
+        let mut open = None::<Answer>;
         block.each_notice(|tick, notice| {
             if let Notice::Replied { row, reply } = notice {
-                has_births |= reply == RowReply::Created;
                 return open.iter_mut().for_each(|answer| answer.replies.push((row, reply)));
             }
             open.take().into_iter().for_each(|answer| self.on_answer(answer, block));
@@ -180,6 +170,7 @@ impl Reporter {
                         tracks.change(slot, world, |track| track.wake());
                     }
                 }
+                Notice::HadKey { id, key } => retirements.on_key(id, key),
                 Notice::Released { id, to } if world.has_region(to) => {
                     searches.on_sighting(id, (to, tick), tracks, world)
                 }
@@ -188,10 +179,6 @@ impl Reporter {
             }
         });
         open.into_iter().for_each(|answer| self.on_answer(answer, block));
-        // Only now can the tracks of its new entities be found by their ids.
-        if has_births {
-            self.lookout.on_block(block, &mut self.tracks);
-        }
     }
 
     fn on_answer(&mut self, answer: Answer, block: &Receipt) {
@@ -212,7 +199,6 @@ impl Reporter {
     ) {
         let Self { world, tracks, batches, searches, retirements, sweeps, .. } = self;
         let on = &mut Occasion { tick, block, world, retirements, batches, sweeps };
-        let seen_since = self.lookout.since(id.agency, block.region());
         let mut replies = replies.into_iter().peekable();
         for (row, &SentRow { slot, lead, errand }) in (0..).zip(rows) {
             let reply = replies.next_if(|(of, _)| *of == row).map(|(_, reply)| reply);
@@ -235,7 +221,7 @@ impl Reporter {
                     self.shortages.note(track, world);
                 }
                 let next = match reply {
-                    _ if errand == Errand::Check => track.on_checked(seen_since, on.batches),
+                    None if errand == Errand::Renewal => track.on_renewed(on.batches),
                     Some(reply) => track.on_reply(reply, on),
                     None => track.on_applied(tick, on.batches),
                 };
@@ -275,17 +261,11 @@ impl Reporter {
     }
 
     /// Call it just before the commander's step, which sends the bulletins that this makes.
-    pub fn step(
-        &mut self,
-        mut out: Dispatch,
-        locator: &mut Locator,
-        feeds: &mut Feeds,
-        fetches: &mut Fetches,
-    ) {
+    pub fn step(&mut self, mut out: Dispatch, locator: &mut Locator, fetches: &mut Fetches) {
         if !self.is_idle() && out.now.steady >= self.next_review {
             self.next_review = out.now.steady + REVIEW;
-            self.retirements.review(self.batches.oldest(), |id| out.commander.progress(id));
-            self.lookout.review(out.time.tick, self.world.tick_hz(), feeds);
+            self.retirements
+                .review((self.batches.oldest(), out.time.tick), |id| out.commander.progress(id));
             self.sweeps.review(out.now.steady, &self.tracks, fetches, &self.world);
             let served = self.review_flights(&mut out);
             self.review_tracks(&served, &out);
@@ -299,8 +279,7 @@ impl Reporter {
             self.flights.iter().filter(|(id, _)| out.is_running && !out.commander.has_sent(**id));
         let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
         for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
-            let ticks = (out.time.tick, self.lookout.since(lane.0, lane.1));
-            for draft in drafting::draft(lane, &mut self.tracks, ticks, self.world.tick_hz()) {
+            for draft in drafting::draft(lane, &mut self.tracks, out.time.tick, &self.world) {
                 self.send(
                     lane,
                     (draft.bulletin, draft.not_before),
@@ -340,7 +319,7 @@ impl Reporter {
     }
 
     fn is_idle(&self) -> bool {
-        self.tracks.len() == 0 && self.retirements.is_empty() && self.lookout.is_idle()
+        self.tracks.len() == 0 && self.retirements.is_empty()
     }
 
     fn send(

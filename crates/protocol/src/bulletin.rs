@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    AgencyId, Entity, EntityId, EntityKey, KeyDigest, PositionReport, RegionId, Rejection, Spawn,
-    Tick,
+    AgencyId, Entity, EntityId, EntityKey, KeyDigest, PositionReport, RegionId, Rejection, Renewal,
+    Spawn, Tick,
 };
 
 /// A key cannot be bound for a report that is older than this, since its home may have forgotten a
@@ -21,7 +21,7 @@ pub const BINDING_AGE_TICKS_MAX: u32 = crate::COMMAND_LIFETIME_TICKS_MAX / 2;
 /// Its *rows* are numbered from 0: first the steps, then the reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bulletin {
-    /// Each gets a [`RowReply`].
+    /// Each gets a [`RowReply`], except a renewal that is applied.
     pub steps: Vec<KeyStep>,
     /// Only those that are not applied get one.
     pub reports: Vec<(EntityId, PositionReport)>,
@@ -44,6 +44,10 @@ pub enum KeyStep {
     Find(EntityId),
     /// Retires an entity that has no report from after `tick`, or cancels a reservation.
     Remove { id: EntityId, tick: Tick },
+    /// A `Remove` that a later one has overtaken. It takes only an entity that was born by `tick`.
+    RemoveIfBorn { id: EntityId, tick: Tick },
+    /// Answered with `Live` if the entity is on another course.
+    Renew(Renewal),
 }
 
 /// The entity of a reserved id.

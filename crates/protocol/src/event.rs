@@ -91,6 +91,16 @@ pub enum Event {
         row: u32,
         reply: RowReply,
     },
+    /// A report from this tick was left out. It follows the `Answered` of its bulletin.
+    Renewed {
+        id: EntityId,
+        tick: Tick,
+    },
+    /// Directly after the `Retired` of a command, if that entity had a key of its sender.
+    HadKey {
+        id: EntityId,
+        key: KeyDigest,
+    },
 }
 
 impl Event {

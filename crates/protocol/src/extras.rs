@@ -7,7 +7,7 @@ use std::{io, ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{EntityKey, Fix, Label, LabelChange, Loan};
+use crate::{EntityKey, Fix, Label, LabelChange, Loan, Tick};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ExtraParts {
@@ -17,9 +17,19 @@ pub struct ExtraParts {
     pub fix: Option<Fix>,
     pub label: Label,
     pub loan: Option<Loan>,
+    /// The tick of a newer report than `fix`, which was left out.
+    pub renewed: Option<Tick>,
 }
 
-static NO_PARTS: ExtraParts = ExtraParts { key: None, fix: None, label: Label::BLANK, loan: None };
+impl ExtraParts {
+    /// The tick of its newest report, even if that was left out.
+    pub fn last_reported(&self) -> Option<Tick> {
+        self.renewed.or(self.fix.map(|fix| fix.tick))
+    }
+}
+
+static NO_PARTS: ExtraParts =
+    ExtraParts { key: None, fix: None, label: Label::BLANK, loan: None, renewed: None };
 
 /// An entity's [`ExtraParts`], behind one pointer. Copies share them until one is edited.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,13 +54,13 @@ impl Extras {
     }
 
     pub fn is_in_range(&self) -> bool {
-        let ExtraParts { key: _, fix, label: _, loan: _ } = &**self;
+        let ExtraParts { key: _, fix, label: _, loan: _, renewed: _ } = &**self;
         fix.is_none_or(|fix| fix.is_in_range())
     }
 
     /// What they count for in `held_bytes_max`.
     pub fn held_bytes(&self) -> u64 {
-        self.0.as_deref().map_or(0, |ExtraParts { key, fix: _, label, loan: _ }| {
+        self.0.as_deref().map_or(0, |ExtraParts { key, fix: _, label, loan: _, renewed: _ }| {
             Self::BASE_BYTES + key.as_ref().map_or(0, |key| key.len() as u64) + label.held_bytes()
         })
     }
@@ -73,13 +83,15 @@ impl Deref for Extras {
 /// no bytes that are stored already.
 impl BorshSerialize for Extras {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let ExtraParts { key, fix, label, loan } = &**self;
-        let are_there = [key.is_some(), fix.is_some(), !label.is_blank(), loan.is_some()];
+        let ExtraParts { key, fix, label, loan, renewed } = &**self;
+        let are_there =
+            [key.is_some(), fix.is_some(), !label.is_blank(), loan.is_some(), renewed.is_some()];
         are_there.iter().rfold(0, |bits, it| bits << 1 | u8::from(*it)).serialize(writer)?;
         key.iter().try_for_each(|part| part.serialize(writer))?;
         fix.iter().try_for_each(|part| part.serialize(writer))?;
         label.write(writer)?;
-        loan.iter().try_for_each(|part| part.serialize(writer))
+        loan.iter().try_for_each(|part| part.serialize(writer))?;
+        renewed.iter().try_for_each(|part| part.serialize(writer))
     }
 }
 
@@ -91,6 +103,7 @@ impl BorshDeserialize for Extras {
             fix: next_part(bits, reader)?,
             label: Label::read(next_bit(bits), reader)?,
             loan: next_part(bits, reader)?,
+            renewed: next_part(bits, reader)?,
         };
         if *bits != 0 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an entity has unknown parts"));

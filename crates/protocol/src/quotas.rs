@@ -27,6 +27,8 @@ const LIST_COST: i64 = 256;
 const COMMAND_COST: i64 = 64;
 /// The cost of a position report with its event. Its bytes count only for an altitude or a heading.
 const REPORT_COST: i64 = 48;
+/// The same for the renewal that stands for a report which is left out.
+const RENEWAL_COST: i64 = 24;
 /// The cost of a reply to a row of a bulletin.
 pub const REPLY_COST: i64 = 96;
 /// The cost of the events with which both regions report one release, apart from the entities in
@@ -221,13 +223,19 @@ pub fn weight(items: usize, bytes: usize) -> i64 {
 /// twice: each replica is sent them, and logs them.
 pub fn commands_cost(commands: &Hashed<Commands>) -> i64 {
     let count = commands.list.len();
-    let bulletins = commands.list.iter().filter_map(|command| match &command.order {
-        Order::Bulletin(_, bulletin) => Some((bulletin.steps.len(), bulletin.reports.len())),
-        _ => None,
-    });
-    let (steps, reports) = bulletins.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
-    let bytes = weight(count + steps, commands.size() - reports * packing::REPORT_BYTES);
-    LIST_COST + 2 * bytes + COMMAND_COST * count as i64 + REPORT_COST * reports as i64
+    let (mut steps, mut renewals, mut reports) = (0, 0, 0);
+    for command in &commands.list {
+        if let Order::Bulletin(_, bulletin) = &command.order {
+            steps += bulletin.steps.len();
+            renewals +=
+                bulletin.steps.iter().filter(|it| matches!(it, crate::KeyStep::Renew(_))).count();
+            reports += bulletin.reports.len();
+        }
+    }
+    let rest =
+        commands.size() - reports * packing::REPORT_BYTES - renewals * packing::RENEWAL_BYTES;
+    let rows = REPORT_COST * reports as i64 + RENEWAL_COST * renewals as i64;
+    LIST_COST + 2 * weight(count + steps - renewals, rest) + COMMAND_COST * count as i64 + rows
 }
 
 /// What it costs to release this many entities, which take this many bytes with their dedup

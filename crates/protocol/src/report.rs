@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Entity, EntityId, Motion, Plan, Point, Rect, SPEED_MAX, Status, Tick, Velocity};
+use crate::{
+    Domain, Entity, EntityId, Hash, Motion, Plan, Point, Rect, SPEED_MAX, Status, Tick, Velocity,
+    World,
+};
 
 /// An entity goes on at its reported velocity for this long after the report's tick, and then stands.
 pub const COAST_SECONDS: u32 = 15;
@@ -50,6 +53,40 @@ impl PositionReport {
             && speed_squared(self.velocity) <= u64::from(SPEED_MAX).pow(2)
             && self.fix.is_in_range()
     }
+
+    /// The rest of the reported path, from `now` on. It begins in the world, but may leave it.
+    pub fn motion_from(&self, now: Tick, world: &World) -> Motion {
+        let Self { at, velocity, fix } = *self;
+        let (world, tick_hz) = (world.bounds(), world.tick_hz());
+        let coast = COAST_SECONDS * tick_hz;
+        let age = i64::from(now.since(fix.tick).min(coast)) - i64::from(fix.tick.since(now));
+        let along = |at: i32, speed: i32| {
+            at.saturating_add((i64::from(speed) * age / i64::from(tick_hz)) as i32)
+        };
+        let from = world.clamp(Point { x: along(at.x, velocity.x), y: along(at.y, velocity.y) });
+        Motion { from, velocity, since: now, until: fix.tick.plus(coast), leg: 0 }
+    }
+}
+
+/// Stands for a report that is left out, since the entity's course foretells it well enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Renewal {
+    pub id: EntityId,
+    /// That of the report.
+    pub tick: Tick,
+    pub course: Course,
+}
+
+/// A checksum of where an entity is going, how high it is and where it faces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Course(pub u32);
+
+impl Course {
+    pub fn of(&Motion { from, velocity, since, .. }: &Motion, fix: Fix) -> Self {
+        let bytes = crate::encode(&(from, velocity, since, fix));
+        let hash = Hash::of_bytes(Domain::Changes, &bytes);
+        Self(u32::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer")))
+    }
 }
 
 /// What a report did.
@@ -69,7 +106,7 @@ impl Reported {
         if !self.waits {
             entity.status = Status::Free;
         }
-        entity.extras.edit(|parts| parts.fix = Some(self.fix));
+        entity.extras.edit(|parts| (parts.fix, parts.renewed) = (Some(self.fix), None));
     }
 }
 

@@ -86,7 +86,12 @@ impl Replay {
             Event::Moved { motion, .. } => self.steered(before, motion, Status::Free),
             Event::Waiting { motion, status, .. } => self.steered(before, motion, status),
             Event::Changed(after) => self.changed(before, *after, guests),
-            _ => self.retired(&before),
+            _ => {
+                if let Some(key) = &before.extras.key {
+                    rest.next_if_eq(&Event::HadKey { id, key: key.digest() });
+                }
+                self.retired(&before)
+            }
         };
         let is_held = |entity: &Entity| matches!(entity.status, Status::Held { .. });
         self.handoffs.abandoned += u64::from(was_held && !self.live.get(id).is_some_and(is_held));
@@ -184,6 +189,9 @@ impl Replay {
         }
         if (&before.extras.key, before.extras.fix) != (&after.extras.key, after.extras.fix) {
             self.report(Breach::Seizure, after.id, "a command changed its key or its last report");
+        }
+        if before.extras.renewed != after.extras.renewed {
+            self.report(Breach::Seizure, after.id, "a command renewed its last report");
         }
         if after.lent_to().is_some_and(|by| before.extras.loan.map(Loan::to) != Some(by)) {
             self.report(Breach::Seizure, after.id, "it was borrowed without an offer");

@@ -2,7 +2,7 @@
 
 use baton_protocol::{
     COAST_SECONDS, CommandId, Entity, EntityId, Event, Holding, Motion, REPORT_AHEAD_SECONDS,
-    Reported, RowReply, SPEED_MAX, Status, Velocity,
+    Reported, RowReply, SPEED_MAX, Status, Tick, Velocity,
 };
 
 use super::{Events, Replay};
@@ -15,11 +15,14 @@ impl Replay {
     /// Takes the events of the command that has just been applied, and says whether it was a bulletin.
     pub(super) fn bulletin(&mut self, command: CommandId, rest: &mut Events) -> bool {
         let mut has_rows = false;
-        let is_of_row = |it: &Event| matches!(it, Event::Reported(_) | Event::Replied { .. });
+        let is_of_row = |it: &Event| {
+            matches!(it, Event::Reported(_) | Event::Renewed { .. } | Event::Replied { .. })
+        };
         while let Some(event) = rest.next_if(is_of_row) {
             has_rows = true;
             match event {
                 Event::Reported(reported) => self.reported(command, &reported),
+                Event::Renewed { id, tick } => self.renewed(command, id, tick),
                 Event::Replied { reply: RowReply::Reserved(id), .. } => {
                     self.issue(id);
                     self.reserved.insert(id, command.agency);
@@ -52,15 +55,33 @@ impl Replay {
         }
     }
 
+    fn renewed(&mut self, command: CommandId, id: EntityId, tick: Tick) {
+        let Some(mut entity) = self.subject(id) else { return };
+        self.check_agency(command, entity.agency, Some(id));
+        self.check_newer(&entity, tick);
+        if entity.extras.fix.is_none() || tick > self.horizon() {
+            self.report(Breach::WrongEffect, id, "no such report of it can have been left out");
+        }
+        entity.extras.edit(|parts| parts.renewed = Some(tick));
+        self.put(entity);
+    }
+
+    fn check_newer(&mut self, entity: &Entity, tick: Tick) {
+        if let Some(newest) = entity.extras.last_reported().filter(|newest| *newest >= tick) {
+            let message = format_args!("a report from tick {tick} undid one from tick {newest}");
+            self.report(Breach::StaleReport, entity.id, message);
+        }
+    }
+
+    fn horizon(&self) -> Tick {
+        self.now.plus(REPORT_AHEAD_SECONDS * self.world.tick_hz())
+    }
+
     fn reported(&mut self, command: CommandId, reported: &Reported) {
         let Reported { id, motion, fix, waits } = *reported;
         let Some(mut entity) = self.subject(id) else { return };
         self.check_agency(command, entity.agency, Some(id));
-        if let Some(newest) = entity.extras.fix.filter(|newest| newest.tick >= fix.tick) {
-            let (old, new) = (fix.tick, newest.tick);
-            let message = format_args!("a report from tick {old} undid one from tick {new}");
-            self.report(Breach::StaleReport, id, message);
-        }
+        self.check_newer(&entity, fix.tick);
         if !self.is_reportable(reported) || self.must_wait(&entity, &motion) != Some(waits) {
             self.report(Breach::WrongEffect, id, "no report can have had that effect on it");
         }
@@ -90,7 +111,7 @@ impl Replay {
             && world.contains(motion.from)
             && world.contains(motion.position(motion.until, tick_hz))
             && within_speed(motion.velocity, SPEED_MAX)
-            && fix.tick <= self.now.plus(REPORT_AHEAD_SECONDS * tick_hz)
+            && fix.tick <= self.horizon()
             && fix.is_in_range()
     }
 

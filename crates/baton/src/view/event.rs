@@ -99,6 +99,13 @@ pub enum EventView {
         row: u32,
         reply: RowReply,
     },
+    Renewed {
+        id: EntityId,
+        report_tick: Tick,
+    },
+    HadKey {
+        id: EntityId,
+    },
 }
 
 impl EventView {
@@ -120,6 +127,8 @@ impl EventView {
                     waits,
                 }
             }
+            Event::Renewed { id, tick } => Self::Renewed { id, report_tick: tick },
+            Event::HadKey { id, .. } => Self::HadKey { id },
             Event::Replied { row, reply } => Self::Replied { row, reply },
             Event::Waiting { id, status, .. } => Self::Waiting { id, status: status.into() },
             Event::Changed(ref entity) => Self::Changed { id: entity.id },
@@ -172,6 +181,10 @@ impl fmt::Display for EventView {
             Self::Reported { id, report_tick, from_m: [x, y], .. } => {
                 write!(f, "{id} is at {x:.1},{y:.1}, by a report from tick {report_tick}")
             }
+            Self::Renewed { id, report_tick } => {
+                write!(f, "{id} keeps its course, by a report from tick {report_tick}")
+            }
+            Self::HadKey { id } => write!(f, "{id} had a key"),
             Self::Replied { row, reply } => write!(f, "its row {row} is answered: {}", word(reply)),
             Self::Waiting { id, status } => write!(f, "{id} waits, {status}"),
             Self::Changed { id } => write!(f, "{id} is changed"),

@@ -11,8 +11,6 @@ pub(crate) enum Owner {
     Commands,
     /// See [`Session::track`](crate::Session::track).
     Tracker,
-    /// The reporter, while it must know which entities another client reports.
-    Lookout,
     Snapshot(Part),
 }
 

@@ -1,6 +1,6 @@
 //! Making bulletins of the rows that wait for one region.
 
-use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, encoded_len};
+use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, World, encoded_len};
 
 use super::{
     batches::RowId,
@@ -24,25 +24,27 @@ pub(super) struct SentRow {
 pub(super) enum Errand {
     /// Of this entity, and from this tick.
     Report(EntityId, Tick),
+    Renewal,
     Creation,
     Removal,
     /// A step that does nothing of what a caller has asked for.
     Preparation,
-    /// See [`Outgoing::Check`].
-    Check,
 }
 
 impl Errand {
     fn of(step: &KeyStep) -> Self {
         match step {
             KeyStep::Create(_) => Self::Creation,
-            KeyStep::Remove { .. } | KeyStep::Unbind { id: None, .. } => Self::Removal,
+            KeyStep::Renew(_) => Self::Renewal,
+            KeyStep::RemoveIfBorn { .. }
+            | KeyStep::Remove { .. }
+            | KeyStep::Unbind { id: None, .. } => Self::Removal,
             _ => Self::Preparation,
         }
     }
 
     pub fn can_act(self) -> bool {
-        !matches!(self, Self::Preparation | Self::Check)
+        self != Self::Preparation
     }
 
     /// Whether this reply shows that it has not acted.
@@ -64,30 +66,21 @@ pub(super) struct Draft {
     bytes: usize,
 }
 
-/// `seen_since` is as [`Lookout::since`](super::lookout::Lookout::since) gives it.
-pub(super) fn draft(
-    lane: Lane,
-    tracks: &mut Tracks,
-    (now, seen_since): (Tick, Tick),
-    tick_hz: u32,
-) -> Vec<Draft> {
+pub(super) fn draft(lane: Lane, tracks: &mut Tracks, now: Tick, world: &World) -> Vec<Draft> {
     let mut begun = 0;
     let next = || {
         let (slot, track) = (begun < SEND_BIRTH_BYTES_FULL).then(|| tracks.pop(lane))??;
         if track.standing == Standing::Free {
             begun += track.wishes.birth().map_or(0, |(spawn, _)| encoded_len(&spawn));
         }
-        Some((
-            track.take_row(now, seen_since, tick_hz),
-            (slot, track.wishes.lead().map(|it| it.row)),
-        ))
+        Some((track.take_row(now, world), (slot, track.wishes.lead().map(|it| it.row))))
     };
     let mut rows = Vec::from_iter(std::iter::from_fn(next).take(SEND_ROWS_MAX));
     // Steps must come first, and ids pack best in rising order.
     rows.sort_by_key(|((row, _), _)| match row {
+        Outgoing::Step(KeyStep::Renew(it)) => (0, Some(it.id)),
         Outgoing::Step(_) => (0, None),
         Outgoing::Report(id, _) => (1, Some(*id)),
-        Outgoing::Check(_) => (2, None),
     });
     let mut drafts = Vec::<Draft>::new();
     for ((row, not_before), (slot, lead)) in rows {
@@ -107,11 +100,6 @@ pub(super) fn draft(
                 draft.bytes += REPORT_BYTES;
                 draft.bulletin.reports.push((id, report));
                 Errand::Report(id, report.fix.tick)
-            }
-            Outgoing::Check(id) => {
-                // No bulletin may be empty.
-                draft.bulletin.steps.extend(draft.rows.is_empty().then_some(KeyStep::Find(id)));
-                Errand::Check
             }
         };
         draft.rows.push(SentRow { slot, lead, errand });

@@ -2,11 +2,11 @@
 //!
 //! The two take different ways, and only a reply shows that they are for one entity. So neither is
 //! held back. A spawn that came later does not take that entity for an answer. One that came earlier
-//! is answered by the retirement's block, which shows that the entity was live until then.
+//! is answered by the retirement's block, which shows that the entity had its key until then.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{CommandId, EntityId, Tick};
+use baton_protocol::{AgencyId, ClientId, CommandId, EntityId, KeyDigest, Tick};
 
 use super::statement::KeyHolder;
 use crate::{Receipt, Ticket};
@@ -24,12 +24,17 @@ pub(super) struct Retirement {
 
 pub(super) struct Retirements {
     by_entity: BTreeMap<EntityId, Vec<Retirement>>,
+    /// Those that have not applied, in their order, each with its entity and the first tick at which it may.
+    open: BTreeMap<(Ticket, CommandId), (EntityId, Tick)>,
+    /// The entities with keys that have been taken, by the tick of that.
+    by_key: BTreeMap<(AgencyId, KeyDigest, Tick), EntityId>,
     pub last_batch: Ticket,
 }
 
 impl Default for Retirements {
     fn default() -> Self {
-        Self { by_entity: BTreeMap::new(), last_batch: Ticket(0) }
+        let (by_entity, open, by_key) = Default::default();
+        Self { by_entity, open, by_key, last_batch: Ticket(0) }
     }
 }
 
@@ -38,7 +43,8 @@ impl Retirements {
         self.by_entity.is_empty()
     }
 
-    pub fn add(&mut self, command: CommandId, id: EntityId) {
+    pub fn add(&mut self, command: CommandId, id: EntityId, now: Tick) {
+        self.open.insert((self.last_batch, command), (id, now));
         let retirement = Retirement {
             command,
             after: self.last_batch,
@@ -61,7 +67,36 @@ impl Retirements {
         let Some(retirement) = all.find(|it| it.command == command) else { return false };
         let holder = KeyHolder { id, is_new: false, tick, block: block.clone() };
         retirement.applied.get_or_insert((holder, self.last_batch));
+        self.open.remove(&(retirement.after, command));
         true
+    }
+
+    /// Takes the key of any entity that a command has retired.
+    pub fn on_key(&mut self, id: EntityId, key: KeyDigest) {
+        if let Some((retirement, holder)) = self.taker(id) {
+            self.by_key.insert((retirement.command.agency, key, holder.tick), id);
+        }
+    }
+
+    fn taker(&self, id: EntityId) -> Option<(&Retirement, &KeyHolder)> {
+        self.by_entity.get(&id)?.iter().find_map(|it| Some((it, &it.applied.as_ref()?.0)))
+    }
+
+    /// Each of the key's entities that has been taken, oldest first, and the last batch before its retirement.
+    pub fn of_key(
+        &self,
+        agency: AgencyId,
+        key: KeyDigest,
+    ) -> impl Iterator<Item = (Ticket, &KeyHolder)> {
+        let ids = self.by_key.range((agency, key, Tick(0))..=(agency, key, Tick::NEVER));
+        ids.filter_map(|(_, id)| self.taker(*id)).map(|(it, holder)| (it.after, holder))
+    }
+
+    /// The first that came after this batch and is still open, if it may have applied before this tick.
+    pub fn open_since(&self, batch: Ticket, tick: Tick) -> Option<&Retirement> {
+        let least = CommandId { agency: AgencyId(0), client: ClientId(0), number: 0 };
+        let ((_, command), (id, first)) = self.open.range((batch, least)..).next()?;
+        self.by_entity[id].iter().find(|it| it.command == *command && *first < tick)
     }
 
     /// The first of an entity's retirements that had not applied before this tick.
@@ -71,7 +106,11 @@ impl Retirements {
     }
 
     /// Forgets those that have failed, and those that no open batch has overlapped.
-    pub fn review(&mut self, oldest: Option<Ticket>, progress: impl Fn(CommandId) -> Option<Tick>) {
+    pub fn review(
+        &mut self,
+        (oldest, now): (Option<Ticket>, Tick),
+        progress: impl Fn(CommandId) -> Option<Tick>,
+    ) {
         self.by_entity.retain(|_, all| {
             all.retain_mut(|it| match it.applied {
                 Some((_, last)) => oldest.is_some_and(|oldest| oldest <= last),
@@ -81,6 +120,12 @@ impl Retirements {
                 }),
             });
             !all.is_empty()
+        });
+        self.by_key.retain(|_, id| self.by_entity.contains_key(id));
+        self.open.retain(|(_, command), (_, first)| {
+            // The clock may have been set back.
+            *first = now.min(*first);
+            progress(*command).is_some()
         });
     }
 }

@@ -6,13 +6,13 @@
 //! ```
 
 use baton_protocol::{
-    AgencyId, Creation, EntityId, EntityKey, KeyDigest, KeyStep, PositionReport,
-    REPORT_AHEAD_SECONDS, RegionId, Rejection, RowReply, Tick, World,
+    AgencyId, Course, Creation, EntityId, EntityKey, KeyDigest, KeyStep, PositionReport,
+    REPORT_AHEAD_SECONDS, RegionId, Rejection, Renewal, RowReply, Tick, World,
 };
 
 use super::{
     batches::{Batches, Ending, RowId},
-    retirements::Retirements,
+    retirements::{Retirement, Retirements},
     statement::{KeyHolder, Rank, RowFailure, Statement},
     sweeps::Sweeps,
     tolerance::foretells,
@@ -60,12 +60,15 @@ pub(super) enum Next {
     Rest,
 }
 
+impl Next {
+    fn behind(retirement: &Retirement) -> Self {
+        if retirement.gets_on { Self::WaitItsTurn } else { Self::Rest }
+    }
+}
+
 pub(super) enum Outgoing {
     Step(KeyStep),
     Report(EntityId, PositionReport),
-    /// Its reports are within their tolerance, unless something else has been done to this entity.
-    /// The blocks up to the answer to any new bulletin will show that.
-    Check(EntityId),
 }
 
 /// How things stood when a track's last row left.
@@ -103,8 +106,6 @@ pub(super) struct Track {
     pub heard_rumour: bool,
     /// Whether replies have brought it on since the last review, if it has had any.
     pub has_got_on: Option<bool>,
-    /// The last tick in which anything but our reports was seen to be done to its entity.
-    pub disturbed: Tick,
     /// The tick of the newest word on where its entity is.
     seen: Tick,
     /// How many more times that region may lack it.
@@ -114,8 +115,6 @@ pub(super) struct Track {
     after: Tick,
     /// The newest statement that the world is known to have.
     reached: Option<Rank>,
-    /// The entity that last answered a spawn, and a tick by which it was born.
-    spawned: Option<(EntityId, Tick)>,
     sent: Sent,
     /// The row that has removed its last entity, until the home has been told.
     remover: Option<RowId>,
@@ -135,12 +134,10 @@ impl Track {
             idle_reviews: 0,
             heard_rumour: false,
             has_got_on: None,
-            disturbed: Tick(0),
             seen: Tick(0),
             tries: 0,
             after: Tick(0),
             reached: None,
-            spawned: None,
             sent: Sent::default(),
             remover: None,
             applied: None,
@@ -155,12 +152,7 @@ impl Track {
     pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches) {
         self.idle_reviews = 0;
         self.reached.into_iter().for_each(|it| wish.slip_past(it));
-        let rank = wish.statement.rank();
-        // A removal from after a spawn is for that entity, unless it repeats the newest.
-        let follows_spawn = rank.zip(self.spawned).is_some_and(|(it, (id, born))| {
-            it.is_removal && self.id() == Some(id) && born <= it.tick && rank != self.reached
-        });
-        if rank.is_some() && rank <= self.reached && !wish.is_current && !follows_spawn {
+        if self.reached.is_some_and(|it| wish.is_answered_by(it)) {
             return batches.end(wish.row, Ending::Superseded);
         }
         self.wishes.add(wish);
@@ -187,28 +179,26 @@ impl Track {
     }
 
     /// The row for its [destination](Self::destination), and the first tick that may take it.
-    pub fn take_row(&mut self, now: Tick, seen_since: Tick, tick_hz: u32) -> (Outgoing, Tick) {
-        let first = self.wishes.first();
+    pub fn take_row(&mut self, now: Tick, world: &World) -> (Outgoing, Tick) {
+        let (first, tick_hz) = (self.wishes.first(), world.tick_hz());
         let ahead = REPORT_AHEAD_SECONDS * tick_hz;
         let timely = first.and_then(Statement::rank).map_or(Tick(0), |it| it.tick.minus(ahead));
         let (Some(id), Some(report)) = (self.id(), first.and_then(Statement::report)) else {
             return (Outgoing::Step(self.step(now)), timely.max(self.after.next()));
         };
         let is_foretold = |wish: &Wish| {
-            let both = self.followed(seen_since).zip(wish.statement.report());
-            both.is_some_and(|(last, new)| foretells(&last, &new, wish.tolerance, tick_hz))
+            let both = self.applied.zip(wish.statement.report());
+            both.is_some_and(|((last, _), new)| foretells(&last, &new, wish.tolerance, tick_hz))
         };
-        if self.wishes.turn().iter().all(is_foretold) {
-            return (Outgoing::Check(id), Tick(0));
+        if let Some((last, applied)) = self.applied
+            && self.wishes.turn().iter().all(is_foretold)
+        {
+            let course = Course::of(&last.motion_from(applied, world), last.fix);
+            let renewal = Renewal { id, tick: report.fix.tick, course };
+            return (Outgoing::Step(KeyStep::Renew(renewal)), timely);
         }
         self.applied = None;
         (Outgoing::Report(id, report), timely)
-    }
-
-    /// The report that its entity follows, if all has been seen of it from this tick on.
-    fn followed(&self, seen_since: Tick) -> Option<PositionReport> {
-        let (report, tick) = self.applied?;
-        (seen_since <= tick && self.disturbed < tick).then_some(report)
     }
 
     /// The row that was just taken has left in this bulletin.
@@ -235,14 +225,13 @@ impl Track {
         let revives_from = removed.map_or(Tick(0), |it| it.tick.next());
         match (self.standing, self.wishes.first()) {
             (Standing::Gone(id), _) => KeyStep::Unbind { key, id: Some(id), revives_from },
-            // This entity has a later report, which its region lacks if it was left out.
-            (Standing::At(id, _), Some(&Statement::Removal(tick)))
-                if self.reached.is_some_and(|it| !it.is_removal && it.tick > tick) =>
-            {
-                KeyStep::Find(id)
-            }
             (Standing::At(id, _) | Standing::Unborn(id), Some(&Statement::Removal(tick))) => {
-                KeyStep::Remove { id, tick }
+                let is_overtaken = Some(Rank { tick, is_removal: true }) < self.reached;
+                if is_overtaken && !self.wishes.turn().iter().any(Wish::is_current) {
+                    KeyStep::RemoveIfBorn { id, tick }
+                } else {
+                    KeyStep::Remove { id, tick }
+                }
             }
             // The home must note the removal even of a free key, in case an older report is on its way.
             (_, Some(Statement::Removal(tick))) => {
@@ -286,12 +275,10 @@ impl Track {
         }
     }
 
-    /// Its [check](Outgoing::Check) has been answered.
-    pub fn on_checked(&mut self, seen_since: Tick, batches: &mut Batches) -> Next {
-        if self.followed(seen_since).is_some() {
-            self.wishes.leave_out(self.sent.bulletin, batches);
-            self.reach(self.sent.rank, (None, None), batches);
-        }
+    /// Its renewal has got no reply, so the entity is on the course that foretells its reports.
+    pub fn on_renewed(&mut self, batches: &mut Batches) -> Next {
+        self.wishes.leave_out(self.sent.bulletin, batches);
+        self.reach(self.sent.rank, (None, None), batches);
         Next::GoOn
     }
 
@@ -303,6 +290,11 @@ impl Track {
     pub fn on_reply(&mut self, reply: RowReply, on: &mut Occasion) -> Next {
         tracing::trace!(key = ?self.key, standing = ?self.standing, ?reply, tick = %on.tick);
         self.after = self.after.max(on.tick);
+        if let RowReply::Bound { revives_from, .. } | RowReply::Free { revives_from } = reply
+            && let Some(wait) = self.yield_to_retirements(revives_from, on)
+        {
+            return wait;
+        }
         match (reply, self.standing) {
             (RowReply::Busy, _) => return Next::WaitItsTurn,
             (RowReply::Rejected(Rejection::OverQuota), Standing::Reserved(_))
@@ -347,16 +339,29 @@ impl Track {
         Next::GoOn
     }
 
+    /// Answers the spawns whose entity a later retirement has taken. The others wait, if one that is
+    /// still open may be why the home has this `revives_from`.
+    fn yield_to_retirements(&mut self, revives_from: Tick, on: &mut Occasion) -> Option<Next> {
+        let mut explained = Tick(0);
+        for (after, holder) in on.retirements.of_key(self.agency, self.digest) {
+            self.wishes.grant_spawns_until(after, holder, on.batches);
+            explained = holder.tick.next();
+        }
+        let spawn = self
+            .wishes
+            .lead()
+            .filter(|it| it.statement.rank().is_none() && explained < revives_from)?;
+        on.retirements.open_since(spawn.row.batch, revives_from).map(Next::behind)
+    }
+
     fn on_word_of_entity(&mut self, id: EntityId, reply: RowReply, on: &mut Occasion) -> Next {
         let Sent { bulletin, lead, rank, .. } = self.sent;
         match reply {
             RowReply::Created if rank.is_some() => return self.on_applied(on.tick, on.batches),
-            RowReply::Live if rank.is_some_and(|it| it.is_removal) => {
-                return self.on_word_of_entity(id, RowReply::Superseded, on);
-            }
+            // A renewal has found it on another course.
+            RowReply::Live if rank.is_some() => self.applied = None,
             RowReply::Created | RowReply::Live => {
                 let is_new = reply == RowReply::Created;
-                self.spawned = self.spawned.filter(|it| it.0 == id).or(Some((id, on.tick)));
                 let holder = KeyHolder { id, is_new, tick: on.tick, block: on.block.clone() };
                 let retirement = on.retirements.first_from(id, on.tick);
                 let last = retirement.map(|it| it.after);
@@ -364,7 +369,7 @@ impl Track {
                 if let (Some(earlier), Some(Statement::Spawn(_))) =
                     (retirement, self.wishes.first())
                 {
-                    return if earlier.gets_on { Next::WaitItsTurn } else { Next::Rest };
+                    return Next::behind(earlier);
                 }
             }
             RowReply::Superseded => {
@@ -390,16 +395,6 @@ impl Track {
     }
 
     fn on_end_of_entity(&mut self, id: EntityId, removal: Option<Rank>, on: &mut Occasion) -> Next {
-        if let Some(retirement) = on.retirements.first_from(id, Tick(0)) {
-            match &retirement.applied {
-                Some((holder, _)) => {
-                    self.wishes.grant_spawns_until(retirement.after, holder, on.batches);
-                }
-                // Its answer may be in a block that is still to be read.
-                None if self.sent.rank.is_none() => return Next::Rest,
-                None => {}
-            }
-        }
         if removal.is_some() && removal == self.sent.rank {
             self.remover = self.sent.lead;
             self.wishes.on_removed(self.sent.bulletin);

@@ -30,8 +30,6 @@ pub const REFRESH_SECONDS: u32 = 5;
 /// Nor if the heading has turned by more than this, in hundredths of a degree.
 pub const HEADING_TOLERANCE: u16 = 300;
 const _: () = assert!(2 * REFRESH_SECONDS < baton_protocol::COAST_SECONDS);
-/// For how long a tolerance, or another client's reports, count as being in use.
-pub const LOOKOUT_SECONDS: u32 = 6 * REFRESH_SECONDS;
 
 /// Every region is asked about every id of a census, so one must fit in a region's saved budget.
 pub const CENSUS_IDS_MAX: usize = 1_024;

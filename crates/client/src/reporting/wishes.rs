@@ -15,13 +15,22 @@ use super::{
 };
 use crate::Ticket;
 
+/// Which entity a removal is for, even if a later removal has overtaken it. A spawn may have made one since.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Claim {
+    /// None: it has taken one, or its caller has gone, or it is no removal.
+    Spent,
+    /// It is from before its call, and for an entity that was born by its tick.
+    Past,
+    /// It is from the moment of its call or later, and for the entity that the key has now.
+    Current,
+}
+
 pub(super) struct Wish {
     pub statement: Statement,
     pub row: RowId,
     pub tolerance: u32,
-    /// A removal from the moment of its call or later. It is meant for the entity that the key has
-    /// now, so an earlier call's removal does not supersede it, even if that was dated further ahead.
-    pub is_current: bool,
+    claim: Claim,
     /// Its caller gave it no tick.
     is_undated: bool,
     /// The number of the first bulletin that left for its turn after it came.
@@ -34,12 +43,16 @@ pub(super) struct Wish {
 impl Wish {
     pub fn new(statement: Statement, row: RowId, terms: Terms) -> Self {
         let Terms { tolerance_mm: tolerance, called, are_undated: is_undated, .. } = terms;
-        let is_current = matches!(statement, Statement::Removal(tick) if tick >= called);
+        let claim = match statement {
+            Statement::Removal(tick) if tick >= called => Claim::Current,
+            Statement::Removal(_) => Claim::Past,
+            _ => Claim::Spent,
+        };
         Self {
             statement,
             row,
             tolerance,
-            is_current,
+            claim,
             is_undated,
             asked_in: None,
             open_steps: 0,
@@ -56,6 +69,19 @@ impl Wish {
             && std::mem::take(&mut self.is_undated)
         {
             report.fix.tick = tick.next();
+        }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.claim == Claim::Current
+    }
+
+    /// Whether it is enough that the world has a statement of this rank, whatever entity the key has.
+    pub fn is_answered_by(&self, reached: Rank) -> bool {
+        match self.claim {
+            Claim::Spent => self.rank().is_some_and(|it| it <= reached),
+            Claim::Past => self.rank() == Some(reached),
+            Claim::Current => false,
         }
     }
 
@@ -132,7 +158,7 @@ impl Wishes {
         self.all
             .iter_mut()
             .filter(|it| it.left_with(bulletin))
-            .for_each(|it| it.is_current = false);
+            .for_each(|it| it.claim = Claim::Spent);
     }
 
     /// The world has a statement of this rank, and the row `applied` has taken effect. `proof` is the
@@ -147,8 +173,8 @@ impl Wishes {
         let latest = self.all.iter_mut().rev().take_while(|it| !it.is_removal());
         latest.for_each(|wish| wish.slip_past(reached));
         self.end(batches, |wish| {
-            let is_over = wish.rank()? <= reached
-                && (!wish.is_current || proof.is_some_and(|it| wish.left_with(it)));
+            let is_over = wish.is_answered_by(reached)
+                || (wish.rank()? <= reached && proof.is_some_and(|it| wish.left_with(it)));
             let is_applied = applied == Some(wish.row);
             is_over.then_some(if is_applied { Ending::Applied } else { Ending::Superseded })
         });
@@ -231,7 +257,9 @@ impl Wishes {
         let newest = self.lead().filter(|it| is_awaited && it.rank().is_some()).map(|it| it.row);
         self.all.retain(|wish| {
             let is_open = batches.is_open(wish.row);
-            wish.is_current &= is_open;
+            if !is_open {
+                wish.claim = Claim::Spent;
+            }
             is_open || newest == Some(wish.row)
         });
         self.end_among(self.all.len(), batches, |wish| {

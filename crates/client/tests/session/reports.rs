@@ -53,6 +53,10 @@ fn removal(key: &str, tick: Tick) -> KeyRow {
     said(key, Statement::Removal(tick))
 }
 
+fn key_at_home_in(home: RegionId) -> String {
+    (0..99).map(|n| n.to_string()).find(|it| spawn(it, 0).key.digest().home(3) == home).unwrap()
+}
+
 /// The first entity that is born in the west.
 const FIRST: EntityId = EntityId(0);
 

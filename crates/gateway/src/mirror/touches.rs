@@ -80,6 +80,8 @@ fn add_named(mirror: &Mirror, event: &Event, ids: &mut Vec<EntityId>) {
         | Event::Settled { .. }
         | Event::Answered { .. }
         | Event::Replied { .. }
+        | Event::Renewed { .. }
+        | Event::HadKey { .. }
         | Event::Closed(_)
         | Event::BorderSevered(_)
         | Event::Carried { .. }

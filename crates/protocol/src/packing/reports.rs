@@ -3,18 +3,37 @@
 use std::sync::Arc;
 
 use super::{Field, Packer, Unpacked, Unpacker};
-use crate::{Bulletin, COAST_SECONDS, Fix, Motion, PositionReport, Reported, Tick, Velocity};
+use crate::{
+    Bulletin, COAST_SECONDS, Course, EntityId, Fix, KeyStep, Motion, PositionReport, Renewal,
+    Reported, Tick, Velocity,
+};
 
 /// In Borsh: an id with its report, which has no altitude or heading.
 pub(crate) const REPORT_BYTES: usize = 30;
+/// In Borsh: a renewal as a step, and the first of those bytes.
+pub(crate) const RENEWAL_BYTES: usize = 17;
+const RENEW: u8 = 8;
 
 impl Packer<'_> {
     pub(super) fn bulletin(&mut self, bulletin: &Bulletin) {
-        self.list(&bulletin.steps, |to, step| to.plain(step));
+        self.list(&bulletin.steps, |to, step| match *step {
+            KeyStep::Renew(Renewal { id, tick, course }) => {
+                to.plain(&RENEW);
+                to.renewed(id, tick);
+                to.out.bits(course.0.into(), u32::BITS);
+            }
+            _ => to.plain(step),
+        });
         self.list(&bulletin.reports, |to, (id, report)| {
             to.id(*id);
             to.report(report);
         });
+    }
+
+    pub(super) fn renewed(&mut self, id: EntityId, tick: Tick) {
+        self.id(id);
+        let last = std::mem::replace(&mut self.guess.fix.tick, tick);
+        self.out.near(Field::Tick, tick.0, last.0);
     }
 
     pub(super) fn reported(&mut self, &Reported { id, motion, fix, waits }: &Reported) {
@@ -51,9 +70,24 @@ impl Packer<'_> {
 
 impl Unpacker<'_> {
     pub(super) fn bulletin(&mut self) -> Unpacked<Arc<Bulletin>> {
-        let steps = self.list(Self::plain)?;
+        let steps = self.list(Self::step)?;
         let reports = self.list(|from| Ok((from.id()?, from.report()?)))?;
         Ok(Arc::new(Bulletin { steps, reports }))
+    }
+
+    fn step(&mut self) -> Unpacked<KeyStep> {
+        if self.input.next_byte() != Some(RENEW) {
+            return self.plain();
+        }
+        self.input.bytes(1)?;
+        let ((id, tick), course) = (self.renewed()?, Course(self.input.bits(u32::BITS)? as u32));
+        self.charge(RENEWAL_BYTES).map(|()| KeyStep::Renew(Renewal { id, tick, course }))
+    }
+
+    pub(super) fn renewed(&mut self) -> Unpacked<(EntityId, Tick)> {
+        let id = self.id()?;
+        self.guess.fix.tick.0 = self.input.near(Field::Tick, self.guess.fix.tick.0)?;
+        Ok((id, self.guess.fix.tick))
     }
 
     pub(super) fn reported(&mut self) -> Unpacked<Reported> {

@@ -23,7 +23,13 @@ impl Execution<'_> {
             KeyStep::Reserve => self.reserve(agency).map(Some),
             KeyStep::Find(id) => self.find_own(agency, id).map(|_| Some(RowReply::Live)),
             KeyStep::Create(ref creation) => self.create(agency, row, creation).map(|()| None),
-            KeyStep::Remove { id, tick } => self.remove(agency, row, id, tick).map(|()| None),
+            KeyStep::RemoveIfBorn { id, tick } if self.is_born_after(agency, id, tick) => {
+                Err(RowReply::Superseded)
+            }
+            KeyStep::Remove { id, tick } | KeyStep::RemoveIfBorn { id, tick } => {
+                self.remove(agency, row, id, tick).map(|()| None)
+            }
+            KeyStep::Renew(renewal) => self.renew(agency, renewal).map(|()| None),
         };
         if let Ok(Some(reply)) | Err(reply) = unsent {
             self.reply(agency, row, reply);
@@ -118,6 +124,13 @@ impl Execution<'_> {
         refuse_if(self.exceeds_quota(agency, more), Rejection::OverQuota)
     }
 
+    fn is_born_after(&self, agency: AgencyId, id: EntityId, tick: Tick) -> bool {
+        match self.find_own(agency, id) {
+            Ok(slot) => self.entity(slot).born > tick,
+            Err(reply) => reply == RowReply::Unborn,
+        }
+    }
+
     fn remove(&mut self, agency: AgencyId, row: u32, id: EntityId, tick: Tick) -> Row {
         refuse_if(tick > self.horizon(), Rejection::Malformed)?;
         let revives_from = tick.next();
@@ -127,7 +140,7 @@ impl Execution<'_> {
             return Err(RowReply::Gone { revives_from });
         }
         let slot = found?;
-        if self.entity(slot).extras.fix.is_some_and(|newest| newest.tick > tick) {
+        if self.entity(slot).extras.last_reported() > Some(tick) {
             return Err(RowReply::Superseded);
         }
         if self.has_used_its_share(agency)

@@ -1,8 +1,8 @@
 //! Position reports. The newest wins, and one beyond a border leaves the rest to the handoff.
 
 use baton_protocol::{
-    AgencyId, Bulletin, COAST_SECONDS, COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, Extras, Motion,
-    Point, PositionReport, Presence, Quota, REPLY_COST, REPORT_AHEAD_SECONDS, Rejection, Removal,
+    AgencyId, Bulletin, COMMAND_LIFETIME_TICKS_MAX, Course, EntityId, Event, Extras, Motion, Plan,
+    PositionReport, Presence, Quota, REPLY_COST, REPORT_AHEAD_SECONDS, Rejection, Removal, Renewal,
     Reported, RowReply, Status, Tick, Vacancy,
 };
 
@@ -50,7 +50,7 @@ impl Execution<'_> {
         refuse_if(!self.is_sound(report), Rejection::Malformed)?;
         let slot = self.find_own(agency, id)?;
         let entity = self.entity(slot);
-        if entity.extras.fix.is_some_and(|newest| newest.tick >= report.fix.tick) {
+        if entity.extras.last_reported() >= Some(report.fix.tick) {
             return Err(RowReply::Superseded);
         }
         let (status, motion) = (entity.status, self.extrapolated(report));
@@ -69,6 +69,22 @@ impl Execution<'_> {
         let reported = Reported { id, motion, fix: report.fix, waits };
         self.state.population.report(slot, &reported);
         self.events.push(&Event::Reported(reported));
+        Ok(())
+    }
+
+    pub(super) fn renew(&mut self, agency: AgencyId, Renewal { id, tick, course }: Renewal) -> Row {
+        refuse_if(tick > self.horizon(), Rejection::Malformed)?;
+        let slot = self.find_own(agency, id)?;
+        let entity = self.entity(slot);
+        if entity.extras.last_reported() >= Some(tick) {
+            return Err(RowReply::Superseded);
+        }
+        let is_led = entity.plan != Plan::Stop || matches!(entity.status, Status::Aboard(_));
+        if is_led || entity.extras.fix.map(|fix| Course::of(&entity.motion, fix)) != Some(course) {
+            return Err(RowReply::Live);
+        }
+        self.state.population.renew(slot, tick);
+        self.events.push(&Event::Renewed { id, tick });
         Ok(())
     }
 
@@ -104,16 +120,9 @@ impl Execution<'_> {
     }
 
     /// The rest of the reported path, from now on. It ends before the edge of the world.
-    fn extrapolated(&self, &PositionReport { at, velocity, fix }: &PositionReport) -> Motion {
+    fn extrapolated(&self, report: &PositionReport) -> Motion {
         let (world, tick_hz) = (self.world.bounds(), self.world.tick_hz());
-        let coast = COAST_SECONDS * tick_hz;
-        let age =
-            i64::from(self.now.since(fix.tick).min(coast)) - i64::from(fix.tick.since(self.now));
-        let along = |at: i32, speed: i32| {
-            at.saturating_add((i64::from(speed) * age / i64::from(tick_hz)) as i32)
-        };
-        let from = world.clamp(Point { x: along(at.x, velocity.x), y: along(at.y, velocity.y) });
-        let path = Motion { from, velocity, since: self.now, until: fix.tick.plus(coast), leg: 0 };
+        let path @ Motion { from, .. } = report.motion_from(self.now, self.world);
         let turn = next_turn(&path, world, self.now, tick_hz);
         let until = turn.minus((!world.contains(path.position(turn, tick_hz))).into());
         if until > self.now { Motion { until, ..path } } else { Motion::still(from, self.now) }

@@ -2,8 +2,9 @@
 
 use baton_protocol::{
     Action, AgencyId, Attributes, BINDING_AGE_TICKS_MAX, Bulletin, COMMAND_LIFETIME_TICKS_MAX,
-    Creation, EntityId, EntityKey, Event, Fix, KeyDigest, KeyStep, Kind, Order, Outcome, Plan,
-    Point, PositionReport, RegionId, Rejection, RowReply, Spawn, Status, Tick, Velocity,
+    Course, Creation, EntityId, EntityKey, Event, Fix, KeyDigest, KeyStep, Kind, Order, Outcome,
+    Plan, Point, PositionReport, RegionId, Rejection, Renewal, RowReply, Spawn, Status, Tick,
+    Velocity,
 };
 
 use crate::land::{A, B, C, D, FIRST, Land, SECOND, THIRD, entity, metres};
@@ -266,4 +267,21 @@ fn keys_and_their_entities_keep_to_the_quotas() {
     assert_eq!(land.step(A, KeyStep::Reserve), over);
     let bind = |key| land.step(B, KeyStep::Bind { key, id: FIRST, tick: Tick(1) });
     assert_eq!(Vec::from_iter(keys_of(B).take(2).map(bind)), [bound(FIRST, 0), over]);
+}
+
+#[test]
+fn a_renewal_supersedes_older_rows_while_its_entity_is_on_that_course() {
+    let mut land = parked();
+    let report = seen(metres(20, 10), Tick(1));
+    land.report(A, FIRST, report);
+    let course = Course::of(&report.motion_from(land.now, &land.fixture.world), report.fix);
+    let renew = |tick| KeyStep::Renew(Renewal { id: FIRST, tick: Tick(tick), course });
+    let steps = vec![renew(5), renew(9), renew(9), KeyStep::Remove { id: FIRST, tick: Tick(8) }];
+    let reports = vec![(FIRST, seen(metres(30, 10), Tick(9)))];
+    let replies = land.bulletin(A, 0, Bulletin { steps, reports });
+    assert_eq!(replies, [2, 3, 4].map(|row| (row, RowReply::Superseded)));
+    assert_eq!(land.step(A, renew(999)), RowReply::Rejected(Rejection::Malformed));
+    assert_eq!(land.step_as(A, 1, renew(10)), RowReply::Rejected(Rejection::WrongAgency));
+    assert_eq!(land.report(A, FIRST, seen(metres(30, 10), Tick(10))), None);
+    assert_eq!(land.step(A, renew(11)), RowReply::Live);
 }

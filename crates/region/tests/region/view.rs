@@ -25,6 +25,9 @@ impl View {
         match *event {
             Event::Moved { id, motion } => self.set(id, motion, Status::Free),
             Event::Waiting { id, motion, status } => self.set(id, motion, status),
+            Event::Renewed { id, tick } => {
+                self.live.get_mut(&id).unwrap().extras.edit(|it| it.renewed = Some(tick))
+            }
             Event::Reported(it) => it.apply_to(self.live.get_mut(&it.id).expect("it is live")),
             Event::Changed(ref entity) => {
                 *self.live.get_mut(&entity.id).expect("it is live") = Entity::clone(entity);
@@ -57,6 +60,7 @@ impl View {
             Event::Refused { .. }
             | Event::Answered { .. }
             | Event::Replied { .. }
+            | Event::HadKey { .. }
             | Event::Throttled { .. }
             | Event::Closed(_)
             | Event::Lent { .. }

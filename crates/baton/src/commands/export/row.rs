@@ -117,6 +117,8 @@ impl Told {
             | Event::Refused { .. }
             | Event::Lent { .. }
             | Event::Replied { .. }
+            | Event::Renewed { .. }
+            | Event::HadKey { .. }
             | Event::Carried { .. } => return None,
         })
     }

@@ -149,16 +149,14 @@ fn a_removal_from_a_past_tick_takes_the_entity_that_its_client_had_spawned_by_th
 }
 
 #[test]
-#[should_panic(expected = "known issue G752")]
 fn a_removal_from_a_past_tick_takes_the_entity_that_another_client_had_spawned_by_then() {
-    assert_eq!(owners_after_a_late_removal(true), [], "known issue G752: it is superseded");
+    assert_eq!(owners_after_a_late_removal(true), []);
 }
 
 #[test]
-#[should_panic(expected = "known issue G753")]
 fn a_retirement_does_not_overtake_a_spawn_though_another_client_frees_the_key() {
     let digest = |key: &str| spawn(key, 0).key.digest();
-    let key = (0..99).map(|n| n.to_string()).find(|it| digest(it).home(3) == EAST).unwrap();
+    let key = key_at_home_in(EAST);
     let mut bench = bench();
     bench.report([spawn(&key, 10)]);
     bench.restart();
@@ -169,5 +167,37 @@ fn a_retirement_does_not_overtake_a_spawn_though_another_client_frees_the_key() 
     bench.group(EAST).holds_lists_ms = 0;
     let steps = vec![KeyStep::Unbind { key: digest(&key), id: Some(FIRST), revives_from: Tick(0) }];
     bench.interfere(EAST, Order::Bulletin(EAST, Bulletin { steps, reports: Vec::new() }.into()));
-    assert_eq!(holder(&mut bench, ticket), FIRST, "known issue G753: it makes a new entity");
+    assert_eq!(holder(&mut bench, ticket), FIRST);
+}
+
+#[test]
+fn a_spawn_waits_for_a_later_retirement_that_may_have_freed_its_key_unseen() {
+    let key = key_at_home_in(EAST);
+    let mut bench = bench();
+    bench.report([spawn(&key, 10)]);
+    bench.restart();
+    bench.group(EAST).holds_lists_ms = 2_000;
+    let ticket = bench.begin_report(US, vec![spawn(&key, 150)], 0);
+    retire_first(&mut bench);
+    bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+    bench.group(WEST).is_hidden = true;
+    bench.run_until(|it| it.lives()[0].1.is_some() && it.groups[EAST.index()].waiting() > 0);
+    bench.group(EAST).holds_lists_ms = 0;
+    let (key, revives_from) = (spawn(&key, 0).key.digest(), bench.lives()[0].1.unwrap().next());
+    let steps = vec![KeyStep::Unbind { key, id: Some(FIRST), revives_from }];
+    bench.interfere(EAST, Order::Bulletin(EAST, Bulletin { steps, reports: Vec::new() }.into()));
+    bench.run_ms(4_000);
+    bench.group(WEST).is_hidden = false;
+    assert_eq!((holder(&mut bench, ticket), bench.owners()), (FIRST, vec![]));
+}
+
+#[test]
+fn an_overtaken_removal_spares_an_entity_that_was_spawned_after_its_tick() {
+    let mut bench = bench();
+    bench.report([removal("a", Tick(9)), spawn("a", 10)]);
+    bench.restart();
+    for tick in [8, 9, 8] {
+        assert_eq!(counts(bench.report([removal("a", Tick(tick))])), [0, 0, 1]);
+    }
+    assert_eq!(bench.owners(), [WEST]);
 }

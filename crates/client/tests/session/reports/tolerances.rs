@@ -55,14 +55,15 @@ fn a_report_that_was_left_out_supersedes_older_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue G747")]
 fn a_report_that_was_left_out_supersedes_another_clients_older_row() {
     let mut bench = bench();
     is_left_out(&mut bench);
-    let older = parked("a", 80, bench.tick());
+    let older = [parked("a", 80, bench.tick()), removal("a", bench.tick())];
     assert!(is_left_out(&mut bench));
-    bench.restart();
-    assert_eq!(counts(bench.report([older])), [0, 0, 1], "known issue G747: it is applied");
+    for row in older {
+        bench.restart();
+        assert_eq!(counts(bench.report([row])), [0, 0, 1]);
+    }
 }
 
 #[test]
