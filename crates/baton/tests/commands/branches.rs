@@ -257,3 +257,30 @@ fn a_report_from_before_a_branch_makes_no_entity_in_it() {
         assert!(answer.contains(due), "{answer}");
     }
 }
+
+#[test]
+fn a_row_from_before_a_branch_spares_an_entity_that_its_parent_spawned_later() {
+    let shell = with_world("--grid 1x1");
+    let recorder = shell.start("record kept");
+    let (up, _) = shell.up(".");
+    let spawn = json!({"spawn": {"kind": "vehicle", "key": "car", "at": {"x_m": 5, "y_m": 5}}});
+    let gateway = Gateway::start(&shell, "agency-0", "");
+    let spawned = answer(gateway.ask("/v1/command", &spawn.to_string()));
+    assert!(spawned.contains("applied"), "{spawned}");
+    drop(gateway);
+    let at = shell.json("send spawn fire --at 5,5")["certificate"]["tick"].as_u64().unwrap();
+    await_recorded(&shell, "kept", at);
+    assert!(recorder.end("TERM").success() && up.end("TERM").success());
+    shell.ok(&format!("branch kept again --world . --at {at}"));
+    shell.ok("init-disks again");
+    let _up = shell.up("again");
+    shell.ok("clock start -w again");
+    let gateway = Gateway::start(&shell, "agency-0", "-w again");
+    for (path, row) in [
+        ("/v1/reports", json!({"key": "car", "x_m": 9, "y_m": 9, "tick": 0})),
+        ("/v1/removals", json!({"key": "car", "tick": 1})),
+    ] {
+        let answer = answer(gateway.ask(path, &row.to_string()));
+        assert!(answer.contains("expired"), "{answer}");
+    }
+}

@@ -160,7 +160,7 @@ impl From<Failure> for RowFailure {
 fn reason(rejection: Rejection) -> String {
     match rejection {
         Rejection::Expired => format!(
-            "a key with no entity needs a report from the last {BINDING_AGE_TICKS_MAX} ticks of this world or branch"
+            "a later removal may have been forgotten: give a row from the last {BINDING_AGE_TICKS_MAX} ticks of this world or branch"
         ),
         Rejection::Impossible => {
             "it is aboard a vehicle, and takes no reports until it alights".into()

@@ -1,26 +1,28 @@
 //! Dead reckoning: whether a report says enough that the last one did not.
 
-use baton_protocol::{FULL_TURN, PositionReport};
+use baton_protocol::{COAST_SECONDS, FULL_TURN, PositionReport, Tick};
 
 use super::tuning::{HEADING_TOLERANCE, REFRESH_SECONDS};
 
-/// Whether going on from `last` is closer than `tolerance` millimetres to `new`, both at its tick and
+/// Whether going on from `last` is closer than `tolerance` millimetres to `new`, both now and
 /// a second later. The second test keeps a stop or a turn from being left out.
 pub(super) fn foretells(
     last: &PositionReport,
     new: &PositionReport,
     tolerance: u32,
-    tick_hz: u32,
+    (now, tick_hz): (Tick, u32),
 ) -> bool {
     let ticks = new.fix.tick.since(last.fix.tick);
-    let gap_after = |seconds: f64| {
-        let along = |report: &PositionReport, seconds: f64| {
-            let PositionReport { at, velocity, .. } = report;
+    let gap_after = |seconds: u32| {
+        let then = now.max(new.fix.tick).plus(seconds * tick_hz);
+        let along = |PositionReport { at, velocity, fix }: &PositionReport| {
+            let seconds =
+                f64::from(then.since(fix.tick).min(COAST_SECONDS * tick_hz)) / f64::from(tick_hz);
             [(at.x, velocity.x), (at.y, velocity.y)]
                 .map(|(at, speed)| f64::from(at) + f64::from(speed) * seconds)
         };
-        let [x, y] = along(last, f64::from(ticks) / f64::from(tick_hz) + seconds);
-        let [true_x, true_y] = along(new, seconds);
+        let [x, y] = along(last);
+        let [true_x, true_y] = along(new);
         (x - true_x).powi(2) + (y - true_y).powi(2)
     };
     let is_level = match (last.fix.altitude, new.fix.altitude) {
@@ -36,5 +38,5 @@ pub(super) fn foretells(
     ticks < REFRESH_SECONDS * tick_hz
         && is_level
         && is_straight
-        && gap_after(0.0).max(gap_after(1.0)) < f64::from(tolerance).powi(2)
+        && gap_after(0).max(gap_after(1)) < f64::from(tolerance).powi(2)
 }

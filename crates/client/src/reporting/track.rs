@@ -188,7 +188,9 @@ impl Track {
         };
         let is_foretold = |wish: &Wish| {
             let both = self.applied.zip(wish.statement.report());
-            both.is_some_and(|((last, _), new)| foretells(&last, &new, wish.tolerance, tick_hz))
+            both.is_some_and(|((last, _), new)| {
+                foretells(&last, &new, wish.tolerance, (now, tick_hz))
+            })
         };
         if let Some((last, applied)) = self.applied
             && self.wishes.turn().iter().all(is_foretold)

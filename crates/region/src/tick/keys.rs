@@ -143,6 +143,7 @@ impl Execution<'_> {
         if self.entity(slot).extras.last_reported() > Some(tick) {
             return Err(RowReply::Superseded);
         }
+        self.refuse_if_before_branch(self.entity(slot), tick)?;
         if self.has_used_its_share(agency)
             || self.awaits_place(slot, &Action::Retire)
             || self.require_record(agency).is_err()

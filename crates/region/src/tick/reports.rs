@@ -1,9 +1,9 @@
 //! Position reports. The newest wins, and one beyond a border leaves the rest to the handoff.
 
 use baton_protocol::{
-    AgencyId, Bulletin, COMMAND_LIFETIME_TICKS_MAX, Course, EntityId, Event, Extras, Motion, Plan,
-    PositionReport, Presence, Quota, REPLY_COST, REPORT_AHEAD_SECONDS, Rejection, Removal, Renewal,
-    Reported, RowReply, Status, Tick, Vacancy,
+    AgencyId, Bulletin, COMMAND_LIFETIME_TICKS_MAX, Course, Entity, EntityId, Event, Extras,
+    Motion, Plan, PositionReport, Presence, Quota, REPLY_COST, REPORT_AHEAD_SECONDS, Rejection,
+    Removal, Renewal, Reported, RowReply, Status, Tick, Vacancy,
 };
 
 use super::Execution;
@@ -53,6 +53,7 @@ impl Execution<'_> {
         if entity.extras.last_reported() >= Some(report.fix.tick) {
             return Err(RowReply::Superseded);
         }
+        self.refuse_if_before_branch(entity, report.fix.tick)?;
         let (status, motion) = (entity.status, self.extrapolated(report));
         let waits = match status {
             Status::Aboard(_) => return Err(RowReply::Rejected(Rejection::Impossible)),
@@ -86,6 +87,16 @@ impl Execution<'_> {
         self.state.population.renew(slot, tick);
         self.events.push(&Event::Renewed { id, tick });
         Ok(())
+    }
+
+    /// A branch has none of its parent's removals. One may have overtaken a row from before the birth of
+    /// an entity that the parent spawned.
+    pub(super) fn refuse_if_before_branch(&self, entity: &Entity, tick: Tick) -> Row {
+        let is_inherited = entity.born <= self.world.first_tick() && entity.extras.fix.is_none();
+        refuse_if(
+            self.edition.plays_format10() && is_inherited && tick < entity.born,
+            Rejection::Expired,
+        )
     }
 
     /// One from the far future would supersede every true report until then.

@@ -86,3 +86,13 @@ fn a_report_is_sent_if_another_client_has_moved_its_entity_in_the_block_of_its_b
     assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
     assert!(!is_left_out(&mut bench));
 }
+
+#[test]
+fn a_late_report_is_sent_if_the_last_one_has_run_out() {
+    let mut bench = bench();
+    bench.run_ticks(400);
+    for (x_m, tick) in [(10, 20), (14, 100)] {
+        let ticket = bench.begin_report(US, vec![moving("a", x_m, 1, Tick(tick))], 1_000);
+        assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+    }
+}
