@@ -75,8 +75,8 @@ pub enum Order {
     /// A copy for one stay: that of the entity which has been live in the region without a break
     /// since before `valid_from`. The region's release of that entity ends the copy too.
     Pinned(EntityId, Action),
-    /// As `Pinned`, but if there is no such stay it waits in the region for the entity to come in
-    /// from this neighbour. It has no effect after tick `until`.
+    /// A copy for any stay up to tick `until`, which waits in the region for the entity to come in.
+    /// Before format 10 it was as `Pinned`, and waited only for an entry `from` that neighbour.
     Awaiting {
         id: EntityId,
         from: RegionId,

@@ -80,11 +80,12 @@ impl Waiting {
         is_taken
     }
 
-    /// Notes that an entity has arrived from this neighbour, or is back from its refusal. Other agencies'
+    /// Notes that an entity has come in. With a `way_in`, only the copies that name it fall due. Other agencies'
     /// commands fall due too, or they would never learn that it is not theirs.
-    pub fn on_entry(&mut self, entity: EntityId, neighbour: RegionId) {
-        let awaits_it =
-            |it: &Command| matches!(it.order, Order::Awaiting { from, .. } if from == neighbour);
+    pub fn on_entry(&mut self, entity: EntityId, way_in: Option<RegionId>) {
+        let awaits_it = |it: &Command| {
+            way_in.is_none_or(|way| matches!(it.order, Order::Awaiting { from, .. } if from == way))
+        };
         for (&agency, commands) in &mut self.by_agency {
             if commands.range(keys_of(entity)).next().is_some() {
                 let due =

@@ -104,7 +104,6 @@ fn a_lap_that_was_taken_for_a_refusal_holds_no_command_up_for_long() {
 
 /// The truck stays 40 ticks in each region, so a lap outlasts any wait.
 #[test]
-#[should_panic(expected = "known issue O31")]
 fn a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel() {
     for uplink_ms in [1_200, 1_500, 1_800] {
         let mut bench = circling(10_000, 1_000);
@@ -112,7 +111,7 @@ fn a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel() {
         let id = bench.send(set(TRUCK)).id;
         bench.run_ticks(400);
         let unresolved = bench.ask(|session, _| session.unresolved());
-        assert_eq!(unresolved, 0, "known issue O31: no answer, with an uplink of {uplink_ms} ms");
+        assert_eq!(unresolved, 0, "no answer, with an uplink of {uplink_ms} ms");
         bench.assert_applied(&[id]);
     }
 }

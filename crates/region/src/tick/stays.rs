@@ -3,7 +3,9 @@
 //! A *stay* lasts from the tick in which an entity becomes live in a region until it is released or
 //! retired. A copy that is pinned to a stay cannot follow the entity, nor meet another with its id.
 
-use baton_protocol::{Action, Command, CommandId, EntityId, Event, Obstacle, Outcome, Rejection};
+use baton_protocol::{
+    Action, Command, CommandId, EntityId, Event, Obstacle, Outcome, RegionId, Rejection,
+};
 
 use super::{
     Execution,
@@ -25,7 +27,8 @@ impl Execution<'_> {
         id: CommandId,
         command: &Command,
     ) -> Attempt<Slot> {
-        let found = self.find_stay(target, command);
+        let any_stay = self.state.population.find(target).filter(|_| self.edition.plays_format10());
+        let found = any_stay.map_or_else(|| self.find_stay(target, command), Ok);
         let is_behind = self.state.registry.waiting.has_of_client(target, id);
         if matches!(found, Err(Outcome::Rejected(_))) || (found.is_ok() && !is_behind) {
             return found;
@@ -33,6 +36,12 @@ impl Execution<'_> {
         reject_if(!ranges::action(self.world, self.edition, action), Rejection::Malformed)?;
         defer_if(!self.state.registry.waiting.add(target, id, command.clone()), Obstacle::Busy)?;
         Err(Outcome::TryAgain(Obstacle::Awaited))
+    }
+
+    /// The entity has arrived from this neighbour, or is back from its refusal.
+    pub(super) fn wake_waiting(&mut self, entity: EntityId, neighbour: RegionId) {
+        let way_in = (!self.edition.plays_format10()).then_some(neighbour);
+        self.state.registry.waiting.on_entry(entity, way_in);
     }
 
     /// Answers the commands whose entities have just come in.

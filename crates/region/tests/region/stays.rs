@@ -81,9 +81,22 @@ fn a_copy_that_waits_for_another_agencys_entity_is_rejected_when_that_comes_in()
 }
 
 #[test]
-fn a_copy_waits_only_for_the_neighbour_that_it_names_and_only_until_its_tick() {
-    for (from, agency, ticks) in [(D, 0, 20), (D, 1, 20), (A, 0, 9)] {
+fn a_copy_that_waits_takes_its_entity_from_any_side_and_one_that_has_just_come_in() {
+    for ticks_on_the_way in [0, 12] {
         let mut land = Land::new(&[eastbound(Vehicle, 10)]);
+        let copy = awaiting(&mut land, D, 20, set(1));
+        land.run(ticks_on_the_way);
+        land.send(B, &copy);
+        land.run(30);
+        assert_eq!(*land.entity(FIRST).attributes, [1]);
+    }
+}
+
+#[test]
+fn a_copy_waits_only_until_its_tick_and_in_format_9_only_for_the_neighbour_that_it_names() {
+    for (format, from, agency, ticks) in [(9, D, 0, 20), (9, D, 1, 20), (9, A, 0, 9), (10, A, 0, 9)]
+    {
+        let mut land = Land::with(&[eastbound(Vehicle, 10)], |it| it.format = Format(format));
         let copy = awaiting(&mut land, from, ticks, set(1));
         land.send_as(B, agency, 1, &copy);
         land.run(30);
