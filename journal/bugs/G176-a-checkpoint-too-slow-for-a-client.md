@@ -1,6 +1,6 @@
 # G176. A client never gets a checkpoint that takes too long on its link
 
-**State:** open
+**State:** fixed
 
 **Found by.** It is what the fix of [M127](M127-a-checkpoint-too-large-for-the-link.md) left.
 
@@ -13,10 +13,10 @@ That link was too small for the region's blocks as well. On 10 Mbit/s the watch 
 **Cause.** Only a mate's requests claim a checkpoint, so servers delete one that a client is fetching. And a fetch that ends keeps none of its chunks.
 A gateway allows 30 s for a region of its live picture (`gateway/src/live/pump.rs`), and two minutes for the density. A snapshot or a find has only its `--timeout`. Up to eight downloads share the link meanwhile.
 
-**Fix.** None was tried. Clients could claim as mates do, but then every agency of the world, and not only a region's 3f others, could make a server keep checkpoints and blocks for longer. That needs a bound of its own, for promise 63.
-The gateway's limit could count only the time in which no chunk comes. But a region's fetches take turns, so a slow one would then hold up its snapshots for longer.
+**Fix.** A client's request for a chunk claims the checkpoint, as a mate's does. All of an agency's clients count as one mate, with f+2 claims in a region. A gateway allows a fetch an hour.
 
-**Cost.** None.
+**What is left.** A claim lasts six seconds for each MB. So on under 1.3 Mbit/s a large checkpoint can still go before it is whole, for a client as for a mate. Some such bound must stand, or one slow reader could fill a disk.
 
-**Tests.** Expected to fail: `a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`. `a_checkpoint_that_is_still_kept_is_fetched_though_newer_ones_are_made_meanwhile` shows that the deletion is the cause.
-The gateway's limit has no test of its own.
+**Cost.** Any agency can make a server keep a region's blocks as long as a lying mate could, and f+2 of the checkpoints of that time. A slow fetch holds up that region's others for longer.
+
+**Tests.** `a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`, now against real servers. Before, the test itself deleted its made-up servers' checkpoints.

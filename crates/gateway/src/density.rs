@@ -14,13 +14,15 @@ use baton_protocol::*;
 use baton_setup::{Projection, metres};
 use serde::Serialize;
 
-use crate::{filter::Filter, mirror::Picture, seen::Seen, work::blocking};
+use crate::{
+    filter::Filter,
+    mirror::{CHECKPOINT_TIME, Picture},
+    seen::Seen,
+    work::blocking,
+};
 
 const IDLE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(5);
-/// The timeout for one checkpoint. It is long because downloads take turns, and a whole world's may
-/// be asked for at once.
-const CHECKPOINT_TIME: Duration = Duration::from_secs(120);
 
 /// Where everything was at each wanted region's newest checkpoint.
 #[derive(Default)]

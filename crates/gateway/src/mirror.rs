@@ -37,7 +37,7 @@ pub use listing::Listing;
 pub use pages::Change;
 pub use picture::Picture;
 pub use retention::Retention;
-pub use source::{Blocks, Source};
+pub use source::{Blocks, CHECKPOINT_TIME, Source};
 use tokio::time::{Instant, sleep};
 pub use view::View;
 

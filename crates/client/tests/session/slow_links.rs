@@ -30,9 +30,3 @@ fn gets_a_slow_checkpoint(keep_ticks: u32) -> bool {
 fn a_checkpoint_that_is_still_kept_is_fetched_though_newer_ones_are_made_meanwhile() {
     assert!(gets_a_slow_checkpoint(400));
 }
-
-#[test]
-#[should_panic(expected = "known issue G176")]
-fn a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept() {
-    assert!(gets_a_slow_checkpoint(80), "known issue G176: it has had none in 90 s");
-}

@@ -11,8 +11,9 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 
-/// It is long because downloads take turns, and a whole world's may be asked for at once.
-const CHECKPOINT_TIME: Duration = Duration::from_secs(120);
+/// It is long because downloads take turns, and a whole world's may be asked for at once, on a slow
+/// link. A fetch that ends keeps nothing.
+pub const CHECKPOINT_TIME: Duration = Duration::from_secs(3_600);
 
 pub type Blocks = BoxStream<'static, Result<Arc<VerifiedBlock>, Error>>;
 

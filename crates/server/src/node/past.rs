@@ -66,7 +66,9 @@ impl Node {
                         let message = Message::NoCheckpoint(*height);
                         self.sender.add([from], Envelope { region, message });
                     }
-                    Message::FetchChunk(request) => self.store.claim(from, region, request.height),
+                    Message::FetchChunk(request) => {
+                        self.store.claim(Party::Server(from), region, request.height)
+                    }
                     _ => {}
                 }
                 return Ok(Some(message));

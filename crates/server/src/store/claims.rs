@@ -1,4 +1,4 @@
-//! Keeps a checkpoint that a mate is fetching, and the blocks after it, for longer than usual.
+//! Keeps a checkpoint that a mate or a client is fetching, and the blocks after it, for longer than usual.
 //!
 //! A large checkpoint may take longer on the mate's link than it is kept for clients, and the mate
 //! would then begin again for ever. So to ask for a chunk claims the checkpoint, for as long as a slow
@@ -7,7 +7,7 @@
 //!
 //! A liar can claim too. But only a checkpoint that is kept anyway can be claimed, so no claim is
 //! renewed for ever, and each mate has few. Claims are not logged, so after a restart the mate may
-//! have to begin again.
+//! have to begin again. All of an agency's clients claim as one mate.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -30,12 +30,12 @@ struct Claim {
 
 /// One region's claims. Each mate's are in the order in which it last asked for them.
 #[derive(Default)]
-pub(super) struct Claims(BTreeMap<ServerId, VecDeque<Claim>>);
+pub(super) struct Claims(BTreeMap<Party, VecDeque<Claim>>);
 
 impl Claims {
     /// Without an `until`, this only marks a claim as still in use.
-    fn note(&mut self, mate: ServerId, height: Height, until: Option<Duration>, most: usize) {
-        let claims = self.0.entry(mate).or_default();
+    fn note(&mut self, by: Party, height: Height, until: Option<Duration>, most: usize) {
+        let claims = self.0.entry(by).or_default();
         let known = claims.iter().position(|claim| claim.height == height);
         let known = known.and_then(|index| claims.remove(index));
         claims.extend(until.map(|until| Claim { height, until }).or(known));
@@ -55,13 +55,13 @@ impl Claims {
 }
 
 impl Store {
-    /// A mate has asked for a chunk of this checkpoint.
-    pub fn claim(&mut self, mate: ServerId, region: RegionId, height: Height) {
+    /// A mate or a client has asked for a chunk of this checkpoint.
+    pub fn claim(&mut self, by: Party, region: RegionId, height: Height) {
         let Some(stored) = self.index.regions.get_mut(&region) else { return };
         let recent = stored.recent_checkpoint(height, self.world.limits().keep_ticks);
         let time = |id: CheckpointId| Duration::from_millis(id.size * 1_000 / CATCH_UP_BYTES_PER_S);
         let until = recent.map(|id| self.index.horizons.uptime() + DOWNLOADS_PER_CLAIM * time(id));
         // An honest mate fetches at most the newest checkpoint and f+1 that it was offered.
-        stored.claims.note(mate, height, until, self.world.f() + 2);
+        stored.claims.note(by, height, until, self.world.f() + 2);
     }
 }

@@ -775,6 +775,25 @@ fn a_new_disk_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept() {
     assert_eq!(rejoined, 1, "it never has a whole checkpoint");
 }
 
+/// It takes 14 s over the chunks, and servers keep a checkpoint for three.
+#[test]
+fn a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept() {
+    let mut group = Group::with_regions(1, |bounds| laden(bounds, 4 << 20), 20, 40);
+    group.run(5 * SECOND);
+    let question = Request::FindCheckpoint { region: REGION, at_most: Tick::NEVER };
+    let offer = decode(&group.answer_to(WATCHED, &question)).unwrap();
+    let Response::Checkpoint { proof: Some(proof), .. } = offer else { panic!("{offer:?}") };
+    let CheckpointId { height, tick, size, .. } = proof.header.checkpoint;
+    let offsets = Vec::from_iter((0..size).step_by(CHUNK_BYTES_MAX));
+    for &offset in &offsets {
+        let request = Request::Chunk(ChunkRequest { region: REGION, height, offset });
+        let chunk = decode(&group.answer_to(WATCHED, &request)).unwrap();
+        assert!(matches!(chunk, Response::Chunk(_)), "{chunk:?}");
+        group.run(14 * SECOND / offsets.len() as u32);
+    }
+    assert_eq!(group.ask(WATCHED, tick.next()), Ok(height.next()));
+}
+
 /// On 8 Mbit/s the first chunks are late, and there is a newer checkpoint every second. In the second
 /// world there is one before any chunk has come.
 #[test]

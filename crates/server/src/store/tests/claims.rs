@@ -15,7 +15,7 @@ impl Rig {
         if let Some(vouched) = stored.vouched.get_mut(&Height(height)) {
             vouched.id.size = CATCH_UP_BYTES_PER_S * (CLAIM_STEPS * STEP).as_secs() / 3;
         }
-        self.store.claim(mate, WEST, Height(height));
+        self.store.claim(Party::Server(mate), WEST, Height(height));
     }
 
     fn has(&self, height: u32) -> bool {
