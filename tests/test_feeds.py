@@ -1,6 +1,5 @@
 """Streams and feeds say what they lack, and last through silence, a proxy and a want of threads."""
 
-import contextlib
 import json
 import re
 import resource
@@ -342,7 +341,14 @@ def test_views_that_are_not_read_are_refused_before_they_fill_the_gateway(
     assert gateway.json("/v1/world")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue G718")
+def test_callers_that_come_at_once_take_turns_under_a_limit(make_world, monkeypatch, tmp_path):
+    world = make_world("--population", 300_000, "--size", "20000x20000", waits=True)
+    gateway = gateway_within(700 << 10, world, monkeypatch, tmp_path, "--timeout", 120)
+    assert gateway.json("/v1/snapshot?kind=fire")
+    with ThreadPoolExecutor(16) as pool:
+        assert all(pool.map(lambda it: gateway.open(it).read(), ["/v1/view?limit=500000"] * 16))
+
+
 def test_a_gateway_outlives_a_loaded_region_that_outgrows_its_limit(
     make_world, monkeypatch, tmp_path
 ):
@@ -356,7 +362,6 @@ def test_a_gateway_outlives_a_loaded_region_that_outgrows_its_limit(
         limit_address_space(gateway, 0)
         for _ in range(50):
             list(pool.map(lambda it: it.json("/v1/commands", {"commands": [heavy] * 250}), others))
-            assert gateway.child.poll() is None, "known issue G718: it has aborted"
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        gateway.child.wait(PATIENCE_S)
-    assert gateway.child.poll() is None, "known issue G718: it has aborted"
+            assert gateway.child.poll() is None, "it has aborted"
+        assert any(json.loads(watch.readline()).get("stale") for _ in range(20 * PATIENCE_S))
+    assert gateway.child.poll() is None, "it has aborted"

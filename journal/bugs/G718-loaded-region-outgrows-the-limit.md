@@ -1,6 +1,6 @@
 # G718. Under `ulimit -v`, a loaded region that grows aborts the gateway
 
-**State:** open
+**State:** fixed
 
 **Found by.** The author of the fix of G712.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Room is checked when a region is loaded, and not for each block that follows.
 
-**What a fix needs.** A mirror that drops a region, and ends its watches, before room runs out. The allocator keeps the space that is freed, so that also needs another measure of room. It was not tried.
+**Fix.** For each MiB of entities that blocks bring, the mirror looks at what is left. Under 64 MiB it lets that region go. Its watches begin again, and name it as stale until it fits.
+The allocator keeps the addresses that are freed. So pages that were resident once, and no longer are, count as room.
 
-**Tests.** `test_a_gateway_outlives_a_loaded_region_that_outgrows_its_limit` is expected to fail.
+**Cost.** That room is an estimate, and may be in pieces.
+
+**Tests.** `test_a_gateway_outlives_a_loaded_region_that_outgrows_its_limit`.

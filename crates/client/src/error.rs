@@ -18,6 +18,8 @@ pub enum Error {
     Backlog,
     #[error("the command takes {bytes} bytes, which is more than can be sent")]
     TooLarge { bytes: usize },
+    #[error("there is no memory left for region {0}")]
+    NoMemory(RegionId),
     #[error(
         "only a command of this client that has been answered, or is of an earlier session, can be sent again"
     )]
@@ -48,7 +50,7 @@ pub enum Error {
     NotFound(EntityId),
     #[error("entity {id} was retired in region {region}")]
     Retired { id: EntityId, region: RegionId },
-    /// Colluders have forged all but one. `tick` is that of a snapshot which lists them all.
+    /// Colluders have forged all but one. A snapshot of `tick` lists them all.
     #[error("at tick {tick}, {} each have an entity with the id {id}: a snapshot lists them all", named(.regions))]
     Ambiguous { id: EntityId, regions: Vec<RegionId>, tick: Tick },
     /// More than f replicas of the region are faulty.

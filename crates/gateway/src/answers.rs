@@ -16,13 +16,15 @@ use crate::{
     api,
     budget::Budget,
     error::{Code, Result},
-    headroom::unused_address_space,
+    memory,
     mirror::Listing,
     seen::Seen,
     work::{Permits, blocking, produced},
 };
 
 const AT_ONCE: usize = 8;
+/// About the most that one answer or view takes while it is made.
+pub const ANSWER_BYTES: u64 = 100 << 20;
 /// How long an answer may keep the mirror from forgetting its tick.
 const TURN: Duration = Duration::from_secs(2);
 /// A reader that takes nothing for this long gives its turn to one that is waiting.
@@ -55,7 +57,10 @@ pub struct Turn {
 impl Answers {
     pub fn new() -> Arc<Self> {
         let unsent = Budget::new(UNSENT_MAX, "answers that are read slowly");
-        Arc::new(Self { turns: Permits::new(AT_ONCE, "snapshots or exports"), unsent })
+        Arc::new(Self {
+            turns: Permits::new(AT_ONCE, "snapshots or exports").of_bytes(ANSWER_BYTES),
+            unsent,
+        })
     }
 
     pub async fn turn(self: &Arc<Self>, wait: Duration) -> Result<Turn> {
@@ -129,9 +134,9 @@ impl Answers {
     }
 }
 
-/// How many unsent entities would fit under the limit on address space, even if they all changed.
+/// How many unsent entities would fit in the memory that is left, even if they all changed.
 fn room() -> usize {
-    unused_address_space().map_or(usize::MAX, |bytes| (bytes / CHANGED_ENTITY_BYTES) as usize)
+    (memory::left() / CHANGED_ENTITY_BYTES) as usize
 }
 
 /// Returns whether the reader is still there.

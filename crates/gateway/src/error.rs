@@ -119,6 +119,7 @@ impl From<baton_client::Error> for Error {
             NoSuchRegion(_) | NoSuchServer(_) | NotAnswered | NotAnOrder | TooLarge { .. } => {
                 Code::Invalid
             }
+            NoMemory(_) => Code::Exhausted,
             NotRepeatable | NotRecallable => Code::Invalid,
             NotAnAgency | KeyRetired | NoKey(_) => Code::Forbidden,
             Backlog => Code::Exhausted,

@@ -1,21 +1,34 @@
-//! Room for the regions and the watches that are loading, under a limit on address space.
+//! Room for the regions and the watches that are loading, and for regions that grow.
 //!
 //! Each takes its memory only as it loads. If each were judged by what is in use when it asks,
 //! hundreds that ask at once would all be let in, and the gateway would abort.
 
 use std::{
-    env, fs, io, os::unix::process::CommandExt, process::Command, sync::Arc, time::Duration,
+    env, io,
+    os::unix::process::CommandExt,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use rustix::process::{Resource, getrlimit};
 use tokio::{sync::Mutex, time::sleep};
 
+use crate::memory::{self, SPARE_BYTES, resident_left, unused_address_space};
+
 /// What loading a region may take. That is enough for about 100,000 entities.
 const REGION_BYTES: u64 = 48 << 20;
 /// Loading a region takes at most about so many times the size of its checkpoint.
 const GROWTH: u64 = 10;
-/// For the threads that are yet to be started, and for the requests in hand.
-const SPARE_BYTES: u64 = 256 << 20;
+/// With less than this left, regions that are loaded are let go.
+const FLOOR_BYTES: u64 = 64 << 20;
+/// That is looked at each time that blocks have brought so many bytes of entities.
+const STEP_BYTES: u64 = 1 << 20;
+/// Downloads and threads take turns, so no more regions than this have memory that is yet to be touched.
+const DECODED_AT_ONCE: u64 = 16;
 const GLANCE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -23,6 +36,8 @@ pub struct Headroom {
     /// It has a clone for each region that is loading.
     loading: Arc<()>,
     queue: Mutex<()>,
+    /// The bytes of entities that blocks have brought.
+    growth: AtomicU64,
 }
 
 /// Room that is kept until this is dropped.
@@ -31,6 +46,12 @@ pub struct Reservation {
 }
 
 impl Headroom {
+    /// Whether a region that is loaded may take in so many more bytes of entities.
+    pub fn may_grow(&self, bytes: u64) -> bool {
+        self.growth.fetch_add(bytes, Relaxed) % STEP_BYTES + bytes < STEP_BYTES
+            || memory::left() >= FLOOR_BYTES
+    }
+
     /// Waits while those that are loading may need the room. Most take far less than they may, so one
     /// that is alone is let in if anything is to spare.
     pub async fn reserve(&self, regions: usize) -> Reservation {
@@ -38,6 +59,7 @@ impl Headroom {
             let loading = Arc::strong_count(&self.loading) - 1;
             let needed = if loading == 0 { 0 } else { (loading + regions) as u64 * REGION_BYTES };
             unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + needed)
+                && resident_left() >= 2 * FLOOR_BYTES + needed.min(DECODED_AT_ONCE * REGION_BYTES)
         };
         // A busy gateway takes seconds to pass a thousand through the queue, so it is only for a limit.
         let is_limited = getrlimit(Resource::As).current.is_some();
@@ -52,15 +74,21 @@ impl Headroom {
     /// fit. Also gives the largest checkpoint that this room will do for.
     pub async fn reserve_for_checkpoint(&self, bytes: u64) -> (Reservation, u64) {
         let regions = bytes * GROWTH / REGION_BYTES + 1;
-        let needed = SPARE_BYTES + (regions - 1) * REGION_BYTES;
-        let fits = || unused_address_space().is_none_or(|unused| unused >= needed);
+        let needed = (regions - 1) * REGION_BYTES;
+        let fits = || {
+            unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + needed)
+                && resident_left() >= 2 * FLOOR_BYTES + needed
+        };
         loop {
             // It waits outside the queue, where it would hold up smaller regions.
             if fits() {
                 let room = self.reserve(regions as usize).await;
                 if fits() {
                     let bytes_max = |_| regions * REGION_BYTES / GROWTH;
-                    return (room, getrlimit(Resource::As).current.map_or(u64::MAX, bytes_max));
+                    return (
+                        room,
+                        getrlimit(Resource::As).current.map_or(resident_left() / GROWTH, bytes_max),
+                    );
                 }
             }
             sleep(GLANCE).await;
@@ -78,12 +106,4 @@ pub fn fit_address_space() -> io::Result<()> {
         return Ok(());
     }
     Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).envs(settings).exec())
-}
-
-/// `None` if there is no limit. Only Linux tells how much is in use.
-pub fn unused_address_space() -> Option<u64> {
-    let limit = getrlimit(Resource::As).current?;
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.split_once("VmSize:")?.1.split_whitespace().next()?.parse::<u64>().ok()?;
-    Some(limit.saturating_sub(kib << 10))
 }

@@ -40,7 +40,10 @@ pub struct Arrival {
 impl Intake {
     pub fn new() -> Self {
         let unit = "bytes of batches that are being sent";
-        Self { bytes: Permits::new(BYTES_MAX, unit), right_of_way: Permits::new(1, unit) }
+        Self {
+            bytes: Permits::new(BYTES_MAX, unit).of_bytes(2),
+            right_of_way: Permits::new(1, unit),
+        }
     }
 
     pub async fn receive_body(&self, body: Body, limit: usize) -> Result<Arrival> {

@@ -7,12 +7,15 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::error::{Code, Error, Result};
+use crate::{
+    error::{Code, Error, Result},
+    memory::{self, SPARE_BYTES},
+};
 
 const HEAVY_THREADS_MAX: usize = 8;
 const GLANCE: Duration = Duration::from_millis(50);
@@ -27,11 +30,31 @@ pub struct Permits {
     queue: watch::Sender<()>,
     /// What they are counted in, for the error.
     unit: &'static str,
+    /// The memory that each may come to take.
+    bytes_each: u64,
+    /// Its holder is the next to be served.
+    front: Mutex<()>,
 }
 
 impl Permits {
     pub fn new(all: usize, unit: &'static str) -> Self {
-        Self { free: Arc::new(Semaphore::new(all)), all, queue: watch::Sender::new(()), unit }
+        Self {
+            free: Arc::new(Semaphore::new(all)),
+            all,
+            queue: watch::Sender::new(()),
+            unit,
+            bytes_each: 0,
+            front: Mutex::default(),
+        }
+    }
+
+    /// Has a request also wait while those in hand may need the memory that is left.
+    pub fn of_bytes(self, bytes_each: u64) -> Self {
+        Self { bytes_each, ..self }
+    }
+
+    fn has_memory_for(&self, count: usize) -> bool {
+        self.bytes_each == 0 || memory::left() >= SPARE_BYTES + count as u64 * self.bytes_each
     }
 
     pub fn taken(&self) -> usize {
@@ -43,11 +66,20 @@ impl Permits {
     }
 
     pub async fn take(&self, count: usize, wait: Duration) -> Result<OwnedSemaphorePermit> {
-        if let Ok(permit) = self.free.clone().try_acquire_many_owned(count as u32) {
+        if self.has_memory_for(self.all)
+            && let Ok(permit) = self.free.clone().try_acquire_many_owned(count as u32)
+        {
             return Ok(permit);
         }
         let _waiting = self.queue.subscribe();
-        let permit = timeout(wait, self.free.clone().acquire_many_owned(count as u32));
+        let permit = timeout(wait, async {
+            let _front =
+                if self.has_memory_for(self.all) { None } else { Some(self.front.lock().await) };
+            while self.taken() > 0 && !self.has_memory_for(self.all.min(self.taken() + count)) {
+                sleep(GLANCE).await;
+            }
+            self.free.clone().acquire_many_owned(count as u32).await
+        });
         permit.await.ok().and_then(Result::ok).ok_or_else(|| self.exhausted())
     }
 

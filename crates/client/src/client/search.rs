@@ -103,8 +103,12 @@ mod tests {
 
     const BUS: EntityId = EntityId(7);
     const EAST: RegionId = RegionId(1);
-    const SEEN: Sighting =
-        Sighting { region: EAST, tick: Tick(90), presence: Presence::Live { hops: 9 } };
+    const SEEN: Sighting = Sighting {
+        region: EAST,
+        tick: Tick(90),
+        presence: Presence::Live { hops: 9 },
+        since: None,
+    };
     const ABSENT: Result<Sighting, Error> = Err(Error::NotFound(BUS));
 
     fn in_doubt() -> Result<Sighting, Error> {

@@ -120,7 +120,9 @@ impl Client {
         patience: impl Into<Patience>,
     ) -> (Vec<Handoff>, Option<Error>) {
         let patience = &patience.into();
-        found.handoffs_in(&self.world, limit, |region, from| {
+        let sighting = self.locate(found.listed.entity.id).wait_within(patience).ok();
+        let arrived = sighting.and_then(|(it, _)| it.since.filter(|_| it.region == found.region));
+        found.handoffs_in(&self.world, (limit, arrived), |region, from| {
             let blocks = self.subscribe(region, Some(from))?;
             Ok(move || blocks.next_within(patience))
         })
@@ -137,11 +139,12 @@ impl Found {
     }
 
     /// [`Client::reachable_handoffs`], in blocks from anywhere. For a region and a tick, `blocks_from` gives
-    /// a function that returns each block in turn, from the one that holds that tick.
+    /// a function that returns each block in turn, from the one that holds that tick. `arrived` is a tick since which
+    /// the entity has not left its region, if that is known.
     pub fn handoffs_in<Next: FnMut() -> Result<Arc<VerifiedBlock>, Error>>(
         &self,
         world: &World,
-        limit: usize,
+        (limit, arrived): (usize, Option<Tick>),
         blocks_from: impl Fn(RegionId, Tick) -> Result<Next, Error>,
     ) -> (Vec<Handoff>, Option<Error>) {
         let entity = &self.listed.entity;
@@ -150,14 +153,15 @@ impl Found {
             .minus(world.limits().keep_ticks)
             .max(entity.born)
             .max(world.first_tick().next());
+        let newest = arrived.map_or(self.tick, |it| it.min(self.tick));
         let wanted = limit.min(entity.hops as usize);
         // Old blocks come slowly, and only oldest first. So look at the last few before the rest.
         let mut span = FIRST_LOOK_TICKS;
         loop {
-            let since = self.tick.minus(span).max(oldest);
+            let since = newest.minus(span).max(oldest);
             let mut history = History { blocks_from: &blocks_from, since, read: BTreeMap::new() };
             let mut handoffs = Vec::new();
-            let (mut region, mut until) = (self.region, self.tick);
+            let (mut region, mut until) = (self.region, newest);
             while handoffs.len() < wanted {
                 let handoff = match history.last_handoff(entity.id, region, until) {
                     Ok(Some(handoff)) => handoff,

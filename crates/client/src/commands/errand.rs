@@ -42,6 +42,14 @@ impl Errand {
         self.queue.end_expired(watches.read(region))
     }
 
+    /// Whether a search is to choose the entity for all its commands, and none can have taken effect.
+    pub fn would_guess(&self) -> bool {
+        let is_named = |number| named_region(self.queue.command(number)).is_some();
+        self.pursuit.holder().is_none()
+            && self.queue.is_unsent()
+            && !self.queue.numbers().any(is_named)
+    }
+
     fn waits_in_vain(&self, watches: &RegionWatches) -> bool {
         let (ambush, played) = (
             self.queue.route().filter(|it| it.awaits.is_some()),

@@ -114,9 +114,10 @@ impl Errands {
         }
     }
 
-    /// Sends no more of the commands that the entity has now.
-    pub fn give_up_on(&mut self, entity: EntityId, why: &Error) {
-        for (key, errand) in self.errands.range_mut(keys_of(entity)) {
+    /// Sends no more of the commands that the entity has now, in the queues that are meant.
+    pub fn give_up_on(&mut self, entity: EntityId, why: &Error, is_meant: fn(&Errand) -> bool) {
+        for (key, errand) in self.errands.range_mut(keys_of(entity)).filter(|(_, it)| is_meant(it))
+        {
             errand.given_up = errand.queue.numbers().last().map(|last| (last, why.clone()));
             self.agenda.stir(*key, &mut errand.entry);
         }

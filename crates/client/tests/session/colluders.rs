@@ -346,3 +346,19 @@ fn an_entity_is_not_taken_for_retired_because_a_forgery_of_it_was() {
     let id = bench.send(set(TRUCK)).id;
     assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
 }
+
+#[test]
+fn a_command_by_a_bare_id_is_refused_if_its_search_sees_two_entities() {
+    let mut bench = Bench::new(row(3, vec![vehicle(95, 20, Plan::Goto(at(150)))], |_| {}));
+    forge(&mut bench, EAST);
+    // By then its birth region has forgotten where it went.
+    bench.run_ticks(1_300);
+    let id = bench.send(RETIRE).id;
+    bench.finish();
+    assert_eq!(retirements(&bench), 0);
+    let News::Unsent(it, Error::Ambiguous { regions, .. }) = &bench.updates.last().unwrap().news
+    else {
+        panic!("it was not refused")
+    };
+    assert_eq!((*it, &regions[..]), (id, &[MIDDLE, EAST][..]));
+}

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_client::Error;
-use baton_protocol::{RegionId, Tick};
+use baton_protocol::{Event, Holding, RegionId, Tick};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::watch,
@@ -205,6 +205,9 @@ impl Feeder {
             self.state.send_modify(|state| state.loaded = Some(loaded));
             _ = self.demand.wait_for(|demand| newest < demand.goal).await;
             let Some(block) = blocks.try_next().await? else { return Ok(()) };
+            if !self.headroom.may_grow(block.events().map(|(_, event)| growth(event)).sum()) {
+                return Err(Error::NoMemory(self.region));
+            }
             let reading = self.demand.borrow().reading;
             let mut sheet = sheet.write();
             sheet.apply(&block)?;
@@ -249,5 +252,16 @@ impl Feeder {
             sheet.write().apply(&*block?)?;
         }
         Ok((sheet, blocks))
+    }
+}
+
+/// The most that an event adds to what its region holds.
+fn growth(event: &Event) -> u64 {
+    match event {
+        Event::Spawned(entity) | Event::Changed(entity) => Holding::of(entity).bytes,
+        Event::Arrived { entity, riders, .. } => {
+            riders.iter().chain([&**entity]).map(|it| Holding::of(it).bytes).sum()
+        }
+        _ => 0,
     }
 }

@@ -102,7 +102,7 @@ impl Replay {
         limit: usize,
         patience: &Patience,
     ) -> Result<Vec<Handoff>, Error> {
-        let (handoffs, failure) = found.handoffs_in(self.world(), limit, |region, from| {
+        let (handoffs, failure) = found.handoffs_in(self.world(), (limit, None), |region, from| {
             let oldest = self.run(&[region], found.tick)?.start.next();
             let mut blocks = self.blocks_after(region, from.max(oldest).minus(1))?;
             Ok(move || match from < oldest {

@@ -12,7 +12,7 @@ fn commanded() -> (Bench, CommandId, CertifiedBlock) {
     let id = bench.ask(|session, now| session.send(now, US, set())).unwrap().id;
     bench.run_until(|bench| !bench.sources(WEST).is_empty());
     let (tick, presence) = (Tick(100), Presence::Live { hops: 0 });
-    let found = vec![(TRUCK, Sighting { region: WEST, tick, presence })];
+    let found = vec![(TRUCK, Sighting { region: WEST, tick, presence, since: None })];
     let located = Response::Located { query: 1, found, current: Vec::new() };
     (0..2).for_each(|server| bench.say(server, &located));
     for tick in 99..=tick.0 {
@@ -128,7 +128,8 @@ fn a_search_redirects_commands_only_on_the_word_of_f_plus_one_and_to_a_region_th
         let outcome = Outcome::TryAgain(Obstacle::NotHere);
         let mut bench = after(|command| Event::Answered { command, outcome });
         let presence = Presence::Released { hops: 0, to };
-        let found = vec![(TRUCK, Sighting { region: WEST, tick: Tick(100), presence })];
+        let found =
+            vec![(TRUCK, Sighting { region: WEST, tick: Tick(100), presence, since: None })];
         let answer = Response::Located { query: 2, found, current: Vec::new() };
         (0..servers).for_each(|server| bench.say(server, &answer));
         bench.run_ticks(2);

@@ -3,7 +3,7 @@
 use super::*;
 
 const HERE: Sighting =
-    Sighting { region: WEST, tick: Tick(90), presence: Presence::Live { hops: 2 } };
+    Sighting { region: WEST, tick: Tick(90), presence: Presence::Live { hops: 2 }, since: None };
 
 fn saw(sightings: &[Sighting]) -> Response {
     let found = sightings.iter().map(|sighting| (TRUCK, *sighting)).collect();
@@ -94,7 +94,8 @@ fn no_ticks_and_no_order_let_a_liar_turn_a_search_that_two_honest_replicas_answe
 /// One replica of the west is far behind, and a liar agrees with it.
 #[test]
 fn a_liar_cannot_pass_a_retired_entity_off_as_live_by_the_ticks_that_it_gives() {
-    let retired = Sighting { region: MIDDLE, tick: Tick(200), presence: Presence::Retired };
+    let retired =
+        Sighting { region: MIDDLE, tick: Tick(200), presence: Presence::Retired, since: None };
     let lie = saw(&[Sighting { tick: Tick::NEVER, ..HERE }, Sighting { tick: Tick(0), ..retired }]);
     let found = search(&[(1, lie), (2, saw(&[HERE, retired])), (3, saw(&[retired]))]);
     assert_eq!(found.map(|it| it.presence), Ok(Presence::Retired));
