@@ -143,19 +143,6 @@ def test_a_gap_is_not_said_to_be_in_a_region_that_has_the_tick(make_world, page)
     page.unroute_all(behavior="ignoreErrors")
 
 
-def test_a_page_that_was_busy_does_not_blame_the_gateway(world, page):
-    page.goto(world.gateway("--web", MAP).map_link)
-    expect(page.locator(".headline")).to_have_text("All regions live")
-    more_blame = page.evaluate("""async () => {
-        const blame = () => document.body.innerText.split("gateway stopped answering").length;
-        const before = blame();
-        for (const end = performance.now() + 5000; performance.now() < end; );
-        await new Promise((done) => setTimeout(done, 100));
-        return blame() - before;
-    }""")
-    assert more_blame == 0
-
-
 def test_a_search_that_the_gateway_refuses_is_not_taken_for_silence(world, page):
     page.goto(world.gateway("--web", MAP).map_link)
     page.get_by_label("Tag").fill("north,")

@@ -12,4 +12,4 @@
 
 **What is left.** A refusal for a quota is not known beforehand. To stop at every border would make each crossing stutter.
 
-**Tests.** "none is drawn inside a region that is closed to it, or has stopped", in `reckoning.test.ts`. It was not caught in a browser.
+**Tests.** "none is drawn inside a region that is closed to it, or has stopped", in `reckoning.test.ts`. In Chromium, with the last view before the border held, a fast vehicle was over 200 m inside before the fix, and on the border after it.

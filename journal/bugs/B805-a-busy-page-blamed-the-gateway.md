@@ -8,6 +8,8 @@
 
 **Cause.** The timer for silence ran out while the page drew, and fired before the answer was read.
 
-**Fix.** The three seconds are two timers in a row, so a page that is busy past the first still has the second.
+**Fix.** The three seconds are counted in six steps, and a busy spell costs only one. Two steps were tried first, and failed on a busy machine when the spell fell in the second.
 
-**Tests.** `test_a_page_that_was_busy_does_not_blame_the_gateway`.
+**Cost.** A page that draws very slowly notices real silence later.
+
+**Tests.** `freshness.test.ts`, in made-up time. In Chromium a busy loop of 5 s showed the fault.

@@ -14,6 +14,7 @@ import { decodeView, type View } from "../gateway/view";
 import { secondsToBarriers } from "./barriers";
 import { conditions, holds, liars } from "./condition";
 import { fitsAsEntities } from "./detail";
+import { Freshness } from "./freshness";
 import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
 import { contact, type Incident, incidents } from "./incidents";
 import { atShown, type Cue, Playhead } from "./playhead";
@@ -26,8 +27,6 @@ const VIEW_EVERY_MS = 250;
 const DENSITY_EVERY_MS = 1000;
 /** Finding an entity costs its region a snapshot, so it is done seldom unless the view shows news. */
 const FOUND_EVERY_MS = 5000;
-/** What has not been renewed for this long is shown as stale. */
-const FRESH_MS = 3000;
 const VIEW_LIMIT = 40_000;
 const DENSITY_CELL_PX = 7;
 const DENSITY_CELLS_MAX = 512;
@@ -294,25 +293,4 @@ export class Picture {
 function whyNothingIsDrawn({ code, message }: Refusal, isReplay: boolean): string | null {
   if (code === "invalid") return `Zoom in, or change the search: ${message}`;
   return isReplay && code === "out_of_range" ? "Not recorded" : null;
-}
-
-/** Goes stale by itself, so that a request that hangs counts the same as one that fails. */
-class Freshness {
-  readonly isFresh = signal(true);
-  private timer?: ReturnType<typeof setTimeout>;
-
-  constructor() {
-    this.renew();
-  }
-
-  renew() {
-    clearTimeout(this.timer);
-    this.isFresh.value = true;
-    // Two timers, so that a page that was busy past the first can still read its answer.
-    this.timer = setTimeout(() => {
-      this.timer = setTimeout(() => {
-        this.isFresh.value = false;
-      }, FRESH_MS / 2);
-    }, FRESH_MS / 2);
-  }
 }
