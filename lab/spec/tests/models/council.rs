@@ -16,7 +16,7 @@ const JOINING: Council = Council {
     leaks: false,
     flaw: None,
 };
-const WIPED: Council = Council { heights: 2, is_newcomer_ready: true, wipes: 2, ..JOINING };
+pub const WIPED: Council = Council { heights: 2, is_newcomer_ready: true, wipes: 2, ..JOINING };
 const LEAKED: Council = Council { leaks: true, ..JOINING };
 
 fn assert_sound(model: Council, reached: &[&'static str]) {
@@ -36,12 +36,6 @@ fn a_seat_changes_hands_with_a_liar_and_two_lost_disks() {
 #[test]
 fn the_keys_of_a_retired_council_do_not_outbid_its_successor() {
     assert_sound(LEAKED, &[SEATED]);
-}
-
-/// The limit. An empty disk cannot tell that the old council has handed over.
-#[test]
-fn the_keys_of_a_retired_council_mislead_a_seat_that_has_lost_its_disk() {
-    search::counter_example(Council { leaks: true, wipes: 1, ..WIPED }, ONE_VOTE);
 }
 
 #[test]

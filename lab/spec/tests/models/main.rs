@@ -5,6 +5,7 @@ mod chains;
 mod clock;
 mod copies;
 mod council;
+mod disks;
 mod handoff;
 mod old_disk;
 mod one_vote;

@@ -1,0 +1,59 @@
+//! Which disks may vote: trusted, vouched for, rotten, or initialised late. Each rule is needed.
+
+use baton_spec::{
+    council::{Council, ONE_VOTE},
+    counter::{self, Counter},
+    late_init::{self, LateInit},
+    rot::{self, Rot},
+    trust::{self, Trust},
+};
+use stateright::{Checker, HasDiscoveries, Model};
+
+use crate::search::{assert_sound, counter_example};
+
+#[test]
+fn a_trusted_disk_loses_no_block_however_many_disks_are_lost() {
+    use trust::Flaw::*;
+    let checker = Trust { flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[trust::AGREEMENT], &[trust::REVIVED]);
+    for flaw in [VotesAtOnce, OneSurvivorIsEnough, TrustedSeatAnswers, TrustMovesOn] {
+        counter_example(Trust { flaw: Some(flaw) }, trust::AGREEMENT);
+    }
+}
+
+#[test]
+fn no_operators_word_or_rename_hides_an_old_disk_from_its_counter() {
+    use counter::Flaw::*;
+    let checker = Counter { flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[counter::WHOLE], &[counter::VOUCHED]);
+    for flaw in [OperatorCountsOn, FollowsRename, FollowsRenameUnlessOvertaken] {
+        counter_example(Counter { flaw: Some(flaw) }, counter::WHOLE);
+    }
+}
+
+#[test]
+fn rot_in_old_history_loses_no_vote() {
+    let checker = Rot { flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[rot::NOTHING_LOST], &[rot::KEPT]);
+    for flaw in [rot::Flaw::TwoHeightsAreEnough, rot::Flaw::NoLaterSegment] {
+        counter_example(Rot { flaw: Some(flaw) }, rot::NOTHING_LOST);
+    }
+}
+
+#[test]
+fn a_disk_that_is_initialised_late_has_forgotten_no_vote() {
+    let checker = LateInit { flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[late_init::NO_VOTE_FORGOTTEN], &[late_init::MENDED]);
+    for flaw in [late_init::Flaw::NoNonce, late_init::Flaw::AnyEntry] {
+        counter_example(LateInit { flaw: Some(flaw) }, late_init::NO_VOTE_FORGOTTEN);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K34")]
+fn retired_keys_cannot_make_an_empty_disk_vote_twice() {
+    let model = Council { leaks: true, wipes: 1, ..crate::council::WIPED };
+    let found = HasDiscoveries::AnyOf([ONE_VOTE].into());
+    let checker = model.checker().finish_when(found).spawn_bfs().join();
+    assert!(checker.discovery(ONE_VOTE).is_none(), "known issue K34: it signs two entries");
+}
