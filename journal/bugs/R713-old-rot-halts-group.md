@@ -1,6 +1,6 @@
 # R713. One bad bit in the old history of two servers halted their group
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of long and heavy runs.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Damage anywhere in the log counted as lost votes, and the budget has made the log 1 GiB.
 
-**Built, and withheld.** Damage costs no vote if a later segment has restated the fences and the council's votes, and each region has since reached a checkpoint and voted at three heights. Trimming would have been free to delete such a flush.
+**Fix.** Damage costs no vote if a later segment has restated the fences and the council's votes, and each region has since reached a checkpoint and voted at three heights. Trimming would have been free to delete such a flush.
 
 **Tests.** `damage_costs_no_vote_if_it_lies_before_all_that_any_region_needs` damages each flush in turn, beside a region that is halted on an old lock.
-It is expected to fail. The fix is in `7f1fc6e1`, and passed this test and a run on real processes. It changes who may vote, so it is withheld until it is in `lab/spec` and a second reader has tried to refute it.
+In the model, `rot_in_old_history_loses_no_vote` finds a lost vote with two heights, and a lost fence with no later segment.

@@ -18,3 +18,8 @@
 It is expected to fail.
 
 **Attacked.** The fix is in `7f1fc6e1`. A tester copied a world, renamed the original, ran the copy, and then started three of the originals. The second name vouched for them, and an acknowledged entity was lost. Without the fix the group halts.
+
+**A second attempt.** The counter follows a rename only if no other folder on the machine has counted further. That stops this attack, but the model finds the same one with the copy on another machine.
+
+**Why no fix exists.** A folder that was renamed, and one that was set aside after its copy went elsewhere, leave the same bytes on their machine. The second is old, and must not vote in full.
+Only the operator can tell them apart, with `baton trust-disk --moved`. Both attempts are flaws in `lab/spec/src/counter.rs`.

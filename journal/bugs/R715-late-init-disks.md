@@ -1,6 +1,6 @@
 # R715. Servers that were started before `init-disks` could not be mended by it
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the core.
 
@@ -8,9 +8,9 @@
 
 **Cause.** The council had let them rejoin, so their disks were no longer empty.
 
-**Built, and withheld.** `init` also takes a disk that votes in the council with no doubt, votes in no region, and whose newest entry of the clock has never leased a tick. That entry is no older than the disk, so no earlier disk can have voted in a region. The council's votes stay, and the counter still judges the disk.
+**Fix.** `init-disks` also takes a disk that has rejoined the council by a nonce and has no doubt, votes in no region, and whose newest entry of the clock has never leased a tick. That entry is no older than the disk, so no earlier disk can have voted in a region. The council's votes stay, and the counter still judges the disk.
 
 **Rejected.** Taking any disk with no block. A replaced disk looks the same.
 
 **Tests.** `a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_been_leased`.
-It is expected to fail. The fix is in `7f1fc6e1`, and passed this test and a run on real processes. It changes who may vote, so it is withheld until it is in `lab/spec` and a second reader has tried to refute it.
+In the model, `a_disk_that_is_initialised_late_has_forgotten_no_vote` finds a forgotten vote if either condition is dropped.

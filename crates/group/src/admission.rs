@@ -4,7 +4,8 @@
 //! mates too, since one of them may know that its disk is old. If it has forgotten its votes,
 //! it waits for the group to commit a fresh nonce of its own, and then one more block,
 //! for which it may have prevoted ahead. It votes only above that. If it only doubts its disk,
-//! it does the same, and meanwhile casts doubtful votes. `lab/spec/` checks these two rules.
+//! it does the same, and meanwhile casts doubtful votes. If its operator has trusted the disk, it
+//! meanwhile votes in full, once f+1 mates have said that they remember. `lab/spec/` checks these rules.
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,9 @@ pub(crate) struct Admission {
     fence: Fence,
     nonce: Hash,
     pub is_nonce_committed: bool,
+    /// The mates that have said that they remember their votes, and whether they are more than f.
+    survivors: BTreeSet<Seat>,
+    is_backed: bool,
     replied: BTreeSet<Seat>,
     /// The height to catch up to: the highest that had been proven when the first 2f replies came.
     target: Height,
@@ -38,6 +42,8 @@ impl Admission {
             fence,
             nonce,
             is_nonce_committed: false,
+            survivors: BTreeSet::new(),
+            is_backed: false,
             replied: BTreeSet::new(),
             target: Height(0),
             replied_at: Moment(0),
@@ -53,9 +59,9 @@ impl Admission {
     pub fn standing(&self) -> Standing {
         match self.fence {
             _ if !self.caught_up => Standing::CatchingUp,
-            Fence::Forgotten | Fence::Copied(_) => Standing::Rejoining,
+            _ if self.votes_above().is_none() => Standing::Rejoining,
             Fence::Doubted(_) => Standing::Doubtful,
-            Fence::Above(_) => Standing::Voting,
+            _ => Standing::Voting,
         }
     }
 
@@ -64,10 +70,12 @@ impl Admission {
     }
 
     fn votes_above(&self) -> Option<Height> {
-        match self.fence {
-            Fence::Above(height) | Fence::Doubted(height) => Some(height),
-            Fence::Forgotten | Fence::Copied(_) => None,
-        }
+        self.fence.votes_above(self.is_backed)
+    }
+
+    pub fn on_survivor(&mut self, turn: &Turn, seat: Seat) {
+        self.survivors.insert(seat);
+        self.is_backed = self.survivors.len() > turn.me.world.f();
     }
 
     /// What we wait for the group to commit.
@@ -122,7 +130,7 @@ impl Admission {
     pub fn advance(&mut self, turn: &mut Turn, height: Option<Height>) {
         let heard_enough = self.replied.len() >= 2 * turn.me.world.f();
         if !self.caught_up && heard_enough && height.is_some_and(|height| height >= self.target) {
-            self.caught_up = self.votes_above().is_none() || self.has_heard_all(turn);
+            self.caught_up = self.fence.votes_above(true).is_none() || self.has_heard_all(turn);
         }
         if !heard_enough && turn.timer.wait_to_retry(&mut self.next_try) {
             turn.outbox.tell_group(Message::Head { commit: None, ask: true });
@@ -130,7 +138,8 @@ impl Admission {
         if let Some(rejoin) = self.request(turn.me.seat)
             && turn.timer.wait_to_retry(&mut self.next_try)
         {
-            let message = if self.standing().votes() { Message::Doubt } else { Message::Rejoin };
+            let may_vote = self.fence.votes_above(true).is_some();
+            let message = if may_vote { Message::Doubt } else { Message::Rejoin };
             turn.outbox.tell_group(message(rejoin));
         }
         if self.standing() == Standing::Voting

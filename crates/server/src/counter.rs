@@ -60,7 +60,7 @@ impl Reading {
     pub fn judge(self, log: LogEnd) -> Verdict {
         match self.sequence {
             sequence if sequence > log.last => Verdict::Old(sequence),
-            // An upgrade numbers its flush by the clock, which takes even an old disk past the counter.
+            // An operator's flush is numbered by the clock, which takes even an old disk past the counter.
             sequence if log.skipped.iter().any(|it| it.contains(&sequence)) => {
                 Verdict::Old(sequence)
             }

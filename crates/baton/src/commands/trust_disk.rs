@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use baton_protocol::RegionId;
-use baton_server::{trust_disk, trust_moved_disk};
+use baton_server::{Trust, trust_disk, trust_moved_disk};
 use baton_transport::now;
 
 use crate::{output::say, own_server::ServerPaths};
@@ -16,6 +16,8 @@ contradict itself, exactly as a liar would. It cannot be undone.
   - Use it only for a group that has halted because more than f of its servers lost their disks.
     With f or fewer, start them on empty folders, and they rejoin by themselves.
   - Of k lost disks in a group, trust k - f AND NO MORE. The others then rejoin safely.
+  - It votes only once f+1 mates that have kept their disks are running. With fewer, the lost disks
+    may have had the only copies of acknowledged commands, so the group stays halted.
   - With more than f trusted or lying servers in one group, acknowledged commands can be lost and
     entities duplicated, and the region's borders can be severed for good.
 
@@ -46,6 +48,13 @@ pub struct TrustDisk {
     /// Confirm that the groups' other operators have agreed
     #[arg(long)]
     agreed: bool,
+    // With this a group goes on though more than 2f of its disks are lost. It is off because those may
+    // have certified blocks that no survivor has, and nothing can then tell. Turn it on only if the
+    // exercise can bear that. See journal/bugs/K100-trusted-disks-lose-blocks.md.
+    /// Vote even if f or fewer mates have kept their disks. Acknowledged commands that those lack are
+    /// then LOST, and no server can tell
+    #[arg(long, conflicts_with = "moved")]
+    accept_loss: bool,
     // With this a copied or doubtful disk votes in full without rejoining, so a group goes on though
     // more than f were moved at once, or lost power while a mate was dead. The gain was not measured. It is off because a backup looks the same, and on
     // one a server may contradict its own votes. Turn it on only for a folder that has all
@@ -66,13 +75,21 @@ impl TrustDisk {
         let (server, regions) = (self.server.open()?, self.regions);
         let data = server.data.display();
         ensure!(server.data.is_dir(), "there is no folder {data}: first let the server catch up");
-        let heights = server
-            .with_disk(|disk| trust_disk(&server.world, &server.key, disk, &regions, now()))?;
+        let trust = if self.accept_loss { Trust::AcceptingLoss } else { Trust::WithoutLoss };
+        let heights = server.with_disk(|disk| {
+            trust_disk(&server.world, &server.key, disk, &regions, trust, now())
+        })?;
         if self.council {
             say(format!("{} will vote in the council", server.name()))?;
         }
         for (region, height) in regions.iter().zip(heights) {
             say(format!("{} will vote in region {region}, above height {height}", server.name()))?;
+        }
+        if trust == Trust::WithoutLoss {
+            let needed = server.world.f() + 1;
+            say(format!(
+                "it stays `rejoining` until it hears {needed} mates that have kept their disks"
+            ))?;
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -81,7 +98,7 @@ impl TrustDisk {
         let server = self.server.open()?;
         ensure!(server.data.is_dir(), "there is no folder {}", server.data.display());
         let forgotten =
-            server.with_disk(|disk| trust_moved_disk(&server.world, &server.key, disk))?;
+            server.with_disk(|disk| trust_moved_disk(&server.world, &server.key, disk, now()))?;
         say(format!("{} takes its data folder for the original", server.name()))?;
         say(IF_A_BACKUP)?;
         for region in forgotten {

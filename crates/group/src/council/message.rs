@@ -43,6 +43,8 @@ pub enum CouncilMessage {
     Rejoin(Hash),
     /// The sender has a seat in the newest edition's council, and can vote as soon as that sits.
     Ready,
+    /// Answers a `Rejoin`, if the sender has kept its own votes.
+    Remembers,
 }
 
 /// An entry that a quorum has prevoted.

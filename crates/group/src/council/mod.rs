@@ -102,6 +102,8 @@ pub struct Councillor {
     fence: Fence,
     /// Any vote that we have forgotten is older than an entry that lists this.
     nonce: Hash,
+    /// The colleagues that have said that they remember their votes.
+    survivors: BTreeSet<ServerId>,
     logged: CouncilVotes,
     docket: Docket,
     /// The rank of the entry that we have followed, and when we got it.
@@ -118,7 +120,19 @@ impl Councillor {
     /// With what the log says. `nonce` must never have been used before.
     pub fn new(me: ServerId, fence: Fence, logged: CouncilVotes, nonce: Hash) -> Self {
         let (docket, followed, greeted, is_cut_off, sitting, next_word) = Default::default();
-        Self { me, fence, nonce, logged, docket, followed, greeted, is_cut_off, sitting, next_word }
+        Self {
+            me,
+            fence,
+            nonce,
+            survivors: BTreeSet::new(),
+            logged,
+            docket,
+            followed,
+            greeted,
+            is_cut_off,
+            sitting,
+            next_word,
+        }
     }
 
     /// The servers that a seat or a newcomer must have links to. They are none for any other server.
@@ -139,13 +153,11 @@ impl Councillor {
     /// `None` unless the server has a seat, or is about to. A newcomer is catching up until it sits.
     pub fn standing(&self, world: &World, entry: &ClockEntry) -> Option<Standing> {
         let standing = match self.fence {
-            Fence::Forgotten | Fence::Copied(_) => Standing::Rejoining,
+            _ if self.votes_above(world, entry).is_none() => Standing::Rejoining,
             Fence::Doubted(_) => Standing::Doubtful,
-            Fence::Above(_) if self.is_cut_off => Standing::CutOff,
-            Fence::Above(_) if entry.council(world).seat_of(self.me).is_none() => {
-                Standing::CatchingUp
-            }
-            Fence::Above(_) => Standing::Voting,
+            _ if self.is_cut_off => Standing::CutOff,
+            _ if entry.council(world).seat_of(self.me).is_none() => Standing::CatchingUp,
+            _ => Standing::Voting,
         };
         (!Self::colleagues(world, entry, self.me).is_empty()).then_some(standing)
     }
@@ -208,8 +220,14 @@ impl Councillor {
             (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),
             (CouncilMessage::Bill(part), _) => self.on_bill(chamber, Party::Server(from), part)?,
             (CouncilMessage::Rejoin(nonce), _) => {
-                self.docket.add_word(chamber.now, from, Some(nonce))
+                self.docket.add_word(chamber.now, from, Some(nonce));
+                if self.fence.remembers() {
+                    chamber
+                        .effects
+                        .push(CouncilEffect::Send(vec![from], CouncilMessage::Remembers));
+                }
             }
+            (CouncilMessage::Remembers, _) => _ = self.survivors.insert(from),
             (CouncilMessage::Ready, _) => self.docket.add_word(chamber.now, from, None),
         }
         Ok(())
@@ -268,9 +286,14 @@ impl Councillor {
         let (entry, next) = (chamber.entry, chamber.next_rank());
         let is_founded = entry.height > Height(0) || !chamber.world.is_older_than_its_council();
         is_founded
-            && matches!(self.fence, Fence::Above(fence) | Fence::Doubted(fence) if next.1 > fence)
+            && self.votes_above(chamber.world, entry).is_some_and(|fence| next.1 > fence)
             && self.logged.rank() <= Some(next)
             && self.has_heard_colleagues(chamber)
+    }
+
+    fn votes_above(&self, world: &World, entry: &ClockEntry) -> Option<Height> {
+        let seats = entry.council(world).servers().iter();
+        self.fence.votes_above(seats.filter(|it| self.survivors.contains(it)).count() > world.f())
     }
 
     /// A vote of ours would hide the stamp by which a colleague can show that our disk is old. So we first

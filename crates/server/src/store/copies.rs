@@ -23,6 +23,7 @@ impl Store {
         let is_copy = self.is_copy()?;
         self.replace_fences(|fence| match fence {
             Fence::Above(height) | Fence::Doubted(height) if is_copy => Fence::Copied(height),
+            Fence::Trusted(_) if is_copy => Fence::Forgotten,
             other => other,
         });
         Ok(is_copy)

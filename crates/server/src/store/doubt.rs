@@ -61,6 +61,7 @@ impl Store {
     fn doubt(&mut self) -> bool {
         let is_news = self.replace_fences(|fence| match fence {
             Fence::Above(height) => Fence::Doubted(height),
+            Fence::Trusted(_) => Fence::Forgotten,
             other => other,
         });
         if is_news {

@@ -72,8 +72,7 @@ pub fn upgrade_disk(
         if format == Some(format8::FORMAT) {
             store.trust_council();
         }
-        // As at a start, the numbers that are left out can still show that the disk is an old one.
-        store.flush(store.sequence().max(now.unix_us.try_into().unwrap_or(0)) + 1)?;
+        store.flush_by_hand(now)?;
     }
     if format != Some(FORMAT) {
         mark_format(&*disk, world, server_with(world, key)?)?;

@@ -9,9 +9,9 @@ use std::{
 use baton_group::{Envelope, Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
-    Node, PeerFrame,
+    Node, PeerFrame, Trust,
     testing::{self, MemoryCounter, MemoryDisk, TestNet},
-    trust_moved_disk,
+    trust_disk, trust_moved_disk,
 };
 
 /// `A` leads.
@@ -129,9 +129,17 @@ impl Group {
     /// Returns the regions in which the server must rejoin all the same.
     fn say_moved(&mut self, server: ServerId) -> Vec<RegionId> {
         let (key, disk) = (&self.fixture.server_keys[server.index()], &self.disks[server.index()]);
-        let forgotten = trust_moved_disk(&self.fixture.world, key, disk.clone()).unwrap();
+        let now = testing::at(&self.fixture.world, self.testnet.now);
+        let forgotten = trust_moved_disk(&self.fixture.world, key, disk.clone(), now).unwrap();
         self.restart(server);
         forgotten
+    }
+
+    fn trust(&mut self, server: ServerId, trust: Trust) {
+        let (key, disk) = (&self.fixture.server_keys[server.index()], &self.disks[server.index()]);
+        let now = testing::at(&self.fixture.world, self.testnet.now);
+        trust_disk(&self.fixture.world, key, disk.clone(), &[RegionId(0)], trust, now).unwrap();
+        self.restart(server);
     }
 
     fn status(&self, server: ServerId) -> ReplicaStatus {
@@ -508,6 +516,48 @@ fn a_power_cut_after_which_one_disk_is_old_needs_no_operator() {
 }
 
 #[test]
+#[should_panic(expected = "known issue K40")]
+fn a_power_cut_while_a_mate_is_dead_needs_no_operator() {
+    let mut group = Group::new();
+    group.cut_off = vec![D];
+    group.lose_power(&[A, B, C]);
+    group.run_ms(10_000, |_, _| false);
+    assert!(group.status(A).tick > Tick(50), "known issue K40: the group is halted");
+}
+
+#[test]
+fn with_second_stores_a_power_cut_needs_no_operator_beside_an_old_disk_or_a_dead_mate() {
+    for is_dead in [false, true] {
+        let mut group = Group::new();
+        let old = group.copy_disk(D);
+        group.run_ms(1_000, |_, _| false);
+        let cut = group.status(A).tick;
+        group.cut_off.extend(is_dead.then_some(D));
+        group.restart_on_snapshot(D, old);
+        [A, B, C].into_iter().for_each(|server| group.restart(server));
+        group.run_ms(5_000, |_, _| false);
+        assert!(group.status(A).tick > cut.plus(50));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K68")]
+fn after_a_power_cut_an_old_disk_that_no_mate_knows_of_rejoins_before_it_votes() {
+    let mut group = Group::new();
+    let old = group.copy_disk(D);
+    group.run_losing(100, |from, _, message| from == D || is_precommit(message));
+    let open = group.status(D).height.next();
+    let has_voted =
+        |group: &Group| group.signed.keys().any(|(by, it)| (*by, it.height) == (D, open));
+    assert!(has_voted(&group));
+    group.signed.clear();
+    *group.disks[D.index()].files() = old;
+    group.lose_power(&[A, B, C, D]);
+    group.run_ms(5_000, |_, _| false);
+    assert!(!has_voted(&group), "known issue K68: it has cast a doubtful vote");
+}
+
+#[test]
 fn an_operators_word_holds_only_until_the_server_votes() {
     let mut group = Group::new();
     group.cut_off = vec![C];
@@ -581,4 +631,29 @@ fn an_old_copy_that_is_said_to_be_moved_is_still_found_out_by_its_mates() {
     group.run_ms(1_000, |_, it| is_precommit(it));
     assert_eq!(group.status(D).standing, Standing::Rejoining);
     assert_eq!(group.say_moved(D), [RegionId(0)]);
+}
+
+#[test]
+fn trusted_disks_do_not_replace_blocks_that_no_survivor_has_unless_operators_accept_the_loss() {
+    let mut group = Group::new();
+    group.cut_off = vec![A];
+    group.run_ms(1_000, |_, _| false);
+    let kept = group.status(A).height;
+    assert!(group.status(B).height > kept);
+    [B, C, D].into_iter().for_each(|lost| group.restart_on_snapshot(lost, Files::new()));
+    group.cut_off = vec![];
+    group.run_ms(2_000, |_, _| false);
+
+    [B, C].into_iter().for_each(|server| group.trust(server, Trust::WithoutLoss));
+    group.run_ms(5_000, |_, _| false);
+    assert_eq!(group.status(A).height, kept);
+    let council = group.testnet.machines[B.index()].status().council;
+    assert_eq!(
+        (group.status(B).standing, council),
+        (Standing::Rejoining, Some(Standing::Rejoining))
+    );
+
+    [B, C].into_iter().for_each(|server| group.trust(server, Trust::AcceptingLoss));
+    group.run_ms(5_000, |_, _| false);
+    assert!(group.status(D).standing.votes());
 }

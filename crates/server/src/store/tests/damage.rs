@@ -141,7 +141,6 @@ fn a_failed_job_stops_the_later_ones_and_then_the_server() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R713")]
 fn damage_costs_no_vote_if_it_lies_before_all_that_any_region_needs() {
     let mut rig = Rig::new();
     rig.store.keep_history(100 * SEGMENT);
@@ -163,7 +162,7 @@ fn damage_costs_no_vote_if_it_lies_before_all_that_any_region_needs() {
         if fences(&damaged) == [SOUND; 2] {
             assert!(place < halt && votes(&damaged) == whole, "{place:?}");
         } else {
-            assert!(place.segment > 1, "known issue R713: rot in old history costs every vote");
+            assert!(place.segment > 1, "rot in old history costs every vote");
             assert!(damaged.store.is_blank(), "{place:?}");
         }
     }

@@ -61,13 +61,20 @@ fn a_disk_is_initialised_once_and_only_with_the_worlds_genesis() {
 /// Two regions of the same servers may each trust another, and the council bears only one.
 #[test]
 fn a_disk_is_trusted_in_the_council_only_with_a_region_whose_group_sits_on_it() {
-    for (region, fence) in [(WEST, Fence::Above(Height(0))), (EAST, Fence::Forgotten)] {
+    for (region, fence) in [(WEST, Fence::Trusted(Height(0))), (EAST, Fence::Forgotten)] {
         let mut rig = Rig::new().on(Arc::default());
         rig.run(3, &[region]);
         let Fixture { world, server_keys, .. } = &*rig.fixture;
         assert_eq!(world.edition().council().regions(), [WEST]);
-        trust_disk(world, &server_keys[0], rig.disk.clone(), &[region], at(world, Moment(0)))
-            .unwrap();
+        trust_disk(
+            world,
+            &server_keys[0],
+            rig.disk.clone(),
+            &[region],
+            Trust::WithoutLoss,
+            at(world, Moment(0)),
+        )
+        .unwrap();
         assert_eq!(rig.after_power_loss().store.fence(COUNCIL), fence);
     }
 }
@@ -78,7 +85,14 @@ fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
     rig.run(3, &[WEST]);
     let now = at(&rig.fixture.world, Moment(0));
     let trust = |regions: &[RegionId], now| {
-        trust_disk(&rig.fixture.world, &rig.fixture.server_keys[0], rig.disk.clone(), regions, now)
+        trust_disk(
+            &rig.fixture.world,
+            &rig.fixture.server_keys[0],
+            rig.disk.clone(),
+            regions,
+            Trust::WithoutLoss,
+            now,
+        )
     };
     assert!(matches!(
         trust(&[WEST, RegionId(2)], now),
@@ -87,7 +101,10 @@ fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
     assert_eq!(trust(&[WEST], now).unwrap(), [Height(3)]);
     assert!(matches!(trust(&[WEST], now), Err(ServerError::NotForgotten(WEST))));
     let store = rig.after_power_loss().store;
-    assert_eq!([WEST, EAST].map(|it| store.fence(it)), [Fence::Above(Height(3)), Fence::Forgotten]);
+    assert_eq!(
+        [WEST, EAST].map(|it| store.fence(it)),
+        [Fence::Trusted(Height(3)), Fence::Forgotten]
+    );
     assert_eq!(
         store.sequence(),
         now.unix_us as u64 + 1,
@@ -96,7 +113,8 @@ fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
 
     // It votes in West by now, so an old stamp must still be able to show that it has lost some.
     assert_eq!(trust(&[EAST], Now { unix_us: 2 * now.unix_us, ..now }).unwrap(), [Height(0)]);
-    assert_eq!(rig.after_power_loss().store.sequence(), store.sequence() + 1);
+    let later = rig.after_power_loss().store;
+    assert_eq!(later.skipped().last(), Some(&(store.sequence() + 1..later.sequence())));
 }
 
 #[test]
@@ -136,7 +154,6 @@ fn an_older_disk_is_refused_until_it_is_marked_with_our_format() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R715")]
 fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_been_leased() {
     let rejoined = Fence::Above(Height(2));
     for (council, leased, level_max, is_taken) in [
@@ -144,6 +161,8 @@ fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_be
         (rejoined, 0, 1, false),
         (Fence::Doubted(Height(2)), 0, 0, false),
         (Fence::Forgotten, 0, 0, false),
+        (Fence::Trusted(Height(0)), 0, 0, false),
+        (Fence::Above(Height(0)), 0, 0, false),
         (rejoined, 0, 0, true),
     ] {
         let mut rig = Rig::new().on(Arc::default());
@@ -154,9 +173,16 @@ fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_be
         rig.store.keep_clock(fixture.certify_entry(entry));
         rig.store.append(COUNCIL, &LogRecord::Fence(council));
         rig.flush();
-        let init =
-            || init(world, &server_keys[0], rig.disk.clone(), |it| Ok(genesis[it.index()].clone()));
-        assert_eq!((init().is_ok(), init().is_ok()), (is_taken, false), "known issue R715");
+        let init = || {
+            init_late(
+                world,
+                &server_keys[0],
+                rig.disk.clone(),
+                |it| Ok(genesis[it.index()].clone()),
+                at(world, Moment(0)),
+            )
+        };
+        assert_eq!((init().is_ok(), init().is_ok()), (is_taken, false));
         let store = rig.after_power_loss().store;
         assert_eq!(
             (store.fence(WEST) != Fence::Forgotten, store.fence(COUNCIL)),

@@ -5,7 +5,10 @@ use std::{fs, path::Path, thread};
 use baton_group::Fence;
 
 use super::*;
-use crate::Folder;
+use crate::{
+    Folder,
+    testing::{MemoryCounter, at},
+};
 
 #[test]
 fn numbers_that_a_start_left_out_stay_suspect_until_every_replica_has_forgotten() {
@@ -53,4 +56,31 @@ fn a_real_folder_is_a_copy_if_its_files_were_copied_and_not_if_it_was_renamed() 
     copy(&backup, &renamed);
     assert_eq!(starts_as_copy(&renamed), has_births, "written over the same files");
     assert_eq!(starts_as_copy(&backup), has_births);
+}
+
+#[test]
+fn an_operators_word_does_not_hide_a_disk_that_is_old_by_a_few_flushes() {
+    for (lost, is_ahead_of_clock) in (0..3).flat_map(|lost| [(lost, false), (lost, true)]) {
+        let (mut rig, counter) = (Rig::new(), Arc::new(MemoryCounter::default()));
+        rig.store.flush(if is_ahead_of_clock { 1 << 60 } else { 100 }).unwrap();
+        counter.advance(rig.store.sequence() + lost).unwrap();
+        let Fixture { world, server_keys, .. } = &*rig.fixture;
+        trust_moved_disk(world, &server_keys[0], rig.disk.clone(), at(world, Moment(0))).unwrap();
+        assert_eq!(rig.after_power_loss().store.judge(counter).unwrap().is_old, lost > 0);
+    }
+}
+
+#[test]
+fn a_trusted_disk_that_loses_its_counter_before_it_has_rejoined_is_trusted_no_more() {
+    let rig = Rig::new().on(Arc::default());
+    let Fixture { world, server_keys, .. } = &*rig.fixture;
+    let now = at(world, Moment(0));
+    trust_disk(world, &server_keys[0], rig.disk.clone(), &[WEST], Trust::WithoutLoss, now).unwrap();
+    let mut rig = rig.after_power_loss();
+    for fence in [Fence::Trusted(Height(0)), Fence::Forgotten] {
+        rig.store.judge(Arc::new(MemoryCounter::default())).unwrap();
+        assert_eq!(rig.store.fence(WEST), fence);
+        rig.flush();
+        rig = rig.after_power_loss();
+    }
 }

@@ -122,7 +122,13 @@ fn an_upgrade_does_not_hide_an_old_disk_from_its_counter() {
         upgrade(&rig, &rig.disk);
         if is_moved {
             let Fixture { world, server_keys, .. } = &*rig.fixture;
-            trust_moved_disk(world, &server_keys[0], rig.disk.clone()).unwrap();
+            trust_moved_disk(
+                world,
+                &server_keys[0],
+                rig.disk.clone(),
+                at(world, Moment(9_000_000)),
+            )
+            .unwrap();
         }
         let mut store = rig.after_power_loss().store;
         assert_eq!(store.judge(counter).unwrap().sequence, store.sequence());

@@ -1,0 +1,21 @@
+# K100. After `trust-disk`, acknowledged blocks were lost while every server said `ok`
+
+**State:** fixed
+
+**Found by.** The author of [the procedure for lost disks](../lost-disks.md).
+
+**How it showed.** One server of four was down while the others acknowledged a spawn. Those three lost their disks, and two were trusted, as the procedure says. The group went on without the entity, and `baton status` exited with 0.
+
+**Cause.** Trusting is safe only if at most 2f disks are lost. A table in the manual said so, and nothing checked it.
+
+**Fix.** A trusted disk has a fence of its own. It votes only once f+1 mates have answered that they remember their votes, in a region and in the council alike. Any 2f+1 signers include one of those.
+With fewer, the group stays halted and says so. A trusted disk gives no such answer until it has rejoined by a nonce. Without that, the model loses a block when a third disk fails just after the first is trusted.
+
+**What no fix can do.** Blocks whose every copy is lost cannot come back, and no survivor can tell whether there were any. Operators who can bear that say so with `--accept-loss`.
+Trusting more than k − f disks is still unsafe, and still unchecked.
+
+**Rejected.** Having the command ask the servers: a server's machine has no client's key. Having the server log what it heard before it was stopped: that races with the operator.
+
+**Cost.** Format 10 has one more kind of fence, and two more messages. A trusted disk that loses its counter before it has rejoined must be trusted again.
+
+**Tests.** `trusted_disks_do_not_replace_blocks_that_no_survivor_has_unless_operators_accept_the_loss`, and in the model `a_trusted_disk_loses_no_block_however_many_disks_are_lost`.
