@@ -8,6 +8,7 @@
 mod chains;
 mod clients;
 mod clock;
+mod defaults;
 mod dice;
 mod director;
 mod disk;
@@ -26,6 +27,7 @@ mod town;
 
 pub use chains::{CREW_SEEDS, MERGING_SEEDS, SOLO_SEEDS};
 pub use clients::reporter::FIRST_REPORTING_SEED;
+pub use defaults::DEFAULT_SEEDS;
 pub use director::FIRST_CLOCK_SEED;
 pub use faults::{FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, Plot};
 pub use judge::Failure;

@@ -45,6 +45,8 @@ pub struct Stage {
     pub has_reports: bool,
     /// Whether groups of four precommit without a polka.
     pub votes_once: bool,
+    /// Otherwise servers have a second store, and keep no more history than they must.
+    pub has_defaults: bool,
     pub segment_bytes: u64,
     /// The least time that a frame takes.
     pub latency: Duration,
@@ -187,6 +189,7 @@ impl Stage {
             is_directed,
             has_reports,
             votes_once: false,
+            has_defaults: false,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(200..=20_000),
         }

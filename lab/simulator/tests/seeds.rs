@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
-    CONSORTIUM_SEEDS, CREW_SEEDS, FIRST_AMENDED_SEED, FIRST_CLOCK_SEED, FIRST_DIVIDED_SEED,
-    FIRST_LONG_SEED, FIRST_REPORTING_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
+    CONSORTIUM_SEEDS, CREW_SEEDS, DEFAULT_SEEDS, FIRST_AMENDED_SEED, FIRST_CLOCK_SEED,
+    FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDeclared, AsDemanded, AsDrawn},
     MERGING_SEEDS, Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
@@ -364,6 +364,13 @@ fn liars_that_aim_at_lone_locks_neither_fork_nor_halt_a_group() {
     for name in seen.map(|it| format!("seen.{it}")).into_iter().chain(lies) {
         assert!(counts[&name] > 0, "{name} never happened");
     }
+}
+
+#[test]
+fn servers_with_the_default_settings_outlast_storms() {
+    let kinds =
+        [(0, 30), (FIRST_CLOCK_SEED, 10), (FIRST_AMENDED_SEED, 5), (FIRST_DIVIDED_SEED, 15)];
+    pass(kinds.into_iter().flat_map(|(first, count)| (DEFAULT_SEEDS + first..).take(count)));
 }
 
 #[test]

@@ -17,8 +17,9 @@ use baton_group::Path;
 use baton_protocol::*;
 use baton_region::StandardRules;
 use baton_server::{
-    Config, Counter, Job, Machine, Node, SLOW_SYNC, ServerError,
+    Config, Counter, HISTORY_BUDGET, Job, Machine, Node, SLOW_SYNC, ServerError,
     testing::{MemoryCounter, RolledBackCounter},
+    trust_moved_disk,
 };
 pub use repute::{Memory, Repute};
 pub use twins::Sides;
@@ -88,7 +89,7 @@ pub struct Server {
     /// What each process starts from.
     world_file: Arc<World>,
     pub disk: Arc<SimulatedDisk>,
-    /// A second store, unless a fault takes it away.
+    /// A second store, unless the stage has the defaults, or a fault takes it away.
     pub counter: Arc<MemoryCounter>,
     pub clock: Clock,
     pub role: Role,
@@ -314,7 +315,7 @@ impl Server {
                 counter,
                 entropy: self.dice.bytes(),
                 segment_bytes: self.stage.segment_bytes,
-                history_bytes: 0,
+                history_bytes: if self.stage.has_defaults { HISTORY_BUDGET } else { 0 },
             };
             let mut node = Node::start(config, self.clock.read(now))?;
             if self.stage.votes_once {
@@ -380,9 +381,20 @@ impl Server {
         self.tally.saw(Seen::TornWrites, self.disk.release(how));
         if how == Doom::PowerLoss {
             self.clock.boot(now);
+            if self.stage.has_defaults {
+                self.counter.lose();
+            }
         }
         let host_state = if how == Doom::PowerLoss { HostState::Dark } else { HostState::Stopped };
         network.set_host_state(now, self.id.index(), host_state);
+    }
+
+    /// Restarts it after `baton trust-disk --moved`.
+    pub fn vouch_for_disk(&mut self, now: Moment, network: &mut Network) -> Result<(), Failure> {
+        self.stop(now, Doom::Kill, ms(5), network);
+        let (world, key) = (self.world_file.detached(), &self.stage.server_keys[self.id.index()]);
+        let vouched = trust_moved_disk(&world, key, self.disk.clone(), self.clock.read(now));
+        vouched.map(drop).map_err(|error| Failure::new(format!("server {}: {error}", self.id)))
     }
 
     pub fn pause(&mut self, now: Moment, until: Moment, network: &mut Network) {
