@@ -26,7 +26,7 @@ impl Branch {
     pub(crate) fn of(regions: &[Region], tick_hz: u32) -> Self {
         let edition = |region: &Region| {
             let Begun { chain, replay, .. } = region.begun.as_ref()?;
-            Some(chain.at_tick(replay.now())?.next_edition)
+            Some(chain.at_tick(replay.now())?.next_terms)
         };
         let mut genesis: Vec<_> = regions.par_iter().map(|it| it.to_genesis(tick_hz)).collect();
         let entities = genesis.iter().flat_map(|it| &it.residents).map(|it| &it.entity);

@@ -18,7 +18,8 @@ pub struct Link {
     pub first_tick: Tick,
     pub last_tick: Tick,
     /// The edition of the next block.
-    pub next_edition: EditionId,
+    next_edition: EditionId,
+    pub next_terms: EditionId,
     round: Round,
     /// A bit for each seat that certified it.
     signers: u32,
@@ -30,7 +31,8 @@ impl Link {
     fn unsigned(header: &Hashed<Header>) -> Self {
         let Header { height, first_tick, last_tick, .. } = **header;
         let (hash, next_edition) = (header.hash(), header.next_edition());
-        Self { hash, height, first_tick, last_tick, next_edition, ..Self::default() }
+        let next_terms = header.next_terms();
+        Self { hash, height, first_tick, last_tick, next_edition, next_terms, ..Self::default() }
     }
 
     /// The commit must have been verified.
@@ -144,14 +146,19 @@ impl Chain {
 fn misfit(world: &World, header: &Header, head: &Link) -> Option<Breach> {
     // A recording may end before it has the last amendment that a region adopts.
     let next = world.edition_named(header.next_edition());
-    let adopts_another = matches!((header.amending, next), (Amending::Adopts(hash), Some(next)) if hash != next.hash());
+    let adopts_another =
+        header.amending.adopted().zip(next).is_some_and(|(hash, next)| hash != next.hash());
+    // Terms go on by one edition at a time, and never fall behind the seats.
+    let terms = head.next_terms;
+    let has_other_terms = header.terms() != terms
+        || !(terms.max(header.next_edition())..=terms.next()).contains(&header.next_terms());
     if header.height > head.height.next() || header.first_tick > head.last_tick.next() {
         Some(Breach::TickGap)
     } else if header.first_tick <= head.last_tick {
         Some(Breach::Rewind)
     } else if header.parent != head.hash {
         Some(Breach::BrokenParent)
-    } else if header.edition != head.next_edition || adopts_another {
+    } else if header.edition != head.next_edition || adopts_another || has_other_terms {
         Some(Breach::WrongEdition)
     } else if !(header.first_tick..header.first_tick.plus(BLOCK_TICKS_MAX))
         .contains(&header.last_tick)

@@ -155,7 +155,7 @@ impl Region {
                 continue;
             }
             let Some(block) = blocks.front() else { break };
-            replay.follow(block.header().edition);
+            replay.follow(block.header().terms());
             match block.ticks() {
                 Ok(decoded) => *ticks = decoded.into(),
                 Err(error) => {

@@ -101,7 +101,7 @@ impl Replay {
         let region = checkpoint.region;
         let reserved = checkpoint.appendix.keys.vacancies.iter();
         let reserved = reserved.filter(|(_, it)| matches!(it, Vacancy::Reserved { .. }));
-        let named = checkpoint.header.as_ref().map_or(EditionId::FIRST, |it| it.next_edition());
+        let named = checkpoint.header.as_ref().map_or(EditionId::FIRST, |it| it.next_terms());
         let mut replay = Self {
             edition: named.min(world.edition().id()),
             format10_from: Tick::NEVER,
@@ -134,7 +134,7 @@ impl Replay {
         replay
     }
 
-    /// Goes on by the edition of the next block, which has been verified.
+    /// Goes on by the terms of the next block, which has been verified.
     pub fn follow(&mut self, edition: EditionId) {
         let before = std::mem::replace(&mut self.edition, edition);
         if before != edition {

@@ -118,6 +118,8 @@ pub enum AmendingStep {
     Enact(Arc<Bill>),
     /// Names the amendment that makes the next edition.
     Adopt(Hash),
+    /// Names the first amendment whose terms the region lacks. Its seats stay as they are.
+    TakeTerms(Hash),
 }
 
 /// What a header says of the next edition.
@@ -131,17 +133,39 @@ pub enum Amending {
     Pending,
     /// The old roster certifies this block, and the next block belongs to the next edition.
     Adopts(Hash),
+    /// The region has taken the [terms](crate::Header::terms) of an edition that it has yet to adopt, or does
+    /// so now. It may adopt the next edition too.
+    Early { terms: EditionId, next_terms: EditionId, adopts: Option<Hash> },
 }
 
 impl Amending {
-    /// What the header after this one says, if its block takes this step.
-    pub fn then(self, step: Option<&AmendingStep>) -> Self {
+    /// What the header after this one says, if it is of this edition and its block takes this step.
+    pub fn then(self, edition: EditionId, step: Option<&AmendingStep>) -> Self {
+        let terms = self.next_terms(edition);
+        let early = |next_terms, adopts| Self::Early { terms, next_terms, adopts };
         match step {
             Some(AmendingStep::Enact(bill)) => Self::Enacts(bill.hash()),
+            Some(AmendingStep::TakeTerms(_)) => early(terms.next(), None),
+            Some(AmendingStep::Adopt(hash)) if terms > edition => early(terms, Some(*hash)),
             Some(AmendingStep::Adopt(hash)) => Self::Adopts(*hash),
+            None if terms > edition => early(terms, None),
             None if self.is_enacted() => Self::Pending,
             None => Self::No,
         }
+    }
+
+    /// The amendment that its block adopts.
+    pub fn adopted(self) -> Option<Hash> {
+        match self {
+            Self::Adopts(hash) => Some(hash),
+            Self::Early { adopts, .. } => adopts,
+            Self::No | Self::Enacts(_) | Self::Pending => None,
+        }
+    }
+
+    /// The terms of the next block, which is of this edition.
+    pub fn next_terms(self, edition: EditionId) -> EditionId {
+        if let Self::Early { next_terms, .. } = self { next_terms } else { edition }
     }
 
     pub fn is_enacted(self) -> bool {

@@ -6,7 +6,7 @@ use crate::*;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
-    /// The edition whose keys certify the block, and whose quotas it was executed with.
+    /// The edition whose roster certifies the block.
     pub edition: EditionId,
     pub region: RegionId,
     pub height: Height,
@@ -30,16 +30,26 @@ pub struct Header {
 impl Header {
     /// The edition of the next block.
     pub fn next_edition(&self) -> EditionId {
-        if matches!(self.amending, Amending::Adopts(_)) {
-            self.edition.next()
-        } else {
-            self.edition
-        }
+        if self.amending.adopted().is_some() { self.edition.next() } else { self.edition }
+    }
+
+    /// The edition that the block was executed by: its agencies, their keys and quotas, and its stewards.
+    /// That is a later one than its own while the region waits for a newcomer.
+    pub fn terms(&self) -> EditionId {
+        if let Amending::Early { terms, .. } = self.amending { terms } else { self.edition }
+    }
+
+    pub fn next_terms(&self) -> EditionId {
+        self.amending.next_terms(self.next_edition())
     }
 
     /// The newest edition that it takes to execute its block.
     pub fn edition_needed(&self) -> EditionId {
-        if self.amending == Amending::No { self.edition } else { self.edition.next() }
+        if self.amending.is_enacted() {
+            self.edition.next()
+        } else {
+            self.next_terms().max(self.next_edition())
+        }
     }
 
     /// Whether the two headers cannot be on one chain: they differ, yet share a height or a tick.

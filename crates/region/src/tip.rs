@@ -19,10 +19,15 @@ pub struct Tip {
 }
 
 impl Tip {
-    /// The edition that the region has adopted. Execution must use this and never the world's
-    /// newest, or replicas could execute one block differently.
-    pub(crate) fn edition_in<'a>(&self, world: &'a World) -> &'a Edition {
-        world.edition_named(self.edition).expect("a region adopts only an edition that it knows")
+    /// The [terms](Header::terms) of the next block.
+    pub fn terms(&self) -> EditionId {
+        self.amending.next_terms(self.edition)
+    }
+
+    /// Execution must use these and never the world's newest, or replicas could execute one block
+    /// differently.
+    pub(crate) fn terms_in<'a>(&self, world: &'a World) -> &'a Edition {
+        world.edition_named(self.terms()).expect("a region takes only terms that it knows")
     }
 
     pub(crate) fn after(header: &Hashed<Header>) -> Self {

@@ -276,7 +276,8 @@ impl Operators {
         Ok(())
     }
 
-    /// Fails unless each region has adopted that edition, or waits for a newcomer that is dead or lies.
+    /// Fails unless each region has adopted that edition, or has its terms and waits for a newcomer that is
+    /// dead or lies.
     fn check_adopted(
         &self,
         edition: EditionId,
@@ -296,6 +297,12 @@ impl Operators {
             require!(
                 next.is_none_or(|next| next.siblings(region).iter().any(is_awaited)),
                 "region {region} has adopted only edition {adopted}"
+            );
+            let terms = judge.chronicle.head(region).map_or(adopted, |it| it.header.terms());
+            let both = world.edition_named(terms).zip(world.edition_named(edition));
+            require!(
+                terms >= edition || both.is_some_and(|(own, due)| due.has_terms_of(own, region)),
+                "region {region} waits with the terms of edition {terms}"
             );
         }
         Ok(())

@@ -65,6 +65,35 @@ fn followed_on(story: &Story, mut entries: Vec<Entry>, checkpoint: CheckpointId)
     entries
 }
 
+#[test]
+fn terms_that_skip_an_edition_go_back_or_fall_behind_the_seats_are_a_breach() {
+    let story = retiring(20, 2);
+    let first = story.fixture.world.edition_named(EditionId(1)).map(Edition::hash);
+    let early = |terms, next_terms, adopts| Amending::Early {
+        terms: EditionId(terms),
+        next_terms: EditionId(next_terms),
+        adopts,
+    };
+    for (steps, is_breach) in [
+        (vec![early(0, 1, None), early(1, 1, first)], false),
+        (vec![early(0, 2, None)], true),
+        (vec![early(1, 1, None)], true),
+        (vec![early(0, 0, first)], true),
+        (vec![early(0, 1, None), Amending::No], true),
+    ] {
+        let (mut entries, mut last) = (story.entries(), story.block(WEST, END).header().clone());
+        for amending in steps.clone() {
+            let (height, parent, tick) = (last.height.next(), last.hash(), last.last_tick.next());
+            let header =
+                Header { height, parent, first_tick: tick, last_tick: tick, amending, ..*last };
+            let block = story.certify(header, vec![Vec::new()]);
+            last = block.header().clone();
+            entries.push(Entry::Block(block));
+        }
+        assert_eq!(audited(&story, &entries).has(Breach::WrongEdition), is_breach, "{steps:?}");
+    }
+}
+
 /// It may be the block of a round that failed.
 #[test]
 fn a_custody_rests_on_no_block_of_a_changed_roster_that_has_no_child() {

@@ -173,7 +173,7 @@ impl RegionWatches {
 
     pub fn on_block(&mut self, now: Moment, header: &Header, is_own: bool) {
         let watch = &mut self.0[header.region.index()];
-        watch.edition = watch.edition.max(header.edition);
+        watch.edition = watch.edition.max(header.terms());
         if header.first_tick > watch.played.next() {
             watch.since = header.first_tick;
         }

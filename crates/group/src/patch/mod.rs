@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 pub(crate) use assembly::CrewAssembly;
 use baton_protocol::{
-    Amending, Certificate, Commit, Hash, Height, MerkleTree, RegionId, Round, Seat, ServerId,
-    Standing, Tick, VoteKind,
+    Certificate, Commit, Hash, Height, MerkleTree, RegionId, Round, Seat, ServerId, Standing, Tick,
+    VoteKind,
 };
 use baton_region::Tip;
 
@@ -75,8 +75,7 @@ impl Patch {
     /// an edition, which all siblings enter together.
     pub fn find_heights(&mut self) {
         let begun = |replica: &Replica| {
-            let is_first =
-                |tip: &Tip| tip.height == Height(0) || matches!(tip.amending, Amending::Adopts(_));
+            let is_first = |tip: &Tip| tip.height == Height(0) || tip.amending.adopted().is_some();
             replica.tip().filter(is_first).map(|tip| tip.edition)
         };
         let anchor = &self.replicas[0];
@@ -273,7 +272,8 @@ impl Patch {
         self.replicas.iter().enumerate().filter_map(decided).collect()
     }
 
-    /// Has all the mempools wait for the next edition's adoption, once it is due in every region.
+    /// Has all the mempools wait for the next edition's adoption, once it is due in every region. Until
+    /// then they wait for its terms.
     pub fn await_adoption(&mut self, turn: &mut Turn) {
         if self.replicas[0].edition() == turn.me.world.edition().id() {
             return;
@@ -282,9 +282,10 @@ impl Patch {
         self.each(turn, |it, turn| {
             is_due &= it.mempool.amendments.is_due(turn, it.chain.region().tip());
         });
-        if is_due {
-            self.each(turn, |it, turn| it.mempool.amendments.begin(turn, it.chain.region().tip()));
-        }
+        self.each(turn, |Running { mempool, chain, .. }, turn| match is_due {
+            true => mempool.amendments.begin(turn, chain.region().tip()),
+            false => mempool.amendments.await_terms(turn, chain.region().tip()),
+        });
     }
 
     /// Stops waiting for newcomers, since an honest mate has. A restart makes us begin that wait again.

@@ -3,9 +3,9 @@
 //! An agency that is expelled stays listed, and its entities keep its id. They are its *estate*, which
 //! its heir commands. An estate keeps its own quotas and keys, so the heir inherits no hoard and no clash.
 
-use crate::{AgencyId, Charter, Edition, EditionId, Party, PublicKey};
+use crate::{AgencyId, Charter, Edition, EditionId, Party, PublicKey, RegionId};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Tenure {
     /// The edition that gave the agency its key, or took it away.
     pub key_since: EditionId,
@@ -50,6 +50,12 @@ impl Edition {
     pub fn key_since(&self, party: Party) -> EditionId {
         let Party::Agency(agency) = party else { return EditionId::FIRST };
         self.tenures.get(agency.index()).map_or(EditionId::FIRST, |it| it.key_since)
+    }
+
+    /// Whether a region may be commanded in the same way under both.
+    pub fn has_terms_of(&self, other: &Self, region: RegionId) -> bool {
+        (&self.agencies, &self.tenures) == (&other.agencies, &other.tenures)
+            && self.steward(region) == other.steward(region)
     }
 
     /// Whether the key that the agency had in an earlier edition, if any, is not its key in this one.

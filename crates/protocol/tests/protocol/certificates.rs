@@ -248,6 +248,9 @@ fn a_vote_or_a_commit_of_an_unknown_edition_is_refused_though_members_signed_it(
     let later = commit_by(&fixture, Header { edition, ..header() }, 2, &[0, 1, 2]);
     assert_eq!(judge(&fixture, &genuine, &later), Err(UnknownEdition(edition)));
     assert_eq!(later.signers(&fixture.world), []);
+    let amending = Amending::Early { terms: edition, next_terms: edition, adopts: None };
+    let early = commit_by(&fixture, Header { amending, ..header() }, 2, &[0, 1, 2]);
+    assert_eq!(judge(&fixture, &genuine, &early), Err(UnknownEdition(edition)));
 
     let vote = vote_on(&header(), 2, VoteKind::Prevote);
     assert_eq!(verifier(&fixture).vote(&signed(&fixture, 2, vote)), Ok(()));

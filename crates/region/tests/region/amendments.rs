@@ -62,3 +62,31 @@ fn no_step_goes_ahead_and_nothing_goes_ahead_of_an_adoption() {
     clerk.stage(Seat(0), &steps[1]).unwrap();
     assert!(!clerk.pin());
 }
+
+#[test]
+fn terms_are_taken_in_order_ahead_of_the_seats_and_kept_until_those_follow() {
+    let (fixture, [enact, _]) = amended();
+    let rekey =
+        Clause::Rekey { agency: AgencyId(0), key: SecretKey::from_seed([200; 32]).public() };
+    let bill = fixture.bill(Amendment::to(fixture.world.edition(), vec![rekey]), &[0, 1]);
+    Verifier::new(fixture.world.clone()).learn(fixture.enact(bill)).unwrap();
+    let hashes = [1, 2].map(|id| fixture.world.edition_named(EditionId(id)).unwrap().hash());
+    let [take, adopt] = [AmendingStep::TakeTerms, AmendingStep::Adopt]
+        .map(|step| hashes.map(|hash| Inputs { amending: Some(step(hash)), ..quiet() }));
+    let mut region = restore(&fixture, CLERK, &fixture.genesis[CLERK.index()]);
+    for (refused, inputs, seats_and_terms, can_pin) in [
+        (&take[1], &take[0], [0, 0], false),
+        (&enact, &take[1], [0, 1], false),
+        (&take[1], &quiet(), [0, 2], true),
+        (&adopt[1], &adopt[0], [0, 2], false),
+        (&take[1], &adopt[1], [1, 2], false),
+        (&take[0], &quiet(), [2, 2], true),
+    ] {
+        assert!(is_out_of_turn(&mut region, refused));
+        let header = region.stage(Seat(0), inputs).unwrap().header;
+        assert_eq!([header.edition.0, header.terms().0], seats_and_terms);
+        assert_eq!(region.can_pin(&header), can_pin);
+        region.commit();
+    }
+    assert_eq!(region.tip().amending, Amending::No);
+}

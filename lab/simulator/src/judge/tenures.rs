@@ -38,7 +38,7 @@ impl Tenures {
         tally: &mut Tally,
     ) -> Result<(), Failure> {
         let edition =
-            world.edition_named(block.header().edition).expect("the operators have made it");
+            world.edition_named(block.header().terms()).expect("the operators have made it");
         for (tick, event) in block.events() {
             match event {
                 Event::Spawned(entity) | Event::Arrived { entity, .. }
