@@ -56,6 +56,12 @@ impl Patch {
         let mut steps = self.running().map(|it| it.mempool.amendments.to_propose(turn.now));
         let adopts = steps.all(|step| step.as_ref().is_some_and(is_adoption));
         drop(steps);
+        // A region that is late for a merge must leave the shared chain some ticks before a pause, or
+        // no block could bring its siblings there.
+        let has_crews = |edition| turn.me.edition(edition).has_crews();
+        let adopted = self.replicas[0].edition();
+        let merges = adopts && !has_crews(adopted) && has_crews(adopted.next());
+        let last = if merges { last.min(first) } else { last };
         let (mut bases, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
         self.each(turn, |Running { chain, mempool, .. }, turn| {
             let parent = bases.next();

@@ -88,7 +88,6 @@ fn a_region_whose_parts_are_full_reaches_a_pause_with_its_siblings() {
 }
 
 #[test]
-#[should_panic(expected = "known issue L404")]
 fn a_pause_in_the_middle_of_a_merge_stops_every_region_at_the_same_tick() {
     let (mut town, late) = (Town::solo(ANCHOR, |_| {}), REGIONS[3]);
     town.merge();
@@ -100,5 +99,5 @@ fn a_pause_in_the_middle_of_a_merge_stops_every_region_at_the_same_tick() {
     town.change(Resume(None));
     town.run(1_000);
     town.assert_recovers();
-    assert_eq!(paused.len(), 1, "known issue L404: the regions stood at {paused:?}");
+    assert_eq!(paused.len(), 1, "the regions stood at {paused:?}");
 }
