@@ -41,6 +41,20 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
     }
 }
 
+#[test]
+fn a_world_is_degraded_while_a_proven_liar_has_a_seat() {
+    let fixture = Fixture::grid(1, 1, 1);
+    let (world, evidence) = (&fixture.world, fixture.equivocation(Seat(2)));
+    let exit_code = |convictions| {
+        let said = Some(Report { convictions, ..report(Standing::Voting, 100, 0) });
+        let reports = Vec::from_iter(world.edition().server_ids().map(|it| (it, said.clone())));
+        Survey::new(world, world.edition().council(), Tick(100), &reports).exit_code()
+    };
+    assert_eq!(exit_code(Vec::new()), ExitCode::SUCCESS);
+    let conviction = Conviction { evidence, servers: vec![ServerId(2)] };
+    assert_eq!(exit_code(vec![conviction]), DEGRADED.into());
+}
+
 /// The row of region 0, when its four servers say this.
 fn row(reports: [Option<Report>; 4]) -> String {
     let world = Fixture::grid(2, 1, 1).world;
