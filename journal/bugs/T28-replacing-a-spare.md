@@ -12,6 +12,6 @@
 
 **Cost.** There is still no way to retire a spare's key. It has no vote until the agencies sign an amendment that gives it a seat.
 
-**Tests.** `a_spare_is_not_replaced_since_its_key_would_not_be_retired`.
+**Tests.** That of [K31](K31-a-spares-key-cannot-be-retired.md), which has since made a way.
 
 **Attacked.** On real processes the draft is refused, also when the spare is named beside a server that has seats.

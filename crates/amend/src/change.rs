@@ -70,7 +70,7 @@ impl Change {
         let edition = world.edition();
         Ok(vec![match self.clone() {
             Self::Replace(servers) => {
-                servers.iter().try_for_each(|(server, _)| check_seated(edition, *server))?;
+                servers.iter().try_for_each(|(server, _)| active(edition, *server).map(drop))?;
                 seating::replacing(edition, servers)
             }
             Self::AddServer(agency, NewServer { key, address }) => {
@@ -154,14 +154,4 @@ fn active(edition: &Edition, server: ServerId) -> Result<ServerId> {
     ensure!(server.index() < edition.servers().len(), AmendmentError::NoSuchServer(server));
     ensure!(!edition.is_retired(server), "server {server} is retired");
     Ok(server)
-}
-
-/// A key is retired when its server loses its last seat, so a spare's would outlast its replacement.
-fn check_seated(edition: &Edition, server: ServerId) -> Result<()> {
-    ensure!(
-        edition.hosted_by(active(edition, server)?).next().is_some(),
-        "server {server} has no seat to hand over, so its key would not be retired. Add another \
-         with add-server, and move no seat to this one"
-    );
-    Ok(())
 }

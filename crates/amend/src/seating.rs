@@ -8,7 +8,7 @@ use baton_protocol::{AgencyId, Clause, Edition, RegionId, ServerId};
 use crate::NewServer;
 
 /// Gives all the seats of each of these servers to a new one of the same agency, with this key and
-/// address.
+/// address. A spare is retired in so many words, since it has no seat to lose.
 pub fn replacing(edition: &Edition, servers: Vec<(ServerId, NewServer)>) -> Vec<Clause> {
     let mut clauses = Vec::new();
     for ((leaver, NewServer { key, address }), id) in
@@ -17,6 +17,8 @@ pub fn replacing(edition: &Edition, servers: Vec<(ServerId, NewServer)>) -> Vec<
         clauses.push(Clause::AddServer { agency: edition.agency_of(leaver), key, address });
         let seats = edition.hosted_by(leaver);
         clauses.extend(seats.filter_map(|it| reseat(edition, it, leaver, ServerId(id as u16))));
+        clauses
+            .extend(edition.hosted_by(leaver).next().is_none().then_some(Clause::Retire(leaver)));
     }
     clauses
 }

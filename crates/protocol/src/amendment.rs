@@ -62,6 +62,8 @@ pub enum Clause {
     },
     /// Blocks are played by the rules of format 10 from now on. Only an older world needs it.
     Format10,
+    /// Retires the key of a server that has no seat. Any other is retired by the loss of its last.
+    Retire(ServerId),
 }
 
 /// What agencies sign.
