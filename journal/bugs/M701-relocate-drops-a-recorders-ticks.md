@@ -18,6 +18,6 @@ The last `keep_ticks` still come first. Any agency can claim to have a recorder,
 
 **Cost.** While a recorder is far behind, a move takes longer, and what it fetches pushes the newcomer's oldest history out of its budget.
 
-**What is left.** A server that has never heard from the recorder, such as one with a new disk, knows no place and fetches only `keep_ticks`. Mates would have to hand the places over, in a new message.
+**What it left** is [R727](R727-a-new-disk-knows-no-recorder.md).
 
 **Tests.** `a_recorder_goes_on_though_a_region_has_moved_to_other_servers_meanwhile`, `a_new_disk_fetches_what_a_recorder_lacks_however_slowly_and_keeps_it` and `no_recorder_makes_a_disk_fetch_more_than_its_budget_holds`.

@@ -12,6 +12,6 @@
 
 **Cost.** A recorder that is down may be warned of for a moved region that it does not record, until it or another recorder of that region runs.
 
-**What is left.** A server or a disk that is newer than the recorder's last run knows nothing of it. Mates would have to hand the places over, which takes a new message, and so a new format.
+**What it left** is [R727](R727-a-new-disk-knows-no-recorder.md).
 
 **Tests.** `a_server_that_is_given_a_region_warns_of_a_recorder_that_was_down_by_then`.

@@ -1,13 +1,21 @@
 # R727. A server or disk that is newer than a stopped recorder does not warn of it
 
-**State:** open
+**State:** fixed
 
 **Found by.** Reading, as [R703](R703-new-seats-know-no-recorder.md) and [M701](M701-relocate-drops-a-recorders-ticks.md) were fixed.
 
-**How it showed.** It has not been run. A new disk fetches only `keep_ticks`, so replacing three disks while a recorder is down loses ticks that it needs.
+**How it showed.** A new disk fetched only `keep_ticks`, so replacing three disks while a recorder was down lost ticks that it needed, with no warning.
 
-**Cause.** Only the recorder itself tells a server of its place.
+**Cause.** Only the recorder itself told a server of its place.
 
-**To try.** Have mates hand the places over. That takes a new message.
+**Fix.** With each heartbeat, a server tells a region's mates of the recorders that it has not heard for 3 s (`Message::Recorders`). A mate takes a place that f+1 name, and moves its own only as far as f+1 bear out (`server/src/hearsay.rs`).
+What the agency itself has said in this run stands against that, or a message in flight could bring back a recording that has ended.
 
-**Tests.** None.
+| option | why not |
+| --- | --- |
+| A new disk asks once | It cannot tell when to stop: of 2f answers, f may be lies, and the rest may come hours later. |
+| Believe one mate | A liar could make another agency's `baton status` exit with 3 for good. |
+
+**Cost.** A new message, of 14 bytes for each stopped recorder and region, to each mate five times a second. None is sent while all recorders run. Only eight of an agency's are named for a region.
+
+**Tests.** All of `crates/server/tests/node/recorders.rs`.

@@ -67,7 +67,10 @@ fn check_history(
     let stayers = edition.group(region).iter().filter(|it| !leavers.contains(it));
     let said = stayers.filter_map(|server| replica_of(reports, *server, region));
     let since = edition.roster_since(region);
-    let keepers = said.filter(|it| it.standing == Standing::Voting && it.edition >= since).count();
+    let has_history = |it: &ReplicaStatus| {
+        matches!(it.standing, Standing::Voting | Standing::Doubtful) && !it.lacks_history
+    };
+    let keepers = said.filter(|it| has_history(it) && it.edition >= since).count();
     ensure!(
         keepers > world.f(),
         "only {keepers} of the servers that stay in region {region} say that they have its history, \
@@ -90,11 +93,15 @@ pub fn check_quorums(
         let Clause::Reseat { region, server, .. } = *clause else { continue };
         ensure!(world.has_region(region), "the world has no region {region}");
         let since = edition.roster_since(region);
-        let voting = voters(world, reports, region, since).len();
+        let said = edition.group(region).iter().filter_map(|it| replica_of(reports, *it, region));
+        let votes = said.filter(|it| it.standing.votes() && it.edition >= since);
+        let doubts = Vec::from_iter(votes.map(|it| it.standing == Standing::Doubtful));
+        let voting = doubts.len();
         ensure!(
-            voting >= world.quorum() || commits(region) >= Some(since),
+            Quorum::count(world.f(), doubts).is_met() || commits(region) >= Some(since),
             "only {voting} of region {region}'s servers vote in its present seats, and it takes {} \
-             to hand one over. See `baton status` and `baton amend status`",
+             to hand one over, or more if some are doubtful. \
+             See `baton status` and `baton amend status`",
             world.quorum()
         );
         ensure!(
@@ -233,6 +240,20 @@ mod tests {
         assert!(!allows([Voting, Voting, Restoring, Restoring]));
         assert!(allows([Voting, Voting, Voting, Restoring]), "one liar holds up nothing");
         assert!(allows([Restoring, Voting, Voting, Restoring]), "the leaver's word is not needed");
+    }
+
+    #[test]
+    fn a_paused_group_of_doubtful_disks_hands_over_a_seat_if_it_has_a_quorum_and_its_history() {
+        let mut fixture = Fixture::grid(1, 1, 1);
+        let amendment = fixture.replacement(ServerId(0), 50);
+        let allows = |first: u16, lacks_history| {
+            let doubtful = |id| report(&fixture.world, id, Standing::Doubtful);
+            let mut reports = Vec::from_iter((first..4).map(doubtful));
+            let said = reports.iter_mut().flat_map(|(_, report)| report);
+            said.for_each(|it| it.replicas[0].lacks_history = lacks_history);
+            check_quorums(&fixture.world, &amendment, &reports, |_| None).is_ok()
+        };
+        assert_eq!([allows(0, false), allows(1, false), allows(0, true)], [true, false, false]);
     }
 
     #[test]

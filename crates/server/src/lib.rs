@@ -8,6 +8,7 @@ mod clock;
 mod counter;
 mod disk;
 mod error;
+mod hearsay;
 mod node;
 mod peer_frame;
 mod shell;

@@ -21,6 +21,17 @@ impl Node {
         let hears_all =
             |region| self.crews.of(region).is_some_and(|crew| crew.unheard().is_empty());
         self.backfill.review(now, (&self.world, self.me), &mut self.store, hears_all);
+        self.hearsay.age(now);
+    }
+
+    pub(super) fn tell_of_recorders(&mut self) {
+        for (region, stopped) in self.store.stopped_recorders() {
+            let group = self.world.edition().group(region);
+            if group.contains(&self.me) {
+                let mates = group.iter().copied().filter(|it| *it != self.me);
+                self.sender.add(mates, Envelope { region, message: Message::Recorders(stopped) });
+            }
+        }
     }
 
     /// Handles a message if it is for the backfill, and otherwise returns it for the replica. Both
@@ -51,6 +62,11 @@ impl Node {
                 if backfill.on_piece(now, sender, &piece, store, verifier)? {
                     *self.paths.entry(Path::PastFetched).or_default() += 1;
                 }
+            }
+            Message::Recorders(stopped) => {
+                self.world.edition().seat_of(region, from).ok_or(ProofError::Stranger)?;
+                let attested = self.hearsay.hear(now, sender, stopped, self.world.f());
+                self.store.learn_of_recorders(region, &attested);
             }
             message => {
                 match &message {

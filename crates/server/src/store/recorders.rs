@@ -2,15 +2,21 @@
 //! them lacks are trimmed. A recorder that is down cannot give that warning itself.
 //!
 //! The places are logged, since a recorder is most easily forgotten when all is switched on again.
+//! A disk or a seat that is newer than a recorder's last word learns of it from its mates.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
+    time::Duration,
 };
 
-use baton_protocol::{AgencyId, RecorderPlace, RecorderRisk, RegionId, Tick};
+use baton_protocol::{AgencyId, RecorderPlace, RecorderRisk, RegionId, StoppedRecorders, Tick};
 
 use super::{Store, entry::Entry, log::Log};
+use crate::{
+    hearsay::Attested,
+    tuning::{RECORDER_STOPPED_AFTER, STOPPED_RECORDERS_MAX},
+};
 
 /// An agency's places have room for so many recorders, and for so many of each region.
 const RECORDERS_MAX: usize = 256;
@@ -24,6 +30,9 @@ pub(super) struct Recorders {
     unlogged: BTreeSet<AgencyId>,
     /// The agencies that we have said to have too many.
     crowded: BTreeSet<AgencyId>,
+    /// The last recordings that each agency itself has moved or ended in this run, each with the uptime
+    /// then. No mate's word counts against that, since it may be older.
+    first_hand: BTreeMap<AgencyId, VecDeque<(u64, Duration)>>,
 }
 
 impl Recorders {
@@ -61,6 +70,17 @@ impl Recorders {
         }
     }
 
+    fn note_word(&mut self, agency: AgencyId, recording: u64, uptime: Duration) {
+        let words = self.first_hand.entry(agency).or_default();
+        words.retain(|(other, _)| *other != recording);
+        words.push_front((recording, uptime));
+        words.truncate(RECORDERS_MAX);
+    }
+
+    fn last_word(&self, agency: AgencyId, recording: u64) -> Option<Duration> {
+        Some(self.first_hand.get(&agency)?.iter().find(|(it, _)| *it == recording)?.1)
+    }
+
     /// The last tick that every recorder of the region has.
     pub fn furthest_behind(&self, region: RegionId) -> Option<Tick> {
         self.places.values().flatten().filter_map(|place| place.ticks.get(&region).copied()).min()
@@ -86,6 +106,7 @@ impl Store {
         places.retain(|other| other.recording != place.recording);
         // An agency that records a region again has no more need to be told that it was lost.
         let is_lost = |region, tick| self.risk(agency, region, tick).is_some_and(|it| it.is_lost);
+        let mut concerned = vec![place.recording];
         for other in &mut places {
             let before = other.ticks.len();
             other.ticks.retain(|region, tick| {
@@ -94,10 +115,55 @@ impl Store {
             });
             if other.ticks.len() < before {
                 other.ticks.remove(&RecorderPlace::ELSEWHERE);
+                concerned.push(other.recording);
             }
         }
         places.push(place);
         self.index.recorders.keep(agency, places, regions.len());
+        for recording in concerned {
+            self.index.recorders.note_word(agency, recording, self.index.horizons.uptime());
+        }
+    }
+
+    /// What to tell each region's mates: those of each agency's stopped recorders that are furthest behind.
+    pub fn stopped_recorders(&self) -> BTreeMap<RegionId, StoppedRecorders> {
+        let (recorders, uptime) = (&self.index.recorders, self.index.horizons.uptime());
+        let mut all = BTreeMap::<_, StoppedRecorders>::new();
+        for (&agency, places) in &recorders.places {
+            let has_stopped = |place: &&RecorderPlace| {
+                let spoke = recorders.last_word(agency, place.recording);
+                spoke.is_none_or(|at| at + RECORDER_STOPPED_AFTER <= uptime)
+            };
+            for place in places.iter().filter(has_stopped) {
+                for (region, tick) in place.ticks.range(..RecorderPlace::ELSEWHERE) {
+                    let told = all.entry(*region).or_default();
+                    if told.range((agency, 0)..).count() < RECORDERS_PER_REGION
+                        && told.len() < STOPPED_RECORDERS_MAX
+                    {
+                        told.insert((agency, place.recording), *tick);
+                    }
+                }
+            }
+        }
+        all
+    }
+
+    /// Brings our places within what the region's mates bear out.
+    pub fn learn_of_recorders(&mut self, region: RegionId, attested: &[Attested]) {
+        let recorders = &mut self.index.recorders;
+        for &Attested { agency, recording, at_least, at_most } in attested {
+            let places = recorders.places.get(&agency).map_or(&[][..], Vec::as_slice);
+            let place = places.iter().find(|it| it.recording == recording);
+            let ours = place.and_then(|it| it.ticks.get(&region).copied());
+            let tick = ours.unwrap_or(at_most).max(at_least).min(at_most);
+            if ours != Some(tick) && recorders.last_word(agency, recording).is_none() {
+                let mut ticks = place.map(|it| it.ticks.clone()).unwrap_or_default();
+                ticks.insert(region, tick);
+                let others = places.iter().filter(|it| it.recording != recording).cloned();
+                let places = others.chain([RecorderPlace { recording, ticks }]).collect();
+                recorders.keep(agency, places, self.index.regions.len());
+            }
+        }
     }
 
     /// For each agency that has a recorder at risk in this region, the one that is furthest behind.

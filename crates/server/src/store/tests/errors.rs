@@ -140,6 +140,22 @@ fn a_block_that_has_rotted_in_the_log_is_fetched_again() {
     );
 }
 
+#[test]
+fn rot_is_found_though_nobody_reads() {
+    for is_in_block in [true, false] {
+        let mut rig = in_use();
+        let place = rig.store.extent_of(WEST, Height(8)).unwrap().place;
+        match is_in_block {
+            true => rig.rot(&segment_name(place.segment), place.offset as usize + 9),
+            false => rig.rot(&checkpoint_name(WEST, Height(6)), 20),
+        }
+        assert!(!rig.store.lacks_history(WEST));
+        rig.store.age(rig.now + crate::tuning::SCRUB_EVERY);
+        (0..10).for_each(|_| rig.store.scrub());
+        assert!(rig.store.lacks_history(WEST) && !rig.store.lacks_history(EAST));
+    }
+}
+
 /// Regions take their checkpoints at different ticks, so their events share pages.
 #[test]
 fn a_power_cut_during_a_replay_takes_no_events_that_a_checkpoint_covers() {
