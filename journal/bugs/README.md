@@ -743,16 +743,27 @@ The ids are those of [the older faults](../older-faults.md).
 - [B734](B734-unread-tak-events-were-lost.md): A TAK bridge that started in a pause, before the servers, lost events
 - [B735](B735-a-greeted-track-overshot.md): After a new link, a TAK track went on for more than 15 s
 - [B736](B736-a-fast-phones-marker-came-back.md): A deleted marker from a phone whose clock was ahead came back with a new link
-- [B737](B737-a-stopped-entity-turns-back.md): An entity that is driven and then stopped faces as it was last reported (**open**)
+- [B737](B737-a-stopped-entity-turns-back.md): An entity that is driven and then stopped faces as it was last reported
 - [B738](B738-from-now-in-an-outage.md): `baton-sumo --from-now` in an outage began the traffic late
-- [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early (**open**)
+- [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one (**open**)
 - [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
-- [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event (**open**)
-- [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints (**open**)
-- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew (**open**)
-- [B745](B745-a-new-link-throws-a-track-ahead.md): After a new link, a slow phone's track is thrown ahead (**open**)
-- [B746](B746-a-departed-thing-stays.md): A thing that left the world while the bridge was down stays (**open**)
+- [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event (**fixed, but for B800**)
+- [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints (**fixed for a replay that stands, and open while it plays**)
+- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew (**fixed for a delay of 3 to 15 s**)
+- [B745](B745-a-new-link-throws-a-track-ahead.md): After a new link, a slow phone's track is thrown ahead
+- [B746](B746-a-departed-thing-stays.md): A thing that left the world while the bridge was down stays
+- [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link (**open, and no rule can close it**)
+- [B801](B801-the-gateways-service-kept-a-retired-key.md): The gateway's service kept a retired key
+- [B802](B802-standing-at-a-dead-border.md): A vehicle at a dead region's border was "standing" on its card
+- [B803](B803-drawn-inside-a-closed-region.md): A vehicle was drawn inside a region that refused it (**fixed for closed and stopped regions**)
+- [B804](B804-a-gap-in-a-recorded-region.md): A replay's header named a gap in a region that had the tick
+- [B805](B805-a-busy-page-blamed-the-gateway.md): A busy page said that the gateway had stopped answering
+- [B806](B806-a-stalled-bridge-removed-things.md): A bridge that was stalled removed things that had never been silent
+- [B807](B807-the-feed-and-wall-time.md): TAK's markers expired in a pause with the servers off, and their speed ignored the clock's
+- [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars (**open**)
+- [B809](B809-a-steered-entity-drove-backwards.md): A reported entity that was steered kept its old heading
+- [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk (**fixed, in the manual**)
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
 - [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
@@ -796,11 +807,20 @@ The ids are those of [the older faults](../older-faults.md).
 - [G751](G751-a-dated-removal-left-a-spawned-entity.md): A removal from a tick just past left a spawned entity
 - [G752](G752-a-dated-removal-leaves-anothers-spawn.md): A removal from a past tick leaves an entity that another gateway spawned (**open**)
 - [G753](G753-a-retirement-overtakes-a-spawn-of-a-freed-key.md): A retirement overtakes a spawn, if another gateway frees the key (**open**)
+- [K6](K6-a-trusted-disk-proposes-twice.md): A trusted disk could propose twice, and so halt its group
 - [K8](K8-ditto-marks-swallowed-a-faulty-row.md): Two ditto marks swallowed a faulty row
 - [K9](K9-a-cue-was-dated-by-a-wrong-clock.md): A branch dated a cue by a wrong clock
 - [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times (**open**)
 - [K11](K11-the-audit-spoke-of-a-tick-that-it-lacked.md): The audit spoke of a tick that it had not seen
+- [K14](K14-a-replay-followed-one-side-of-a-fork.md): A replay followed one side of a fork in silence
 - [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id (**open**)
+- [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
+- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port (**open**)
+- [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port (**fixed in part**)
+- [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities (**open**)
+- [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood (**open**)
+- [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked (**open**)
+- [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
 - [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
 - [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
@@ -857,6 +877,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card
 - [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
 - [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gives back a key that the first has changed (**open**)
+- [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity

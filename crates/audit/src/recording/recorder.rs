@@ -74,7 +74,9 @@ impl Recorder {
         };
         let spans = Spans::from_iter(world.region_ids().filter_map(span));
         let newest = spans.values().map(|span| span.end).fold(world.first_tick(), Tick::max);
-        let gaps_of = |region| gaps(&catalogue, &[region], &Default::default()).len();
+        // Damage in old notes must not keep new ticks from being recorded.
+        let notes = super::read_notes(&catalogue).unwrap_or_default();
+        let gaps_of = |region| gaps(&catalogue, &[region], &notes).len();
         let earlier_gaps = world.region_ids().map(gaps_of).sum();
         Ok((
             Self { earlier_gaps, ..Self::begin(world, dir, lock, Coverage::Passive, newest)? },

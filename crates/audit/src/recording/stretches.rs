@@ -6,7 +6,7 @@ use baton_protocol::{RegionId, Tick};
 use serde::Serialize;
 
 use super::catalogue::Catalogue;
-use crate::{Span, Spans, log::region_list};
+use crate::{Entry, Span, Spans, log::region_list};
 
 /// Ticks that some regions all have, without a gap.
 #[derive(Clone)]
@@ -16,7 +16,7 @@ pub struct Stretch {
     pub runs: Spans,
 }
 
-/// Ticks that some regions lack, between others that they have.
+/// Ticks that some regions lack, between others that they have, or after a mark.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Gap {
     /// The last tick before it.
@@ -47,19 +47,24 @@ pub fn stretches(catalogue: &Catalogue, regions: &[RegionId]) -> Vec<Stretch> {
     stretches
 }
 
-/// In order, with those that overlap as one. A mark names a region and its last tick before a gap.
-pub fn gaps(
-    catalogue: &Catalogue,
-    regions: &[RegionId],
-    marks: &BTreeSet<(RegionId, Tick)>,
-) -> Vec<Gap> {
+/// In order, with those that overlap as one. A mark among the notes names a region and its last tick before a gap.
+pub fn gaps(catalogue: &Catalogue, regions: &[RegionId], notes: &[Entry]) -> Vec<Gap> {
+    let marks = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Entry::Gap { region, after } => Some((*region, *after)),
+        _ => None,
+    }));
     let mut gaps = Vec::new();
     for &region in regions {
         // Blocks that follow no state cannot be read, but they show that the recording went on.
         let last = catalogue.sources(region).last().map(|(span, _)| span.end);
         let runs = catalogue.runs(region);
-        for (run, until) in runs.iter().zip(runs.iter().skip(1).map(|it| it.start).chain(last)) {
-            let (after, marked) = (run.end, marks.contains(&(region, run.end)));
+        // A recorder may have lost its place before it had written any tick.
+        let start = runs.first().map_or(Tick(0), |run| run.start);
+        let leading =
+            marks.range((region, Tick(0))..(region, start)).last().map(|it| (it.1, start));
+        let next_starts = runs.iter().skip(1).map(|run| run.start).chain(last);
+        for (after, until) in runs.iter().map(|run| run.end).zip(next_starts).chain(leading) {
+            let marked = marks.contains(&(region, after));
             gaps.extend((after < until).then(|| Gap {
                 after,
                 until,
