@@ -95,6 +95,9 @@ impl Effect {
 fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
     let riding = matches!(before.status, Status::Aboard(_));
     let (before, motion, status) = (before.clone(), after.motion, Status::Free);
+    // The replay checks the invitation at a loan's end, since that depends on the edition.
+    let is_returned = before.lent_to().is_some() && after.lent_to().is_none();
+    let before = if is_returned { Entity { invited: after.invited, ..before } } else { before };
     match action.clone() {
         Action::Set(attributes) => Some(Entity { attributes, ..before }),
         Action::Label(change) => Some(relabelled(before, *change)),
@@ -108,10 +111,6 @@ fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
         Action::SetDown => Some(Entity { invited: None, ..before }),
         Action::Offer(to) => Some(before.with_loan(Some(Loan::Offered(to)))),
         Action::Accept => before.offered_to().map(|by| before.with_loan(Some(Loan::Accepted(by)))),
-        // The replay checks the invitation, since that depends on the edition.
-        Action::Recall if before.lent_to().is_some() => {
-            Some(Entity { invited: after.invited, ..before.with_loan(None) })
-        }
         Action::Recall => before.extras.loan.map(|_| before.with_loan(None)),
         Action::Alight if riding => Some(alighted(before, motion)),
         _ => None,

@@ -72,12 +72,9 @@ impl Execution<'_> {
             }
             Action::Alight => self.halted(entity),
             Action::Invite(agency) => Entity { invited: *agency, ..entity.clone() },
-            Action::Offer(to) => entity.clone().with_loan(Some(Loan::Offered(*to))),
+            Action::Offer(to) => self.returned(entity).with_loan(Some(Loan::Offered(*to))),
             Action::Accept => entity.clone().with_loan(entity.offered_to().map(Loan::Accepted)),
-            Action::Recall if entity.lent_to().is_some() && self.edition.plays_format10() => {
-                Entity { invited: None, ..entity.clone().with_loan(None) }
-            }
-            Action::Recall => entity.clone().with_loan(None),
+            Action::Recall => self.returned(entity),
             Action::SetDown => return self.set_guests_down(slot),
             Action::Board { vehicle } => Entity {
                 motion: Motion::still(self.bounds.clamp(self.position(entity)), self.now),
@@ -95,6 +92,15 @@ impl Execution<'_> {
         let mut entity = entity.clone();
         entity.extras.edit(|parts| parts.fix.iter_mut().for_each(|fix| fix.heading = None));
         Some(entity)
+    }
+
+    /// The entity with no loan, and with no invitation that a borrower may have made.
+    fn returned(&self, entity: &Entity) -> Entity {
+        let is_withdrawn = entity.lent_to().is_some() && self.edition.plays_format10();
+        Entity {
+            invited: entity.invited.filter(|_| !is_withdrawn),
+            ..entity.clone().with_loan(None)
+        }
     }
 
     fn change(&mut self, slot: Slot, entity: Entity) {

@@ -111,3 +111,18 @@ fn a_borrowers_command_does_not_apply_again_once_it_is_the_heir() {
     land.adopt(land.enact(&[Clause::Expel { agency: AgencyId(PARKS), heir: AgencyId(1) }]), &[A]);
     assert_eq!(land.send_as(A, 1, 1, &steer), Outcome::Rejected(Rejection::Replayed));
 }
+
+#[test]
+fn an_offer_by_the_borrowers_heir_ends_the_loan_and_its_invitation() {
+    let mut land = Land::new(&[]);
+    land.adopt(land.enact(&[admission()]), &[A, B, C, D]);
+    let truck = spawn(&mut land, 1).unwrap();
+    order(&mut land, 1, Order::Entity(truck, Action::Offer(AgencyId(PARKS))));
+    for action in [Action::Accept, Action::Invite(Some(AgencyId(3)))] {
+        order(&mut land, PARKS, Order::Entity(truck, action));
+    }
+    land.adopt(land.enact(&[Clause::Expel { agency: AgencyId(PARKS), heir: AgencyId(1) }]), &[A]);
+    assert_eq!(land.entity(truck).invited, Some(AgencyId(3)));
+    order(&mut land, 1, Order::Entity(truck, Action::Offer(AgencyId(2))));
+    assert_eq!((land.entity(truck).lent_to(), land.entity(truck).invited), (None, None));
+}
