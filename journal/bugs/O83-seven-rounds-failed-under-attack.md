@@ -22,6 +22,9 @@ To give up on a proposer is always safe, and after one lap of the seats every wa
 
 With no 0.6 s for those that do echo, a lightly loaded leader lost its patience too, and two older tests failed.
 
+**Cost.** None was seen in three runs of each in turn, on 32 cores. `starved` had 1, 2 and 4 failed rounds without the fix, and 1, 1 and 2 with it. Its handoffs' p99 was 16.8 to 17.8 s, and then 15.5 to 16.5.
+In `field-stampede` it was 366 to 498 ms, and then 390 to 520, with transfers 50 ms longer. That had three failed rounds in every run but one with the fix, which had four.
+
 **What is left.** A liar that sends a proposal and withholds its block still gets the whole wait. An honest leader on a full link looks the same.
 
 **Tests.** `a_leader_that_proposes_nothing_while_a_quorum_echoes_is_excused_for_one_queue`. `a_leader_that_proposes_and_withholds_its_block_holds_a_busy_group_for_under_three_seconds` is expected to fail.

@@ -386,9 +386,18 @@ fn files_from_windows_are_read_and_their_bad_rows_named_by_the_right_line() {
 #[test]
 fn two_ditto_marks_do_not_swallow_a_row_with_a_faulty_part() {
     let shell = with_world("");
-    for faulty in [",00:06:00,open 0", "2,six,open 0", "2,00:06:00,opne 0", ",six,opne 0"] {
+    for faulty in [
+        ",00:06:00,open 0",
+        "2,six,open 0",
+        "2,00:06:00,opne 0",
+        ",six,opne 0",
+        "2,0,spawn fire --at 5,5",
+    ] {
         let list = format!("number,time,command,note\n1,00:05:00,open 0,\"\n{faulty},\"\n");
         fs::write(shell.path("e.csv"), list).unwrap();
         shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
     }
+    let sound = "number,time,command,note\n1,0,open 0,\"\nBring water, food, fuel, maps\n\"";
+    fs::write(shell.path("e.csv"), sound).unwrap();
+    shell.ok("inject e.csv --report");
 }

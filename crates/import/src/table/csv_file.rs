@@ -119,10 +119,12 @@ impl<'a> Csv<'a> {
             let is_row =
                 |line: &&Vec<&str>| (layout.is_row)(&header.row(|at| Cell::from_text(line[at])));
             // Marks that are alone in their cells give a row away, however faulty it is.
-            let edges = [BREAKS[0], BREAKS[1], self.separator.into()];
-            let text = cells[place].trim_matches(' ');
-            let are_alone = text.starts_with(edges) && text.ends_with(edges);
-            lines.iter().filter(|line| are_alone || is_row(line)).count() > 1
+            let (text, separator) = (cells[place].trim_matches(' '), char::from(self.separator));
+            let opens_alone =
+                text.starts_with(separator) || place + 1 == cells.len() && text.starts_with(BREAKS);
+            let closes_alone =
+                if place == 0 { text.ends_with(BREAKS) } else { text.ends_with(separator) };
+            opens_alone && closes_alone || lines.iter().filter(is_row).count() > 1
         };
         if (0..cells.len()).filter(|place| cells[*place].contains(BREAKS)).any(merges_rows) {
             return Err(UNCLOSED.into());
