@@ -764,6 +764,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars (**open**)
 - [B809](B809-a-steered-entity-drove-backwards.md): A reported entity that was steered kept its old heading
 - [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk (**fixed, in the manual**)
+- [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
 - [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
@@ -781,8 +782,8 @@ The ids are those of [the older faults](../older-faults.md).
 - [G714](G714-larger-limit-refused-a-region.md): Under a larger `ulimit -v`, a region that fitted was not loaded
 - [G715](G715-unread-views-aborted-a-limited-gateway.md): Under `ulimit -v`, unread views aborted the gateway
 - [G716](G716-cosigning-kept-old-keys.md): A gateway signed with other agencies' old keys after a rekey
-- [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff (**open**)
-- [G718](G718-loaded-region-outgrows-the-limit.md): Under `ulimit -v`, a loaded region that grows aborts the gateway (**open**)
+- [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff (**fixed in part**)
+- [G718](G718-loaded-region-outgrows-the-limit.md): Under `ulimit -v`, a loaded region that grows aborts the gateway
 - [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
 - [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
 - [G732](G732-a-refused-row-took-effect.md): Reports and removals that were refused took effect
@@ -800,13 +801,19 @@ The ids are those of [the older faults](../older-faults.md).
 - [G744](G744-a-stalled-gateway-dated-a-report-ahead.md): A gateway that had missed a pause dated a report ahead
 - [G745](G745-an-empty-plan-stopped-an-entity.md): Over gRPC, a drive with an empty plan stopped its entity
 - [G746](G746-a-table-over-quota-took-minutes.md): A table that was far over its quota took minutes to be refused
-- [G747](G747-another-gateways-older-row-beats-a-left-out-report.md): Another gateway's older row undoes a report that was left out (**open**)
+- [G747](G747-another-gateways-older-row-beats-a-left-out-report.md): Another gateway's older row undoes a report that was left out
 - [G748](G748-a-keyed-spawn-has-no-ticket.md): A spawn with a key that ends as unknown has no ticket (**open**)
 - [G749](G749-a-tolerance-missed-a-rival-at-birth.md): A tolerance missed what was done in the block of an entity's birth
 - [G750](G750-reports-starved-behind-commands.md): Reports never got their turn behind a backlog of commands
 - [G751](G751-a-dated-removal-left-a-spawned-entity.md): A removal from a tick just past left a spawned entity
-- [G752](G752-a-dated-removal-leaves-anothers-spawn.md): A removal from a past tick leaves an entity that another gateway spawned (**open**)
-- [G753](G753-a-retirement-overtakes-a-spawn-of-a-freed-key.md): A retirement overtakes a spawn, if another gateway frees the key (**open**)
+- [G752](G752-a-dated-removal-leaves-anothers-spawn.md): A removal from a past tick leaves an entity that another gateway spawned
+- [G753](G753-a-retirement-overtakes-a-spawn-of-a-freed-key.md): A retirement overtakes a spawn, if another gateway frees the key
+- [G800](G800-an-old-removal-took-an-entity-in-a-branch.md): In a branch, an old removal took the key's next entity
+- [G801](G801-a-tolerance-misplaced-a-late-report.md): A tolerance left out a late report, though the last one had run out
+- [G802](G802-callers-at-once-aborted-a-gateway.md): Under `ulimit -v`, callers that came at once aborted a gateway
+- [G803](G803-unread-grpc-answers-had-no-bound.md): gRPC's single answers were outside the budget for unread ones
+- [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
+- [K5](K5-rot-waits-for-a-reader.md): Rot was noticed only by a reader
 - [K6](K6-a-trusted-disk-proposes-twice.md): A trusted disk could propose twice, and so halt its group
 - [K8](K8-ditto-marks-swallowed-a-faulty-row.md): Two ditto marks swallowed a faulty row
 - [K9](K9-a-cue-was-dated-by-a-wrong-clock.md): A branch dated a cue by a wrong clock
@@ -819,9 +826,15 @@ The ids are those of [the older faults](../older-faults.md).
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port (**fixed in part**)
 - [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities (**open**)
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood (**open**)
+- [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
+- [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice (**open**)
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked (**open**)
+- [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act (**open**)
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
+- [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
+- [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined (**open**)
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
+- [K100](K100-trusted-disks-lose-blocks.md): After `trust-disk`, acknowledged blocks were lost while every server said `ok`
 - [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
 - [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
 - [M702](M702-a-slow-newcomer-halts-the-council.md): A slow newcomer halts the council, and then the world
@@ -841,6 +854,8 @@ The ids are those of [the older faults](../older-faults.md).
 - [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it (**open**)
 - [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
+- [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
+- [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat
 - [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent
 - [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
 - [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max` (**open**)
@@ -858,9 +873,9 @@ The ids are those of [the older faults](../older-faults.md).
 - [R710](R710-true-founding-called-forged.md): A late server could not be upgraded, since the true founding was called forged
 - [R711](R711-export-denies-admitted-agency.md): `baton export --agency` said that an admitted agency did not exist
 - [R712](R712-killed-world-runs-after-upgrade.md): A killed world that was upgraded quickly ran off by itself
-- [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group (**open**)
+- [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group
 - [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful (**open**)
-- [R715](R715-late-init-disks.md): Servers that were started before `init-disks` could not be mended by it (**open**)
+- [R715](R715-late-init-disks.md): Servers that were started before `init-disks` could not be mended by it
 - [R716](R716-slow-return-replays-history.md): A returning server replayed all history while its group waited
 - [R717](R717-readers-follow-one-side-of-a-fork.md): `custody`, `export` and `branch` followed one side of a fork in silence
 - [R718](R718-upgrade-hides-old-disk.md): `baton upgrade` hid an old disk from its counter
@@ -872,7 +887,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R724](R724-export-blames-lender.md): An export gave a borrower's commands to the lender
 - [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s (**open**)
 - [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
-- [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it (**open**)
+- [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it
 - [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged
 - [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card
 - [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
