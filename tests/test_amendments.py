@@ -85,9 +85,9 @@ def test_the_gateways_service_stops_on_a_retired_key_so_as_to_get_the_new_one(ma
     unit = (ROOT / "deploy" / "baton-gateway.service").read_text()
     unit = unit.replace("${STATE_DIRECTORY}", str(state))
     unit = unit.replace("${CREDENTIALS_DIRECTORY}", str(key.parent))
+    options = re.search(r"ExecStart=\S+ gateway (.+)", unit)[1].split()
 
     def start():
-        options = re.search(r"ExecStart=\S+ gateway (.+)", unit)[1].split()
         gateway = Gateway(state.parent / "service.log", *options, *PATIENT)
         world.cleanup.callback(gateway.kill)
         gateway.spawn("vehicle", 5, 5)
@@ -97,6 +97,10 @@ def test_the_gateways_service_stops_on_a_retired_key_so_as_to_get_the_new_one(ma
     enact(world, "rekey", "rekey", "agency-1")
     # The unit starts it again after any failure but 2.
     assert service.wait(PATIENCE_S) == 1
+    # So it does for as long as the new key is late.
+    again = [BATON, "gateway", *options, "--listen", "127.0.0.1:0"]
+    assert subprocess.run(again, check=False, timeout=PATIENCE_S).returncode == 1
+    assert "\nStartLimitIntervalSec=0\n" in unit.split("[Service]")[0]
     [new] = (world.folder / "keys").glob(f"agency-1.{'?' * 16}.key")
     shutil.copy(new, key)
     start()

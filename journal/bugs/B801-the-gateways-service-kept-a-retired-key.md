@@ -8,7 +8,7 @@
 
 **Cause.** systemd gives it a copy of its key at each start, and it never stopped.
 
-**Fix.** The service has `--until-key-retired`, with which it exits with 1 and is started again. If the key has not been replaced by then, it exits with 2 and says why.
+**Fix.** The service has `--until-key-retired`, with which it exits with 1 and is started again. If the key has not been replaced by then, it says so and exits with 1 again ([B824](B824-the-gateways-service-stayed-down.md)).
 
 **Weighed.** Stopping every gateway. One that reads its own folder takes a key that comes late, and would lose that.
 

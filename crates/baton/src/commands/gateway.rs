@@ -113,7 +113,7 @@ pub struct Gateway {
     // With this a service, which is given its key only at a start, gets the new one after a `rekey`.
     // It is off because any other gateway takes a new key from its folder, however late that comes.
     // Turn it on where something starts the gateway again. See journal/bugs/B801-the-gateways-service-kept-a-retired-key.md.
-    /// Exit with 1 if the key is retired and no new one is found, for a service that is then started again
+    /// Exit with 1 if the key is retired, or is not in force yet, for a service that is then started again
     #[arg(long, conflicts_with = "replay")]
     until_key_retired: bool,
     #[command(flatten)]
@@ -141,7 +141,13 @@ impl Gateway {
             match self.replay.open(&self.connection)? {
                 Some(replay) => replay,
                 None => {
-                    let client = Arc::new(self.connection.open()?);
+                    let client = match self.connection.open() {
+                        Err(error) if self.until_key_retired && is_for_its_key(&error) => {
+                            tracing::error!("the gateway cannot start yet: {error:#}");
+                            return Ok(ExitCode::FAILURE);
+                        }
+                        client => Arc::new(client?),
+                    };
                     watched = self.until_key_retired.then(|| client.clone());
                     if self.cot_filter.is_some() {
                         glance_at_amendments(&client);
@@ -212,6 +218,11 @@ impl Gateway {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// A new key may be installed a little after its `rekey`, or before.
+fn is_for_its_key(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::KeyRetired | Error::NotAnAgency))
 }
 
 /// It looks twice, since the client takes a moment to change to a new key that it has.
