@@ -86,6 +86,7 @@ B743 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue
 def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world, rests):
     world = make_world("--grid", "17x16", "--tick-hz", 2)
     live = world.gateway()
+    eventually(lambda: live.json("/v1/time")["exercise_s"] > 4, "a tick for each viewer")
     close_region_0(world, live)
     last = json.loads(world.run("clock", "pause", "--json"))["tick"]
     world.run("record", "kept", "--until", last)
@@ -101,6 +102,11 @@ def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world, 
         assert rests or regions(tick)[0]["tick"] == tick, "known issue B743: a checkpoint's"
         eventually(lambda at=tick: {it["tick"] for it in regions(at)} == {at}, "exact counts")
     assert regions(last)[0]["closed"]
+
+    def inexact_viewers():
+        return [at for at in range(last - 7, last) if {it["tick"] for it in regions(at)} != {at}]
+
+    eventually(lambda: not inexact_viewers(), "exact counts for seven viewers at once")
 
 
 def test_a_vehicle_at_a_dead_regions_border_is_not_said_to_stand(make_world, page):

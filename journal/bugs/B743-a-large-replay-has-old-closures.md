@@ -10,7 +10,7 @@
 
 **Fix.** When a tick is asked for again after a second, each region is played on to it from its checkpoint, eight at a time, and only its count is kept. The manual's "In a large world, closures and counts are those of the last checkpoints" is gone, since it promised less.
 
-**What is left.** A first request, and so a replay that plays, still has the checkpoints, and says so. No header tells of a closure, so it would have to unpack every region's blocks at up to 30 times their pace.
+**What is left.** A first request, and so a replay that plays, still has the checkpoints, and says so. No header tells of a closure, so it would have to unpack every region's blocks at up to 30 times their pace. Over 32 resting viewers at different ticks may push out each other's counts.
 
 **Cost.** That work, once for each tick at which a viewer rests. It was not timed on a world of many entities.
 

@@ -32,8 +32,13 @@ const SPARSE_REGIONS_MAX: usize = 256;
 const SPARSE_ENTITIES_MAX: usize = 100_000;
 /// How long a survey waits for checkpoints. They go on being counted, for the next.
 const COUNT_TIME: Duration = Duration::from_secs(1);
-/// For so many viewers at different times, a region's checkpoint is counted only once.
-const COUNTS_EACH: usize = 4;
+/// A region keeps so many counts, even if nobody has wanted them for `IDLE`.
+const IDLE_MAX: usize = 4;
+const IDLE: Duration = Duration::from_secs(20);
+/// A viewer who rests needs two of each region, at six bytes for each entity.
+const COUNTS_MAX: usize = 64;
+/// Viewers who play ask for a new tick each time, and must not push out those who rest.
+const ASKED_MAX: usize = 4_096;
 static COUNTERS: Semaphore = Semaphore::const_new(8);
 
 type Counting = Shared<BoxFuture<'static, Result<Arc<Count>, Error>>>;
@@ -44,14 +49,16 @@ pub struct Counts {
     first_asked: Mutex<Recent<Instant>>,
 }
 
-/// By tick, with the one that was last wanted at the back.
-type Recent<T> = VecDeque<(Tick, T)>;
+/// By tick, in the order of when each was last wanted.
+type Recent<T> = VecDeque<(Tick, Instant, T)>;
 
-fn recall<T: Clone>(known: &mut Recent<T>, at: Tick, make: impl FnOnce() -> T) -> T {
-    let place = known.iter().position(|(tick, _)| *tick == at);
-    let value = place.and_then(|it| known.remove(it)).map_or_else(make, |(_, it)| it);
-    known.push_back((at, value.clone()));
-    known.drain(..known.len().saturating_sub(COUNTS_EACH));
+fn recall<T: Clone>(known: &mut Recent<T>, at: Tick, most: usize, make: impl FnOnce() -> T) -> T {
+    let place = known.iter().position(|(tick, ..)| *tick == at);
+    let value = place.and_then(|it| known.remove(it)).map_or_else(make, |(.., it)| it);
+    known.push_back((at, Instant::now(), value.clone()));
+    let idle = known.partition_point(|(_, wanted, _)| wanted.elapsed() > IDLE);
+    let kept = (known.len() - idle).clamp(IDLE_MAX, most);
+    known.drain(..known.len().saturating_sub(kept));
     value
 }
 
@@ -59,7 +66,7 @@ impl Counts {
     /// A viewer who plays has moved on before a large world could be counted at any one tick.
     fn is_rested_at(&self, tick: Tick) -> bool {
         let mut asked = self.first_asked.lock().expect("counting does not panic");
-        recall(&mut asked, tick, Instant::now).elapsed() >= COUNT_TIME
+        recall(&mut asked, tick, ASKED_MAX, Instant::now).elapsed() >= COUNT_TIME
     }
 }
 
@@ -111,7 +118,7 @@ impl Replay {
 
     fn counting(self: &Arc<Self>, region: RegionId, at: Tick) -> Counting {
         let mut all = self.counts.by_region.lock().expect("counting does not panic");
-        recall(all.entry(region).or_default(), at, || {
+        recall(all.entry(region).or_default(), at, COUNTS_MAX, || {
             let task = AbortOnDropHandle::new(tokio::spawn(self.clone().count(region, at)));
             task.map(|ended| ended.unwrap_or(Err(Error::Stopped))).boxed().shared()
         })
