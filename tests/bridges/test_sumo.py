@@ -265,7 +265,10 @@ def test_a_saved_state_with_a_waiting_container_plays_its_last_car(scenario, tmp
         <stop edge="ab" endPos="50" duration="5"/><stop edge="ab" endPos="100" duration="5"/>
         </vehicle><trip id="late" depart="700" from="ab" to="bc"/></routes>""")
     end_s(scenario, tmp_path, SAVE_AT_10_S.replace("s.xml", state))
-    assert 700 < end_s(scenario, tmp_path, f"--load-state {state}") < 900
+    saved = (tmp_path / state).read_bytes()
+    for name in ["s.xml", "s.xml.gz", "S.XML.GZ"]:
+        (tmp_path / name).write_bytes(saved)
+        assert 700 < end_s(scenario, tmp_path, f"--load-state {name}") < 900
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B808")

@@ -22,6 +22,7 @@ Points = NDArray[np.float64]
 PEDESTRIAN = "pedestrian"
 # Its place among the counts that SUMO saves of its people, and of its containers.
 WAITING_FOR_A_RIDE = 7
+GZIP_MAGIC = b"\x1f\x8b"
 
 
 class ScenarioError(Exception):
@@ -122,7 +123,10 @@ class Scenario:
 def _waiting_in(state: str) -> int:
     """Those who wait for a ride in a saved state. libsumo would not list the containers."""
     waiting = 0
-    with gzip.open(state) if state.endswith(".gz") else Path(state).open("rb") as file:
+    # SUMO too goes by a file's first bytes, whatever its name.
+    with Path(state).open("rb") as start:
+        is_packed = start.read(len(GZIP_MAGIC)) == GZIP_MAGIC
+    with gzip.open(state) if is_packed else Path(state).open("rb") as file:
         for _, element in ElementTree.iterparse(file):
             if element.tag == "transportables":
                 waiting += int(element.attrib["state"].split()[WAITING_FOR_A_RIDE])
