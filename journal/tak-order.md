@@ -12,14 +12,14 @@ Whether it was that clock is one guess, in one function, by what the two events 
 | in force | then | one clock, if | why |
 | --- | --- | --- | --- |
 | a machine's report | another | the stamps or the arrivals are within 5 s | One machine sends both. Its clock may be set back, which then costs 5 s |
-| a marker | a removal | the stamps are within 5 s, and it took 3 to 15 s longer | Below that, clocks differ. Above it, a wrong clock is likelier than a stall. Neither figure was measured |
-| a machine's report | a removal | never | The next report mends a mistake |
+| a position | a removal | never | The manual promises that a deletion counts whatever its `time` |
 | anything | an event that went stale on its way | always | A slow phone did not mean to remove the thing |
 | any other | pair | the stamps are within 5 s | Any phone may move a marker. It is the rule of `066d6f8d` |
 
-The testers' cases need that many rows. Stamped 30 s earlier and straight after the last, a crew's report must lose and a fire's move must win. Stamped 1 s earlier, a deletion must win after 1 s and lose after 6 s.
+The testers' cases need that many rows. Stamped 30 s earlier and straight after the last, a crew's report must lose and a fire's move must win.
+A fifth row took a deletion that was 3 to 15 s behind for one that was held up. It lost a slow phone's ([B820](bugs/B820-a-slow-phones-deletion-was-lost.md)), and is gone.
 
-**Age** is apart from order. Only a thing's first event on a link, within 5 s of its making, can have waited at the server. It is dated by its stamp, less the error that its clock last showed.
+**Age** is apart from order. Only a thing's first event on a link, within 5 s of its making, can have waited at the server. It is dated by its stamp, less the error of its clock. A clock counts as slow only once two events in a row have come as far apart as they are stamped.
 
 | weighed, and not built | why not |
 | --- | --- |
@@ -28,7 +28,7 @@ The testers' cases need that many rows. Stamped 30 s earlier and straight after 
 | Date each event by its stamp if that is recent, and else by its coming. | Two events of one wrong clock are then never put in order. |
 | Learn the phones' clocks from their own positions, and match a marker's delay to one. | It is the only further evidence that there is, and would narrow [B800](bugs/B800-a-slow-clock-looks-like-a-slow-link.md). But a stalled link delays its phone's positions too, and among many feeds every delay matches some clock. |
 
-**Against `066d6f8d`,** two things are lost that it took. One is a deletion by a phone that is 3 to 15 s slow, made while its clock shows the 5 s before the marker's `time`. The other is a machine's reports for 5 s after its clock is set back.
+**Against `066d6f8d`,** one thing is lost that it took: a machine's reports for 5 s after its clock is set back.
 
 **Checks.** `order/events/tests.rs` generates 8,000 histories of wrong clocks, delays, greetings and restarts, in four families that leave out the ambiguous pairs, and judges them by the true order of the deeds.
 They found one fault in the first draft: a deletion that was held up replaced a newer deletion, after which a move from between the two would have won.

@@ -1,6 +1,6 @@
 # B744. A TAK deletion that was held up removes a marker that was placed anew
 
-**State:** fixed for a delay of 3 to 15 s
+**State:** open, and no rule can close it without losing deletions
 
 **Found by.** A tester of the bridges, on real processes.
 
@@ -8,10 +8,9 @@
 
 **Cause.** It looks like the deletion of a phone whose clock is slow, which must count.
 
-**Fix.** Under [the rule of order](../tak-order.md), such a deletion is late.
+**Tried.** A deletion that had taken 3 to 15 s longer than the marker was called late. That lost the deletion of a phone that was slow by as much ([B820](B820-a-slow-phones-deletion-was-lost.md)), and was undone.
 
-**What is left.** [B800](B800-a-slow-clock-looks-like-a-slow-link.md).
+**Why no rule has both.** A marker comes at 100 s, and a deletion that is stamped 99 s comes at 106 s. Either it was held up for 7 s, or a phone that is 7 s slow has just sent it.
+The bridge gets the same bytes at the same times. The manual promises the second: "A deletion counts whatever its `time`".
 
-**Cost.** A phone that is slow by as much loses a deletion that it makes within seconds of the marker's last event. The manual had said: "A deletion counts whatever its `time`".
-
-**Tests.** `a_deletion_that_was_held_up_leaves_a_marker_that_was_placed_anew`, `deeds_on_a_link_that_stalls_never_beat_later_ones`.
+**Tests.** `a_deletion_that_was_held_up_leaves_a_marker_that_was_placed_anew` and `deeds_on_a_link_that_stalls_never_beat_later_ones`, which are expected to fail.

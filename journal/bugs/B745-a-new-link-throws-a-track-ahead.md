@@ -8,8 +8,8 @@
 
 **Cause.** `with_age` takes every event that is stamped before the link for a greeting.
 
-**Fix.** Only a thing's first event on a link is aged, within 5 s of its making, and the error that its clock last showed is taken off.
+**Fix.** Only a thing's first event on a link is aged, within 5 s of its making, and the error that its clock has shown is taken off.
 
-**What is left.** A new bridge has seen no clock. It takes a slow phone's greeting for an old one, until that phone's next event.
+**What is left.** A bridge that has heard fewer than two of a thing's events ([B822](B822-a-held-up-event-was-taken-for-a-slow-clock.md)) takes a slow phone's greeting for an old one, until that phone's next event.
 
 **Tests.** `only_a_greeting_has_waited_and_for_as_long_whatever_its_clock`, `a_slow_phones_live_event_long_after_the_greeting_is_not_aged`.

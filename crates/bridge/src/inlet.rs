@@ -93,20 +93,19 @@ impl Inlet {
 
     async fn keep_reporting(self: Arc<Self>) {
         let (client, mut last_tick) = (&self.client, None);
-        let mut seen_running: Option<Instant> = None;
+        let mut last_glance: Option<(Duration, Instant)> = None;
         loop {
             sleep(GLANCE).await;
             let time = self.confirmed_time().await;
             lock(&self.stopwatch).set_running(time.phase.is_running());
-            // The stopwatch has run on while we were stalled or cut off, even through a pause.
+            // A stopwatch that ran has run on while we were stalled or cut off, even through a pause.
             let (now, looked) = (self.now(), Instant::now());
-            if let Some(then) = seen_running
+            if let Some((before, then)) = last_glance.replace((now, looked))
                 && let Some(deaf) = (looked - then).checked_sub(STALL)
             {
-                let stood = (looked - then).saturating_sub(self.run_since(then));
+                let stood = (now - before).saturating_sub(self.run_since(then));
                 lock(&self.tracks).prolong(stood, deaf, now);
             }
-            seen_running = time.phase.is_running().then_some(looked);
             let beat =
                 Beat::at(&client.schedule(), client.world().tick_hz(), client.time().unix_us);
             if !time.phase.is_running() || last_tick.replace(beat.tick) == Some(beat.tick) {

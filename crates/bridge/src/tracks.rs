@@ -15,7 +15,7 @@ use baton_protocol::{
 };
 use baton_setup::{Projection, centidegrees, metres, millimetres};
 
-use crate::{Dropped, Sighting, Stamp, order::Order};
+use crate::{Act, Dropped, EventStamp, Sighting, Stamp, order::Order};
 
 const TRACKS_MAX: usize = 100_000;
 /// For how long a thing is taken to go on as it was last seen to.
@@ -33,6 +33,8 @@ pub struct Tracks {
     has_adopted_all: bool,
     /// That of the last beat.
     speed: f64,
+    /// Until then, newer packets than the one just heard may be unread, so its thing does not expire.
+    caught_up: Duration,
 }
 
 /// Its times are wall time for which the clock has run, as is each `now` here.
@@ -57,7 +59,14 @@ struct Track {
 impl Tracks {
     pub fn new(world: Arc<World>) -> Self {
         let order = Order::new(TRACKS_MAX);
-        Self { world, all: HashMap::new(), order, has_adopted_all: false, speed: 1.0 }
+        Self {
+            world,
+            all: HashMap::new(),
+            order,
+            has_adopted_all: false,
+            speed: 1.0,
+            caught_up: Duration::ZERO,
+        }
     }
 
     /// With no sighting, the thing is gone.
@@ -70,6 +79,13 @@ impl Tracks {
     ) -> Result<(), Dropped> {
         if self.order.is_late(&key, stamp, now) {
             return Err(Dropped::Late);
+        }
+        if let Stamp::Utc(EventStamp { act: Act::Lapsed, .. }) = stamp
+            && let Some(Track { expires: Some(expires), .. }) = self.all.get_mut(&key)
+        {
+            *expires = now.max(self.caught_up);
+            self.order.take(key, stamp, now);
+            return Ok(());
         }
         let is_followed = self.all.contains_key(&key);
         let has_room = is_followed || self.all.len() < TRACKS_MAX;
@@ -89,7 +105,9 @@ impl Tracks {
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
         if let Some(seen) = live {
-            self.all.entry(key).or_default().see(Sighting { age: seen.age + waited, ..seen }, now);
+            let lifetime = seen.lifetime.max(self.caught_up.saturating_sub(now));
+            let seen = Sighting { age: seen.age + waited, lifetime, ..seen };
+            self.all.entry(key).or_default().see(seen, now);
         } else if is_followed || (has_room && may_be_left) {
             self.all.entry(key).or_default().end(now);
         }
@@ -105,10 +123,14 @@ impl Tracks {
     /// Gives back time for which the clock has turned out to have stood still. Nor was a thing silent
     /// while the bridge was `deaf`, so it gets a little while to be heard again.
     pub fn prolong(&mut self, stood: Duration, deaf: Duration, now: Duration) {
+        self.caught_up = self.caught_up.max(now + deaf.min(REPRIEVE));
         for Track { expires, sighting, .. } in self.all.values_mut() {
-            let silent = sighting.as_ref().map_or(stood, |(_, heard)| now.saturating_sub(*heard));
-            *expires =
-                expires.map(|it| (it + stood.min(silent)).max((it + deaf).min(now + REPRIEVE)));
+            let mut stood = stood;
+            if let Some((_, heard)) = sighting {
+                stood = stood.min(now.saturating_sub(*heard));
+                *heard += stood;
+            }
+            *expires = expires.map(|it| (it + stood).max((it + deaf).min(now + REPRIEVE)));
         }
     }
 

@@ -4,16 +4,16 @@
 //! the clock of the event in force has stamped it earlier.**
 //!
 //! An event does not name its clock, and one that was held up has the same bytes as one from a slow
-//! phone. So [`is_one_clock`] is a guess, and the only one. `journal/tak-order.md` says what it costs.
+//! phone. So [`is_one_clock`] is a guess. `journal/tak-order.md` says what it costs.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use crate::{Act, EventStamp};
 
 /// Stamps that are further apart may be from two clocks, or from one that has begun again.
 pub const NEAR_US: i64 = 5_000_000;
-/// A link stalls for this long more often than a clock is off by as much.
-const STALL_US: Range<i64> = 3_000_000..15_000_000;
+/// The delays of a sound link differ by less.
+const JITTER_US: i64 = 1_000_000;
 /// A server has greeted a new link by then.
 const GREETING_US: i64 = 5_000_000;
 /// A server repeats a thing's last event, and a few late ones may have followed that.
@@ -42,15 +42,19 @@ impl Events {
     }
 
     /// Says for how long the event had waited for its link, as only a thing's first on it can have.
-    /// Any other is from now, and so shows its clock.
+    /// Any other is from now. A clock is taken to be right until two events show that it is slow.
     pub fn take(&mut self, event: EventStamp) -> Duration {
         let EventStamp { sent_us, came_us, linked_us, .. } = event;
         self.remember(event);
-        let is_first = self.in_force.replace(event).is_none_or(|it| it.linked_us != linked_us);
-        if !(is_first && sent_us + self.slow_us < linked_us && came_us < linked_us + GREETING_US) {
-            self.slow_us = came_us - sent_us;
+        let (last, delay_us) = (self.in_force.replace(event), came_us - sent_us);
+        let is_first = last.is_none_or(|it| it.linked_us != linked_us);
+        if is_first && sent_us + self.slow_us < linked_us && came_us < linked_us + GREETING_US {
+            return Duration::from_micros((delay_us - self.slow_us).try_into().unwrap_or_default());
         }
-        Duration::from_micros((came_us - sent_us - self.slow_us).try_into().unwrap_or_default())
+        if delay_us < self.slow_us || last.is_some_and(|last| keeps_pace(last, event)) {
+            self.slow_us = delay_us;
+        }
+        Duration::ZERO
     }
 
     fn remember(&mut self, event: EventStamp) {
@@ -62,6 +66,12 @@ impl Events {
     }
 }
 
+/// A slow clock's events come as far apart as they are stamped. Those that were held up do not.
+fn keeps_pace(last: EventStamp, event: EventStamp) -> bool {
+    let apart_us = event.came_us - last.came_us;
+    (event.sent_us - last.sent_us - apart_us).abs() < JITTER_US.min(apart_us / 2)
+}
+
 /// Whether the clock of `last`, or one that agrees with it, has given `event` its earlier stamp.
 fn is_one_clock(last: EventStamp, event: EventStamp) -> bool {
     let (before_us, after_us) = (last.sent_us - event.sent_us, event.came_us - last.came_us);
@@ -69,9 +79,8 @@ fn is_one_clock(last: EventStamp, event: EventStamp) -> bool {
     match (last.act, event.act) {
         // If it is from a slow phone, that did not mean to remove the thing.
         (_, Act::Lapsed) => true,
-        (Act::Mark, Act::Removal) => is_near && STALL_US.contains(&(before_us + after_us)),
-        // If this is wrong, the thing's next report mends it.
-        (Act::Report, Act::Removal) => false,
+        // A deletion counts whatever its stamp.
+        (Act::Report | Act::Mark | Act::Lapsed, Act::Removal) => false,
         // One machine sends both, but its clock may be set back.
         (Act::Report, Act::Report) => is_near || after_us < NEAR_US && event.sent_us < last.came_us,
         _ => is_near,
