@@ -1,6 +1,6 @@
 # L404. A pause in the middle of a merge leaves some regions short of it
 
-**State:** fixed, but for a region that adopts only in the pause's own tick
+**State:** open in part
 
 **Found by.** Reading the shared chain as an adversary would.
 
@@ -8,7 +8,11 @@
 
 **Cause.** Each region adopts the merge on its own chain, and then waits for its siblings. If the last adopts it only in the tick of the pause, or not by then, the shared chain has no block that could bring the others there.
 
-**Fix.** The block that adopts a merge has one tick. A region that was cut off used to play all its ticks up to the pause in that block. Now it leaves them to the shared chain.
-If the pause's own tick is the first in which a region can adopt, its siblings still stop short. That takes a block in which some regions sit out. A world merges once, after its upgrade, and the next step or resume ends the wait.
+**Fix.** In part. The block that adopts a merge goes no further than its first tick, or the tick at which the merge was enacted. A region that was cut off used to play all its ticks up to the pause in that block. Now it leaves them to the shared chain.
+A block of one tick, always, was built first. By reading, it left a region short that had missed the last ticks before a pause in which the merge was enacted.
 
-**Test.** `a_pause_in_the_middle_of_a_merge_stops_every_region_at_the_same_tick`, in `crates/server/tests/node/chains`.
+**What is left.** A region can still adopt the merge before a pause at which a sibling stands that has not. That takes a block in which some regions sit out, or one with no tick, as [K48](K48-no-seat-changes-in-a-pause.md) does.
+A world merges once, after its upgrade, and the next step or resume ends the wait.
+
+**Tests.** In `crates/server/tests/node/chains`, `a_pause_in_the_middle_of_a_merge_stops_every_region_at_the_same_tick` and `a_region_that_merges_within_a_block_of_a_pause_gets_there`.
+`a_region_that_merges_far_short_of_a_pause_gets_there` is expected to fail.

@@ -101,3 +101,27 @@ fn a_pause_in_the_middle_of_a_merge_stops_every_region_at_the_same_tick() {
     town.assert_recovers();
     assert_eq!(paused.len(), 1, "the regions stood at {paused:?}");
 }
+
+/// The ticks at which the regions stand, if one has missed so long before a pause in which the merge is enacted.
+fn after_a_merge_in_a_pause(missed_ms: u64) -> Vec<u32> {
+    let mut town = Town::solo(ANCHOR, |_| {});
+    town.run_losing(missed_ms, |_, _, it| it.region == REGIONS[3]);
+    town.change(Pause);
+    town.run_losing(1_000, |_, _, it| it.region == REGIONS[3]);
+    town.merge();
+    town.run_losing(1_000, |_, _, it| it.region == REGIONS[3]);
+    town.run(10_000);
+    town.ticks()
+}
+
+#[test]
+fn a_region_that_merges_within_a_block_of_a_pause_gets_there() {
+    assert_eq!(after_a_merge_in_a_pause(0).len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue L404")]
+fn a_region_that_merges_far_short_of_a_pause_gets_there() {
+    let ticks = after_a_merge_in_a_pause(10_000);
+    assert_eq!(ticks.len(), 1, "known issue L404: the regions stood at {ticks:?}");
+}
