@@ -15,6 +15,8 @@ A forged one needs a leaver among them. Until it has heard of the amendment, the
 
 **Cost.** A true conviction is forgotten too if one of its f+1 accusers leaves, and that liar may lead again until it next lies. Replacing the liar itself leaves the proof standing, and a proof of equivocation never lapses.
 
+[K32](K32-a-true-conviction-lapses.md) has since ended that cost.
+
 **Tests.** `a_conviction_that_rests_on_a_leavers_word_lapses_and_no_other_does`.
 
 **Attacked.** By reading, and by planting the bug. Every accuser's seal is checked and no seat counts twice, so a forged proof cannot be padded, and a new key is a new server.

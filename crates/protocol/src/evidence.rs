@@ -33,15 +33,18 @@ impl Evidence {
         }
     }
 
-    /// Whether a proof that was once verified has since lost its worth. A server that was away during an
-    /// amendment may have taken an accusation by a key that was already retired. So a false block
-    /// stays proven only while more than f of its accusers keep their seats.
-    pub fn has_lapsed(&self, world: &World) -> bool {
+    /// Whether a proof that was verified at this time has since lost its worth. A server that was away during
+    /// an amendment may have taken an accusation by a key that was already retired. So a false block stays
+    /// proven only if more than f of its accusers still had their seats then.
+    pub fn has_lapsed(&self, world: &World, verified_us: i64) -> bool {
         let Self::FalseBlock { proposal, accusers } = self else { return false };
         let Vote { edition, region, .. } = proposal.vote;
         let Some(then) = world.edition_named(edition) else { return false };
+        let later = world.amendments_after(edition).find(|it| it.time_us() > Some(verified_us));
+        let seated = later.and_then(|it| world.edition_named(it.bill.amendment.amends));
+        let seated = seated.unwrap_or(world.edition());
         let stays = |(seat, _): &&(Seat, Seal)| {
-            then.server_at(region, *seat) == world.edition().server_at(region, *seat)
+            then.server_at(region, *seat) == seated.server_at(region, *seat)
         };
         accusers.iter().filter(stays).count() <= world.f()
     }

@@ -82,3 +82,18 @@ fn an_approval_whose_signature_the_council_keeps_is_not_called_refused() {
     let id = proposal["id"].as_str().unwrap();
     shell.is_unknown(&format!("amend approve {id} --agency agency-1"), "server 4 does not answer");
 }
+
+#[test]
+#[should_panic(expected = "known issue C621")]
+fn an_agency_is_expelled_while_its_region_waits_for_a_newcomer() {
+    let shell = with_world("--grid 1x1 --agencies 5");
+    let mut servers = Servers::start(&shell, 4);
+    servers.serve(4);
+    let file = signed(&shell, &format!("replace 0 --address {}", address(&shell, 5)), &[0, 1, 2]);
+    shell.ok(&format!("amend submit {file} --no-wait"));
+    let file = signed(&shell, "expel agency-1 --heir agency-2", &[0, 2, 3]);
+    let submit = format!("amend submit {file} --no-wait");
+    let ran = eventually(|| Some(shell.run(&submit)).filter(|it| it.code != Some(3)));
+    assert!(!ran.errors.contains("in its present seats"), "known issue C621");
+    assert_eq!(ran.code, Some(0), "{}", ran.errors);
+}

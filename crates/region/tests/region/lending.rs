@@ -185,3 +185,21 @@ fn claims_count_only_from_a_link_of_the_tree_and_for_a_known_agency() {
     // The tree's root is C, and the other three are its leaves.
     assert_eq!([lent_after(C, 0), lent_after(B, 0), lent_after(C, 99)], [0, PER_TICK, PER_TICK]);
 }
+
+#[test]
+#[should_panic(expected = "known issue K33")]
+fn regions_that_have_come_to_have_the_same_servers_share_one_allowance() {
+    let mut land = Land::with(&fidgets([1_000; 4]), |charter| {
+        lend(charter);
+        let (key, address) = (SecretKey::from_seed([77; 32]).public(), "127.0.0.1:77".into());
+        let server = charter.regions[D.index()].servers[3];
+        charter.servers.push(Server { key, address, ..charter.servers[server.index()].clone() });
+        charter.regions[D.index()].servers[3] = ServerId(4);
+    });
+    let edition = land.fixture.world.edition();
+    let server = edition.server_ids().find(|it| edition.seat_of(D, *it).is_none()).unwrap();
+    land.adopt(land.enact(&[Clause::Reseat { region: D, seat: Seat(3), server }]), &[A, B, C, D]);
+    land.run(60);
+    let lent: u32 = lent(&land).iter().sum();
+    assert!(lent <= PER_TICK, "known issue K33: {lent} bytes are lent in a tick");
+}

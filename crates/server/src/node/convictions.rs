@@ -18,9 +18,10 @@ use crate::tuning::PROOFS_PER_HEARTBEAT;
 pub(super) type Untold = VecDeque<(ServerId, ServerId)>;
 
 impl Node {
-    pub(super) fn convict(&mut self, evidence: Evidence, servers: Vec<ServerId>) {
+    pub(super) fn convict(&mut self, now: Moment, evidence: Evidence, servers: Vec<ServerId>) {
         let (offence, region) = (evidence.name(), evidence.region());
-        if self.store.add_evidence(evidence.clone(), servers.clone()) {
+        let unix_us = self.own_epoch_us.saturating_add_unsigned(now.0);
+        if self.store.add_evidence(evidence.clone(), servers.clone(), unix_us) {
             tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
         }
         let liars = Vec::from_iter(servers.into_iter().filter(|it| self.peers.convict(*it)));

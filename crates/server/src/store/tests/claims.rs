@@ -12,10 +12,12 @@ impl Rig {
     /// `CLAIM_STEPS`. The rest is for the blocks after it.
     fn claim(&mut self, mate: ServerId, height: u32) {
         let stored = self.store.index.regions.get_mut(&WEST).unwrap();
+        let truth = stored.vouched.clone();
         if let Some(vouched) = stored.vouched.get_mut(&Height(height)) {
             vouched.id.size = CATCH_UP_BYTES_PER_S * (CLAIM_STEPS * STEP).as_secs() / 3;
         }
         self.store.claim(Party::Server(mate), WEST, Height(height));
+        self.store.index.regions.get_mut(&WEST).unwrap().vouched = truth;
     }
 
     fn has(&self, height: u32) -> bool {

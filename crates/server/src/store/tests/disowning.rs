@@ -62,3 +62,18 @@ fn a_changed_rosters_checkpoint_that_no_block_has_followed_is_never_offered_afte
     assert_eq!([0, 3].map(|steps| offered(false, steps)), [Height(CHECKPOINT_STEPS); 2]);
     assert_eq!([0, 3].map(|steps| offered(true, steps)), [Height(0); 2]);
 }
+
+/// No proof of it outlasts the restart, so nothing says that the file is a changed roster's.
+#[test]
+fn a_forged_checkpoint_does_not_pass_for_the_true_one_of_its_height_after_a_restart() {
+    let (mut rig, height) = (rig(true), Height(CHECKPOINT_STEPS));
+    let (commit, forged) = (rig.commit_of(WEST, height.0 + 1), noise(50));
+    let checkpoint = CheckpointId::of(height, commit.header.checkpoint.tick, &forged);
+    let header = Hashed::new(Header { checkpoint, ..(*commit.header).clone() });
+    rig.store.install(WEST, Some(Arc::new(Commit { header, certificate: certificate(0) })), forged);
+    rig.flush();
+    let mut rig = rig.after_power_loss();
+    rig.store.append_past(CertifiedBlock { commit, changes: Default::default() });
+    assert_eq!(rig.store.chunk(ChunkRequest { region: WEST, height, offset: 0 }), None);
+    assert!(!rig.store.has_checkpoint(WEST, height), "the true one must be fetched");
+}

@@ -109,7 +109,10 @@ fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
     let mut rig = Rig::new();
     let proofs = [Seat(1), Seat(2)].map(|seat| rig.fixture.equivocation(seat));
     for (proof, server, is_new) in [(0, 1, true), (0, 1, false), (1, 2, true)] {
-        assert_eq!(rig.store.add_evidence(proofs[proof].clone(), vec![ServerId(server)]), is_new);
+        assert_eq!(
+            rig.store.add_evidence(proofs[proof].clone(), vec![ServerId(server)], 0),
+            is_new
+        );
     }
     for steps in [1, 60] {
         rig.run(steps, &[WEST, EAST]);

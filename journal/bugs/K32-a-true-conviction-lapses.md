@@ -1,0 +1,16 @@
+# K32. A true conviction was forgotten when an accuser left
+
+**State:** fixed
+
+**Found by.** Reading. It was the cost of [C33](C33-framed-by-a-retired-key.md)'s fix.
+
+**How it showed.** A liar was convicted of a false block, and one of its two accusers was later replaced. The liar could then lead again.
+
+**Cause.** A server could not tell that proof from one that a retired key had forged while it was away.
+
+**Fix.** It logs when it verified each proof. Only an amendment that the council had enacted by then counts against the accusers (`Evidence::has_lapsed`). Proofs that formats 8 and 9 stored have no time, and lapse as before.
+
+**Cost.** A new record in the log. A server whose clock is behind by more than it has been away can keep a forged conviction. That decides only whom it passes over as a leader.
+A server or reader that first meets the proof after the change still refuses it, since it cannot know when it was made.
+
+**Test.** `a_conviction_that_rests_on_a_leavers_word_lapses_and_no_other_does`. Its late accusation used to come before the amendment, and stand for one that came after. Now both orders are played.
