@@ -1,6 +1,7 @@
 """`baton bridge tak`, with taky for the server and its certificates, and pytak for a phone."""
 
 import asyncio
+import re
 import socket
 import subprocess
 import sys
@@ -186,18 +187,41 @@ def test_markers_that_were_deleted_or_dropped_stay_so_when_their_old_events_come
     assert (by_key(gateway).keys(), bridge.received().get("late")) == ({"tak/last"}, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")
+def confirmed(bridge):
+    return sum(map(int, re.findall(r'reports_total{outcome="confirmed"} (\d+)', bridge.counts())))
+
+
 def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
-    phone.send(position("fire"))
-    entity(gateway, "tak/fire")
-    phone.send(deletion("fire"))
-    eventually(lambda: not by_key(gateway), "the deletion")
-    bridge.kill()
-    bridge = taky.bridge(world, "--only", "in")
-    eventually(lambda: bridge.received().keys() - {"irrelevant"}, "the greeting")
-    assert "taken" not in bridge.received(), "known issue B732: the marker is taken in again"
+    phone.send(position("fire"), position("anew"), position("kept"))
+    eventually(lambda: confirmed(bridge) >= 3, "the markers")
+    phone.send(deletion("fire"), deletion("anew"))
+    eventually(lambda: confirmed(bridge) >= 7, "the removals and their tombstones")
+    kept = entity(gateway, "tak/kept")["id"]
+    expected = {"tak/kept"}
+    for placed in ["anew", "other"]:
+        bridge.kill()
+        phone.send(position(placed))
+        expected.add(f"tak/{placed}")
+        bridge = taky.bridge(world, "--only", "in")
+        # A row for each marker, and the fire's tombstone.
+        eventually(lambda it=bridge: confirmed(it) >= len(expected) + 2, "the greeting's rows")
+        eventually(lambda: by_key(gateway).keys() == expected, "all markers but the fire")
+        assert by_key(gateway)["tak/kept"]["id"] == kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")
+def test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    phone.send(position("fire"), deletion("fire"), position("last"))
+    other = Phone(taky, loop)
+    other.run(other.reader.readuntil(b'uid="last"'))
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: confirmed(bridge) >= 2, "the greeting's rows")
+    phone.send(position("later"))
+    entity(gateway, "tak/later")
+    assert "tak/fire" not in by_key(gateway), "known issue B732: the marker is taken in again"
 
 
 def test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it(make_world, taky, loop):

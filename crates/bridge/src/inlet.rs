@@ -10,7 +10,9 @@ use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
 use tokio::time::sleep;
 
-use crate::{Dropped, Heard, metrics::Metrics, stopwatch::Stopwatch, tracks::Tracks};
+use crate::{
+    Dropped, Heard, deletions::EventId, metrics::Metrics, stopwatch::Stopwatch, tracks::Tracks,
+};
 
 const GLANCE: Duration = Duration::from_millis(50);
 /// If a glance takes longer, packets may have been lost or still be unread.
@@ -111,12 +113,24 @@ impl Inlet {
             if !time.phase.is_running() || last_tick.replace(beat.tick) == Some(beat.tick) {
                 continue;
             }
-            let rows = lock(&self.tracks).rows(now, beat);
-            if !rows.is_empty() {
-                // A row that waits for a halted region must not hold up the next tick's.
-                tokio::spawn(self.clone().report(rows));
+            let mut tracks = lock(&self.tracks);
+            for rows in [tracks.deletions.rows(now, beat.tick), tracks.rows(now, beat)] {
+                if !rows.is_empty() {
+                    // A row that waits for a halted region must not hold up the next tick's.
+                    tokio::spawn(self.clone().report(rows));
+                }
+            }
+            for event in tracks.deletions.take_questions() {
+                tokio::spawn(self.clone().ask_if_deleted(event));
             }
         }
+    }
+
+    /// With no answer the marker stays, since a lost fire is worse than one too many.
+    async fn ask_if_deleted(self: Arc<Self>, event: EventId) {
+        let reply = self.client.report(vec![event.question()], 0, self.gateway.timeout());
+        let is_deleted = reply.await.is_ok_and(|tally| tally.superseded > 0);
+        lock(&self.tracks).on_answer(event, is_deleted, self.now());
     }
 
     async fn report(self: Arc<Self>, rows: Vec<KeyRow>) {

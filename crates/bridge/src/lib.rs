@@ -6,6 +6,7 @@
 //! - **Out,** each reads the mirror of a [`Gateway`](baton_gateway::Gateway) that serves nobody else.
 
 mod bridge;
+mod deletions;
 pub mod dis;
 mod heard;
 mod inlet;

@@ -15,7 +15,11 @@ use baton_protocol::{
 };
 use baton_setup::{Projection, centidegrees, metres, millimetres};
 
-use crate::{Act, Dropped, EventStamp, Sighting, Stamp, order::Order};
+use crate::{
+    Act, Dropped, Sighting, Stamp,
+    deletions::{Deletions, EventId},
+    order::Order,
+};
 
 const TRACKS_MAX: usize = 100_000;
 /// For how long a thing is taken to go on as it was last seen to.
@@ -24,8 +28,11 @@ const COAST: Duration = Duration::from_secs(COAST_SECONDS as u64);
 const RENEWAL_SECONDS: u32 = COAST_SECONDS * 2 / 3;
 /// Two of a simulator's heartbeats, and some slack.
 const REPRIEVE: Duration = Duration::from_secs(12);
+/// A greeting waits so long for word of its deletion. The region that would know may be halted.
+const QUESTION_TIME: Duration = Duration::from_secs(1);
 
 pub struct Tracks {
+    pub deletions: Deletions,
     world: Arc<World>,
     all: HashMap<EntityKey, Track>,
     order: Order,
@@ -44,6 +51,8 @@ struct Track {
     expires: Option<Duration>,
     /// The newest, and when it came.
     sighting: Option<(Sighting, Duration)>,
+    /// Of the TAK event that gave the sighting.
+    digest: Option<u64>,
     /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
     owes_removal: bool,
     /// Whether its last row has set its entity moving.
@@ -60,6 +69,7 @@ impl Tracks {
     pub fn new(world: Arc<World>) -> Self {
         let order = Order::new(TRACKS_MAX);
         Self {
+            deletions: Deletions::default(),
             world,
             all: HashMap::new(),
             order,
@@ -80,7 +90,9 @@ impl Tracks {
         if self.order.is_late(&key, stamp, now) {
             return Err(Dropped::Late);
         }
-        if let Stamp::Utc(EventStamp { act: Act::Lapsed, .. }) = stamp
+        let event = if let Stamp::Utc(event) = stamp { Some(event) } else { None };
+        let (act, digest) = event.map(|it| (it.act, it.digest)).unzip();
+        if act == Some(Act::Lapsed)
             && let Some(Track { expires: Some(expires), .. }) = self.all.get_mut(&key)
         {
             *expires = now.max(self.caught_up);
@@ -101,17 +113,47 @@ impl Tracks {
                 Err(why) => return Err(why),
             },
         };
+        let is_new = !self.order.knows(&key);
         let waited = self.order.take(key.clone(), stamp, now);
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
         if let Some(seen) = live {
             let lifetime = seen.lifetime.max(self.caught_up.saturating_sub(now));
             let seen = Sighting { age: seen.age + waited, lifetime, ..seen };
-            self.all.entry(key).or_default().see(seen, now);
+            let track = self.all.entry(key.clone()).or_default();
+            track.see(seen, digest, now);
+            if let Some(digest) = digest.filter(|_| is_new && !waited.is_zero())
+                && self.deletions.ask(EventId { key, digest })
+            {
+                track.due = track.due.map(|it| it + QUESTION_TIME);
+            }
+        } else if is_followed && act == Some(Act::Removal) {
+            self.delete(key, now);
         } else if is_followed || (has_room && may_be_left) {
             self.all.entry(key).or_default().end(now);
         }
         outcome
+    }
+
+    /// The world has said whether an earlier bridge heard this event's marker deleted.
+    pub fn on_answer(&mut self, event: EventId, is_deleted: bool, now: Duration) {
+        let Some(track) = self.all.get_mut(&event.key).filter(|it| it.digest == Some(event.digest))
+        else {
+            return;
+        };
+        if is_deleted {
+            self.delete(event.key, now);
+        } else if track.last_said.is_none() {
+            track.due = Some(now);
+        }
+    }
+
+    fn delete(&mut self, key: EntityKey, now: Duration) {
+        let Some(track) = self.all.get_mut(&key) else { return };
+        if let Some((digest, expires)) = track.digest.zip(track.expires) {
+            self.deletions.keep(EventId { key, digest }, expires);
+        }
+        track.end(now);
     }
 
     /// Takes on an entity that an earlier bridge left. A thing that was heard of and has no track is gone.
@@ -190,7 +232,8 @@ impl Track {
         self.sighting.as_ref().is_some_and(|(seen, heard)| now + seen.age > *heard + COAST)
     }
 
-    fn see(&mut self, seen: Sighting, now: Duration) {
+    fn see(&mut self, seen: Sighting, digest: Option<u64>, now: Duration) {
+        self.digest = digest;
         (self.expires, self.sighting) = (Some(now + seen.lifetime), Some((seen, now)));
         if !self.owes_removal {
             self.due = Some(now);
@@ -198,7 +241,7 @@ impl Track {
     }
 
     fn end(&mut self, now: Duration) {
-        (self.expires, self.sighting) = (None, None);
+        (self.expires, self.sighting, self.digest) = (None, None, None);
         if !mem::replace(&mut self.owes_removal, true) {
             self.due = Some(now);
         }

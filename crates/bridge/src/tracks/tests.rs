@@ -6,7 +6,7 @@ use baton_protocol::{EntityKey, Kind, Label, Point, Tick, testing::Fixture};
 use baton_setup::Projection;
 
 use super::{TRACKS_MAX, Tracks, tick_of};
-use crate::{Act, Dropped, EventStamp, Sighting, Stamp};
+use crate::{Act, Dropped, EventStamp, Sighting, Stamp, deletions::EventId};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -425,4 +425,42 @@ fn a_thing_does_not_go_on_in_a_pause_that_the_bridge_has_missed() {
     let made = rows(&mut tracks, 22);
     let Statement::Position { report, .. } = made[0].statement else { panic!("{made:?}") };
     assert_eq!((report.at.x, report.velocity.x), (40_000, 10_000));
+}
+
+/// A new bridge that has been greeted with a marker, and what it asks the world.
+fn greeted() -> (Tracks, EventId) {
+    let mut tracks = tracks();
+    let stamp = EventStamp { sent_us: 0, came_us: 9, linked_us: 9, digest: 0, act: Act::Mark };
+    let seen = Sighting { lifetime: 2_500 * SECOND, ..sighting(&tracks, 20) };
+    tracks.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO).unwrap();
+    let event = tracks.deletions.take_questions().remove(0);
+    (tracks, event)
+}
+
+#[test]
+fn a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale() {
+    let mut earlier = tracks();
+    assert!(is_taken(&mut earlier, Act::Mark, (0, 0, LIVE)));
+    assert!(is_taken(&mut earlier, Act::Mark, (1, 1, None)));
+    let (mut tracks, event) = greeted();
+    assert_eq!(earlier.deletions.rows(SECOND, Tick(1))[0].key, event.question().key);
+    assert_eq!(rows(&mut tracks, 0), []);
+    tracks.on_answer(event, true, Duration::ZERO);
+    assert_eq!(rows(&mut tracks, 1), [removal(1)]);
+    let renewed =
+        (1..9_000).filter(|it| !tracks.deletions.rows(*it * SECOND, Tick(*it)).is_empty());
+    assert_eq!(Vec::from_iter(renewed), [1, 1_001, 2_001]);
+}
+
+#[test]
+fn a_greeting_is_taken_if_no_answer_comes_and_a_later_event_whatever_the_answer() {
+    for is_placed_anew in [false, true] {
+        let (mut tracks, event) = greeted();
+        assert!(!tracks.deletions.ask(event.clone()));
+        if is_placed_anew {
+            assert!(is_taken(&mut tracks, Act::Mark, (1, 1, LIVE)));
+            tracks.on_answer(event, true, SECOND);
+        }
+        assert!(matches!(rows(&mut tracks, 1)[0].statement, Statement::Position { .. }));
+    }
 }
