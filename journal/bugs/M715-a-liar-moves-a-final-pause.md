@@ -1,6 +1,6 @@
 # M715. A liar can move a pause that was called final
 
-**State:** open
+**State:** fixed
 
 **Found by.** Reading, when [the one vote](../one-vote.md) was built. It has been a stated limit since.
 
@@ -8,11 +8,9 @@
 
 **Cause.** Among four seats, two signatures level the clock, and one may be a liar's. The honest one is overlooked if its server is silent, has lost a proposal in a restart, or voted for a block that lost its height.
 
-**Fix.** None yet. One was built, and is in the history at bb1209c0 under the name C600. By it a pause is final only once all four have ruled out a block beyond it. It needs a new format:
+**Fix.** A pause is final only once all four have ruled out that they ever backed a block beyond it. See [when a pause is final](../final-pause.md). It is taken from `bb1209c0`, where it is C600.
+That version read a rest of format 9 as if it ruled out lost blocks too. The new rest is a record of its own, and the old one is read past.
 
-- `Reach` gains the furthest tick that a replica may have forgotten. Every read of "now" uses that message, so no earlier client could read.
-- A rest in the log comes to mean that nothing beyond the pause was backed. Rests that are already on disks do not mean that.
+**Cost.** `Reach` has one more tick. A group of four is named while one of its servers is down, and in the pause in which it was upgraded. Its leader may lose its first round after that upgrade.
 
-It also names every region whenever one of its four servers is down.
-
-**Test.** `a_pause_is_not_called_final_while_a_silent_server_has_voted_beyond_it` is expected to fail.
+**Tests.** `a_pause_is_not_called_final_while_a_silent_server_has_voted_beyond_it`, which was expected to fail, `a_pause_is_final_only_once_all_four_have_ruled_out_a_vote_beyond_it`, the scripts in `final_pauses.rs`, and the model `final_pause`.

@@ -1,6 +1,6 @@
 # O70. Clocks that are set back put the world ahead for good
 
-**State:** open
+**State:** fixed
 
 **Found by.** The witness, in seed 96017. It came with the council, so no release has it.
 
@@ -24,5 +24,23 @@ Then set some clocks back for 14 s, put them right, and compare the tick of `bat
 | b42098a4 | 4, with no pause before | 30 s | 0 |
 | e413bbb5 | 4 | 3 s | 56 |
 | 89dbdb8d | 4 | 3 s | 0 |
+| 066d6f8d | 3, and 4 | 3 s | 54, and 60 |
+| bb1209c0, where the fix was first built | 3, and 4 | 3 s | 0, and 0 |
+| bb1209c0, where the fix was first built | 4 | 30 s | 0 |
 
-**Test.** `a_council_whose_clocks_are_set_back_does_not_leap_to_a_tick_that_was_due`, which is expected to fail.
+**Fix.** The time alone no longer makes a leap. The tick must be beyond the schedule's end, or a server must have **overrun** it: it had played that tick when it heard of a change that put it off.
+That compares two schedules, and reads no clock. The server logs it before the entry, since a group may restart before the council hears of it. An upgrade logs it too, for a disk that comes late.
+The model never had the bug, because its crew asks for a leap only as it hears an entry. Without that rule (`AnyoneAsksForLeap`), it finds this leap.
+
+| option, thought through and not built | why not |
+| --- | --- |
+| An entry's time never falls. | Entries are ten seconds apart, so a step of 3 s goes unseen. And one entry by fast clocks would date all later ones. |
+| Each seat goes by the latest time that it has read. | A machine often gets its wrong time as it boots. |
+| Leap, and then stand still until the old schedule gets there. | After a pause and a resume that a group really missed, the world would stand for up to a lease. |
+
+**Cost.** One record of the log for a change. A group that played early because more than f of its clocks were fast now always waits for the schedule.
+
+**Left.** While a quorum's clocks are set back, a liar can still claim an overrun, and a leap that is really called for is dated by those clocks. Each takes more than f faults, and one more.
+
+**Tests.** `clocks_that_are_set_back_after_a_change_leave_the_schedule_as_it_was`, `a_group_that_restarts_once_it_has_heard_what_it_missed_is_still_levelled`,
+`a_leap_is_not_made_again_when_the_time_is_set_back_to_before_it`, `a_council_whose_clocks_are_set_back_does_not_leap_to_a_tick_that_was_due`.

@@ -1,67 +1,88 @@
 //! Whether each group keeps to the last change of the clock.
 //!
 //! It is not enough that a server holds a pause, since it may have heard of it too late. So it also says
-//! how far it had voted. With a liar's help, one server's vote can be enough to level the clock.
+//! how far it may have voted. A pause is final once too few are left for a [`Frontier`] beyond it.
 
-use baton_protocol::{ClockEntry, Now, RegionId, ServerId};
+use baton_protocol::{ClockEntry, Frontier, Now, Reach, RegionId, ServerId, Tick};
 
 use crate::{present::RollCall, servers::Servers};
 
 pub(crate) struct Adherence<'a> {
-    unix_us: i64,
     entry: &'a ClockEntry,
+    /// Where the clock stands or will stand still, if it has ever been changed.
+    stop: Option<Tick>,
     servers: &'a Servers,
     roll_call: &'a RollCall,
 }
 
+/// Asks every server how far it has voted. Returns whether all that can be reached have said so since
+/// they heard of the last motion.
+pub(crate) fn canvass(now: Now, servers: &mut Servers, roll_call: &mut RollCall) -> bool {
+    let (world, motions) = (servers.world().clone(), servers.clock.agreement.entry().motions);
+    let (query, mut is_complete) = (roll_call.begin_lately(now), true);
+    for server in world.edition().active_servers() {
+        roll_call.ask(now, server, query, servers);
+        let has_heard =
+            roll_call.has_answered_after(server, motions) && has_on_disk(servers, server, motions);
+        is_complete &= has_heard || servers.is_lost(now, server);
+    }
+    is_complete
+}
+
+/// A server tells of an entry only once a restart cannot lose it.
+fn has_on_disk(servers: &Servers, server: ServerId, motions: u64) -> bool {
+    servers.clock.agreement.held_by(server).is_some_and(|it| it.motions >= motions)
+}
+
 impl<'a> Adherence<'a> {
     pub fn new(now: Now, servers: &'a Servers, roll_call: &'a RollCall) -> Self {
-        Self { unix_us: now.unix_us, entry: servers.clock.agreement.entry(), servers, roll_call }
+        let entry: &ClockEntry = servers.clock.agreement.entry();
+        let stop = entry.stop(now.unix_us).or(entry.schedule.last_tick());
+        Self { entry, stop: stop.filter(|_| entry.schedule.number() > 0), servers, roll_call }
     }
 
-    /// The regions of which no quorum is known to keep to the clock, or any server says that it has not.
+    /// The regions that may yet move the clock.
     pub fn unreached(&self) -> impl Iterator<Item = RegionId> {
         let world = self.servers.world();
-        world.region_ids().filter(|region| {
-            let owns_up = |server: &ServerId| {
-                self.has_answered(*server)
-                    && self.roll_call.reached(*region, *server).is_some()
-                    && self.may_overrun(*region, *server)
-            };
-            !self.has_quorum_in_time(*region) || world.edition().group(*region).iter().any(owns_up)
+        world.region_ids().filter(|region| match self.stop {
+            Some(stop) => {
+                self.count(*region, |it| !it.may_pass(stop)) < Frontier::seats_to_rule_out(world)
+            }
+            None => !self.has_quorum_heard(*region),
         })
     }
 
     /// Whether a group that has heard of the change has said that it went too far. The council is then
     /// about to level the clock. No f liars can make it seem so while their mates answer.
     pub fn awaits_levelling(&self) -> bool {
-        self.servers.world().region_ids().any(|region| {
-            !self.has_quorum_in_time(region) && self.is_quorum(region, |it| self.has_answered(it))
+        let (world, stop) = (self.servers.world(), self.stop.unwrap_or(Tick::NEVER));
+        world.region_ids().any(|region| {
+            self.count(region, |it| it.voted <= stop) < world.quorum()
+                && self.count(region, |_| true) >= world.quorum()
         })
     }
 
-    fn has_quorum_in_time(&self, region: RegionId) -> bool {
-        self.is_quorum(region, |it| self.holds(it) && !self.may_overrun(region, it))
+    /// How many of a roster have said such a thing since they heard of the change.
+    fn count(&self, region: RegionId, is_such: impl Fn(&Reach) -> bool) -> usize {
+        let (world, motions) = (self.servers.world(), self.entry.motions);
+        let counts = |(server, reach): &(ServerId, &Reach)| {
+            self.roll_call.has_answered_after(*server, motions)
+                && has_on_disk(self.servers, *server, motions)
+                && is_such(reach)
+        };
+        let count_in =
+            |roster| self.roll_call.reaches(region, roster, world).filter(counts).count();
+        self.servers.open_rosters(region).into_iter().map(count_in).fold(0, usize::max)
     }
 
-    fn has_answered(&self, server: ServerId) -> bool {
-        self.roll_call.has_answered_after(server, self.entry.motions)
-    }
-
-    fn holds(&self, server: ServerId) -> bool {
-        let held = self.servers.clock.agreement.held_by(server);
-        held.is_some_and(|it| it.schedule.number() == self.entry.schedule.number())
-    }
-
-    fn may_overrun(&self, region: RegionId, server: ServerId) -> bool {
-        let voted = self.roll_call.voted(region, server, self.entry.motions);
-        self.entry.stop(self.unix_us).is_some_and(|stop| voted > stop)
-    }
-
-    fn is_quorum(&self, region: RegionId, is_it: impl Fn(ServerId) -> bool) -> bool {
+    fn has_quorum_heard(&self, region: RegionId) -> bool {
         let (world, edition) = (self.servers.world(), self.servers.world().edition());
+        let holds = |server: &&ServerId| {
+            let held = self.servers.clock.agreement.held_by(**server);
+            held.is_some_and(|it| it.schedule.number() == self.entry.schedule.number())
+        };
         [edition.group(region), edition.former_group(region)]
             .into_iter()
-            .any(|group| group.iter().filter(|it| is_it(**it)).count() >= world.quorum())
+            .any(|group| group.iter().filter(holds).count() >= world.quorum())
     }
 }

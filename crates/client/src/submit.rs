@@ -8,9 +8,9 @@ use baton_protocol::{
 
 use crate::{
     Error, News, Ticket,
-    adherence::Adherence,
+    adherence::{Adherence, canvass},
     connection::Connection,
-    present::{Query, RollCall},
+    present::RollCall,
     servers::Servers,
     tuning::{LEVELLING_PATIENCE, ROLL_CALL_AGAIN, SUBMIT_LINGER},
     update::Updates,
@@ -22,7 +22,7 @@ struct Submission {
     deadline: Moment,
     sent: BTreeMap<ServerId, Option<Connection>>,
     /// When we heard that it was carried.
-    carried: Option<(Moment, Query)>,
+    carried: Option<Moment>,
 }
 
 impl Submission {
@@ -33,7 +33,7 @@ impl Submission {
         servers: &mut Servers,
         roll_call: &mut RollCall,
     ) -> Option<Result<(), Error>> {
-        let (world, number) = (servers.world().clone(), self.signed.motion.number);
+        let world = servers.world().clone();
         let decided = outcome(servers.clock.agreement.entry(), &self.signed.motion);
         let council = servers.clock.agreement.entry().council(&world);
         for server in council.servers().iter().filter(|_| decided.is_none()) {
@@ -42,9 +42,9 @@ impl Submission {
         }
         world.edition().active_servers().for_each(|server| servers.want(now, server));
         let is_overdue = now.steady >= self.deadline;
-        let (carried, query) = match (self.carried, decided) {
+        let carried = match (self.carried, decided) {
             (Some(carried), _) => carried,
-            (None, Some(Ok(()))) => *self.carried.insert((now.steady, roll_call.begin())),
+            (None, Some(Ok(()))) => *self.carried.insert(now.steady),
             (None, None) if is_overdue => {
                 return Some(Err(Error::ScheduleUnconfirmed { why: None }));
             }
@@ -52,13 +52,7 @@ impl Submission {
         };
         // A change is made once it is decided. We linger so that the caller can see who has heard of it,
         // and where a pause that came late has ended up.
-        let mut is_waiting = false;
-        for server in world.edition().active_servers() {
-            roll_call.ask(now, server, query, servers);
-            let has_heard = roll_call.has_answered_after(server, number)
-                && servers.clock.agreement.held_by(server).is_some_and(|it| it.motions >= number);
-            is_waiting |= !has_heard && !servers.is_lost(now, server);
-        }
+        let is_waiting = !canvass(now, servers, roll_call);
         let waited = now.steady - carried;
         let lingers = (is_waiting && waited < SUBMIT_LINGER)
             || (Adherence::new(now, servers, roll_call).awaits_levelling()

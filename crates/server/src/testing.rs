@@ -109,6 +109,10 @@ pub fn at(world: &World, steady: Moment) -> Now {
     Now { steady, unix_us: world.first_schedule().due_us(Tick(0)) + steady.0 as i64 }
 }
 
+fn wrong_by(now: Now, error_us: i64) -> Now {
+    Now { unix_us: now.unix_us + error_us, ..now }
+}
+
 /// Makes a disk on which a server may vote from the start.
 pub fn init_disk(fixture: &Fixture, server: ServerId, disk: Arc<dyn Disk>) {
     let genesis = |region: RegionId| Ok(fixture.genesis[region.index()].clone());
@@ -172,6 +176,8 @@ pub struct TestNet<M> {
     pub now: Moment,
     /// How long a frame takes between servers. It is zero at first, and may only grow.
     pub one_way: Duration,
+    /// What each server's wall clock adds to the time.
+    pub clock_errors_us: Vec<i64>,
     in_flight: VecDeque<(Moment, ServerId, LinkEvent)>,
     world: Arc<World>,
     sent: Vec<Sent>,
@@ -184,6 +190,7 @@ impl<M: Machine> TestNet<M> {
             machines: world.edition().server_ids().map(machine).collect(),
             now: Moment(0),
             one_way: Duration::ZERO,
+            clock_errors_us: world.edition().server_ids().map(|_| 0).collect(),
             in_flight: VecDeque::new(),
             world,
             sent,
@@ -191,7 +198,7 @@ impl<M: Machine> TestNet<M> {
     }
 
     pub fn deliver(&mut self, to: ServerId, event: LinkEvent) {
-        let now = at(&self.world, self.now);
+        let now = wrong_by(at(&self.world, self.now), self.clock_errors_us[to.index()]);
         self.machines[to.index()].handle(now, event, &mut self.sent[to.index()]);
     }
 
@@ -209,8 +216,9 @@ impl<M: Machine> TestNet<M> {
         let end = self.now + time;
         while self.now < end {
             let mut next = end;
-            for (machine, sent) in self.machines.iter_mut().zip(&mut self.sent) {
-                let wake = machine.step(at(&self.world, self.now), sent);
+            let machines = self.machines.iter_mut().zip(&self.clock_errors_us);
+            for ((machine, error_us), sent) in machines.zip(&mut self.sent) {
+                let wake = machine.step(wrong_by(at(&self.world, self.now), *error_us), sent);
                 next = next.min(wake.expect("the disk does not fail"));
                 while let Some(job) = machine.take_job() {
                     next = if job.is_urgent() { self.now } else { next };

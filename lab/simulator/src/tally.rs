@@ -64,6 +64,7 @@ pub(crate) enum Seen {
     MotionsRefused,
     Interruptions,
     ClockLevelled,
+    PausesCalledFinal,
     ChecksOfGroupsOnTheirLease,
     ChecksOfGroupsOutOfLease,
     CouncilsChanged,

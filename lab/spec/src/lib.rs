@@ -9,6 +9,7 @@ pub mod clock;
 pub mod copies;
 pub mod council;
 pub mod counter;
+pub mod final_pause;
 pub mod handoff;
 pub mod late_init;
 pub mod old_disk;

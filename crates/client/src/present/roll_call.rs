@@ -93,11 +93,21 @@ impl RollCall {
         Some(self.witnesses.get(&server)?.reaches.get(&region)?.tick)
     }
 
-    /// The last tick that a server may have voted for before it knew of so many motions. Until it has
-    /// said so, that may be any.
-    pub fn voted(&self, region: RegionId, server: ServerId, motions: u64) -> Tick {
-        let witness = self.witnesses.get(&server).filter(|it| it.motions >= motions);
-        witness.and_then(|it| it.reaches.get(&region)).map_or(Tick::NEVER, |reach| reach.voted)
+    /// What the members of a roster have last said of the region. A newcomer knows nothing of the votes
+    /// that were cast before it took its seat. And a roster that is over says nothing of the next one's blocks.
+    pub fn reaches(
+        &self,
+        region: RegionId,
+        roster: &Edition,
+        world: &World,
+    ) -> impl Iterator<Item = (ServerId, &Reach)> {
+        roster.group(region).iter().filter_map(move |server| {
+            let reach = self.witnesses.get(server)?.reaches.get(&region)?;
+            let edition = world.edition_named(reach.edition)?;
+            edition.seat_of(region, *server)?;
+            (edition.roster_since(region) <= roster.roster_since(region))
+                .then_some((*server, reach))
+        })
     }
 
     pub fn has_answered_after(&self, server: ServerId, motions: u64) -> bool {
@@ -110,16 +120,9 @@ impl RollCall {
     pub fn ceiling(&self, region: RegionId, began: Query, verifier: &Verifier) -> Option<Tick> {
         let world = verifier.world();
         let by_roster = |roster: &Edition| {
-            let said = roster.group(region).iter().filter_map(|server| {
-                let witness = self.witnesses.get(server).filter(|it| it.answered >= began)?;
-                let reach = witness.reaches.get(&region)?;
-                // A newcomer knows nothing of the votes that were cast before it took its seat. And
-                // a roster that is over says nothing of the next one's blocks.
-                let edition = world.edition_named(reach.edition)?;
-                edition.seat_of(region, *server)?;
-                (edition.roster_since(region) <= roster.roster_since(region))
-                    .then_some((reach.tick, reach.is_doubtful))
-            });
+            let said = self.reaches(region, roster, world);
+            let said = said.filter(|(server, _)| self.has_answered(*server, began));
+            let said = said.map(|(_, reach)| (reach.tick, reach.is_doubtful));
             Quorum::bound(world.f(), said)
         };
         by_roster(world.edition()).or_else(|| by_roster(verifier.oldest_open(region)))

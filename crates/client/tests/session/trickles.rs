@@ -209,6 +209,7 @@ fn a_liar_that_says_it_is_far_ahead_cannot_part_a_reader_from_an_overloaded_repl
         region: WEST,
         tick: Tick(1_000_000),
         voted: Tick(1_000_000),
+        forgotten: Tick(0),
         edition: EditionId::FIRST,
         is_doubtful: false,
     };

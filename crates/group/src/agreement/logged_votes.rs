@@ -10,7 +10,7 @@ use std::{mem, sync::Arc};
 
 use baton_protocol::*;
 
-use super::{LoneLock, is_proposal, vote_set::is_first_prevote};
+use super::{LoneLock, backing::Backing, is_proposal, vote_set::is_first_prevote};
 use crate::{
     effect::{Effect, LogRecord},
     tuning::HEIGHTS_RESERVED,
@@ -25,6 +25,7 @@ pub struct LoggedVotes {
     /// How we precommitted in round 0, if that was at once. It stays if a later lock replaces that one.
     pub(crate) lone: Option<Box<LoneLock>>,
     pub(crate) heard: Vec<SignedVote>,
+    pub(crate) backing: Backing,
     /// Our prevote at the next height, which had not begun.
     ahead: Option<Vote>,
     /// The height of our newest vote which is known to be on disk.
@@ -65,7 +66,7 @@ impl LoggedVotes {
             LogRecord::LoneLock(lone) => self.lone = Some(lone.clone()),
             LogRecord::Heard(votes) => self.heard.clone_from(votes),
             LogRecord::Rest(_) => (self.rested, self.on_disk) = (Some(height), None),
-            LogRecord::Commit { .. } | LogRecord::Fence(_) => {}
+            LogRecord::Commit { .. } | LogRecord::Fence(_) | LogRecord::OldRest(_) => {}
         }
     }
 
@@ -147,18 +148,20 @@ impl LoggedVotes {
 
     /// Marks the reserved heights as ones where we may have proposed before the restart. Call it at
     /// start-up, once the whole log has been noted.
-    pub(crate) fn recovered(self) -> Self {
+    pub(crate) fn recovered(mut self) -> Self {
         let reserved = if self.rested == Some(self.highest()) { 0 } else { HEIGHTS_RESERVED };
-        Self {
-            in_doubt: (self.highest() > Height(0)).then(|| self.highest().plus(reserved)),
-            ..self
-        }
+        let in_doubt = (self.highest() > Height(0)).then(|| self.highest().plus(reserved));
+        self.backing.forget_up_to(in_doubt.unwrap_or_default());
+        self.backing.recall_rest(self.rested.unwrap_or_default());
+        Self { in_doubt, ..self }
     }
 
     /// Gives up the reserved slots after `tip`, if they are unused. A leader that is switched off in
-    /// a pause can then propose when the world resumes, and so keeps the lead.
-    pub(crate) fn rest(&mut self, turn: &mut Turn, tip: Height) {
-        if (self.height, self.highest()) == (tip, tip)
+    /// a pause can then propose when the world resumes, and so keeps the lead. And any replica can still
+    /// say that it has backed nothing after that block's `last_tick`.
+    pub(crate) fn rest(&mut self, turn: &mut Turn, tip: Height, last_tick: Tick) {
+        if self.highest() <= tip
+            && !self.backing.may_pass(last_tick)
             && tip > self.rested.unwrap_or_default()
             && !self.may_have_proposed(tip.next(), Round(0))
         {
@@ -216,7 +219,7 @@ impl LogRecord {
             Self::LoneLock(lone) => Some(lone.vote().height),
             Self::Rest(height) => Some(*height),
             Self::Heard(votes) => votes.first().map(|signed| signed.vote.height),
-            Self::Commit { .. } | Self::Fence(_) => None,
+            Self::Commit { .. } | Self::Fence(_) | Self::OldRest(_) => None,
         }
     }
 
@@ -226,7 +229,7 @@ impl LogRecord {
             Self::Lock { block, .. } => Some(block.header.edition),
             Self::LoneLock(lone) => Some(lone.vote().edition),
             Self::Heard(votes) => votes.first().map(|signed| signed.vote.edition),
-            Self::Commit { .. } | Self::Fence(_) | Self::Rest(_) => None,
+            Self::Commit { .. } | Self::Fence(_) | Self::OldRest(_) | Self::Rest(_) => None,
         }
     }
 }

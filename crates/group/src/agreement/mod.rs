@@ -1,5 +1,6 @@
 //! Agreeing on the block at one height.
 
+mod backing;
 mod driver;
 mod early;
 mod logged_votes;

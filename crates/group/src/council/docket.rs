@@ -81,7 +81,8 @@ impl Docket {
     pub fn urgency(&self, chamber: &Chamber) -> Option<Duration> {
         let (entry, unix_us) = (chamber.entry, chamber.unix_us);
         let is_interrupted = entry.interrupted_at(chamber.world).is_some();
-        let furthest = chamber.frontier.map(|it| it.tick()).filter(|it| entry.allows(*it, unix_us));
+        let counts = |tick: &_| entry.allows(*tick, chamber.overrun, unix_us);
+        let furthest = chamber.frontier.map(|it| it.tick()).filter(counts);
         let moves_clock =
             |tick| entry.is_behind(tick, unix_us) || (is_interrupted && tick > entry.reached);
         let (moved_us, _) = chamber.sightings.proof(chamber.world);
@@ -101,6 +102,7 @@ impl Docket {
             time_us: chamber.unix_us,
             next_edition: self.next_edition(chamber),
             frontier: chamber.frontier.cloned(),
+            overrun: chamber.overrun,
             sightings: chamber.sightings.clone(),
             motion: self.motion.clone(),
             act: self.bills.to_enact(chamber).cloned(),

@@ -19,7 +19,7 @@ pub struct ClockNews {
     pub furthest: Tick,
     /// The proof of that, if the council needs it and the receiver lacks it.
     pub frontier: Option<Frontier>,
-    /// Whether that tick is not yet due by the sender's own clock.
+    /// Whether that tick was played by an earlier schedule, and is not yet due by the sender's clock.
     pub is_ahead: bool,
     /// When a region was last proven to the sender to be committing, or 0.
     pub moved_us: i64,

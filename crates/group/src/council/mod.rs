@@ -18,8 +18,8 @@ use std::{
 
 use baton_protocol::{
     Bill, CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height, Moment,
-    Party, ProofError, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing, Verifier,
-    Vote, World, encoded_len,
+    Party, ProofError, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing, Tick,
+    Verifier, Vote, World, encoded_len,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
@@ -41,6 +41,8 @@ pub struct Chamber<'a> {
     /// The newest entry that the server has, and the furthest that it knows any region to have got.
     pub entry: &'a Hashed<ClockEntry>,
     pub frontier: Option<&'a Frontier>,
+    /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
+    pub overrun: Tick,
     pub sightings: &'a Sightings,
     pub verifier: &'a mut Verifier,
     pub effects: &'a mut Vec<CouncilEffect>,

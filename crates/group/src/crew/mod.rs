@@ -103,9 +103,8 @@ impl Crew {
     /// How far each region may have got with this server's help, unless it may have forgotten that.
     pub fn reaches(&self) -> impl Iterator<Item = Reach> {
         let released = self.session().map_or(Height(0), |it| it.consensus.released);
-        let logged_votes = self.state.patch.logged_votes();
-        let voted = self.session().and_then(|it| it.consensus.last_tick_voted(logged_votes));
-        self.replicas().filter_map(move |it| it.reach(released, voted.unwrap_or_default()))
+        let backed = self.state.patch.backed();
+        self.replicas().filter_map(move |it| it.reach(released, backed))
     }
 
     /// Its regions' newest blocks, committed or locked, that go beyond this tick.

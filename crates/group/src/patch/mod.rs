@@ -11,14 +11,15 @@ use std::sync::Arc;
 
 pub(crate) use assembly::CrewAssembly;
 use baton_protocol::{
-    Certificate, Commit, Hash, Height, MerkleTree, RegionId, Round, Seat, ServerId, Standing, Tick,
-    VoteKind,
+    Certificate, Commit, EditionId, Hash, Height, MerkleTree, RegionId, Round, Seat, ServerId,
+    Standing, Tick, VoteKind,
 };
 use baton_region::Tip;
 
 use crate::{
     agreement::LoggedVotes,
     crew_block::{CrewBlock, CrewHeader},
+    effect::Fence,
     message::{Decided, Message},
     replica::{Replica, Running},
     stride::Stride,
@@ -174,11 +175,29 @@ impl Patch {
                 && anchor.standing() == Standing::Doubtful)
     }
 
-    /// We begin to vote at this height. Having just rejoined, we can have proposed nothing there.
+    /// We begin to vote at this height.
     pub fn on_voting(&mut self, height: Height) {
-        if !self.replicas[0].state.admission.is_nonce_committed {
-            self.logged_votes_mut().on_voting(height);
+        let Replica { me, state: anchor, .. } = &mut self.replicas[0];
+        let logged_votes = &mut anchor.logged_votes;
+        // Having just rejoined, we can have proposed nothing here.
+        if !anchor.admission.is_nonce_committed {
+            logged_votes.on_voting(height);
         }
+        let may_be_new = logged_votes.highest() == Height(0)
+            && me.world.edition().roster_since(me.region) > EditionId::FIRST;
+        logged_votes.backing.forget_up_to(match anchor.admission.fence() {
+            Fence::Above(fence) if !may_be_new => fence,
+            // The seat's earlier votes are on another disk, or on its last holder's.
+            _ => height.minus(1),
+        });
+        logged_votes.backing.on_voting(height, self.next_tick.minus(1));
+    }
+
+    /// The last tick that we remember backing, and the last that we may have forgotten. Any sibling may
+    /// have been an anchor before an amendment.
+    pub fn backed(&self) -> (Tick, Tick) {
+        let remembered = self.replicas.iter().map(|it| it.state.logged_votes.backing.remembered);
+        (remembered.max().unwrap_or_default(), self.logged_votes().backing.forgotten())
     }
 
     pub fn logged_votes(&self) -> &LoggedVotes {

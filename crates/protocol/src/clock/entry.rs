@@ -1,6 +1,6 @@
 //! One entry of the council's log, and the four rules that make the next.
 //!
-//! - **K1, level.** The clock leaps to a region that has run ahead of it, as far as a lease allowed.
+//! - **K1, level.** The clock leaps to a region that missed a change and ran ahead, as far as a lease allowed.
 //! - **K2, order.** One motion of each number is carried or refused, for good, and one amendment enacted.
 //! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
 //! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`, and one that
@@ -69,6 +69,8 @@ pub struct Agenda {
     pub time_us: i64,
     pub next_edition: EditionId,
     pub frontier: Option<Frontier>,
+    /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
+    pub overrun: Tick,
     pub sightings: Sightings,
     pub motion: Option<Arc<SignedMotion>>,
     pub act: Option<Arc<Act>>,
@@ -138,7 +140,7 @@ impl ClockEntry {
             ..self.clone()
         };
         let frontier = agenda.frontier.as_ref().map(Frontier::tick);
-        if let Some(tick) = frontier.filter(|tick| self.allows(*tick, time_us)) {
+        if let Some(tick) = frontier.filter(|tick| self.allows(*tick, agenda.overrun, time_us)) {
             if self.is_behind(tick, time_us) {
                 next.schedule = self.schedule.levelled(tick, time_us);
             }
@@ -157,9 +159,20 @@ impl ClockEntry {
         next
     }
 
-    /// Whether an honest region could have reached this tick by now.
-    pub fn allows(&self, tick: Tick, unix_us: i64) -> bool {
-        tick <= self.level_max || (tick <= self.leased && !self.is_behind(tick, unix_us))
+    /// Whether an honest region could have reached this tick by now. One that is not due must have been
+    /// played by an earlier schedule. The time cannot show that, since it may have been set back.
+    pub fn allows(&self, tick: Tick, overrun: Tick, unix_us: i64) -> bool {
+        let has_missed_change = tick <= overrun || self.schedule.due(tick).is_none();
+        match self.is_behind(tick, unix_us) {
+            true => has_missed_change && tick <= self.level_max,
+            false => tick <= self.leased.max(self.level_max),
+        }
+    }
+
+    /// K1: whether a tick that was played while a server `held` another entry may be early by this one.
+    pub fn is_overrun(&self, held: &Self, played: Tick) -> bool {
+        let due_us = self.schedule.due_us(played);
+        held.schedule.due(played).is_none_or(|played_us| played_us < due_us)
     }
 
     /// K4: the tick that counts as reached, if a region was seen to commit at this time.
@@ -167,9 +180,10 @@ impl ClockEntry {
         self.reached.max(self.schedule.tick_at(sighted_us.max(0)).min(self.leased))
     }
 
-    /// K1: whether the clock must leap if a region has reached this tick.
+    /// K1: whether the clock must leap to count this tick. A leap has happened, whatever the time.
     pub fn is_behind(&self, tick: Tick, unix_us: i64) -> bool {
         tick > self.schedule.tick_at(unix_us.saturating_add(AHEAD_US))
+            && !self.schedule.spans().iter().any(|span| span.is_leap() && span.last >= tick)
     }
 
     /// The tick at which the clock stands still, or is about to.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, Commit, CrewPath, Hashed, Header, ProofError, Round, Seconding, Tick, Verifier,
-    VoteKind,
+    VoteKind, World,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +20,12 @@ pub enum Frontier {
 }
 
 impl Frontier {
+    /// How many of a group must say that they have backed no block beyond a tick, for it to have no
+    /// frontier there. A seconded block may have only one honest signer, so among four that is all.
+    pub fn seats_to_rule_out(world: &World) -> usize {
+        if world.f() == 1 { world.group_size() } else { world.quorum() }
+    }
+
     pub fn tick(&self) -> Tick {
         match self {
             Self::Committed(commit) => commit.header.last_tick,

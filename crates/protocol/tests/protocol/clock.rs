@@ -34,6 +34,7 @@ impl Log {
             next_edition: EditionId::FIRST,
             frontier: frontier
                 .map(|it| Frontier::Committed(self.fixture.certify(header(it)).into())),
+            overrun: Tick::NEVER,
             motion: motion.map(|it| self.fixture.agree(it)),
             ..Agenda::default()
         };
@@ -212,6 +213,15 @@ fn a_running_clock_goes_on_from_its_leap_and_a_planned_pause_stays_at_its_tick()
     assert_eq!(log.entry.schedule.phase_at(DAWN + 10 * S), Phase::Running { speed: Speed::REAL });
 }
 
+#[test]
+fn a_leap_is_not_made_again_when_the_time_is_set_back_to_before_it() {
+    let mut log = Log::running();
+    log.decide(1, Pause, 100);
+    log.renew(10, Some(1_000));
+    log.renew(5, Some(1_000));
+    assert_eq!([5, 10, 11].map(|s| log.tick_at(s)), [100, 1_000, 1_020]);
+}
+
 proptest! {
     #[test]
     fn no_entry_retimes_a_tick_that_was_due_and_a_frontier_that_counts_is_soon_due(
@@ -229,7 +239,7 @@ proptest! {
             let next = &log.entry.schedule;
             prop_assert_eq!(next.check(&log.fixture.world), Ok(()));
             prop_assert!((1..=played.0).all(|tick| next.due(Tick(tick)) == held.schedule.due(Tick(tick))));
-            let counted = frontier.filter(|it| held.allows(*it, now_us));
+            let counted = frontier.filter(|it| held.allows(*it, Tick::NEVER, now_us));
             prop_assert!(counted <= Some(next.tick_at(now_us + 2 * S)));
             prop_assert!(log.entry.leased.max(log.entry.level_max) >= held.leased.max(held.level_max));
         }

@@ -48,6 +48,7 @@ impl Node {
             unix_us: self.unix_us(now),
             entry: self.clock.entry(),
             frontier: self.clock.frontier(),
+            overrun: self.clock.overrun(),
             sightings: &self.clock.movement.proven.1,
             verifier: &mut self.verifier,
             effects: &mut effects,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_group::{CouncilVotes, Fence, LogRecord};
-use baton_protocol::{COUNCIL, CertifiedEntry, Height, Sightings, format8};
+use baton_protocol::{COUNCIL, CertifiedEntry, Height, Sightings, Tick, format8};
 
 use super::{Store, entry::Entry, log::Log};
 
@@ -13,14 +13,15 @@ pub(super) struct StoredClock {
     pub fence: Fence,
     pub votes: CouncilVotes,
     pub sightings: Sightings,
+    pub overrun: Tick,
     /// The last that format 8 logged, from which the council is founded.
     pub format8_schedule: Option<Arc<format8::SignedSchedule>>,
 }
 
 impl Default for StoredClock {
     fn default() -> Self {
-        let (entry, votes, sightings, format8_schedule) = Default::default();
-        Self { entry, fence: Fence::Forgotten, votes, sightings, format8_schedule }
+        let (entry, votes, sightings, overrun, format8_schedule) = Default::default();
+        Self { entry, fence: Fence::Forgotten, votes, sightings, overrun, format8_schedule }
     }
 }
 
@@ -32,6 +33,7 @@ impl StoredClock {
         }
         log.append(&Entry::CouncilVotes(self.votes.clone()));
         log.append(&Entry::Sightings(self.sightings.clone()));
+        log.append(&Entry::Overrun(self.overrun));
     }
 }
 
@@ -66,6 +68,16 @@ impl Store {
     pub fn keep_sightings(&mut self, proof: Sightings) {
         self.log.append(&Entry::Sightings(proof.clone()));
         self.index.clock.sightings = proof;
+    }
+
+    pub fn overrun(&self) -> Tick {
+        self.index.clock.overrun
+    }
+
+    /// Call it before keeping the entry that was overrun, so that no crash leaves that without it.
+    pub fn keep_overrun(&mut self, tick: Tick) {
+        self.log.append(&Entry::Overrun(tick));
+        self.index.clock.overrun = tick;
     }
 
     /// Takes it that the server has cast no vote in the council that this disk lacks.

@@ -40,8 +40,7 @@ pub fn survey_disk(
 ) -> Result<Survey, ServerError> {
     let disk = Arc::new(Untouched { disk, writes: Mutex::default() });
     let (mut store, format) = open_any_format(world, key, disk)?;
-    let frontiers = store.index.regions.iter().flat_map(|(id, it)| store.frontiers(*id, it));
-    let frontier = frontiers.max_by_key(Frontier::tick);
+    let frontier = store.furthest();
     store.check()?;
     let locked = store.index.regions.get(&format8::CLERK).and_then(locked_bill);
     let (schedule, entry) = (store.index.clock.format8_schedule.take(), store.index.clock.entry);
@@ -68,6 +67,8 @@ pub fn upgrade_disk(
     let (mut store, format) = open_any_format(world, key, disk.clone())?;
     // A disk that has lost its votes must stay blank. It rejoins, and its mates send it the founding.
     if !store.is_blank() && store.index.clock.entry.is_none() {
+        // A disk that comes late may have missed a change that the founding knows of.
+        store.keep_overrun(store.furthest().map(|it| it.tick()).unwrap_or_default());
         store.keep_clock(founded.clone());
         if format == Some(format8::FORMAT) {
             store.trust_council();
@@ -94,6 +95,11 @@ fn open_any_format(
 }
 
 impl Store {
+    fn furthest(&self) -> Option<Frontier> {
+        let frontiers = self.index.regions.iter().flat_map(|(id, it)| self.frontiers(*id, it));
+        frontiers.max_by_key(Frontier::tick)
+    }
+
     /// A region's last commit and its lock. A commit is logged after clients have heard of it, so the
     /// last tick that they were served may be here only as a lock.
     fn frontiers(&self, region: RegionId, stored: &StoredRegion) -> Vec<Frontier> {

@@ -214,6 +214,52 @@ fn the_clock_does_not_leap_to_a_group_whose_clocks_are_fast() {
     assert_eq!(*crews.node(0).schedule(), before);
 }
 
+/// The clocks are those of a quorum of the council, of all its seats, or of every server. The shorter
+/// step goes back into the pause. The east may have missed the changes, and have been levelled.
+#[test]
+fn clocks_that_are_set_back_after_a_change_leave_the_schedule_as_it_was() {
+    for (wrong, back_s, cut_off, restarted) in [
+        (0..3, 3, 0..0, 0..0),
+        (0..4, 30, 0..0, 0..4),
+        (0..8, 3, 4..8, 0..8),
+        (0..8, 30, 4..8, 0..0),
+    ] {
+        let mut crews = Crews::new();
+        for (change, ms) in [(Pause, 5_000), (Resume(None), 500)] {
+            crews.change(change);
+            crews.run_split(ms, cut_off.clone());
+        }
+        crews.run_ms(2_000);
+        let agreed = crews.entry(0).schedule.clone();
+        crews.testnet.clock_errors_us[wrong.clone()].fill(-back_s * 1_000_000);
+        crews.switch_off_for(0, restarted);
+        crews.run_ms(14_000);
+        crews.testnet.clock_errors_us.fill(0);
+        crews.run_ms(5_000);
+        assert_eq!(crews.entry(0).schedule, agreed, "{wrong:?} by {back_s} s");
+        crews.assert_level();
+    }
+}
+
+/// The clock runs again, so only the east's disks show that it was ahead by an older schedule.
+#[test]
+fn a_group_that_restarts_once_it_has_heard_what_it_missed_is_still_levelled() {
+    let mut crews = Crews::new();
+    for (change, ms) in [(Pause, 30_000), (Resume(None), 1_000)] {
+        crews.change(change);
+        crews.run_split(ms, 4..8);
+    }
+    let news = ClockNews { entry: crews.node(0).clock().certified.clone(), ..Default::default() };
+    (4..8).for_each(|to| crews.tell(0, to, ABROAD, Message::Clock(news.clone())));
+    crews.run_split(1_000, 4..8);
+    assert_eq!(crews.entry(4).schedule.number(), 2);
+    let ahead = crews.replica(4, ABROAD).tick;
+    crews.switch_off_for(100, 4..8);
+    crews.run_ms(5_000);
+    crews.assert_level();
+    assert!(crews.ticks()[0] > ahead.0);
+}
+
 /// One server is down in each of the two groups that are left.
 #[test]
 fn a_dead_group_keeps_neither_the_lease_nor_a_pause_from_the_group_beyond_it() {

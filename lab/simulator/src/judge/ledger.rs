@@ -25,6 +25,8 @@ pub struct Ledger {
     motions: BTreeMap<Hash, ClockMotion>,
     /// Motions of which a client was told, and whether as carried.
     told: Vec<(ClockMotion, bool)>,
+    /// The first tick that a client took for the final one of a pause, by the number of motions decided.
+    final_ticks: BTreeMap<u64, Tick>,
     /// The most by which any server's clock has been wrong so far.
     pub skew: Duration,
     pub tally: Tally,
@@ -33,8 +35,8 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(world: Arc<World>) -> Self {
         let entries = BTreeMap::from([(Height(0), (world.first_entry().clone(), Moment(0)))]);
-        let (decisions, motions, told, skew, tally) = Default::default();
-        Self { world, entries, decisions, motions, told, skew, tally }
+        let (decisions, motions, told, final_ticks, skew, tally) = Default::default();
+        Self { world, entries, decisions, motions, told, final_ticks, skew, tally }
     }
 
     pub fn newest(&self) -> &ClockEntry {
@@ -47,6 +49,16 @@ impl Ledger {
 
     pub fn note_told(&mut self, motion: ClockMotion, is_carried: bool) {
         self.told.push((motion, is_carried));
+    }
+
+    /// A client holds this entry, and names no region that may move the clock.
+    pub fn note_final(&mut self, entry: &ClockEntry) {
+        if let Some(tick) = entry.schedule.last_tick()
+            && !self.final_ticks.contains_key(&entry.motions)
+        {
+            self.final_ticks.insert(entry.motions, tick);
+            self.tally.saw(Seen::PausesCalledFinal, tick < entry.level_max);
+        }
     }
 
     pub fn on_entry(&mut self, now: Moment, entry: &Hashed<ClockEntry>) -> Result<(), Failure> {
@@ -171,6 +183,13 @@ impl Ledger {
             let is_carried = decision.map(|it| it.motion == motion.hash() && it.refusal.is_none());
             require!(is_carried == Some(*as_carried), "a client is misled about {motion:?}");
         }
+        for (height, (entry, _)) in &self.entries {
+            let told = self.final_ticks.get(&entry.motions);
+            require!(
+                told.is_none_or(|told| entry.schedule.last_tick() <= Some(*told)),
+                "entry {height} moves a pause that was called final at {told:?}"
+            );
+        }
         Ok(())
     }
 }
@@ -205,6 +224,17 @@ mod tests {
         let mut ledger = Ledger::new(fixture.world.clone());
         ledger.note_signed(motion);
         (ledger, motion, first.next(&fixture.world, &agenda))
+    }
+
+    #[test]
+    fn a_pause_that_was_called_final_must_stay() {
+        let (mut ledger, _, entry) = pausing();
+        let earlier =
+            ClockEntry { schedule: entry.schedule.stopped_at(Tick(100)), ..entry.clone() };
+        ledger.on_entry(NOW, &Hashed::new(entry)).unwrap();
+        assert!(ledger.check_told().is_ok());
+        ledger.note_final(&earlier);
+        assert!(ledger.check_told().unwrap_err().to_string().contains("called final"));
     }
 
     #[test]

@@ -87,6 +87,7 @@ fn each_rule_of_levelling_is_needed() {
     assert_breaks(Flaw::NoMark, COLLUDERS, RACE);
     assert_breaks(Flaw::RenewalsRaiseMark, COLLUDERS, RACE);
     assert_breaks(Flaw::AnyoneAsksForLeap, FAST_CREW, RACE);
+    assert_breaks(Flaw::AnyoneAsksForLeap, UNSTEADY_COUNCIL, RACE);
     assert_breaks(Flaw::FrontierPastLease, Clock { steps: 9, motions: 0, ..COLLUDERS }, OUTAGE);
 }
 

@@ -6,6 +6,7 @@ mod clock;
 mod copies;
 mod council;
 mod disks;
+mod final_pause;
 mod handoff;
 mod old_disk;
 mod one_vote;

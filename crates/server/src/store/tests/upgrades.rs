@@ -71,6 +71,7 @@ fn an_upgrade_is_finished_after_a_power_loss_at_any_write_and_no_server_starts_b
         let founded = upgrade(&rig, disk);
         let upgraded = rig.on(disk.after_power_loss());
         assert_eq!(upgraded.store.clock_entry(), Some(&founded));
+        assert_eq!(upgraded.store.overrun(), Tick(2 * STEP_TICKS));
         assert_eq!(
             [WEST, COUNCIL].map(|it| upgraded.store.fence(it)),
             [Fence::Above(Height(0)); 2]
