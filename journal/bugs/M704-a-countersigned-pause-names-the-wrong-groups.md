@@ -12,4 +12,4 @@
 
 **Cost.** One round trip to the servers, as for any other change.
 
-**Tests.** `a_countersigned_pause_names_no_sound_region_and_names_the_speed_that_it_calls_off` and `a_group_that_was_never_asked_how_far_it_voted_is_not_known_to_keep_to_a_pause`.
+**Tests.** `a_countersigned_pause_names_no_sound_region_and_a_change_names_the_speed_that_it_calls_off` and `a_group_that_was_never_asked_how_far_it_voted_is_not_known_to_keep_to_a_pause`.

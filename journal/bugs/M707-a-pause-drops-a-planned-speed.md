@@ -1,6 +1,6 @@
 # M707. A pause drops a planned change of speed, and nothing says so
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of amendments and the clock.
 
@@ -8,11 +8,10 @@
 
 **Cause.** A pause is a schedule that ends, so it drops every later span. The documents listed other plans that a change calls off, but not this one.
 
-**Fix.** Only of the silence. `baton clock` and `baton status` show each planned speed. Every change names those that it calls off: on the command line, in a file before it is signed, at the gateway and in Python.
+**Fix.** A schedule keeps what the agencies asked for beside its spans, until it has been played (`schedule/plans.rs`). The speed at any time is the last one that was named for that time or before.
+That also mends [M711](M711-a-planned-resume-undoes-a-speed.md), and a speed that fell in an outage before a pause. `baton clock` shows each planned speed, and a change names those that it calls off.
 
-The plan is still called off. To keep it, an entry would have to hold plans beside its schedule, which is a new format.
+**Cost.** Up to twelve bytes for a plan. A schedule with none is encoded as before, so stored entries keep their hashes. What was planned in format 9 has no plan: a pause still calls it off, and says so.
 
-**Cost.** None.
-
-**Tests.** `a_planned_speed_is_shown_and_a_change_that_calls_it_off_says_so`, and for the gateway `a_countersigned_pause_names_no_sound_region_and_names_the_speed_that_it_calls_off`.
-`a_planned_speed_outlasts_a_pause_and_a_resume_before_its_time` is expected to fail.
+**Tests.** `a_planned_speed_outlasts_a_pause_and_a_resume_before_its_time`, which was expected to fail, `a_speed_that_falls_in_a_pause_holds_from_the_resume_unless_that_names_another`,
+`a_speed_that_fell_in_an_outage_outlasts_a_pause`, and `a_planned_speed_is_shown_and_a_change_that_calls_it_off_says_so`.

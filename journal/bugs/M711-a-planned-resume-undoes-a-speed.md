@@ -1,6 +1,6 @@
 # M711. A planned resume undoes a later change of speed
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the core.
 
@@ -8,7 +8,8 @@
 
 **Cause.** A resume gets its speed when it is decided, and a span does not record whether that was asked for.
 
-**Fix.** None yet. It needs that flag in each span, which is a new format. Without it, the only rule is to change every resume that has the evening's speed, and that would undo a `resume --speed 1` which was confirmed at 1x.
-It is no longer silent: `baton clock speed 2` and `baton clock` say that the speed changes to 10x, and when.
+**Fix.** That of [M707](M707-a-pause-drops-a-planned-speed.md). A change of speed lays out again each later resume or step that named none.
 
-**Test.** `a_planned_resume_that_names_no_speed_goes_on_at_the_speed_of_the_evening` is expected to fail.
+**Cost.** A resume that was planned in format 9 counts as one that named its speed. A slower speed is refused if a later day would then overrun its night.
+
+**Test.** `a_planned_resume_that_names_no_speed_goes_on_at_the_speed_of_the_evening`, which was expected to fail.

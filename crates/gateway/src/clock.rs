@@ -109,7 +109,7 @@ impl Gateway {
         let time = self.time(api::GetTimeRequest::default()).await.map_err(|error| {
             Code::Unknown.because(format!("the clock was changed, but cannot be read: {error}"))
         })?;
-        let plan = |it: Span| api::PlannedSpeed {
+        let plan = |it: SpeedChange| api::PlannedSpeed {
             speed: it.speed.as_f64(),
             at_unix_ms: in_ms(it.from_us),
         };

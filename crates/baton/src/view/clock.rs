@@ -42,9 +42,9 @@ pub struct PlannedSpeed {
     at: String,
 }
 
-impl From<Span> for PlannedSpeed {
-    fn from(span: Span) -> Self {
-        Self { speed: span.speed.as_f64(), at: utc(span.from_us) }
+impl From<SpeedChange> for PlannedSpeed {
+    fn from(change: SpeedChange) -> Self {
+        Self { speed: change.speed.as_f64(), at: utc(change.from_us) }
     }
 }
 

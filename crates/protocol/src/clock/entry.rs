@@ -233,9 +233,10 @@ impl ClockEntry {
             return Ok(Self { schedule, catch_up_us: at_us, ..self.clone() });
         }
         // A proposer may lack the frontier which shows that there was no outage, or keep it back.
+        let held = self.schedule.clone().settled_to(self.reached);
         let schedule = match stop.filter(|_| follows_outage) {
-            Some(stop) => self.schedule.changed_from(stop, change, at_us)?,
-            None => self.schedule.changed(change, at_us)?,
+            Some(stop) => held.changed_from(stop, change, at_us)?,
+            None => held.changed(change, at_us)?,
         };
         schedule.check(world)?;
         // A full schedule forgets its oldest span, and that must be one which has been played.

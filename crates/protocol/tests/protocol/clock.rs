@@ -309,3 +309,22 @@ fn the_lease_is_part_of_a_new_worlds_id_and_no_setting_of_an_older_one() {
     let older = with(format8::FORMAT, 600).unwrap();
     assert_eq!(older.first_entry().leased, Tick(0), "it plays nothing until it is founded");
 }
+
+#[test]
+fn a_speed_that_fell_in_an_outage_outlasts_a_pause() {
+    let (mut log, speed) = (Log::running(), Speed::times(2.0).unwrap());
+    log.renew(10, Some(200));
+    log.decide(11, ClockChange::Speed(speed), 50);
+    log.renew(100, None);
+    assert_eq!([log.decide(101, Pause, 103), log.decide(110, Resume(None), 112)], [None; 2]);
+    assert_eq!(log.tick_at(113), 240);
+}
+
+#[test]
+fn plans_that_have_been_carried_out_leave_room_for_more() {
+    let mut log = Log::running();
+    for s in 1..SPANS_MAX as i64 + 9 {
+        log.renew(s, Some(log.tick_at(s)));
+        assert_eq!(log.decide(s, ClockChange::Speed(Speed::REAL), s), None);
+    }
+}

@@ -1,0 +1,80 @@
+//! What the agencies asked for, which the spans cannot show: a speed that a pause has cut off, and whether
+//! a resume named its own. The speed at any time is the last one that was named for that time or before.
+
+use super::{Schedule, Span, Speed};
+use crate::Tick;
+
+/// A start, resume, step or change of speed whose first tick may not have been played.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(super) struct Plan {
+    pub at_us: i64,
+    pub speed: Option<Speed>,
+    /// It sets the clock going. A pause calls off only such plans.
+    pub goes_on: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpeedChange {
+    pub from_us: i64,
+    pub speed: Speed,
+}
+
+impl Schedule {
+    /// The changes of speed that are planned for after this time, whether or not the world will be running.
+    pub fn planned_speeds(&self, unix_us: i64) -> impl Iterator<Item = SpeedChange> {
+        let turns = self.plans.iter().filter(|plan| !plan.goes_on);
+        let turns =
+            turns.filter_map(|it| Some(SpeedChange { from_us: it.at_us, speed: it.speed? }));
+        // These are the resumes that name a speed, and all that was planned in format 9.
+        let played = self.spans.iter().filter(|span| !span.is_leap());
+        let others = played.clone().zip(played.skip(1)).filter(|(old, new)| {
+            let is_turn = |plan: &Plan| !plan.goes_on && plan.speed == Some(new.speed);
+            old.speed != new.speed && !self.last_naming(new.from_us).is_some_and(is_turn)
+        });
+        let others = others.map(|(_, it)| SpeedChange { from_us: it.from_us, speed: it.speed });
+        let mut all = Vec::from_iter(turns.chain(others).filter(|it| it.from_us > unix_us));
+        all.sort_by_key(|it| it.from_us);
+        all.into_iter()
+    }
+
+    fn last_naming(&self, unix_us: i64) -> Option<&Plan> {
+        self.plans.iter().rfind(|plan| plan.at_us <= unix_us && plan.speed.is_some())
+    }
+
+    /// The speed for a change at this time that names none.
+    pub(super) fn speed_for(&self, unix_us: i64) -> Speed {
+        let tick = self.tick_at(unix_us).plus(self.phase_at(unix_us).is_running().into());
+        self.last_naming(unix_us).and_then(|plan| plan.speed).unwrap_or(self.speed_at(tick))
+    }
+
+    /// Whether the resume or step that begins this span named no speed.
+    pub(super) fn inherits_speed(&self, span: &Span) -> bool {
+        self.plans.contains(&Plan { at_us: span.from_us, speed: None, goes_on: true })
+    }
+
+    pub(super) fn with_plan(mut self, plan: Plan) -> Self {
+        self.plans.insert(self.plans.partition_point(|it| it.at_us <= plan.at_us), plan);
+        self
+    }
+
+    pub(super) fn without_plans(mut self, is_off: impl Fn(&Plan) -> bool) -> Self {
+        self.plans.retain(|plan| !is_off(plan));
+        self
+    }
+
+    /// Forgets the plans that the spans up to this tick have carried out.
+    pub(crate) fn settled_to(self, tick: Tick) -> Self {
+        let until_us = self.due(tick.minus(1)).filter(|_| tick.minus(1) > self.base);
+        self.without_plans(|plan| Some(plan.at_us) < until_us)
+    }
+
+    /// Adds a span, and changes its speed wherever that is planned for after `after_us`.
+    pub(super) fn with_run(self, span: Span, after_us: i64) -> Self {
+        let turns = self.plans.iter().filter(|it| !it.goes_on && it.at_us > after_us);
+        let turns = Vec::from_iter(turns.filter_map(|it| Some((it.at_us, it.speed?))));
+        turns.into_iter().fold(self.with(span), |schedule, (at_us, speed)| {
+            let tick = schedule.tick_at(at_us).next().min(span.last);
+            schedule.stopped_at(tick).with(Span { from_us: schedule.due_us(tick), speed, ..span })
+        })
+    }
+}
