@@ -9,7 +9,7 @@ use crate::{present::RollCall, servers::Servers};
 
 pub(crate) struct Adherence<'a> {
     entry: &'a ClockEntry,
-    /// Where the clock stands or will stand still, if it has ever been changed.
+    /// Where the clock stands or will stand still, unless it only waits for its start.
     stop: Option<Tick>,
     servers: &'a Servers,
     roll_call: &'a RollCall,
@@ -38,7 +38,9 @@ impl<'a> Adherence<'a> {
     pub fn new(now: Now, servers: &'a Servers, roll_call: &'a RollCall) -> Self {
         let entry: &ClockEntry = servers.clock.agreement.entry();
         let stop = entry.stop(now.unix_us).or(entry.schedule.last_tick());
-        Self { entry, stop: stop.filter(|_| entry.schedule.number() > 0), servers, roll_call }
+        let end = entry.schedule.last_tick().filter(|_| entry.schedule.number() > 0);
+        let may_move = |stop: &Tick| *stop < entry.level_max || Some(*stop) == end;
+        Self { entry, stop: stop.filter(may_move), servers, roll_call }
     }
 
     /// The regions that may yet move the clock.
