@@ -9,7 +9,7 @@ use crate::{present::RollCall, servers::Servers};
 
 pub(crate) struct Adherence<'a> {
     entry: &'a ClockEntry,
-    /// Where the clock stands or will stand still, unless it only waits for its start.
+    /// Where the clock stands or will stand still, if a region could go further.
     stop: Option<Tick>,
     servers: &'a Servers,
     roll_call: &'a RollCall,
@@ -38,9 +38,10 @@ impl<'a> Adherence<'a> {
     pub fn new(now: Now, servers: &'a Servers, roll_call: &'a RollCall) -> Self {
         let entry: &ClockEntry = servers.clock.agreement.entry();
         let stop = entry.stop(now.unix_us).or(entry.schedule.last_tick());
-        let end = entry.schedule.last_tick().filter(|_| entry.schedule.number() > 0);
-        let may_move = |stop: &Tick| *stop < entry.level_max || Some(*stop) == end;
-        Self { entry, stop: stop.filter(may_move), servers, roll_call }
+        // No earlier lease reaches a pause that is planned for much later.
+        let planned = entry.schedule.last_tick().filter(|stop| *stop < entry.level_max);
+        let stop = entry.stop(now.unix_us).filter(|_| entry.schedule.number() > 0).or(planned);
+        Self { entry, stop, servers, roll_call }
     }
 
     /// The regions that may yet move the clock.
