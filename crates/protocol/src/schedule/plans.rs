@@ -1,7 +1,7 @@
 //! What the agencies asked for, which the spans cannot show: a speed that a pause has cut off, and whether
 //! a resume named its own. The speed at any time is the last one that was named for that time or before.
 
-use super::{Schedule, Span, Speed};
+use super::{SPANS_MAX, Schedule, Span, Speed};
 use crate::Tick;
 
 /// A start, resume, step or change of speed whose first tick may not have been played.
@@ -54,6 +54,7 @@ impl Schedule {
 
     pub(super) fn with_plan(mut self, plan: Plan) -> Self {
         self.plans.insert(self.plans.partition_point(|it| it.at_us <= plan.at_us), plan);
+        self.plans.drain(..self.plans.len().saturating_sub(SPANS_MAX));
         self
     }
 
