@@ -34,13 +34,18 @@ impl Question {
 }
 
 /// A replica judges its lag by its own server's schedule. If that is not the one in force, it may find
-/// nothing amiss while the world goes on without it.
+/// nothing amiss while the world goes on without it, or while it plays through a pause.
 fn judge_lag(replica: &mut ReplicaStatus, its_own: &Schedule, in_force: &Schedule, unix_us: i64) {
     let next = replica.tick.next();
     let (due_us, its_due_us) = (in_force.due_us(next), its_own.due_us(next));
     let span = |from_us: i64, to_us: i64| {
         Duration::from_micros(to_us.saturating_sub(from_us).max(0) as u64)
     };
+    let present = in_force.tick_at(unix_us);
+    if replica.tick > present && its_own.due_us(replica.tick) < in_force.due_us(replica.tick) {
+        let ahead = span(its_own.due_us(present), its_own.due_us(replica.tick));
+        replica.seconds_ahead = ahead.as_secs() as u32;
+    }
     if its_due_us <= due_us {
         return;
     }

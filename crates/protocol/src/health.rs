@@ -26,6 +26,10 @@ pub enum ReplicaTrouble<'a> {
     Behind {
         seconds: u32,
     },
+    /// Its server has missed a pause or a slower speed.
+    Ahead {
+        seconds: u32,
+    },
     /// It follows its group, but its own votes do not get out.
     Syncing {
         seconds: u32,
@@ -60,6 +64,9 @@ impl ReplicaStatus {
             _ if self.seconds_behind >= BEHIND_SECONDS => {
                 ReplicaTrouble::Behind { seconds: self.seconds_behind }
             }
+            _ if self.seconds_ahead >= BEHIND_SECONDS => {
+                ReplicaTrouble::Ahead { seconds: self.seconds_ahead }
+            }
             _ if self.seconds_syncing >= BEHIND_SECONDS => {
                 ReplicaTrouble::Syncing { seconds: self.seconds_syncing }
             }
@@ -83,6 +90,9 @@ impl fmt::Display for ReplicaTrouble<'_> {
             }
             Self::HearsNoQuorum => write!(f, "cut_off"),
             Self::Behind { seconds } => write!(f, "{seconds} s behind"),
+            Self::Ahead { seconds } => {
+                write!(f, "{seconds} s ahead: it has missed a change of the clock")
+            }
             Self::Syncing { seconds } => write!(f, "{seconds} s into a sync of its disk"),
             Self::Restoring => write!(f, "restoring: fetching its history"),
         }

@@ -60,10 +60,10 @@ impl Errands {
     }
 
     /// The commands that are not valid before a later tick than this.
-    pub fn dated_after(&self, tick: Tick) -> Vec<CommandId> {
+    pub fn dated_after(&self, tick: Tick) -> Vec<(CommandId, Tick)> {
         let all = self.errands.iter().flat_map(|(key, Errand { queue, .. })| {
             let later = queue.numbers().filter(move |it| queue.command(*it).valid_from > tick);
-            later.map(|number| self.id_of(*key, number))
+            later.map(|number| (self.id_of(*key, number), queue.command(number).valid_from))
         });
         all.collect()
     }

@@ -25,11 +25,15 @@ fn trouble_after(ms: u64, clock: impl Fn(&Bench) -> ClockState) -> Option<String
     let stopped = clock(&bench);
     say(&mut bench, [0], &stopped);
     bench.run_ms(ms);
+    trouble_at(bench, STOP)
+}
+
+fn trouble_at(mut bench: Bench, tick: u32) -> Option<String> {
     bench.set(ServerId(0), Conduct::Puppet);
     let timeout = Duration::from_secs(1);
     let ticket = bench.ask(|it, now| it.status(now, &[ServerId(0)], timeout)).unwrap();
     bench.run_ms(5);
-    let (server, replicas) = (ServerId(0), vec![replica_status(STOP, 0)]);
+    let (server, replicas) = (ServerId(0), vec![replica_status(tick, 0)]);
     let (council, evidence, full_links) = Default::default();
     let status = ServerStatus { server, replicas, council, evidence, full_links };
     bench.inject(server, &Response::Status(Box::new(status)));
@@ -55,4 +59,37 @@ fn a_group_that_was_never_asked_how_far_it_voted_is_not_known_to_keep_to_a_pause
     let pause = paused(&bench, 0);
     say(&mut bench, 0..4, &pause);
     assert_eq!(bench.ask(|it, now| it.unreached(now)), [WEST]);
+}
+
+#[test]
+fn a_replica_that_has_missed_a_pause_and_plays_on_is_in_trouble() {
+    let mut bench = bench();
+    let pause = paused(&bench, 0);
+    say(&mut bench, 1..4, &pause);
+    bench.run_ms(5_500);
+    assert!(trouble_at(bench, STOP + 110).is_some_and(|it| it.starts_with("5 s ahead")));
+}
+
+#[test]
+fn a_command_that_was_dated_in_a_missed_pause_lives_from_the_tick_of_that_pause() {
+    let mut bench = bench();
+    let world = bench.fixture.world.clone();
+    let pause = paused(&bench, 0).agreed(&world).clone();
+    (0..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
+    bench.group(WEST).is_stalled = true;
+    bench.run_ms(10_000);
+    let order = Order::Close { region: WEST, kinds: Default::default() };
+    let mut last = bench.send(order).command;
+    let resume = pause.changed(ClockChange::Resume(None), bench.now().unix_us + 1_000_000).unwrap();
+    bench.run_ms(20_000);
+    let resumed = bench.fixture.clock(resume);
+    bench.servers.iter_mut().for_each(|server| server.clock = resumed.clone());
+    (0..4).for_each(|server| bench.set(ServerId(server), Conduct::Honest));
+    bench.run_ms(10_000);
+    for update in &bench.updates {
+        if let News::Redated(issued) = &update.news {
+            last = issued.command.clone();
+        }
+    }
+    assert_eq!(Some(last.valid_from), pause.last_tick().map(Tick::next));
 }

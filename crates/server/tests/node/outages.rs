@@ -516,3 +516,19 @@ fn a_stall_outlasts_an_interruption_and_ends_with_a_pause() {
     crews.run_ms(2_000);
     assert_eq!((interrupted(&crews), stalled(&crews)), (0, 0));
 }
+
+/// The commit that the seats are shown is the last of a region that has halted.
+#[test]
+fn a_region_that_commits_far_behind_a_halted_one_keeps_the_world_from_being_interrupted() {
+    let mut crews = far_behind();
+    let furthest = crews.node(0).schedule().tick_at(crews.unix_us());
+    (0..4).for_each(|seat| crews.show_forged(5, seat, furthest));
+    for _ in 0..9 {
+        crews.run_screening(10_000, |from, _, message| {
+            from >= 4 || matches!(message, Message::Council(_) | Message::Clock(_))
+        });
+        assert_eq!(interrupted(&crews), 0);
+    }
+    assert_eq!(crews.entry(0).furthest, furthest);
+    assert!(crews.replica(4, ABROAD).tick < furthest);
+}

@@ -1,0 +1,47 @@
+//! Faults that the clock does not bear.
+
+use baton_protocol::ClockChange::Pause;
+
+use crate::{cluster::*, crews::*};
+
+fn with_short_limits() -> Crews {
+    Crews::with(|charter| (charter.limits.outage_s, charter.limits.lease_s) = (6, 6))
+}
+
+/// Only the council's messages get through, and the liar's commits are from before that.
+#[test]
+#[should_panic(expected = "known issue K29")]
+fn a_liar_that_doles_out_old_commits_does_not_have_an_outage_played() {
+    let mut crews = with_short_limits();
+    let halted = crews.replica(0, HOME).tick;
+    for second in 1..15 {
+        crews
+            .run_screening(1_000, |_, _, it| matches!(it, Message::Council(_) | Message::Clock(_)));
+        (0..4).for_each(|seat| crews.show_forged(5, seat, halted.plus(second)));
+    }
+    assert!(
+        crews.node(0).clock().interrupted_at.is_some(),
+        "known issue K29: it counts as running"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue K44")]
+fn a_sound_group_plays_on_while_two_servers_of_the_council_are_dead() {
+    let mut crews = with_short_limits();
+    (0..2).for_each(|server| crews.switch_off(server));
+    crews.run_ms(15_000);
+    assert!(crews.replica(4, ABROAD).tick > Tick(280), "known issue K44: it stops at its lease");
+}
+
+#[test]
+#[should_panic(expected = "known issue K53")]
+fn a_council_whose_clocks_are_fast_carries_a_change() {
+    let mut crews = Crews::new();
+    crews.testnet.clock_errors_us[0..4].fill(30_000_000);
+    crews.run_ms(3_000);
+    crews.change(Pause);
+    crews.run_ms(2_000);
+    let decision = crews.entry(0).decision.unwrap();
+    assert_eq!(decision.refusal, None, "known issue K53: it is refused as late");
+}
