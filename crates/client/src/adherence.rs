@@ -37,7 +37,6 @@ fn has_on_disk(servers: &Servers, server: ServerId, motions: u64) -> bool {
 impl<'a> Adherence<'a> {
     pub fn new(now: Now, servers: &'a Servers, roll_call: &'a RollCall) -> Self {
         let entry: &ClockEntry = servers.clock.agreement.entry();
-        let stop = entry.stop(now.unix_us).or(entry.schedule.last_tick());
         // No earlier lease reaches a pause that is planned for much later.
         let planned = entry.schedule.last_tick().filter(|stop| *stop < entry.level_max);
         let stop = entry.stop(now.unix_us).filter(|_| entry.schedule.number() > 0).or(planned);
