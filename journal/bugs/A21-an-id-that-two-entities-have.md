@@ -55,3 +55,8 @@ its tombstone outlasts the command, checkpoints keep both, and a recall costs on
 Reading shows two more ways past the last claim, which are not fixed and have no test. Both need the forgery in a region for which the real entity is bound.
 A block's summary does not say from where an entity has arrived, so a forgery that comes in just then is taken for it. And a copy of [a chase](../chase.md) takes whichever entity it finds there.
 If that region then cannot be read, the client may also conclude that the copy has ended, and send another. Only waiting for a halted region would close that.
+
+## In format 10
+
+A sighting says since when its entity has been live. So a search can show that two regions had the id at one tick. A command that has yet to choose between them is then refused, and both are named:
+`a_command_by_a_bare_id_is_refused_if_its_search_sees_two_entities`. A client no longer sends a second copy while a region cannot be read ([K1](K1-one-command-for-two-entities.md)). The rest stands.

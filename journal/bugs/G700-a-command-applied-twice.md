@@ -22,3 +22,4 @@ It first passed with the bug in place, since a search gave the refusal away. Its
 **Tests.** `a_copy_that_a_refusal_has_woken_unseen_is_not_sent_again` fails without the fix.
 `a_chase_does_not_wait_for_a_halted_region_that_its_entity_has_left` demanded the unsafe rule. `a_chase_waits_for_a_halted_region_only_if_a_copy_may_be_waiting_there` replaces it, with the same cases and the same limit wherever no copy waits.
 The model in `lab/spec/src/waiting.rs` finds the bug in the old rule by a gap, and in the narrower rule by a refusal.
+The simulator's seeds from 2×10^18 stall a client's links to two groups in turn. With the rule put back, one of the first 24 fails: a command that applied is called `Replayed`.

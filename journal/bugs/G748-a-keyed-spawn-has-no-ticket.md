@@ -1,6 +1,6 @@
 # G748. A spawn with a key that ends as unknown has no ticket
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the clients.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A ticket names a command, and such a spawn is several steps in bulletins. The client stops taking them when the call ends.
 
-**Not taken.** Keeping the spawn in force would let it take the place of its caller's newer one, as in [G733](G733-a-spawn-was-answered-from-old-knowledge.md). Following only the steps that have left was not tried.
+**Fix.** It gets a ticket. No more steps leave for it, but a creation that has left is followed. The ticket gives the entity if that makes it, and otherwise `expired`.
 
-**Tests.** `a_spawn_with_a_key_that_is_unknown_has_a_ticket`, which is expected to fail.
+**Not taken.** Keeping the spawn in force would let it take the place of its caller's newer one, as in [G733](G733-a-spawn-was-answered-from-old-knowledge.md).
+
+**Cost.** A record for each open spawn.
+
+**Tests.** `a_spawn_with_a_key_that_is_unknown_has_a_ticket` and `a_spawn_that_is_unknown_gets_a_true_last_word`.

@@ -12,4 +12,4 @@
 
 **Cost.** A late feed has fewer reports left out.
 
-**Tests.** `a_late_report_is_sent_if_the_last_one_has_run_out`.
+**Tests.** `a_late_report_is_sent_if_the_last_one_puts_its_entity_elsewhere_by_now`.

@@ -1,6 +1,6 @@
 # O31. A client whose copies take a second never catches an entity that circles a corner
 
-**State:** open
+**State:** fixed
 
 **Found by.** The outsider, in seed 18402, with f = 2 on four cores.
 
@@ -41,4 +41,11 @@ and `Pursuit::may_come_by` does not count an arrival from another side against i
 One form is fixed. In seed 10000000913002351 a rider's vehicle crossed in every tick, and its command missed for 20 s. The client ignored each answer that it was crossing, since the copy was pinned to before its last arrival.
 Such an answer now counts if it is later than that arrival, and the command is applied at tick 177, seven after its first miss. `a_rider_whose_releases_only_answers_show_is_awaited` tests it.
 
-**Tests.** `commands_catch_an_entity_that_is_refused_at_a_border_again_and_again` and `a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel`, which are expected to fail.
+**Fix.** From format 10 on, a copy that waits takes its entity in any stay and from any side. The stay and the side served only the rule that [G700](G700-a-command-applied-twice.md) deleted.
+That mended the corner, and left one failure in 100 takes of the two seeds. There a backlog made copies slower than the client's last measure, so it gave each chase up too soon.
+It now forgets that measure when an entity escapes a pinned copy. And copies always wait for an entity that has just been refused.
+
+**Cost.** Such a copy also takes a forgery that comes in from another side. It took one that was there already ([A21](A21-an-id-that-two-entities-have.md)).
+
+**Tests.** `a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel`, `commands_catch_an_entity_that_is_refused_at_a_border_again_and_again`
+and `a_copy_that_waits_takes_its_entity_from_any_side_and_one_that_has_just_come_in`.

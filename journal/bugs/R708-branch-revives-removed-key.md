@@ -13,6 +13,6 @@ The first fix called it `superseded`. A tester showed that this dropped the rows
 
 **Rejected.** Carrying the removals over: events lack a removal's own tick, so recordings would give different ids. Refusing in the region: stored branches hold its replies.
 
-**What is left.** A removal that was dated at the branch's own tick, or ahead of it, is still forgotten for reports of those few ticks.
+**What is left.** A removal that was dated at the branch's own tick, or ahead of it, was still forgotten for reports of those few ticks, until [G806](G806-a-branch-forgot-a-removal-dated-ahead.md).
 
 **Tests.** `a_report_from_before_a_branch_makes_no_entity_in_it`.

@@ -35,6 +35,12 @@ impl Branch {
         {
             home.appendix.keys = keys;
         }
+        for (region, home) in regions.iter().zip(&mut genesis) {
+            // Older blocks do not show them, so recordings would differ.
+            let replay =
+                region.begun.iter().map(|it| &it.replay).find(|it| it.edition().plays_format10());
+            replay.into_iter().for_each(|it| home.appendix.keys.bar(&it.barred));
+        }
         Self {
             edition: regions.iter().filter_map(edition).max().unwrap_or(EditionId::FIRST),
             genesis,

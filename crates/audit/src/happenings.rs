@@ -64,6 +64,7 @@ fn subject(event: &Event) -> Option<EntityId> {
         | Event::Lent { .. }
         | Event::Renewed { .. }
         | Event::HadKey { .. }
+        | Event::Barred { .. }
         | Event::Replied { .. }
         | Event::Carried { .. } => None,
     }

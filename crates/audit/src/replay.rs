@@ -83,6 +83,8 @@ pub struct Replay {
     next_serial: u32,
     /// The ids that agencies have reserved and not used.
     reserved: BTreeMap<EntityId, AgencyId>,
+    /// The keys whose `revives_from` is yet to come.
+    pub barred: BTreeMap<(AgencyId, KeyDigest), Tick>,
     /// In order of neighbour.
     borders: Vec<Border>,
     /// By agency.
@@ -101,19 +103,28 @@ impl Replay {
         let region = checkpoint.region;
         let reserved = checkpoint.appendix.keys.vacancies.iter();
         let reserved = reserved.filter(|(_, it)| matches!(it, Vacancy::Reserved { .. }));
+        let now = checkpoint.header.as_ref().map_or(world.first_tick(), |header| header.last_tick);
         let named = checkpoint.header.as_ref().map_or(EditionId::FIRST, |it| it.next_terms());
         let mut replay = Self {
             edition: named.min(world.edition().id()),
             format10_from: Tick::NEVER,
             region,
             bounds: world.region(region).bounds,
-            now: checkpoint.header.map_or(world.first_tick(), |header| header.last_tick),
+            now,
             live: Population::new(checkpoint.residents.len(), digests),
             frozen: Digest::default(),
             set_aside: checkpoint.set_aside.into_iter().map(|copy| copy.entity).collect(),
             closed: checkpoint.closed,
             next_serial: checkpoint.next_serial,
             reserved: reserved.map(|&((agency, id), _)| (id, agency)).collect(),
+            barred: checkpoint
+                .appendix
+                .keys
+                .bindings
+                .iter()
+                .map(|(key, it)| (*key, it.revives_from()))
+                .filter(|(_, tick)| *tick > now)
+                .collect(),
             borders: world.neighbours(region).iter().copied().map(Border::new).collect(),
             budgets: Vec::new(),
             claims_max: budgets::claims_max(&world, region),
@@ -142,7 +153,7 @@ impl Replay {
         }
     }
 
-    fn edition(&self) -> &Edition {
+    pub fn edition(&self) -> &Edition {
         self.world.edition_named(self.edition).expect("the block has been verified")
     }
 
@@ -201,6 +212,7 @@ impl Replay {
 
     pub fn tick(&mut self, events: Vec<Event>) {
         self.now = self.now.next();
+        self.barred.retain(|_, tick| *tick > self.now);
         if self.edition().plays_format10() {
             self.format10_from = self.format10_from.min(self.now);
         }
@@ -274,7 +286,7 @@ impl Replay {
             Event::HadKey { id, .. } => {
                 self.report(Breach::WrongEffect, id, "it has not just been retired with that key");
             }
-            Event::Replied { .. } | Event::Renewed { .. } => {
+            Event::Replied { .. } | Event::Renewed { .. } | Event::Barred { .. } => {
                 self.report(Breach::WrongEffect, None, "a row of no bulletin was answered");
             }
             Event::Changed(entity) => {

@@ -18,6 +18,8 @@ pub enum Error {
     Backlog,
     #[error("the command takes {bytes} bytes, which is more than can be sent")]
     TooLarge { bytes: usize },
+    #[error("the spawn ran out of time, and has made no entity")]
+    GivenUp,
     #[error("there is no memory left for region {0}")]
     NoMemory(RegionId),
     #[error(

@@ -2,6 +2,9 @@
 //! holders could answer first. So what servers say is held back until every server that has been
 //! dialled has told of its edition, and any amendments have been fetched.
 //!
+//! All of those may be retired. So unless they show a fresh entry of the council, which retired keys
+//! of one group cannot make, the council's servers are dialled and awaited too.
+//!
 //! No command is sent or refused meanwhile. So that a server which
 //! hangs does not delay it much, a client with a command stops waiting for a greeting that is overdue.
 
@@ -50,27 +53,38 @@ impl Introduction {
         self.is_over
     }
 
-    /// All that was held back, once the wait is over.
+    /// All that was held back, once the wait is over. `now` is by the machine's own clock, since retired
+    /// keys may have told the time.
     pub fn release(
         &mut self,
         now: Now,
         has_commands: bool,
-        servers: &Servers,
+        servers: &mut Servers,
     ) -> Vec<(ServerId, Response)> {
         let edition = servers.world().edition().id();
         if mem::replace(&mut self.edition, edition) != edition {
             self.deadline = self.deadline.map(|_| now.steady + INTRODUCTION_PATIENCE);
         }
         if !self.is_over {
-            let needed = match servers.awaited_greetings(now).max() {
-                Some(overdue) if has_commands => overdue,
-                Some(_) => Moment::NEVER,
-                None => now.steady,
-            };
-            self.ends = self.deadline.map(|deadline| deadline.min(needed));
+            if self.ends(now, has_commands, servers).is_some_and(|ends| ends <= now.steady)
+                && servers.wants_a_group
+                && servers.ask_council_unless_heard(now)
+            {
+                self.deadline = Some(now.steady + INTRODUCTION_PATIENCE);
+            }
+            self.ends = self.ends(now, has_commands, servers);
             self.is_over = self.ends.is_some_and(|ends| ends <= now.steady);
         }
         if self.is_over { mem::take(&mut self.held) } else { Vec::new() }
+    }
+
+    fn ends(&self, now: Now, has_commands: bool, servers: &Servers) -> Option<Moment> {
+        let needed = match servers.awaited_greetings(now).max() {
+            Some(overdue) if has_commands => overdue,
+            Some(_) => Moment::NEVER,
+            None => now.steady,
+        };
+        self.deadline.map(|deadline| deadline.min(needed))
     }
 
     pub fn alarm(&self) -> Moment {

@@ -12,6 +12,7 @@ mod retirements;
 mod searches;
 mod shortages;
 mod statement;
+mod stragglers;
 mod sweeps;
 mod tolerance;
 mod track;
@@ -34,6 +35,7 @@ use retirements::Retirements;
 use searches::Searches;
 use shortages::Shortages;
 pub use statement::{KeyHolder, KeyRow, RowFailure, Statement, Tally, Terms};
+use stragglers::Stragglers;
 use sweeps::Sweeps;
 use track::{Activity, Next, Occasion, Standing};
 use tracks::{Lane, Tracks};
@@ -41,7 +43,7 @@ use tuning::{BULLETIN_PATIENCE, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX, STALL_SEARCH
 use wishes::Wish;
 
 use crate::{
-    Error, Failure, News, Receipt, Ticket, Time,
+    Error, Failure, Fate, News, Receipt, Ticket, Time,
     commands::Commander,
     fetch::Fetches,
     locate::{Lead, Locator},
@@ -53,6 +55,26 @@ enum Cargo {
     Tracks(Vec<SentRow>),
     /// That of the census which this many came before.
     Census(u64),
+}
+
+impl Cargo {
+    fn rows(&self) -> &[SentRow] {
+        if let Self::Tracks(rows) = self { rows } else { &[] }
+    }
+
+    fn removals(&self) -> impl Iterator<Item = EntityId> {
+        self.rows()
+            .iter()
+            .filter_map(|it| if let Errand::Removal(id) = it.errand { id } else { None })
+    }
+
+    /// The callers' rows for which it would create an entity.
+    fn creations(&self) -> impl Iterator<Item = RowId> {
+        self.rows()
+            .iter()
+            .filter(|it| matches!(it.errand, Errand::Creation(_)))
+            .filter_map(|it| it.lead)
+    }
 }
 
 /// A bulletin that the commander has.
@@ -87,6 +109,7 @@ pub(crate) struct Reporter {
     batches: Batches,
     searches: Searches,
     sweeps: Sweeps,
+    stragglers: Stragglers,
     shortages: Shortages,
     retirements: Retirements,
     flights: BTreeMap<CommandId, Flight>,
@@ -106,6 +129,7 @@ impl Reporter {
             searches: Searches::default(),
             retirements: Retirements::default(),
             sweeps: Sweeps::default(),
+            stragglers: Stragglers::default(),
             shortages: Shortages::default(),
             flights: BTreeMap::new(),
             next_review: Moment(0),
@@ -133,6 +157,9 @@ impl Reporter {
                 batches.end(row, Ending::Failed(why));
                 continue;
             }
+            if let Statement::Spawn(_) = statement {
+                self.stragglers.add(row, agency);
+            }
             let slot = tracks.of_key(agency, key);
             let wish = Wish::new(statement, row, terms);
             tracks.change(slot, world, |it| it.hear(wish, batches));
@@ -145,8 +172,16 @@ impl Reporter {
         self.retirements.add(command, id, now);
     }
 
+    /// By when handoffs should have taken the entity to where this client last reported it.
+    pub fn arrives_by(&mut self, id: EntityId) -> Tick {
+        self.tracks
+            .of_id(id)
+            .and_then(|slot| self.tracks.get(slot))
+            .map_or(Tick(0), |it| it.arrives_by)
+    }
+
     /// Takes any block that the session has verified, in whatever order they come.
-    pub fn on_block(&mut self, block: &Receipt) {
+    pub fn on_block(&mut self, block: &Receipt, commander: &Commander) {
         if self.is_idle() {
             return;
         }
@@ -156,7 +191,7 @@ impl Reporter {
             if let Notice::Replied { row, reply } = notice {
                 return open.iter_mut().for_each(|answer| answer.replies.push((row, reply)));
             }
-            open.take().into_iter().for_each(|answer| self.on_answer(answer, block));
+            open.take().into_iter().for_each(|answer| self.on_answer(answer, block, commander));
             let Self { world, tracks, searches, flights, retirements, .. } = self;
             match notice {
                 Notice::Answered { command: id, outcome: Outcome::Applied(None) } => {
@@ -178,12 +213,12 @@ impl Reporter {
                 _ => {}
             }
         });
-        open.into_iter().for_each(|answer| self.on_answer(answer, block));
+        open.into_iter().for_each(|answer| self.on_answer(answer, block, commander));
     }
 
-    fn on_answer(&mut self, answer: Answer, block: &Receipt) {
+    fn on_answer(&mut self, answer: Answer, block: &Receipt, commander: &Commander) {
         match self.flights.remove(&answer.id).map(|flight| flight.cargo) {
-            Some(Cargo::Tracks(rows)) => self.on_replies(&rows, answer, block),
+            Some(Cargo::Tracks(rows)) => self.on_replies(&rows, answer, block, commander),
             Some(Cargo::Census(number)) if number == self.searches.censuses => {
                 self.on_count(answer, block)
             }
@@ -196,12 +231,19 @@ impl Reporter {
         rows: &[SentRow],
         Answer { id, tick, replies }: Answer,
         block: &Receipt,
+        commander: &Commander,
     ) {
         let Self { world, tracks, batches, searches, retirements, sweeps, .. } = self;
-        let on = &mut Occasion { tick, block, world, retirements, batches, sweeps };
+        let on = &mut Occasion { tick, block, world, retirements, commander, batches, sweeps };
         let mut replies = replies.into_iter().peekable();
         for (row, &SentRow { slot, lead, errand }) in (0..).zip(rows) {
             let reply = replies.next_if(|(of, _)| *of == row).map(|(_, reply)| reply);
+            if let (Errand::Creation(id), Some(RowReply::Created)) = (errand, reply) {
+                self.stragglers.note(
+                    lead,
+                    Fate::Answered { result: Ok(Some(id)), region: block.region(), tick },
+                );
+            }
             tracks.change(slot, world, |track| {
                 if track.agency == id.agency && errand.can_act() {
                     track
@@ -215,7 +257,7 @@ impl Reporter {
                     return;
                 }
                 track.activity = Activity::Idle;
-                if errand == Errand::Creation
+                if matches!(errand, Errand::Creation(_))
                     && reply == Some(RowReply::Rejected(Rejection::OverQuota))
                 {
                     self.shortages.note(track, world);
@@ -223,7 +265,7 @@ impl Reporter {
                 let next = match reply {
                     None if errand == Errand::Renewal => track.on_renewed(on.batches),
                     Some(reply) => track.on_reply(reply, on),
-                    None => track.on_applied(tick, on.batches),
+                    None => track.on_applied(on),
                 };
                 let gets_on = matches!(next, Next::GoOn | Next::WaitItsTurn);
                 track.has_got_on = track.has_got_on.max(Some(gets_on));
@@ -269,6 +311,8 @@ impl Reporter {
             self.sweeps.review(out.now.steady, &self.tracks, fetches, &self.world);
             let served = self.review_flights(&mut out);
             self.review_tracks(&served, &out);
+            let creating = self.flights.values().flat_map(|it| it.cargo.creations()).collect();
+            self.stragglers.take_settled(creating).for_each(|news| out.updates.push(out.now, news));
         }
         self.searches.step(out.now.steady, &mut self.tracks, locator, &self.world);
         if !out.time.is_confirmed() || (out.is_running && !out.commander.is_sending(out.now)) {
@@ -278,14 +322,16 @@ impl Reporter {
         let waiting =
             self.flights.iter().filter(|(id, _)| out.is_running && !out.commander.has_sent(**id));
         let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
+        // Only spawns need them.
+        let flights = self.flights.values().filter(|_| !self.stragglers.is_empty());
+        let doomed = BTreeSet::from_iter(flights.flat_map(|it| it.cargo.removals()));
         for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
-            for draft in drafting::draft(lane, &mut self.tracks, out.time.tick, &self.world) {
-                self.send(
-                    lane,
-                    (draft.bulletin, draft.not_before),
-                    Cargo::Tracks(draft.rows),
-                    &mut out,
-                );
+            for draft in
+                drafting::draft(lane, &mut self.tracks, &doomed, out.time.tick, &self.world)
+            {
+                let reported = draft.reported().map(|id| out.commander.make_way_for_report(id));
+                let not_before = reported.fold(draft.not_before, Tick::max);
+                self.send(lane, (draft.bulletin, not_before), Cargo::Tracks(draft.rows), &mut out);
             }
         }
         while let Some(census) = &mut self.searches.census
@@ -298,16 +344,22 @@ impl Reporter {
     }
 
     /// Call it after the commander's step. Hands out the batches that have ended, and says when to step again.
-    pub fn conclude(&mut self, now: Now, updates: &mut Updates) -> Moment {
+    pub fn conclude(
+        &mut self,
+        now: Now,
+        commander: &mut Commander,
+        updates: &mut Updates,
+    ) -> Moment {
         for (id, why) in updates.take_diverted() {
             if let Some(flight) = self.flights.remove(&id) {
                 self.on_lost(flight.cargo, Some(id), why);
             }
         }
-        while let Some((ticket, tally)) = self.batches.take_ended(now.steady) {
+        while let Some((ticket, mut tally)) = self.batches.take_ended(now.steady) {
+            self.stragglers.on_ended(ticket, &mut tally, |agency| commander.spare_id(agency));
             updates.push(now, News::Reported(ticket, tally));
         }
-        self.batches.next_end().min(if self.tracks.len() > 0 {
+        self.batches.next_end().min(if self.tracks.len() > 0 || !self.stragglers.is_empty() {
             self.next_review
         } else {
             Moment::NEVER
@@ -319,7 +371,7 @@ impl Reporter {
     }
 
     fn is_idle(&self) -> bool {
-        self.tracks.len() == 0 && self.retirements.is_empty()
+        self.tracks.len() == 0 && self.retirements.is_empty() && self.stragglers.is_empty()
     }
 
     fn send(
@@ -350,6 +402,11 @@ impl Reporter {
     /// A bulletin has ended with no replies, or has got no id. Its rows are made anew, unless the clock
     /// stands still. With no failure, its region has rejected it.
     fn on_lost(&mut self, cargo: Cargo, id: Option<CommandId>, failure: Option<Failure>) {
+        if let Some(Failure::Unknown(why)) = &failure {
+            cargo
+                .creations()
+                .for_each(|row| self.stragglers.note(Some(row), Fate::Unknown(why.clone())));
+        }
         let (rows, id) = match (cargo, id) {
             (Cargo::Tracks(rows), Some(id)) => (rows, id),
             (Cargo::Tracks(_), None) => return,
@@ -437,6 +494,7 @@ impl Reporter {
                 if !awaits_room {
                     track.wake();
                 }
+if region.is_some_and(|it| stalls.contains_key(&it)) { track.bypass_home(world); }
                 // It may have left before the region stalled.
                 if region.is_some_and(is_due) {
                     searches.begin(track);

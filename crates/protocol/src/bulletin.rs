@@ -6,6 +6,8 @@
 //! - **U2** A client gives an entity a key only when the home has certified that binding.
 //! - **U3** A client undoes a binding only when it is certified that the id is gone for good.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
@@ -48,6 +50,8 @@ pub enum KeyStep {
     RemoveIfBorn { id: EntityId, tick: Tick },
     /// Answered with `Live` if the entity is on another course.
     Renew(Renewal),
+    /// For a key whose home is silent. Answered with `Holds` or `NotHere`.
+    Seek(EntityKey),
 }
 
 /// The entity of a reserved id.
@@ -93,6 +97,8 @@ pub enum RowReply {
     /// The agency's commands have caused too many events or records for now.
     Busy,
     Rejected(Rejection),
+    /// This entity has the key, is live here, and has a report.
+    Holds(EntityId),
 }
 
 /// What a key's home knows of it.
@@ -100,6 +106,13 @@ pub enum RowReply {
 pub enum Binding {
     To { id: EntityId, revives_from: Tick },
     Freed(Removal),
+}
+
+impl Binding {
+    pub fn revives_from(self) -> Tick {
+        let (Self::To { revives_from, .. } | Self::Freed(Removal { revives_from, .. })) = self;
+        revives_from
+    }
 }
 
 /// What a region knows of a key's id that has no entity.
@@ -138,5 +151,19 @@ impl KeyRecords {
                 .push((name, Binding::To { id, revives_from: Tick(0) }));
         }
         records
+    }
+
+    /// Adds a parent's removals that reach into its branch.
+    pub fn bar(&mut self, barred: &BTreeMap<(AgencyId, KeyDigest), Tick>) {
+        let mut bindings = BTreeMap::from_iter(self.bindings.drain(..));
+        for (&key, &revives_from) in barred {
+            let until = revives_from.plus(BINDING_AGE_TICKS_MAX);
+            let binding = match bindings.get(&key) {
+                Some(&Binding::To { id, .. }) => Binding::To { id, revives_from },
+                _ => Binding::Freed(Removal { revives_from, until }),
+            };
+            bindings.insert(key, binding);
+        }
+        self.bindings.extend(bindings);
     }
 }

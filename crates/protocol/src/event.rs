@@ -101,6 +101,11 @@ pub enum Event {
         id: EntityId,
         key: KeyDigest,
     },
+    /// A row of a bulletin has put off a key's `revives_from` to a tick that is yet to come.
+    Barred {
+        key: KeyDigest,
+        revives_from: Tick,
+    },
 }
 
 impl Event {

@@ -29,7 +29,9 @@ pub use chains::{CREW_SEEDS, MERGING_SEEDS, SOLO_SEEDS};
 pub use clients::reporter::FIRST_REPORTING_SEED;
 pub use defaults::DEFAULT_SEEDS;
 pub use director::FIRST_CLOCK_SEED;
-pub use faults::{FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, Plot};
+pub use faults::{
+    FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, Plot,
+};
 pub use judge::Failure;
 pub use links::LinkSizes;
 pub use operators::{CONSORTIUM_SEEDS, FIRST_AMENDED_SEED};

@@ -65,6 +65,7 @@ impl Stage {
     ) -> Self {
         let collusion = plot == Plot::Fork;
         let f: u8 = match dice.roll(0..100) {
+            _ if plot == Plot::Stalls => 1,
             0..2 => 3,
             2..10 => 2,
             _ => 1,
@@ -72,6 +73,8 @@ impl Stage {
         let size = 3 * u16::from(f) + 1;
         let servers = size + dice.among([0, 0, 1, 1, 2, 4]).max(collusion.into());
         let agencies = dice.roll(size + u16::from(collusion)..=servers);
+        let (servers, agencies) =
+            if plot == Plot::Stalls { (2 * size, size) } else { (servers, agencies) };
         let mut keys =
             |count| Vec::from_iter((0..count).map(|_| SecretKey::from_seed(dice.bytes())));
         let (mut server_keys, mut agency_keys) =
@@ -105,6 +108,11 @@ impl Stage {
         if chains.has_large_crews() {
             gather(dice, &mut regions[usize::from(collusion)..]);
         }
+        if plot == Plot::Stalls {
+            for (region, first) in regions.iter_mut().zip([0, size].into_iter().cycle()) {
+                region.servers = (first..first + size).map(ServerId).collect();
+            }
+        }
         let first_host = COMMANDING_AGENCIES - (servers + count as u16) % 2;
         let server = |(key, n): (&SecretKey, u16)| Server {
             agency: AgencyId(first_host + n % agencies),
@@ -125,7 +133,7 @@ impl Stage {
             servers: server_keys.iter().zip(0..).map(server).collect(),
             regions,
         };
-        if has_town {
+        if has_town || plot == Plot::Stalls {
             charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::DEFAULT);
             let Limits { checkpoint_ticks, checkpoint_delay_ticks, keep_ticks, .. } =
                 charter.limits;

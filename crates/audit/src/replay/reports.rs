@@ -16,12 +16,22 @@ impl Replay {
     pub(super) fn bulletin(&mut self, command: CommandId, rest: &mut Events) -> bool {
         let mut has_rows = false;
         let is_of_row = |it: &Event| {
-            matches!(it, Event::Reported(_) | Event::Renewed { .. } | Event::Replied { .. })
+            matches!(
+                it,
+                Event::Reported(_)
+                    | Event::Renewed { .. }
+                    | Event::Barred { .. }
+                    | Event::Replied { .. }
+            )
         };
         while let Some(event) = rest.next_if(is_of_row) {
             has_rows = true;
             match event {
                 Event::Reported(reported) => self.reported(command, &reported),
+                Event::Barred { key, revives_from } => {
+                    self.barred
+                        .insert((command.agency, key), revives_from.min(self.horizon().next()));
+                }
                 Event::Renewed { id, tick } => self.renewed(command, id, tick),
                 Event::Replied { reply: RowReply::Reserved(id), .. } => {
                     self.issue(id);

@@ -103,6 +103,9 @@ pub enum EventView {
         id: EntityId,
         report_tick: Tick,
     },
+    Barred {
+        revives_from: Tick,
+    },
     HadKey {
         id: EntityId,
     },
@@ -128,6 +131,7 @@ impl EventView {
                 }
             }
             Event::Renewed { id, tick } => Self::Renewed { id, report_tick: tick },
+            Event::Barred { revives_from, .. } => Self::Barred { revives_from },
             Event::HadKey { id, .. } => Self::HadKey { id },
             Event::Replied { row, reply } => Self::Replied { row, reply },
             Event::Waiting { id, status, .. } => Self::Waiting { id, status: status.into() },
@@ -183,6 +187,9 @@ impl fmt::Display for EventView {
             }
             Self::Renewed { id, report_tick } => {
                 write!(f, "{id} keeps its course, by a report from tick {report_tick}")
+            }
+            Self::Barred { revives_from } => {
+                write!(f, "a key is removed until tick {revives_from}")
             }
             Self::HadKey { id } => write!(f, "{id} had a key"),
             Self::Replied { row, reply } => write!(f, "its row {row} is answered: {}", word(reply)),

@@ -284,3 +284,46 @@ fn a_row_from_before_a_branch_spares_an_entity_that_its_parent_spawned_later() {
         assert!(answer.contains("expired"), "{answer}");
     }
 }
+
+#[test]
+fn a_branch_keeps_a_removal_that_was_dated_after_its_tick() {
+    let shell = with_world("--grid 1x1");
+    let recorder = shell.start("record kept");
+    let (up, _) = shell.up(".");
+    let gateway = Gateway::start(&shell, "agency-0", "");
+    let tick = || shell.json("send spawn fire --at 5,5")["certificate"]["tick"].as_u64().unwrap();
+    // A busy machine may take the whole two seconds.
+    let mut tries = (0..30).map(|_| {
+        let dated = tick() + 38;
+        answer(gateway.ask("/v1/removals", &json!({"key": "car", "tick": dated}).to_string()));
+        (dated, tick())
+    });
+    let (dated, at) = tries.find(|(dated, at)| at < dated).unwrap();
+    drop(gateway);
+    await_recorded(&shell, "kept", at);
+    assert!(recorder.end("TERM").success() && up.end("TERM").success());
+    shell.ok(&format!("branch kept again --world . --at {at}"));
+    shell.ok("init-disks again");
+    let _up = shell.up("again");
+    shell.ok("clock start -w again");
+    let gateway = Gateway::start(&shell, "agency-0", "-w again");
+    let row = json!({"key": "car", "x_m": 9, "y_m": 9, "tick": dated});
+    let answer = answer(gateway.ask("/v1/reports", &row.to_string()));
+    assert!(answer.contains(r#""superseded":1"#), "{answer}");
+}
+
+#[test]
+fn the_ticket_of_a_command_for_an_entity_that_no_region_remembers_ends() {
+    let shell = with_world("--grid 1x1");
+    let (fire, _) = branch_after_a_retirement(&shell);
+    let gateway = Gateway::start(&shell, "agency-0", "-w again --timeout 2");
+    let (up, _) = shell.up("again");
+    shell.ok("clock start -w again");
+    assert!(up.end("TERM").success());
+    let set = json!({"set": {"id": fire, "attributes": "00"}});
+    let unknown = answer(gateway.ask("/v1/command", &set.to_string()));
+    let ticket = unknown.split('"').skip_while(|it| *it != "ticket").nth(2).expect(&unknown);
+    let _up = shell.up("again");
+    let path = format!("/v1/commands/{ticket}");
+    eventually(|| answer(gateway.ask(&path, "")).contains("not_found").then_some(()));
+}

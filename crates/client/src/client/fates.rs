@@ -44,6 +44,10 @@ impl Fates {
             ),
             News::Unsent(id, why) => (*id, Fate::Unsent(why.clone())),
             News::Unknown(id, why) => (*id, Fate::Unknown(why.clone())),
+            News::Reported(_, tally) => {
+                return tally.stragglers.iter().for_each(|(_, id)| self.open(*id));
+            }
+            News::Straggler(id, fate) => (*id, fate.clone()),
             _ => return,
         };
         let Some(kept) = self.by_id.get_mut(&id) else { return };

@@ -123,6 +123,21 @@ impl Errands {
         }
     }
 
+    /// Gives up the abandoned commands that would undo a report of the entity. Returns the first tick in
+    /// which none of their copies can act.
+    pub fn make_way_for_report(&mut self, entity: EntityId) -> Tick {
+        let mut clear = Tick(0);
+        for (key, errand) in self.errands.range_mut(keys_of(entity)) {
+            let Some((last, acts_until)) = errand.queue.abandoned_move() else { continue };
+            clear = clear.max(acts_until.next());
+            if errand.given_up.as_ref().is_none_or(|(known, _)| *known < last) {
+                errand.given_up = Some((last, Error::Overtaken(errand.region())));
+                self.agenda.stir(*key, &mut errand.entry);
+            }
+        }
+        clear
+    }
+
     pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) {
         // A hint does not override an event of the same tick, which may be a release.
         let is_news = |known: Place| match known.basis {
@@ -170,7 +185,11 @@ impl Errands {
     pub fn on_release(&mut self, id: EntityId, region: RegionId, tick: Tick) {
         if self.places.get_mut(id).is_some_and(|known| known.may_have_queues) {
             for key in Vec::from_iter(self.errands.range(keys_of(id)).map(|(key, _)| *key)) {
-                let unread = self.stir(key).expect("it was there").queue.end_stay(region, tick);
+                let Errand { queue, pursuit, .. } = self.stir(key).expect("it was there");
+                let (route, unread) = (queue.route(), queue.end_stay(region, tick));
+                if queue.route() != route {
+                    pursuit.on_escape();
+                }
                 self.end_unread(key, region, unread);
             }
         }

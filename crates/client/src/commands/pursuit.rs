@@ -102,6 +102,10 @@ impl Pursuit {
 
     /// Whether the entity keeps crossing before a copy can reach it. `played` is a recent tick.
     fn is_chasing(&self, played: Tick) -> bool {
+        // One that has just been refused will soon be again, and a copy that waits for it loses nothing.
+        if self.refusal.is_some() && played.since(self.moved_at) < RESTLESS_TICKS {
+            return true;
+        }
         let enough = |trip: u32| (trip + 1).saturating_mul(ROUND_TRIPS_PER_STAY);
         let usual = self.trip_ticks.map_or(RESTLESS_TICKS, enough);
         let grown = usual.min(RESTLESS_TICKS).saturating_mul(2_u32.saturating_pow(self.escapes));
@@ -244,6 +248,11 @@ impl Pursuit {
         if !self.place.is_live() && self.place.tick < tick {
             (self.place, self.is_located) = (Place::live(route.region, tick), true);
         }
+    }
+
+    /// It has left before a pinned copy was played. Copies take longer than we thought, as behind a backlog.
+    pub fn on_escape(&mut self) {
+        self.trip_ticks = None;
     }
 
     pub fn on_awaited(&mut self, pin: Tick, tick: Tick) {

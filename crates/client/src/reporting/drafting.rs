@@ -1,5 +1,7 @@
 //! Making bulletins of the rows that wait for one region.
 
+use std::collections::BTreeSet;
+
 use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, World, encoded_len};
 
 use super::{
@@ -25,8 +27,9 @@ pub(super) enum Errand {
     /// Of this entity, and from this tick.
     Report(EntityId, Tick),
     Renewal,
-    Creation,
-    Removal,
+    Creation(EntityId),
+    /// Of this entity, or else of a free key.
+    Removal(Option<EntityId>),
     /// A step that does nothing of what a caller has asked for.
     Preparation,
 }
@@ -34,11 +37,12 @@ pub(super) enum Errand {
 impl Errand {
     fn of(step: &KeyStep) -> Self {
         match step {
-            KeyStep::Create(_) => Self::Creation,
+            KeyStep::Create(it) => Self::Creation(it.id),
             KeyStep::Renew(_) => Self::Renewal,
-            KeyStep::RemoveIfBorn { .. }
-            | KeyStep::Remove { .. }
-            | KeyStep::Unbind { id: None, .. } => Self::Removal,
+            KeyStep::RemoveIfBorn { id, .. } | KeyStep::Remove { id, .. } => {
+                Self::Removal(Some(*id))
+            }
+            KeyStep::Unbind { id: None, .. } => Self::Removal(None),
             _ => Self::Preparation,
         }
     }
@@ -52,7 +56,7 @@ impl Errand {
         match reply {
             RowReply::Created | RowReply::Removed(_) | RowReply::Free { .. } => false,
             // A removal that cancels a reservation is answered so.
-            RowReply::Gone { .. } => self != Self::Removal,
+            RowReply::Gone { .. } => !matches!(self, Self::Removal(_)),
             _ => true,
         }
     }
@@ -66,10 +70,38 @@ pub(super) struct Draft {
     bytes: usize,
 }
 
-pub(super) fn draft(lane: Lane, tracks: &mut Tracks, now: Tick, world: &World) -> Vec<Draft> {
+impl Draft {
+    /// The entities of its reports, even of those that are left out.
+    pub fn reported(&self) -> impl Iterator<Item = EntityId> {
+        let renewed =
+            |step: &KeyStep| if let KeyStep::Renew(it) = step { Some(it.id) } else { None };
+        self.bulletin
+            .steps
+            .iter()
+            .filter_map(renewed)
+            .chain(self.bulletin.reports.iter().map(|(id, _)| *id))
+    }
+}
+
+/// A spawn rests while its entity is among those that are `doomed`, since bulletins keep no order.
+pub(super) fn draft(
+    lane: Lane,
+    tracks: &mut Tracks,
+    doomed: &BTreeSet<EntityId>,
+    now: Tick,
+    world: &World,
+) -> Vec<Draft> {
     let mut begun = 0;
     let next = || {
-        let (slot, track) = (begun < SEND_BIRTH_BYTES_FULL).then(|| tracks.pop(lane))??;
+        let slot = loop {
+            let (slot, track) = (begun < SEND_BIRTH_BYTES_FULL).then(|| tracks.pop(lane))??;
+            let spawns = track.wishes.first().is_some_and(|it| it.rank().is_none());
+            match track.standing {
+                Standing::At(id, _) | Standing::Unborn(id) if spawns && doomed.contains(&id) => {}
+                _ => break slot,
+            }
+        };
+        let track = tracks.get(slot)?;
         if track.standing == Standing::Free {
             begun += track.wishes.birth().map_or(0, |(spawn, _)| encoded_len(&spawn));
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use baton_protocol::{AgencyId, ClientId, CommandId, EntityId, KeyDigest, Tick};
 
 use super::statement::KeyHolder;
-use crate::{Receipt, Ticket};
+use crate::{Receipt, Ticket, commands::Commander};
 
 pub(super) struct Retirement {
     command: CommandId,
@@ -92,11 +92,19 @@ impl Retirements {
         ids.filter_map(|(_, id)| self.taker(*id)).map(|(it, holder)| (it.after, holder))
     }
 
-    /// The first that came after this batch and is still open, if it may have applied before this tick.
-    pub fn open_since(&self, batch: Ticket, tick: Tick) -> Option<&Retirement> {
+    /// One of the agency's that came after this batch, and may have applied before this tick.
+    pub fn open_since(
+        &self,
+        (agency, batch): (AgencyId, Ticket),
+        tick: Tick,
+        commander: &Commander,
+    ) -> Option<&Retirement> {
         let least = CommandId { agency: AgencyId(0), client: ClientId(0), number: 0 };
-        let ((_, command), (id, first)) = self.open.range((batch, least)..).next()?;
-        self.by_entity[id].iter().find(|it| it.command == *command && *first < tick)
+        let mut open =
+            self.open.range((batch, least)..).take_while(|(_, (_, first))| *first < tick);
+        let ((_, command), (id, _)) =
+            open.find(|((_, it), _)| it.agency == agency && commander.has_sent(*it))?;
+        self.by_entity[id].iter().find(|it| it.command == *command)
     }
 
     /// The first of an entity's retirements that had not applied before this tick.

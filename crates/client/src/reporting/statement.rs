@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use baton_protocol::{
-    ATTRIBUTE_BYTES_MAX, Attributes, BINDING_AGE_TICKS_MAX, EntityId, EntityKey, Kind, Label, Plan,
-    Point, PositionReport, REPORT_AHEAD_SECONDS, Rejection, Spawn, Tick, World, encoded_len,
+    ATTRIBUTE_BYTES_MAX, Attributes, BINDING_AGE_TICKS_MAX, CommandId, EntityId, EntityKey, Kind,
+    Label, Plan, Point, PositionReport, REPORT_AHEAD_SECONDS, Rejection, Spawn, Tick, World,
+    encoded_len,
 };
 
 use super::tuning::BULLETIN_BYTES_FULL;
@@ -120,6 +121,8 @@ pub struct Tally {
     pub failures: Vec<(usize, RowFailure)>,
     /// For each spawn that has not failed, its key's entity.
     pub spawned: Vec<(usize, KeyHolder)>,
+    /// For each spawn that is unknown, the id of the [`News::Straggler`](crate::News::Straggler) to come.
+    pub stragglers: Vec<(usize, CommandId)>,
 }
 
 /// The entity that a key has.

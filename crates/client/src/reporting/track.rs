@@ -16,14 +16,16 @@ use super::{
     statement::{KeyHolder, Rank, RowFailure, Statement},
     sweeps::Sweeps,
     tolerance::foretells,
-    tuning::ARRIVAL_TRIES,
+    tuning::{ARRIVAL_TRIES, JOURNEY_TICKS},
     wishes::{Wish, Wishes},
 };
-use crate::Receipt;
+use crate::{Receipt, commands::Commander};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     Unknown,
+    /// Its home has stalled, so the region in which it is reported is asked for its entity.
+    Sought(RegionId),
     /// Its home has just said that it has no entity.
     Free,
     /// This id is ours, and is offered to the home for this key alone.
@@ -89,6 +91,7 @@ pub(super) struct Occasion<'a> {
     pub block: &'a Receipt,
     pub world: &'a World,
     pub retirements: &'a Retirements,
+    pub commander: &'a Commander,
     pub batches: &'a mut Batches,
     pub sweeps: &'a mut Sweeps,
 }
@@ -106,6 +109,8 @@ pub(super) struct Track {
     pub heard_rumour: bool,
     /// Whether replies have brought it on since the last review, if it has had any.
     pub has_got_on: Option<bool>,
+    /// By when its entity should be there, if it was reported beyond a border.
+    pub arrives_by: Tick,
     /// The tick of the newest word on where its entity is.
     seen: Tick,
     /// How many more times that region may lack it.
@@ -134,6 +139,7 @@ impl Track {
             idle_reviews: 0,
             heard_rumour: false,
             has_got_on: None,
+            arrives_by: Tick(0),
             seen: Tick(0),
             tries: 0,
             after: Tick(0),
@@ -169,7 +175,7 @@ impl Track {
             (Standing::Gone(_), _) => Some(home()),
             (Standing::At(_, region), _) if self.key.is_none() => Some(region),
             (_, None) => None,
-            (Standing::At(_, region), _) => Some(region),
+            (Standing::At(_, region) | Standing::Sought(region), _) => Some(region),
             (Standing::Unborn(id), _) => Some(birth_region(id, world)),
             (Standing::Free, Some(wish)) => {
                 wish.birthplace().map_or(Some(home()), |at| world.region_at(at))
@@ -235,6 +241,9 @@ impl Track {
                     KeyStep::Remove { id, tick }
                 }
             }
+            (Standing::Sought(_), _) => {
+                KeyStep::Seek(self.key.clone().expect("a wish names its key"))
+            }
             // The home must note the removal even of a free key, in case an older report is on its way.
             (_, Some(Statement::Removal(tick))) => {
                 KeyStep::Unbind { key, id: None, revives_from: tick.next() }
@@ -256,11 +265,15 @@ impl Track {
     }
 
     /// Its report has got no reply, and so was applied.
-    pub fn on_applied(&mut self, tick: Tick, batches: &mut Batches) -> Next {
-        let Sent { bulletin, lead, rank, report, .. } = self.sent;
+    pub fn on_applied(&mut self, on: &mut Occasion) -> Next {
+        let (Sent { bulletin, lead, rank, report, .. }, tick) = (self.sent, on.tick);
+        let bounds = on.world.region(on.block.region()).bounds;
+        if report.is_some_and(|it| !bounds.contains(it.motion_from(tick, on.world).from)) {
+            self.arrives_by = tick.plus(JOURNEY_TICKS);
+        }
         (self.seen, self.tries, self.heard_rumour) = (self.seen.max(tick), 0, false);
         self.applied = report.map(|it| (it, tick));
-        self.reach(rank, (lead, Some(bulletin)), batches);
+        self.reach(rank, (lead, Some(bulletin)), on.batches);
         Next::GoOn
     }
 
@@ -314,6 +327,13 @@ impl Track {
                 _,
             ) if self.key.is_none() => self.standing = Standing::Unknown,
             (RowReply::Rejected(why), _) => return self.on_rejection(why, on.batches),
+            (RowReply::Holds(id), Standing::Sought(region)) => {
+                (self.standing, self.seen) = (Standing::At(id, region), on.tick)
+            }
+            (_, Standing::Sought(_)) => {
+                self.standing = Standing::Unknown;
+                return Next::TryAgain;
+            }
             (RowReply::Reserved(id), _) => self.standing = Standing::Reserved(id),
             (RowReply::Bound { id, .. }, Standing::Reserved(ours)) if id == ours => {
                 self.standing = Standing::Unborn(id)
@@ -353,13 +373,15 @@ impl Track {
             .wishes
             .lead()
             .filter(|it| it.statement.rank().is_none() && explained < revives_from)?;
-        on.retirements.open_since(spawn.row.batch, revives_from).map(Next::behind)
+        on.retirements
+            .open_since((self.agency, spawn.row.batch), revives_from, on.commander)
+            .map(Next::behind)
     }
 
     fn on_word_of_entity(&mut self, id: EntityId, reply: RowReply, on: &mut Occasion) -> Next {
         let Sent { bulletin, lead, rank, .. } = self.sent;
         match reply {
-            RowReply::Created if rank.is_some() => return self.on_applied(on.tick, on.batches),
+            RowReply::Created if rank.is_some() => return self.on_applied(on),
             // A renewal has found it on another course.
             RowReply::Live if rank.is_some() => self.applied = None,
             RowReply::Created | RowReply::Live => {
@@ -444,6 +466,18 @@ impl Track {
     pub fn follow(&mut self, id: EntityId, world: &World) {
         (self.standing, self.seen, self.tries) =
             (Standing::At(id, birth_region(id, world)), Tick(0), 0);
+    }
+
+    /// Its destination has stalled.
+    pub fn bypass_home(&mut self, world: &World) {
+        let report = self.wishes.first().and_then(Statement::report);
+        let region =
+            report.and_then(|it| world.region_at(it.at)).filter(|it| *it != self.home(world));
+        if let (Standing::Unknown, Some(region)) = (self.standing, region) {
+            (self.standing, self.activity) = (Standing::Sought(region), Activity::Idle);
+        } else if let Standing::Sought(_) = self.standing {
+            (self.standing, self.activity) = (Standing::Unknown, Activity::Idle);
+        }
     }
 
     pub fn wake(&mut self) {

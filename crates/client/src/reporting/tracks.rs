@@ -121,7 +121,9 @@ impl Tracks {
                 let [first, second] = self.queues.entry((track.agency, region)).or_default();
                 match track.standing {
                     Standing::Reserved(_) | Standing::Unborn(_) | Standing::Gone(_) => first,
-                    Standing::Unknown | Standing::Free | Standing::At(..) => second,
+                    Standing::Unknown | Standing::Sought(_) | Standing::Free | Standing::At(..) => {
+                        second
+                    }
                 }
                 .push_back(slot);
             }

@@ -24,6 +24,8 @@ pub const IDLE_REVIEWS_MAX: u16 = 300;
 pub const STALL_SEARCH_REVIEWS: u32 = 8;
 /// How often a region may lack an entity that was released to it, before that is sought elsewhere.
 pub const ARRIVAL_TRIES: u8 = 3;
+/// How long a `Board` waits for a vehicle that was reported beyond a border. It does for ten borders or more.
+pub const JOURNEY_TICKS: u32 = 20;
 
 /// A report is left out only if the last one is younger than this, and so has long to go.
 pub const REFRESH_SECONDS: u32 = 5;

@@ -362,3 +362,25 @@ fn a_command_by_a_bare_id_is_refused_if_its_search_sees_two_entities() {
     };
     assert_eq!((*it, &regions[..]), (id, &[MIDDLE, EAST][..]));
 }
+
+#[test]
+#[should_panic(expected = "known issue K1")]
+fn a_command_of_format_8_that_is_sent_again_changes_only_one_of_two_entities() {
+    let mut bench = two_trucks_with(|options| options.first_number = 2);
+    let (tick, client) = (bench.tick().next(), ClientId(4));
+    let command = Command {
+        number: 1,
+        after: None,
+        valid_from: tick,
+        valid_until: Tick(999),
+        order: set(TRUCK),
+    };
+    let earlier = Commands { region: EAST, agency: US, client, tick, list: vec![command.clone()] };
+    let issued = Issued { id: earlier.id_of(&command), command };
+    bench.group(EAST).offer(Hashed::new(earlier), 0);
+    bench.run_ticks(5);
+    bench.ask(|session, now| session.send_again(now, issued)).unwrap();
+    bench.finish();
+    let effects = bench.history().into_iter().filter(|it| matches!(it.2, Outcome::Applied(_)));
+    assert_eq!(effects.count(), 1, "known issue K1: it changes both");
+}

@@ -373,3 +373,16 @@ fn a_repeat_keeps_out_the_copies_of_an_earlier_session_for_as_long_as_they_are_v
     bench.assert_applied(&[id]);
     assert_eq!(bench.history().last().unwrap().2, Outcome::Rejected(Rejection::Replayed));
 }
+
+#[test]
+#[should_panic(expected = "known issue K45")]
+fn a_command_goes_on_though_the_region_that_has_its_copy_cannot_be_read() {
+    let mut bench = Bench::new(row(2, vec![vehicle(80, 10, Plan::Goto(at(150)))], |_| {}));
+    bench.group(WEST).drops_commands = true;
+    bench.send(set(TRUCK));
+    bench.run_ticks(20);
+    bench.group(WEST).is_hidden = true;
+    bench.run_ticks(400);
+    assert_eq!(bench.group(MIDDLE).region.entity_count(), 1);
+    assert_eq!(bench.answers().count(), 1, "known issue K45: it waits for the west");
+}

@@ -7,7 +7,7 @@ mod tolerances;
 
 use std::time::Duration;
 
-use baton_client::{KeyRow, News, RowFailure, Statement, Tally, Ticket};
+use baton_client::{Fate, KeyRow, News, RowFailure, Statement, Tally, Ticket};
 use baton_protocol::{
     Action, AgencyId, Attributes, Bulletin, COMMAND_LIFETIME_TICKS_MAX, ClientId, Command,
     Commands, Entity, EntityId, Event, Fix, Hashed, KeyStep, Kind, Order, Plan, PositionReport,
@@ -357,4 +357,14 @@ fn of_two_reports_from_one_tick_the_one_that_took_effect_counts_as_applied() {
     });
     bench.group(WEST).is_stalled = false;
     assert_eq!(tickets.map(|it| counts(bench.tally(it))), [[1, 0, 0], [0, 0, 1], [1, 0, 0]]);
+}
+
+#[test]
+fn a_new_client_moves_a_keys_entity_while_its_home_is_halted() {
+    let (mut bench, key) = (bench(), key_at_home_in(EAST));
+    bench.report([parked(&key, 10, bench.tick())]);
+    bench.group(EAST).is_stalled = true;
+    bench.restart();
+    assert_eq!(counts(bench.report([parked(&key, 20, bench.tick())])), [1, 0, 0]);
+    assert_eq!(bench.owners(), [WEST]);
 }

@@ -44,11 +44,11 @@ async fn a_ticket_is_open_only_at_the_gateway_that_gave_it() {
     let issued = ours.issue(Ok(Instruction::Order(Order::Entity(EntityId(0), Action::Retire))));
     let ticket = told(ours.await_answer(issued, Instant::now()).await).ticket.unwrap();
     for (gateway, kept) in [(&ours, Some(ticket.clone())), (&other, None)] {
-        let answer = gateway.look_up(&ticket).unwrap();
+        let answer = gateway.look_up(&ticket).await.unwrap();
         assert_eq!((answer.outcome(), answer.ticket), (api::Outcome::Unknown, kept));
     }
     for bad in ["", "7", "x-1", "1-", "1-2-3"] {
-        assert_eq!(ours.look_up(bad).unwrap_err().code, Code::Invalid, "{bad}");
+        assert_eq!(ours.look_up(bad).await.unwrap_err().code, Code::Invalid, "{bad}");
     }
 }
 
@@ -92,12 +92,18 @@ async fn a_retired_key_leaves_what_was_taken_in_doubt_and_has_the_rest_refused()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue G748")]
 async fn a_spawn_with_a_key_that_is_unknown_has_a_ticket() {
     let gateway = Gateway::new(client(), Duration::from_millis(100));
     let json = br#"{"spawn": {"kind": "person", "key": "a", "at": {"x_m": 5, "y_m": 5}}}"#;
     let spawn = gateway.order(Role::Command, crate::http::from_json(json).unwrap());
     let answer = told(gateway.await_answer(gateway.issue(spawn), Instant::now()).await);
     assert_eq!(answer.code, "unknown");
-    assert!(answer.ticket.is_some(), "known issue G748: it has none");
+    let code = async || gateway.look_up(answer.ticket.as_ref().unwrap()).await.unwrap().code;
+    let ends = async {
+        while code().await == "unknown" {
+            sleep(GLANCE).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), ends).await.unwrap();
+    assert_eq!(code().await, "expired");
 }

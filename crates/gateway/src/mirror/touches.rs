@@ -82,6 +82,7 @@ fn add_named(mirror: &Mirror, event: &Event, ids: &mut Vec<EntityId>) {
         | Event::Replied { .. }
         | Event::Renewed { .. }
         | Event::HadKey { .. }
+        | Event::Barred { .. }
         | Event::Closed(_)
         | Event::BorderSevered(_)
         | Event::Carried { .. }

@@ -2,7 +2,8 @@
 
 use baton_protocol::{
     Action, AgencyId, BINDING_AGE_TICKS_MAX, Binding, COMMAND_LIFETIME_TICKS_MAX, Creation,
-    EntityId, Holding, KeyDigest, KeyStep, Quota, Rejection, Removal, RowReply, Tick, Vacancy,
+    EntityId, EntityKey, Event, Holding, KeyDigest, KeyStep, Quota, Rejection, Removal, RowReply,
+    Tick, Vacancy,
 };
 
 use super::{
@@ -20,6 +21,7 @@ impl Execution<'_> {
             KeyStep::Unbind { key, id, revives_from } => {
                 self.unbind(agency, key, id, revives_from).map(Some)
             }
+            KeyStep::Seek(ref key) => Ok(Some(self.seek(agency, key))),
             KeyStep::Reserve => self.reserve(agency).map(Some),
             KeyStep::Find(id) => self.find_own(agency, id).map(|_| Some(RowReply::Live)),
             KeyStep::Create(ref creation) => self.create(agency, row, creation).map(|()| None),
@@ -43,6 +45,14 @@ impl Execution<'_> {
             Some(Binding::Freed(Removal { revives_from, .. })) => RowReply::Free { revives_from },
             None => RowReply::Free { revives_from: Tick(0) },
         })
+    }
+
+    /// Only the home can tell which rows a removal has overtaken, unless the entity has a later report.
+    fn seek(&self, agency: AgencyId, key: &EntityKey) -> RowReply {
+        let entity = self.state.population.with_key(agency, key).map(|slot| self.entity(slot));
+        entity
+            .filter(|it| it.extras.fix.is_some())
+            .map_or(RowReply::NotHere, |it| RowReply::Holds(it.id))
     }
 
     /// U1.
@@ -77,6 +87,9 @@ impl Execution<'_> {
         };
         self.pay_for_record(agency)?;
         self.state.keys.set_binding(agency, key, Binding::Freed(self.removal(revives_from)));
+        if revives_from > self.now && self.edition.plays_format10() {
+            self.events.push(&Event::Barred { key, revives_from });
+        }
         self.look_up(agency, key)
     }
 

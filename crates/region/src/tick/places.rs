@@ -40,7 +40,7 @@ impl Execution<'_> {
     pub(super) fn awaits_place(&self, slot: Slot, action: &Action) -> bool {
         let (population, entity) = (&self.state.population, self.entity(slot));
         let carrier = match (action, entity.status) {
-            (Action::Steer(_) | Action::Drive { .. }, _) => entity,
+            (Action::Steer(_) | Action::Drive { .. } | Action::Board { .. }, _) => entity,
             (Action::Alight, Status::Aboard(vehicle)) => self.entity(population.slot_of(vehicle)),
             (Action::SetDown | Action::Retire | Action::RetireSeen { .. }, _)
                 if population.riders(entity.id).next().is_some() =>

@@ -61,6 +61,7 @@ impl View {
             | Event::Answered { .. }
             | Event::Replied { .. }
             | Event::HadKey { .. }
+            | Event::Barred { .. }
             | Event::Throttled { .. }
             | Event::Closed(_)
             | Event::Lent { .. }

@@ -119,6 +119,7 @@ impl Told {
             | Event::Replied { .. }
             | Event::Renewed { .. }
             | Event::HadKey { .. }
+            | Event::Barred { .. }
             | Event::Carried { .. } => return None,
         })
     }

@@ -201,3 +201,60 @@ fn an_overtaken_removal_spares_an_entity_that_was_spawned_after_its_tick() {
     }
     assert_eq!(bench.owners(), [WEST]);
 }
+
+#[test]
+fn an_abandoned_command_does_not_undo_a_later_report() {
+    let drive = Action::Drive { speed: 9_000, plan: Plan::Goto(at(90)) };
+    for (action, holds_lists_ms) in
+        [(drive.clone(), 2_000), (drive, 9_000), (Action::Retire, 9_000)]
+    {
+        let mut bench = bench();
+        bench.report([parked("a", 10, bench.tick())]);
+        bench.group(WEST).holds_lists_ms = holds_lists_ms;
+        let id = bench.send(Order::Entity(FIRST, action)).id;
+        bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+        bench.ask(|session, _| session.abandon(id));
+        bench.group(WEST).holds_lists_ms = 0;
+        assert_eq!(counts(bench.report([parked("a", 20, bench.tick())])), [1, 0, 0]);
+        bench.finish();
+        let acts = |it: &(_, Event)| {
+            matches!(it.1, Event::Reported(_) | Event::Changed(_) | Event::Retired(_))
+        };
+        let last = bench.group(WEST).events().filter(acts).last();
+        assert!(matches!(last, Some((_, Event::Reported(_)))), "{last:?}");
+    }
+}
+
+#[test]
+fn a_person_boards_straight_after_either_has_been_reported_beside_the_other() {
+    for (traveller, x_m) in [("bus", 10), ("person", 250)] {
+        let mut bench = bench();
+        bench.report([spawn("person", 10), parked("bus", 250, bench.tick())]);
+        bench.group(MIDDLE).deaf_to.extend([WEST, EAST]);
+        bench.report([parked(traveller, x_m, bench.tick())]);
+        let id =
+            bench.send(Order::Entity(FIRST, Action::Board { vehicle: EntityId::new(EAST, 0) })).id;
+        bench.run_ticks(5);
+        bench.group(MIDDLE).deaf_to.clear();
+        assert_eq!(bench.answer_to(id), Ok(Some(FIRST)));
+    }
+}
+
+/// The entity crosses a border and comes back, so its track stops waiting for the removal's step.
+#[test]
+fn a_removal_that_is_unknown_does_not_undo_a_later_spawn() {
+    let mut bench = bench();
+    bench.report([spawn("a", 99)]);
+    bench.group(WEST).holds_lists_ms = 4_000;
+    let (rows, timeout) = (vec![removal("a", bench.tick().next())], Duration::from_millis(200));
+    let ticket = bench.ask(|session, now| session.report(now, US, rows, 0, timeout)).unwrap();
+    assert_eq!(bench.tally(ticket).failures, [(0, RowFailure::Unknown)]);
+    bench.run_ms(1_100);
+    bench.group(WEST).holds_lists_ms = 0;
+    let plan = Plan::Route(vec![at(101), at(98)].into());
+    bench.interfere(WEST, Order::Entity(FIRST, Action::Drive { speed: 20_000, plan }));
+    bench.run_ticks(10);
+    assert_eq!(counts(bench.report([spawn("a", 250)])), [1, 0, 0]);
+    bench.run_ticks(200);
+    assert_eq!(bench.owners().len(), 1);
+}

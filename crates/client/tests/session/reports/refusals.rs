@@ -85,3 +85,29 @@ fn a_rejected_row_is_unknown_at_once_if_the_answer_to_an_earlier_step_is_lost() 
     assert_eq!(bench.tally(ticket).failures, [(0, RowFailure::Unknown)]);
     assert!(bench.tick() < oldest.plus(150), "it has waited for the timeout");
 }
+
+/// Its region falls silent after each number of ticks in turn.
+#[test]
+fn a_spawn_that_is_unknown_gets_a_true_last_word() {
+    let mut endings = std::collections::BTreeSet::new();
+    for ticks in 0..12 {
+        let mut bench = bench();
+        let ticket = bench.begin_report(US, vec![spawn("a", 10)], 0);
+        bench.run_ticks(ticks);
+        bench.group(WEST).is_hidden = true;
+        let [(0, id)] = bench.tally(ticket).stragglers[..] else { continue };
+        bench.group(WEST).is_hidden = false;
+        bench.run_ticks(200);
+        let fate = bench.updates.iter().find_map(|it| match &it.news {
+            News::Straggler(of, fate) if *of == id => Some(fate.clone()),
+            _ => None,
+        });
+        let made = |(tick, _, id)| Fate::Answered { result: Ok(Some(id)), region: WEST, tick };
+        assert_eq!(
+            fate,
+            Some(bench.lives().pop().map_or(Fate::Unsent(baton_client::Error::GivenUp), made))
+        );
+        endings.insert(bench.lives().len());
+    }
+    assert_eq!(endings, [0, 1].into());
+}

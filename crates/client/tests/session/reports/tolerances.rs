@@ -88,11 +88,14 @@ fn a_report_is_sent_if_another_client_has_moved_its_entity_in_the_block_of_its_b
 }
 
 #[test]
-fn a_late_report_is_sent_if_the_last_one_has_run_out() {
-    let mut bench = bench();
-    bench.run_ticks(400);
-    for (x_m, tick) in [(10, 20), (14, 100)] {
-        let ticket = bench.begin_report(US, vec![moving("a", x_m, 1, Tick(tick))], 1_000);
-        assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+fn a_late_report_is_sent_if_the_last_one_puts_its_entity_elsewhere_by_now() {
+    for (now, second) in [(400, (14, 1, 100)), (240, (11, 2, 40))] {
+        let mut bench = bench();
+        bench.run_ticks(now);
+        for (x_m, east_mps, tick) in [(10, 1, 20), second] {
+            let ticket =
+                bench.begin_report(US, vec![moving("a", x_m, east_mps, Tick(tick))], 1_500);
+            assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+        }
     }
 }

@@ -1,0 +1,13 @@
+# G809. A batch over gRPC may take 4 MiB, where its definition says 32
+
+**State:** open
+
+**Found by.** A reader of the documents.
+
+**How it showed.** A batch of 6 MB is refused over gRPC, with no effect. `docs/gateway.md` says so, but `command.proto` promises 32 MiB.
+
+**Cause.** Up to 256 calls each hold a whole message before it has a share of memory. And 32 MiB of empty commands take 512 MB before they are counted.
+
+**What a fix needs.** The stream's messages must come through the intake, and be counted before they are decoded. That was not tried.
+
+**Tests.** `test_a_batch_over_grpc_may_be_as_large_as_one_of_json` is expected to fail.
