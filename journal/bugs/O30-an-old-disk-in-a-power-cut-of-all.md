@@ -22,6 +22,6 @@ A holds only D's stamp. The four hold the same in both, and promise 36 says that
 | It signs only that it abstains, and the other three then count as sure. | The same loss. |
 | A `--counter` folder on another volume is always a second store. | The service names such a folder. A snapshot of all of a running machine's volumes leaves it doubtful today, and would then let it vote in full. |
 
-So the remedy is `--counter` on another volume together with `--second-store`, by which the operator says that no snapshot includes it. The first alone covers only a clean reboot.
+So the remedy is `--counter` on another volume together with `--second-store`, by which the operator says that no snapshot includes it. The README said only "or keep each server's `--counter` on another volume", which covers a clean reboot.
 
 **Test.** `a_power_cut_after_which_one_disk_is_old_needs_no_operator`, which is expected to fail.

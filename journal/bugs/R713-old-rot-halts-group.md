@@ -12,3 +12,5 @@
 
 **Tests.** `damage_costs_no_vote_if_it_lies_before_all_that_any_region_needs` damages each flush in turn, beside a region that is halted on an old lock.
 In the model, `rot_in_old_history_loses_no_vote` finds a lost vote with two heights, and a lost fence with no later segment.
+
+**Words.** `promises.md` said: "If its disk was empty, damaged or shown to be old, it also waits until its groups have let it rejoin." It now says which damage.
