@@ -12,10 +12,16 @@
 With fewer, the group stays halted and says so. A trusted disk gives no such answer until it has rejoined by a nonce. Without that, the model loses a block when a third disk fails just after the first is trusted.
 
 **What no fix can do.** Blocks whose every copy is lost cannot come back, and no survivor can tell whether there were any. Operators who can bear that say so with `--accept-loss`.
-Trusting more than k − f disks is still unsafe, and still unchecked.
+
+**Attacked.** A tester lost an entity on real servers in two more ways.
+
+- A disk that had been put back, and was only doubtful, answered that it remembered. Now only a sure disk answers, once its mates have had their chance to expose it.
+- A server that had been counted as lost came back, with the only lock on the block. Its answer freed two trusted disks, which outvoted it. Now a trusted disk prevotes a block only after f+1 of those that answered have, in that round.
+
+**Left.** Precommits do not wait so, since a split among the survivors would then halt the round. So if more than f are trusted, against the procedure, they could still complete a certificate in a round before the lock's, on a polka that it had. The model has no rounds.
 
 **Rejected.** Having the command ask the servers: a server's machine has no client's key. Having the server log what it heard before it was stopped: that races with the operator.
 
 **Cost.** Format 10 has one more kind of fence, and two more messages. A trusted disk that loses its counter before it has rejoined must be trusted again.
 
-**Tests.** `trusted_disks_do_not_replace_blocks_that_no_survivor_has_unless_operators_accept_the_loss`, and in the model `a_trusted_disk_loses_no_block_however_many_disks_are_lost`.
+**Tests.** `trusted_disks_do_not_replace_blocks_that_no_survivor_has_unless_operators_accept_the_loss`, `an_old_disk_is_no_survivor_for_trusted_disks_to_follow`, `too_many_trusted_disks_do_not_outvote_a_survivors_lock`, and in the model `a_trusted_disk_loses_no_block_however_many_disks_are_lost`.

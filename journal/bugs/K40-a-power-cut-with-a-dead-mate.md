@@ -8,6 +8,7 @@
 
 **Why no fix exists without a second store.** Suppose that A, B and C could go on. In another history D is only slow. It has committed a block with A, which lies, and with C, whose disk was then put back.
 B never saw it. B and C hold the same in both histories, and A can act the same, so they certify another block. Promise 217 forbids that fork.
+This does not hold for a mate that is up on an empty disk, which could abstain as in [O30](O30-an-old-disk-in-a-power-cut-of-all.md).
 
 **Why a second store is not the default.** It needs a volume that no snapshot of the data includes, and a server cannot tell whether it has one. See [O30](O30-an-old-disk-in-a-power-cut-of-all.md).
 

@@ -13,13 +13,14 @@ Nothing was lost. Promise 30 says that no operator is needed, and only one serve
 The witness's round now vouches for the other disks, only at f = 1 and only if the old one has been exposed. Otherwise it still demands that the world recovers unaided. [A second reader](../outside-runs.md#a-second-readers-verdicts-on-the-tests-of-counters) found that weaker for promise 30, and as strict otherwise.
 Since `421108f7`, a clean reboot of all halts the group in the same way, unless the counters are on another volume than the data.
 
-**Why no fix exists without a second store.** A, B and C are doubtful, and A has shown D that it is old. In another history B, C and D committed a block that A missed, and all three were put back.
-A holds only D's stamp. The four hold the same in both, and promise 36 says that the second group halts and loses nothing. So the first must halt too.
+**A fix seems to exist, and is not built.** The exposed disk signs that it abstains at one height, and that counts only as the fourth beside three doubtful votes. If it is honest it is the one old disk, and otherwise it is the liar,
+so a whole and honest voter holds any lock. That is a new kind of certificate for every reader, and has not been modelled.
+
+A first argument that no fix exists had three disks put back, two of them unexposed, in which case that rule loses a block where today's halts. A tester refuted it: promise 217 covers only one such disk.
 
 | rejected | why |
 | --- | --- |
-| An exposed disk stays doubtful, and is the fourth vote. | A disk that is known to be old would vote, and the second history would lose its block. |
-| It signs only that it abstains, and the other three then count as sure. | The same loss. |
+| An exposed disk stays doubtful, and is the fourth vote. | A disk that is known to be old would vote. |
 | A `--counter` folder on another volume is always a second store. | The service names such a folder. A snapshot of all of a running machine's volumes leaves it doubtful today, and would then let it vote in full. |
 
 So the remedy is `--counter` on another volume together with `--second-store`, by which the operator says that no snapshot includes it. The README said only "or keep each server's `--counter` on another volume", which covers a clean reboot.

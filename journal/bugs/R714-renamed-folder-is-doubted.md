@@ -21,5 +21,6 @@ It is expected to fail.
 
 **A second attempt.** The counter follows a rename only if no other folder on the machine has counted further. That stops this attack, but the model finds the same one with the copy on another machine.
 
-**Why no fix exists.** A folder that was renamed, and one that was set aside after its copy went elsewhere, leave the same bytes on their machine. The second is old, and must not vote in full.
+**Why the doubt is kept.** A folder that was renamed, and one that was set aside after its copy went elsewhere, leave the same bytes on their machine. The second is old, and must not vote in full.
 Only the operator can tell them apart, with `baton trust-disk --moved`. Both attempts are flaws in `lab/spec/src/counter.rs`.
+This is a choice, and no proof: a tester noted that a folder which keeps its path is vouched for in the same case, as one of the f faults. Following a rename would shorten a halt by widening that limit.

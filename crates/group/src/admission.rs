@@ -5,7 +5,7 @@
 //! it waits for the group to commit a fresh nonce of its own, and then one more block,
 //! for which it may have prevoted ahead. It votes only above that. If it only doubts its disk,
 //! it does the same, and meanwhile casts doubtful votes. If its operator has trusted the disk, it
-//! meanwhile votes in full, once f+1 mates have said that they remember. `lab/spec/` checks these rules.
+//! meanwhile votes in full, but only after f+1 mates that remember. `lab/spec/` checks these rules.
 
 use std::collections::BTreeSet;
 
@@ -71,6 +71,16 @@ impl Admission {
 
     fn votes_above(&self) -> Option<Height> {
         self.fence.votes_above(self.is_backed)
+    }
+
+    /// Whether the disk surely has all its votes. A mate may show otherwise until we have caught up.
+    pub fn remembers(&self) -> bool {
+        self.caught_up && !self.must_rejoin()
+    }
+
+    /// If the disk is only trusted, the mates whose prevotes it follows.
+    pub fn guides(&self) -> Option<&BTreeSet<Seat>> {
+        matches!(self.fence, Fence::Trusted(_)).then_some(&self.survivors)
     }
 
     pub fn on_survivor(&mut self, turn: &Turn, seat: Seat) {

@@ -1,8 +1,7 @@
-//! One height among four honest seats, any number of which lose their disks, at any time.
+//! One height among four honest seats. Any number lose their disks, and one may be put back, at any time.
 //!
-//! Operators trust as many empty disks as a quorum needs, and the same seat again if it loses another.
-//! A trusted seat votes only once f+1 mates have said that they remember their own votes. A disk signs one
-//! block, since [`rejoin`](crate::rejoin) covers rounds and locks.
+//! Operators may trust any empty disk. A trusted seat signs a block only after f+1 mates that have said
+//! that they remember their own votes. A disk signs one block, in one step, so the model has no rounds.
 
 use stateright::{Model, Property};
 
@@ -21,12 +20,12 @@ pub struct Trust {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    VotesAtOnce,
+    /// It hears f+1 survivors, and then signs what it likes.
+    DoesNotFollow,
     OneSurvivorIsEnough,
-    /// A trusted seat that votes says that it remembers.
     TrustedSeatAnswers,
-    /// When a trusted seat loses its disk again, operators trust another in its place.
-    TrustMovesOn,
+    /// A seat that is in doubt answers, and its doubtful vote is followed.
+    DoubtedSeatLeads,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -34,6 +33,7 @@ enum Disk {
     #[default]
     Whole,
     Empty,
+    Doubted,
     /// With the mates that have answered.
     Trusted([bool; SEATS]),
 }
@@ -41,9 +41,9 @@ enum Disk {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     disks: [Disk; SEATS],
-    was_trusted: [bool; SEATS],
+    doubtful: Option<(usize, Block)>,
     locks: [Option<Block>; SEATS],
-    /// By block.
+    /// Of sure votes, by block.
     signers: [[bool; SEATS]; 2],
 }
 
@@ -51,6 +51,7 @@ pub struct State {
 pub enum Step {
     Sign(Block),
     Wipe,
+    RollBack,
     Trust,
     Hear(usize),
 }
@@ -60,25 +61,34 @@ fn count(seats: [bool; SEATS]) -> usize {
 }
 
 impl Trust {
-    fn votes(&self, disk: Disk) -> bool {
-        match (disk, self.flaw) {
-            (Disk::Whole, _) | (Disk::Trusted(_), Some(Flaw::VotesAtOnce)) => true,
-            (Disk::Empty, _) => false,
-            (Disk::Trusted(heard), Some(Flaw::OneSurvivorIsEnough)) => count(heard) > 0,
-            (Disk::Trusted(heard), _) => count(heard) > 1,
-        }
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
     }
 
-    fn may_trust(&self, state: &State, seat: usize) -> bool {
-        let counts = |it: &usize| {
-            state.disks[*it] != Disk::Empty
-                || (state.was_trusted[*it] && self.flaw != Some(Flaw::TrustMovesOn))
+    fn is_led(&self, state: &State, heard: [bool; SEATS], block: Block) -> bool {
+        let leads = |mate: &usize| {
+            state.signers[block as usize][*mate]
+                || self.has(Flaw::DoesNotFollow)
+                || (self.has(Flaw::DoubtedSeatLeads) && state.doubtful == Some((*mate, block)))
         };
-        state.was_trusted[seat] || (0..SEATS).filter(counts).count() < QUORUM
+        let needed = if self.has(Flaw::OneSurvivorIsEnough) { 1 } else { 2 };
+        (0..SEATS).filter(|mate| heard[*mate]).filter(leads).count() >= needed
     }
 
     fn answers(&self, disk: Disk) -> bool {
-        disk == Disk::Whole || (self.flaw == Some(Flaw::TrustedSeatAnswers) && self.votes(disk))
+        match disk {
+            Disk::Whole => true,
+            Disk::Empty => false,
+            Disk::Doubted => self.has(Flaw::DoubtedSeatLeads),
+            Disk::Trusted(_) => self.has(Flaw::TrustedSeatAnswers),
+        }
+    }
+}
+
+impl State {
+    /// Three sure seats, or all four. The second includes the first, since only one seat is ever in doubt.
+    fn is_certified(&self, block: Block) -> bool {
+        count(self.signers[block as usize]) >= QUORUM
     }
 }
 
@@ -91,7 +101,11 @@ impl Model for Trust {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
-        let steps = Block::BOTH.map(Step::Sign).into_iter().chain([Step::Wipe, Step::Trust]);
+        let steps = Block::BOTH.map(Step::Sign).into_iter().chain([
+            Step::Wipe,
+            Step::RollBack,
+            Step::Trust,
+        ]);
         for step in steps.chain((0..SEATS).map(Step::Hear)) {
             actions.extend((0..SEATS).map(|seat| (seat, step)));
         }
@@ -100,13 +114,21 @@ impl Model for Trust {
     fn next_state(&self, state: &State, (seat, step): Self::Action) -> Option<State> {
         let mut next = state.clone();
         match (step, &mut next.disks[seat]) {
-            (Step::Sign(block), disk) if self.votes(*disk) && state.locks[seat].is_none() => {
+            (Step::Sign(_), _) if state.locks[seat].is_some() => return None,
+            (Step::Sign(block), Disk::Trusted(heard)) if !self.is_led(state, *heard, block) => {
+                return None;
+            }
+            (Step::Sign(block), Disk::Whole | Disk::Trusted(_)) => {
                 (next.locks[seat], next.signers[block as usize][seat]) = (Some(block), true);
             }
-            (Step::Wipe, disk) => (*disk, next.locks[seat]) = (Disk::Empty, None),
-            (Step::Trust, disk @ Disk::Empty) if self.may_trust(state, seat) => {
-                (*disk, next.was_trusted[seat]) = (Disk::Trusted([false; SEATS]), true);
+            (Step::Sign(block), Disk::Doubted) => {
+                (next.locks[seat], next.doubtful) = (Some(block), Some((seat, block)));
             }
+            (Step::RollBack, disk @ Disk::Whole) if seat == 0 => {
+                (*disk, next.locks[seat]) = (Disk::Doubted, None);
+            }
+            (Step::Wipe, disk) => (*disk, next.locks[seat]) = (Disk::Empty, None),
+            (Step::Trust, disk @ Disk::Empty) => *disk = Disk::Trusted([false; SEATS]),
             (Step::Hear(mate), Disk::Trusted(heard)) if self.answers(state.disks[mate]) => {
                 heard[mate] = true;
             }
@@ -118,7 +140,7 @@ impl Model for Trust {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(AGREEMENT, |_, state| {
-                state.signers.into_iter().any(|it| count(it) < QUORUM)
+                !Block::BOTH.into_iter().all(|block| state.is_certified(block))
             }),
             Property::<Self>::sometimes(REVIVED, |_, state| {
                 matches!(state.disks[0], Disk::Trusted(_))

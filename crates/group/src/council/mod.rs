@@ -241,7 +241,7 @@ impl Councillor {
             (CouncilMessage::Bill(part), _) => self.on_bill(chamber, Party::Server(from), part)?,
             (CouncilMessage::Rejoin(nonce), _) => {
                 self.docket.add_word(chamber.now, from, Some(nonce));
-                if self.fence.remembers() {
+                if !self.must_rejoin() && self.has_heard_colleagues(chamber) {
                     chamber
                         .effects
                         .push(CouncilEffect::Send(vec![from], CouncilMessage::Remembers));
@@ -281,7 +281,8 @@ impl Councillor {
             Some(_) => followed_at + TIMELY_SEATS_AWAITED,
             None => (followed_at + wait).min(chamber.now + left),
         };
-        sitting.advance(chamber, (&self.docket, due), &mut self.logged).min(alarm)
+        let guides = matches!(self.fence, Fence::Trusted(_)).then_some(&self.survivors);
+        sitting.advance(chamber, (&self.docket, due), guides, &mut self.logged).min(alarm)
     }
 
     /// Sits at the height after the server's entry if we may, and returns when we got that entry.

@@ -3,11 +3,11 @@
 //! The driver would count votes to two thirds, and the council's quorum is another. So it is shown only
 //! whole polkas, and we run its timeouts.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_protocol::{
     Agenda, CertifiedEntry, ClockEntry, EntryProof, Hash, Hashed, Moment, ProofError, Round, Seat,
-    SignedVote, Vote, VoteKind,
+    ServerId, SignedVote, Vote, VoteKind,
 };
 
 use super::{
@@ -146,10 +146,12 @@ impl Sitting {
     }
 
     /// Votes as far as it can now, and returns when to call again. The next entry is `due` then.
+    /// A trusted disk has `guides`, and prevotes an entry only after f+1 of them.
     pub fn advance(
         &mut self,
         chamber: &mut Chamber,
         (docket, due): (&Docket, Moment),
+        guides: Option<&BTreeSet<ServerId>>,
         logged: &mut CouncilVotes,
     ) -> Moment {
         if let Some(decided) = self.ballots.quorums(chamber.council(), VoteKind::Precommit).pop() {
@@ -164,7 +166,9 @@ impl Sitting {
             let round = self.driver.round;
             self.follow_others(chamber);
             self.propose(chamber, docket);
-            self.examine(chamber, docket);
+            if guides.is_none_or(|guides| self.is_prevoted_by(chamber, guides)) {
+                self.examine(chamber, docket);
+            }
             let deadline = self.run_timeouts(chamber);
             if !self.log_votes(chamber, logged) && self.driver.round == round {
                 break deadline;
@@ -203,6 +207,16 @@ impl Sitting {
         let agenda = docket.agenda(chamber);
         self.driver.propose(&poll, Hashed::new(chamber.entry.next(chamber.world, &agenda)).hash());
         self.agenda = Some(Arc::new(agenda));
+    }
+
+    /// Whether more than f of these have prevoted this round's proposal.
+    fn is_prevoted_by(&self, chamber: &Chamber, servers: &BTreeSet<ServerId>) -> bool {
+        let Some((proposal, _)) = self.ballots.proposal(self.driver.round) else { return false };
+        let (council, prevote) = (chamber.council(), Vote { kind: VoteKind::Prevote, ..proposal });
+        let seats = servers.iter().filter_map(|it| council.seat_of(*it));
+        let cast = seats.flat_map(|seat| self.ballots.cast_by(seat));
+        cast.filter(|(it, _)| it.vote == prevote && !it.seal.is_doubtful()).count()
+            > council.faults()
     }
 
     /// Tells the driver whether this round's proposal is valid, once we can say.

@@ -7,7 +7,7 @@
 mod assembly;
 mod blocks;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 pub(crate) use assembly::CrewAssembly;
 use baton_protocol::{
@@ -163,6 +163,11 @@ impl Patch {
         self.replicas[0].state.admission.may_vote_at(height)
             && (0..self.replicas.len()).all(|index| self.awaits(index, height))
             && self.replicas.iter().all(Replica::is_fit_to_vote)
+    }
+
+    /// If our disk is only trusted, the mates whose prevotes it follows.
+    pub fn guides(&self) -> Option<&BTreeSet<Seat>> {
+        self.replicas[0].state.admission.guides()
     }
 
     /// Whether we may have proposed in this round, and lost the record. Our mates would take a second

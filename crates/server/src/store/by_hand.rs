@@ -5,7 +5,10 @@ use std::{io, sync::Arc};
 use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
 
-use super::{Store, checkpoint_file, doubt::FIRST_FLUSH, entry::Entry, server_with};
+use super::{
+    Store, checkpoint_file, doubt::FIRST_FLUSH, entry::Entry, files::remove_if_there,
+    log::segment_number, server_with,
+};
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
 /// Makes a disk that may vote from the start. Do it once, before the server has ever run.
@@ -24,8 +27,9 @@ pub fn init(
     Ok(store.flush(FIRST_FLUSH)?)
 }
 
-/// The same for a server that was first started on an empty disk. The council must have let it rejoin
-/// before any tick was leased. Whatever disk it had before, it has then never voted in a region.
+/// The same for a server that was first started on an empty disk. If the council let it rejoin before any
+/// tick was leased, it has never voted in a region, whatever disk it had before. If it votes nowhere and
+/// knows of no tick, its log is begun again, so that the counter can still expose it.
 pub fn init_late(
     world: &Arc<World>,
     key: &SecretKey,
@@ -36,6 +40,14 @@ pub fn init_late(
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
     let is_unstarted =
         |it: &Arc<CertifiedEntry>| it.entry.leased.max(it.entry.level_max) == world.first_tick();
+    if store.is_blank()
+        && store.clock_entry().is_none_or(is_unstarted)
+        && store.index.regions.values().all(|it| it.blocks.last().is_none())
+    {
+        let mut segments = store.disk.list()?.into_iter().filter(|it| segment_number(it).is_some());
+        segments.try_for_each(|name| remove_if_there(&*store.disk, &name))?;
+        return init(world, key, store.disk.clone(), genesis);
+    }
     let has_only_sat_on_council = matches!(store.fence(COUNCIL), Fence::Above(Height(1..)))
         && store.clock_entry().is_some_and(is_unstarted)
         && store.regions().all(|region| store.fence(region) == Fence::Forgotten);

@@ -657,3 +657,50 @@ fn trusted_disks_do_not_replace_blocks_that_no_survivor_has_unless_operators_acc
     group.run_ms(5_000, |_, _| false);
     assert!(group.status(D).standing.votes());
 }
+
+#[test]
+fn an_old_disk_is_no_survivor_for_trusted_disks_to_follow() {
+    let mut group = Group::new();
+    group.cut_off = vec![A];
+    let (old, kept) = (group.copy_disk(B), group.status(A).height);
+    group.run_ms(1_000, |_, _| false);
+    *group.disks[B.index()].files() = old;
+    group.lose_power(&[B]);
+    [C, D].into_iter().for_each(|lost| group.restart_on_snapshot(lost, Files::new()));
+    group.cut_off = vec![];
+    group.run_ms(2_000, |_, _| false);
+    [C, D].into_iter().for_each(|server| group.trust(server, Trust::WithoutLoss));
+    group.run_ms(5_000, |_, _| false);
+    assert_eq!((group.status(A).height, group.status(C).standing), (kept, Standing::Rejoining));
+}
+
+/// `B` was taken for lost, and is back with the only lock on a block that has a certificate.
+#[test]
+fn too_many_trusted_disks_do_not_outvote_a_survivors_lock() {
+    let mut group = Group::new();
+    let open = group.status(A).height.next();
+    group.cut_off = vec![A];
+    group.run_ms(3_000, |_, it| {
+        matches!(it, Message::Vote(signed) if is_precommit(it) && signed.vote.value.is_some())
+    });
+    let precommitted = |group: &Group, server| {
+        let is_it = |vote: &Vote| {
+            (vote.height, vote.kind, vote.region) == (open, VoteKind::Precommit, RegionId(0))
+        };
+        let votes = group.signed.keys().filter(|(by, vote)| *by == server && is_it(vote));
+        std::collections::BTreeSet::from_iter(votes.filter_map(|(_, vote)| vote.value))
+    };
+    let certified = precommitted(&group, B);
+    assert!(certified.len() == 1 && [C, D].iter().all(|it| precommitted(&group, *it) == certified));
+    [C, D].into_iter().for_each(|lost| group.restart_on_snapshot(lost, Files::new()));
+    group.cut_off = vec![B];
+    group.run_ms(2_000, |_, _| false);
+    [C, D].into_iter().for_each(|server| group.trust(server, Trust::WithoutLoss));
+    group.cut_off = vec![];
+    group.run_losing(3_000, |from, _, it| {
+        from == B && matches!(it, Message::Vote(_) | Message::Polka { .. })
+    });
+    group.run_ms(10_000, |_, _| false);
+    assert!(group.status(A).height > open);
+    assert!([C, D].iter().all(|it| precommitted(&group, *it) == certified));
+}

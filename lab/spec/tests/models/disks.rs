@@ -16,7 +16,7 @@ fn a_trusted_disk_loses_no_block_however_many_disks_are_lost() {
     use trust::Flaw::*;
     let checker = Trust { flaw: None }.checker().spawn_dfs().join();
     assert_sound(&checker, &[trust::AGREEMENT], &[trust::REVIVED]);
-    for flaw in [VotesAtOnce, OneSurvivorIsEnough, TrustedSeatAnswers, TrustMovesOn] {
+    for flaw in [DoesNotFollow, OneSurvivorIsEnough, TrustedSeatAnswers, DoubtedSeatLeads] {
         counter_example(Trust { flaw: Some(flaw) }, trust::AGREEMENT);
     }
 }

@@ -160,7 +160,7 @@ fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_be
         (rejoined, 1, 0, false),
         (rejoined, 0, 1, false),
         (Fence::Doubted(Height(2)), 0, 0, false),
-        (Fence::Forgotten, 0, 0, false),
+        (Fence::Forgotten, 1, 0, false),
         (Fence::Trusted(Height(0)), 0, 0, false),
         (Fence::Above(Height(0)), 0, 0, false),
         (rejoined, 0, 0, true),

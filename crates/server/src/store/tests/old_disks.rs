@@ -84,3 +84,19 @@ fn a_trusted_disk_that_loses_its_counter_before_it_has_rejoined_is_trusted_no_mo
         rig = rig.after_power_loss();
     }
 }
+
+#[test]
+fn a_disk_that_has_run_without_any_seat_is_initialised_and_its_counter_still_judges_it() {
+    for has_lost_a_disk in [false, true] {
+        let (mut rig, counter) =
+            (Rig::new().on(Arc::default()), Arc::new(MemoryCounter::default()));
+        counter.advance(if has_lost_a_disk { 50 } else { 0 }).unwrap();
+        rig.store.flush(100).unwrap();
+        let Fixture { world, server_keys, genesis, .. } = &*rig.fixture;
+        let genesis = |it: RegionId| Ok(genesis[it.index()].clone());
+        init_late(world, &server_keys[0], rig.disk.clone(), genesis, at(world, Moment(0))).unwrap();
+        let mut store = rig.after_power_loss().store;
+        store.judge(counter).unwrap();
+        assert_eq!(store.fence(WEST) == Fence::Above(Height(0)), !has_lost_a_disk);
+    }
+}
