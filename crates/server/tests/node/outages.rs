@@ -12,6 +12,12 @@ const LIAR: u16 = 1;
 /// Server 0 gets the last second's votes 50 s into an outage, and locks their blocks. No other saw that.
 /// It returns after 70 s, with server 0 alone switched on.
 fn outage_with_a_lone_witness() -> Crews {
+    let mut crews = lone_witness_after(50_000);
+    crews.run_ms(20_000);
+    crews
+}
+
+fn lone_witness_after(outage_ms: u64) -> Crews {
     let (mut crews, mut delayed) = (Crews::new(), Vec::new());
     crews.testnet.run_altering(Duration::from_secs(1), |from, to, frame| {
         if to == Link::Server(ServerId(0)) {
@@ -19,12 +25,11 @@ fn outage_with_a_lone_witness() -> Crews {
         }
     });
     (1..8).for_each(|server| crews.switch_off(server));
-    crews.run_ms(50_000);
+    crews.run_ms(outage_ms);
     for (from, frame) in delayed {
         crews.testnet.deliver(ServerId(0), LinkEvent::Frame(Link::Server(from), frame));
         crews.run_ms(1);
     }
-    crews.run_ms(20_000);
     crews
 }
 
@@ -331,6 +336,18 @@ fn only_a_long_power_cut_interrupts_a_world_that_is_behind() {
     }
 }
 
+/// Sightings would say the same, so the servers are told nothing but the council's entries.
+#[test]
+fn the_councils_word_alone_keeps_a_world_that_is_behind_from_being_interrupted() {
+    let mut crews = far_behind();
+    crews.run_screening(
+        90_000,
+        |_, _, message| !matches!(message, Message::Clock(news) if !news.sightings.0.is_empty()),
+    );
+    assert_eq!(crews.entry(0).interrupted_at(&crews.fixture.world), None);
+    assert_eq!(crews.node(0).clock().interrupted_at, None);
+}
+
 /// No message of the council's gets through. Returns the ticks that the region abroad has played meanwhile.
 fn run_without_council(crews: &mut Crews, ms: u64) -> u32 {
     let before = crews.replica(4, ABROAD).tick;
@@ -401,6 +418,19 @@ fn it_takes_the_true_word_of_two_mates_to_end_an_interruption() {
         crews.run_ms(20_000);
         assert_eq!(interrupted(&crews), stopped, "{servers:?}, {second_key}, {ahead_us}");
     }
+}
+
+#[test]
+fn a_liar_cannot_end_an_interruption_by_seconding_a_mate_that_has_got_old_votes() {
+    let mut crews = lone_witness_after(70_000);
+    crews.run_ms(100);
+    let (world, key) = (&crews.fixture.world, &crews.fixture.server_keys[usize::from(LIAR)]);
+    let period_us = crews.entry(0).renewal_period(world).as_micros() as i64;
+    let unix_us = crews.unix_us() - crews.unix_us() % period_us;
+    let sightings = Sightings::signed(world, ServerId(LIAR), key, unix_us);
+    crews.tell(LIAR, 0, HOME, Message::Clock(ClockNews { sightings, ..Default::default() }));
+    crews.run_ms(2_000);
+    assert!(crews.node(0).clock().interrupted_at.is_some());
 }
 
 /// Server 3 has missed a second. Only the liar is on with it, and has kept those blocks back.
@@ -482,6 +512,7 @@ fn a_region_that_is_far_behind_and_commits_alone_keeps_the_world_from_being_inte
     }
     let east = crews.replica(4, ABROAD).tick;
     assert!(crews.replica(0, HOME).tick.since(before[0]) < 200 && east.since(before[1]) > 2_000);
+    assert!(crews.entry(0).furthest > before[1].plus(1_000), "the council has had no proof");
     assert!(crews.entry(0).reached.since(east) > 60 * 200, "it is not far behind");
 }
 

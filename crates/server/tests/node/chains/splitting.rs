@@ -244,3 +244,36 @@ fn a_disk_that_is_lost_at_any_moment_of_a_split_is_made_good() {
         town.switch_off(1);
     });
 }
+
+/// It cannot follow the votes of a chain of which it has only some regions.
+#[test]
+fn a_newcomer_hears_of_the_split_within_a_tick() {
+    let mut town = Town::new();
+    town.switch_off(2);
+    town.split();
+    town.run_until(|town| town.took(0, Path::AmendmentAdopted) > 0, |_, _, _| false);
+    let adopted = town.testnet.now;
+    town.run_until(|town| town.took(NEWCOMER, Path::AmendmentAdopted) > 0, |_, _, _| false);
+    let wait = town.testnet.now - adopted;
+    assert!(wait.as_millis() < 50, "it has taken {wait:?}");
+}
+
+/// The other chain fills the log meanwhile, so that the segment with the lock is compacted.
+#[test]
+fn a_chain_that_is_halted_on_a_lock_commits_every_part_of_it_after_a_power_cut() {
+    let mut town = Town::on(Town::fixture(forgetful));
+    town.split();
+    town.run(2_000);
+    let mut locked = None;
+    town.run_losing(20_000, |_, _, it| {
+        let precommit =
+            vote_in(it).filter(|it| (it.region, it.kind) == (ANCHOR, VoteKind::Precommit));
+        locked = precommit.filter(|it| it.value.is_some()).or(locked);
+        precommit.is_some()
+    });
+    town.restart(0..5);
+    town.assert_split();
+    let locked = locked.unwrap();
+    let mut votes = town.witness.blocks(ANCHOR).map(|block| block.commit.vote());
+    assert_eq!(votes.find(|it| it.height == locked.height).unwrap().value, locked.value);
+}
