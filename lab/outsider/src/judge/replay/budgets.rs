@@ -3,7 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{AgencyId, Budget, CommandId, RegionId, World, encoded_len};
+use baton_protocol::{
+    AgencyId, Budget, CommandId, Obstacle, Outcome, RegionId, WAITING_COMMANDS_MAX, World,
+    encoded_len,
+};
 
 use super::Step;
 use crate::promise::Promise;
@@ -50,13 +53,29 @@ fn weigh(bytes: usize) -> i64 {
 pub struct Spending {
     /// How far the agency is short of a full budget.
     spent: i64,
-    answers_in_tick: u32,
+    inputs_in_tick: u32,
+    /// The commands that the region keeps until their entities come.
+    waiting: BTreeSet<CommandId>,
 }
 
 impl Spending {
     pub fn begin_tick(&mut self, rate: u32) {
-        self.answers_in_tick = 0;
+        self.inputs_in_tick = 0;
         self.refill(rate);
+    }
+
+    /// An answer that ends a wait is to the input of an earlier tick.
+    fn count(&mut self, id: CommandId, outcome: Outcome) {
+        if outcome == Outcome::TryAgain(Obstacle::Awaited) {
+            self.waiting.insert(id);
+        } else if self.waiting.remove(&id) {
+            return;
+        }
+        self.inputs_in_tick += 1;
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.waiting.len() >= WAITING_COMMANDS_MAX
     }
 
     fn refill(&mut self, bytes: u32) {
@@ -70,7 +89,7 @@ impl Step<'_, '_> {
     }
 
     /// Charges for an answered command, and for the bytes of the events that it caused.
-    pub(super) fn charge(&mut self, id: CommandId, events: usize) {
+    pub(super) fn charge(&mut self, id: CommandId, outcome: Outcome, events: usize) {
         let Some(agency) = self.replay.world.edition().agencies().get(id.agency.index()) else {
             return;
         };
@@ -83,8 +102,8 @@ impl Step<'_, '_> {
         let spending = self.spending(id.agency);
         spending.spent += COMMAND_COST + 2 * weigh(bytes) + weigh(events);
         spending.spent += if is_new_list { LIST_COST } else { 0 };
-        spending.answers_in_tick += 1;
-        let fits = spending.answers_in_tick <= agency.quotas.commands_max;
+        spending.count(id, outcome);
+        let fits = spending.inputs_in_tick <= agency.quotas.commands_max;
         self.require(Promise::OwnQuota, fits, "it is over `commands_max`");
     }
 
@@ -125,5 +144,26 @@ impl Step<'_, '_> {
             Budget::Motion => self.replay.has_bloated(agency),
         });
         self.case(Promise::OwnQuota, deserved, "it has budget left");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::ClientId;
+
+    use super::*;
+
+    #[test]
+    fn a_command_that_waits_is_an_input_only_when_it_comes() {
+        let mut spending = Spending::default();
+        let ticks = [Obstacle::Awaited, Obstacle::Missed, Obstacle::Missed].map(|why| {
+            spending.begin_tick(0);
+            for number in 0..WAITING_COMMANDS_MAX as u64 {
+                let id = CommandId { agency: AgencyId(0), client: ClientId(0), number };
+                spending.count(id, Outcome::TryAgain(why));
+            }
+            (spending.inputs_in_tick, spending.is_crowded())
+        });
+        assert_eq!(ticks, [(1_024, true), (0, false), (1_024, false)]);
     }
 }

@@ -303,7 +303,7 @@ impl Step<'_, '_> {
                 let before = rest.len();
                 self.answer(command, outcome, rest);
                 let caused = next.into_iter().take(before - rest.len());
-                self.charge(command, caused.map(encoded_len).sum());
+                self.charge(command, outcome, caused.map(encoded_len).sum());
             }
             Event::Lent { agency, budget, bytes } => self.lend(agency, budget, bytes),
             Event::Throttled { agency, budget } => self.throttle(agency, budget),
