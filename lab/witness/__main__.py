@@ -22,6 +22,7 @@ from . import (
     power_cuts,
     record,
     splits,
+    stalls,
     strains,
     verdict,
 )
@@ -78,7 +79,7 @@ def play(
 
 
 def main():
-    kinds = operations, hardships, strains, mishaps, errands, pileups, splits, power_cuts
+    kinds = operations, hardships, strains, mishaps, errands, pileups, splits, power_cuts, stalls
     names = [it.__name__ for rounds in (*kinds, agencies, disturbances) for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(

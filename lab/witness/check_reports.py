@@ -1,6 +1,6 @@
-"""Holds what was said of each key, and answered, against the history: promises 69 to 73."""
+"""Holds what was said of each key, and answered, against the history: promises 14, 69 to 73."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 from math import inf
@@ -13,6 +13,8 @@ Record = dict[str, list[dict[str, Any]]]
 Complain = Callable[..., None]
 TICK_HZ = 20
 COAST_TICKS = 15 * TICK_HZ
+IN_DOUBT = ("unknown", "lost")
+TRIES = 2  # what fails at one gateway goes to the other
 
 
 def check(record: Record, history: History, complain: Complain) -> None:
@@ -21,7 +23,9 @@ def check(record: Record, history: History, complain: Complain) -> None:
         removals[key].append(body["tick"])
     _check_lives(history, removals, complain)
     _check_effects(record, history, complain)
-    _check_answers(record, history, removals, complain)
+    _check_answers(record, history, _check_refusals(record, history, complain), complain)
+    _check_counts(record, complain)
+    _check_spawns(record, history, complain)
 
 
 def _rows(entries: list[dict[str, Any]], path: str) -> Iterator[tuple[str, int, dict[str, Any]]]:
@@ -52,6 +56,9 @@ def _check_lives(history: History, removals: dict[str, list[int]], complain: Com
 def _check_effects(record: Record, history: History, complain: Complain) -> None:
     rows = _rows(record["keys_sent"], "reports")
     sent = {body["altitude_m"][row]: (key, row, body) for key, row, body in rows}
+    effects = Counter(it["altitude_m"] for events in history.reported.values() for _, it in events)
+    for number in (it for it, count in effects.items() if count > 1):
+        complain(71, f"report {number} took effect {effects[number]} times")
     for entity, events in history.reported.items():
         for (_, old), (tick, new) in pairwise(events):
             if new["report_tick"] <= old["report_tick"]:
@@ -67,6 +74,57 @@ def _check_effects(record: Record, history: History, complain: Complain) -> None
             due = [min(max(x_m, 0), record["keys_sent"][0]["size_m"][0]), body["y_m"][row]]
             if any(abs(a - b) > 0.002 for a, b in zip(due, event["from_m"], strict=True)):
                 complain(73, f"its report puts it at {due} at tick {tick}, and not as in {event}")
+
+
+def _refused_rows(entry: dict[str, Any]) -> list[int]:
+    answer, rows = entry["answer"], range(len(entry["body"].get("key", [None])))
+    failures = [answer["error"] | {"rows": rows}] if "error" in answer else answer.get("failures")
+    return [row for it in failures or () if it["code"] not in IN_DOUBT for row in it["rows"]]
+
+
+def _check_refusals(record: Record, history: History, complain: Complain) -> dict[str, list[int]]:
+    """A row that was refused at every try has no effect. Gives each key's other removals."""
+    sends = Counter(str(it["body"]) for it in record["keys_sent"])
+    answers = record["keys_answered"]
+    refusals = Counter((str(it["body"]), row) for it in answers for row in _refused_rows(it))
+
+    def is_refused(body: dict[str, Any], row: int) -> bool:
+        return refusals[str(body), row] >= TRIES * sends[str(body)]
+
+    applied = {it["altitude_m"] for events in history.reported.values() for _, it in events}
+    for key, row, body in _rows(record["keys_sent"], "reports"):
+        if is_refused(body, row) and body["altitude_m"][row] in applied:
+            complain(14, f"the report of {key} in {body} was refused, and took effect")
+    marks = {row[2].encode().hex() for rows in history.exported.values() for row in rows.values()}
+    for it in (it for it in record["keys_sent"] if it["path"] == "command"):
+        if is_refused(it["body"], 0) and it["body"]["spawn"]["attributes"] in marks:
+            complain(14, f"{it['body']} was refused, and took effect", it)
+    removals, refused = defaultdict(list), defaultdict(list)
+    for key, row, body in _rows(record["keys_sent"], "removals"):
+        (refused if is_refused(body, row) else removals)[key].append(body["tick"])
+    for key, ticks in refused.items():
+        for entity in history.retired.keys() & history.holders.get(key, ()):
+            if max(removals[key], default=-inf) < _newest(history, entity) <= max(ticks):
+                complain(14, f"only a removal of {key} that was refused can have retired {entity}")
+    return removals
+
+
+def _check_counts(record: Record, complain: Complain) -> None:
+    for it in record["keys_answered"]:
+        body, answer = it["body"], it["answer"]
+        if it["path"] != "command" and "error" not in answer:
+            count = answer["applied"] + answer["left_out"] + answer["superseded"]
+            if count + sum(len(each["rows"]) for each in answer["failures"]) != len(body["key"]):
+                complain(72, f"{answer} does not count each row of {body} once", it)
+
+
+def _check_spawns(record: Record, history: History, complain: Complain) -> None:
+    sent_at = {str(it["body"]): it["at"] for it in record["keys_sent"]}
+    for it in record["keys_answered"]:
+        if tick := history.retired.get(entity := it["answer"].get("id")):
+            region = history.owners[entity][-1][1]
+            if history.blocks[region][tick]["at"] < sent_at.get(str(it["body"]), 0):
+                complain(70, f"{it['body']} got entity {entity}, which was gone before that", it)
 
 
 def _check_answers(

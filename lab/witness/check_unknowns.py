@@ -27,13 +27,18 @@ def _gateway_was_stopped(record, command):
 
 
 def _links_were_cut(record, command):
-    """A client that cannot reach a region cannot tell it from one that has stalled."""
+    """A client that cannot reach a region cannot tell it from one that has stalled.
+
+    A cut with `victims` leaves the servers' own links alone, and so excuses no other client.
+    """
+    client = command["client"].split("#")[0]
     heals = record["settled"] + [
         it for it in record["note"] if it.get("text") == "healed the network"
     ]
     return any(
         it["what"] in CUTS and it["at"] < command["at"] and command["sent"] < _next(heals, it["at"])
         for it in record["fault"]
+        if client in it.get("victims", [client])
     )
 
 

@@ -110,7 +110,10 @@ def cut_off(stage, side, clients_too=()):
         for it in world.servers
         if (party in inside) != (it in side)
     )
-    stage.record.add("fault", what="split", name=_names(side), clients=list(clients_too))
+    names = {it.party: it.name for it in world.gateways}
+    names[world.command_line_party] = "command-line"
+    whom = {} if side else {"victims": [names[it] for it in clients_too if it in names]}
+    stage.record.add("fault", what="split", name=_names(side), clients=list(clients_too), **whom)
 
 
 def heal(stage):

@@ -79,6 +79,45 @@ def misplace_a_report(record):
     return 73
 
 
+def _refuse_all(record, path):
+    record["keys_answered"] = [it for it in record["keys_answered"] if it["path"] != path]
+    refusal = {"answer": {"error": {"code": "paused"}}}
+    record["keys_answered"] += 2 * [
+        it | refusal for it in record["keys_sent"] if it["path"] == path
+    ]
+    return 14
+
+
+def apply_a_refused_report(record):
+    return _refuse_all(record, "reports")
+
+
+def apply_a_refused_removal(record):
+    return _refuse_all(record, "removals")
+
+
+def apply_a_refused_spawn_with_a_key(record):
+    spawn = next(it["body"]["spawn"] for it in record["keys_sent"] if it["path"] == "command")
+    record["exported"][-1]["rows"][0][3] = bytes.fromhex(spawn["attributes"]).decode()
+    return _refuse_all(record, "command")
+
+
+def count_a_row_twice(record):
+    answers = (it["answer"] for it in record["keys_answered"])
+    next(it for it in answers if "left_out" in it)["left_out"] += 1
+    return 72
+
+
+def answer_a_spawn_with_a_removed_entity(record):
+    keys = {it["id"]: it["key"] for _, it in _events(record, "spawned") if "key" in it}
+    tick, event = next(it for it in _events(record, "retired") if it[1]["id"] in keys)
+    body = {"spawn": {"key": keys[event["id"]], "attributes": ""}}
+    call = {"path": "command", "body": body, "at": tick["at"] + 0.001}
+    record["keys_sent"].append(call)
+    record["keys_answered"].append(call | {"answer": {"id": event["id"]}})
+    return 70
+
+
 def lose_only_its_effect(record):
     command, rows = _lone_set(record)
     before = next(
@@ -204,6 +243,12 @@ def _unknown_while_the_others_stall(record, code):
 
 def leave_a_command_unknown_in_a_region_that_runs(record):
     _unknown_while_the_others_stall(record, "unknown")
+    return 16
+
+
+def leave_a_command_unknown_while_another_client_is_cut_off(record):
+    _unknown_while_the_others_stall(record, "unknown")
+    record["fault"].append({"what": "cut links", "name": "", "victims": ["other"], "at": 10_000})
     return 16
 
 
@@ -640,6 +685,12 @@ OF_PYTHON = [
 DOCTORINGS = [
     lose_an_acknowledged_write,
     lose_only_its_effect,
+    apply_a_refused_report,
+    apply_a_refused_removal,
+    apply_a_refused_spawn_with_a_key,
+    count_a_row_twice,
+    answer_a_spawn_with_a_removed_entity,
+    leave_a_command_unknown_while_another_client_is_cut_off,
     double_an_entity_in_a_snapshot,
     drop_an_entity_from_a_snapshot,
     keep_an_entity_in_the_region_that_it_left,

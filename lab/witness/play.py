@@ -24,6 +24,7 @@ from . import (
     power_cuts,
     reporters,
     splits,
+    stalls,
     strains,
 )
 from .processes import HANG_S, Process
@@ -167,7 +168,7 @@ class Play:
 
     def choose(self, weights, rng):
         impossible = set() if self.baton.clocks else set(strains.NEED_CLOCKS)
-        with_splits = disturbances, hardships, strains, mishaps, splits
+        with_splits = disturbances, hardships, strains, mishaps, splits, stalls
         for rounds in () if self.baton.isolated else with_splits:
             impossible |= rounds.NEED_ISOLATION
         choices = [it for it in weights if it not in impossible]
@@ -180,7 +181,7 @@ class Play:
         weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
         if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
             weights.pop(hardships.fill_the_disks, None)
-        for rounds in (strains, mishaps, errands, pileups, splits, power_cuts, agencies):
+        for rounds in (strains, mishaps, errands, pileups, splits, power_cuts, agencies, stalls):
             weights |= rounds.WEIGHTS if are_drawn(rounds, self.seed, self.only) else {}
         return weights
 

@@ -128,7 +128,8 @@ def cut_off_the_operators(stage, rng):
         disturbances.cut_off(stage, near, [party])
     else:
         network.cut((party, it.port) for it in far)
-        stage.record.add("fault", what="operators cut off", name=[it.name for it in far])
+        names = [it.name for it in far]
+        stage.record.add("fault", what="operators cut off", name=names, victims=["command-line"])
     return far[0]
 
 
