@@ -43,9 +43,9 @@ No test was removed or loosened. Each test below was seen to fail with its bug.
 The four unit tests pin the rule. They do not show the harm, as the stories that they stand in for once did.
 "Votes are not repeated once a pause has been levelled" did not build. With a name corrected, it is caught.
 
-### Still open
+### Left open by that run
 
-`make planted` fails until the first seven are mended. The reasons are from reading, and are not proven.
+The reasons here are from reading. [The bugs have since been mended](#mending-the-rest).
 
 | bug | outcome |
 | --- | --- |
@@ -62,4 +62,37 @@ The four unit tests pin the rule. They do not show the harm, as the stories that
 ## A second reading
 
 No test or planted bug was removed. But eleven tests that passed with their bugs were taken off those bugs' lists, and not mended. Three guard safety: the restart that proposes twice, and the two old disks.
-They are still to be restated as stories that fail with their bugs.
+
+## Mending the rest
+
+Each test below was seen to pass, and to fail with its bug. Unrelated bugs were planted together, to save builds. `make planted` has not run whole since.
+
+| bug | why it escaped | what catches it now |
+| --- | --- | --- |
+| G142: rows are dated by the clock alone | The test counted the rows that were sent in a halt. None is, with the bug or without. A first new test made the same mistake. | `a_row_is_dated_at_most_five_seconds_into_an_outage` reads the date: tick 104, and 174 with the bug. |
+| a distant mate holds the leader to its own round trip | In the drill, the distant mate complains 37 times with the bug and without. | An existing script, `only_the_leader_and_a_mate_together_…`. No story shows harm. |
+| a newcomer is not shown the block that splits the chain | The newcomer gets the block later, and that no longer costs the leader its seat. | `a_newcomer_hears_of_the_split_within_a_tick`: 14 ms, and 98 with the bug. |
+| a region that is behind sends the council no proof that it moves | Sightings also tell the council. | The old test also demands the entry's `furthest`. |
+| a server whose clock is interrupted signs sightings | They are not sent. But the server counts its own. | `a_liar_cannot_end_an_interruption_by_seconding_…`: with the bug, one liar ends it. |
+| a long height keeps all its votes | The test did not end. | A test of two minutes: with the bug 936 votes, and then 1,820. |
+| compaction leaves out the siblings' parts of a lock | [K84](bugs/K84-a-planted-loss-of-locks-escaped.md) | With the bug, a chain halts after a power cut. |
+
+`lab/planted/worst.toml` adds G700, G732, G733, M700, M702 (twice), R704, T700 and T703. Each is caught by the test of its fix.
+The drills catch the two bugs of the mempool that had no result. The searches of seeds for those, and for the two of lone locks, have still not run.
+
+### The eleven tests that were taken off their bugs
+
+All eleven still run. None was hiding a fault of the product.
+
+| test | verdict |
+| --- | --- |
+| `a_leader_that_crashes_while_it_skips_the_round_…` | Its prevote for no block is on the disk, and bars the slot. **Restated:** a new story crashes before that vote, and proposes twice with the bug. |
+| `an_old_disk_is_found_out_though_one_of_its_replicas_…` | **The bug was wrong,** since it left the council's fence to decide. Mended, it makes the old disk vote. The test is back on its list. |
+| `an_old_disk_is_still_found_out_if_its_mates_have_restarted_too` | Sound. The stamp is also in other records. It **catches a wider bug** in `doubled.toml`, by three double votes. |
+| `a_pause_is_no_outage_even_if_its_last_commit_…` | Sound. A lock counts in two ways. It **catches a wider bug** there too. |
+| `long_absences_one_at_a_time_…`, `only_a_long_power_cut_interrupts_a_world_that_is_behind` | Sightings hide the bug. **Restated** without them, as `the_councils_word_alone_…`. |
+| `a_command_does_not_wait_for_the_word_of_halted_regions_…` | Rightly taken off. Its rule is gone. |
+| `nothing_is_signed_for_a_tick_that_is_minutes_beyond_…` | It still passes with the bug. By reading, no copy leaves for a stalled region anyway. Two other tests catch the bug. |
+| `the_tries_in_a_fast_world_do_not_fall_in_step_…` | By reading, a copy that waits catches the entity at any stride. Only a unit test pins the rule. |
+| `a_leader_that_proposes_nothing_is_deposed_however_often_…` | By reading, the council makes only about ten changes a second, and the leader's time runs out between two. Only a unit test pins the rule. |
+| `the_round_trip_of_asking_for_a_proof_…` | **It does not guard this rule.** It passes even with no wait for proofs at all. `the_wait_for_a_proof_grows_with_the_round_trip` measures the wait. |

@@ -1,6 +1,6 @@
 # O82. The outsider counts the ends of waits against `commands_max`
 
-**State:** open
+**State:** fixed
 
 **Found by.** The outsider, in seed 18811. By a reading of the code, it is an error of the outsider alone.
 
@@ -9,4 +9,6 @@
 **Cause.** `commands_max` bounds a tick's inputs, but `Step::charge` counts its answers, and so also those that end waits from earlier ticks.
 The outsider also allows `Busy` only for a rogue, though anyone gets it with `WAITING_COMMANDS_MAX` copies waiting. That this was the reason here is inferred.
 
-**Tests.** None.
+**Fix.** The outsider keeps each agency's waiting commands. An answer that ends a wait is no input, and `Busy` is deserved while `WAITING_COMMANDS_MAX` wait. The seed was not run again.
+
+**Tests.** `a_command_that_waits_is_an_input_only_when_it_comes`.

@@ -116,6 +116,8 @@ def old_disk_in_a_power_cut(stage: Stage, rng: Random) -> None:
         _let_a_halt_show(stage, cut)
         if "rejoining" in server.standings():
             named = {it["server"] for it in stage.status().value["halted_by_doubt"]}
+            if named:
+                stage.record.complain(30, "known issue O30: one old disk has halted its group")
             _vouch_for(stage, [it for it in cut if it.number in named and it is not server])
     await_health(stage)
     stage.record.add("rollback", name=server.name, has_rejoined=times_warned() > warned)

@@ -17,7 +17,7 @@ from .stage import Stage
 from .world import SIDE_M
 
 FIRST_SEED = 100_000
-SHUTTLES = 16
+SHUTTLES = 40
 
 
 def _shuttle(user: GatewayUser, east: int, ends: threading.Event) -> None:
@@ -53,10 +53,11 @@ def stall_groups_in_turn(stage: Stage, rng: random.Random) -> None:
     with ThreadPoolExecutor(SHUTTLES) as pool:
         shuttles = [pool.submit(_shuttle, it, east, ends) for it in users]
         try:
-            for _ in range(2):
+            # The second is long enough for the servers to drop blocks that it has not read.
+            for stall_s in (rng.uniform(2, 8), world.keep_ticks / 200 + rng.uniform(6, 10)):
                 time.sleep(2)
                 first, second = rng.sample([groups[east], groups[east - 1]], 2)
-                _stall(stage, gateway, first, rng.uniform(2, 8))
+                _stall(stage, gateway, first, stall_s)
                 _stall(stage, gateway, first | second, rng.uniform(1, 1.5))
                 _stall(stage, gateway, second, 3)
                 heal(stage)

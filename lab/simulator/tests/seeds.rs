@@ -443,6 +443,17 @@ fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
     }
 }
 
+/// The test above ends at its first seed that fails.
+#[test]
+#[should_panic(expected = "known issue R30")]
+fn a_world_on_small_links_recovers_from_a_pile_of_batches() {
+    for take in 0..TAKES {
+        let has_passed =
+            retake(1_000_076_008_038, AsDrawn, take).is_ok_and(|passed| !passed.was_overloaded);
+        assert!(has_passed, "known issue R30: take {take} fails");
+    }
+}
+
 /// Panics if any take of these seeds fails with this symptom, on solo chains or on shared ones.
 fn seek(issue: &str, seeds: &[u64], symptom: &str) {
     for chains in [SOLO_SEEDS, 0] {

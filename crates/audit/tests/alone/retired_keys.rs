@@ -306,3 +306,13 @@ fn an_archive_stops_at_a_block_that_is_altered_or_uncertified_or_of_another_chai
     ];
     assert_eq!(spoilt.map(with), [(true_one.header().first_tick.0 - 1, true); 3]);
 }
+
+#[test]
+#[should_panic(expected = "known issue M36")]
+fn retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment() {
+    let story = retiring(20, 2);
+    let first = retiring(20, 0).fixture.world.clone();
+    let found = custody(first, story.record(&story.entries()).path(), FIRST);
+    let is_believed = found.is_ok_and(|it| it.retired.is_some());
+    assert!(!is_believed, "known issue M36: it takes the first roster for the present one");
+}

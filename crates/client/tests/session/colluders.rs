@@ -234,12 +234,8 @@ fn a_retirement_behind_other_commands_catches_a_fast_entity_in_its_turn() {
                 Vec::from_iter(history.iter().map(|(tick, _, outcome)| (*tick, Some(*outcome))));
             tries.insert(0, (start, None));
             tries.push((bench.tick(), None));
-            let is_catch = |it: Option<Outcome>| matches!(it, Some(Outcome::Applied(_)));
             let is_soon = |it: &[(Tick, _)]| it[1].0.since(it[0].0) < COMMANDS_LIFETIME_TICKS / 2;
-            let is_ambush = |it: &[(Tick, _)]| {
-                it[0].1 == Some(Outcome::TryAgain(Obstacle::Awaited)) && is_catch(it[1].1)
-            };
-            assert!(tries.windows(2).all(|it| is_soon(it) || is_ambush(it)), "{tries:?}");
+            assert!(tries.windows(2).all(is_soon), "{tries:?}");
             bench.assert_applied(&ids);
         }
     }

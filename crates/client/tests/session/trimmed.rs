@@ -170,3 +170,13 @@ fn under_random_faults_and_gaps_each_command_gets_one_true_last_word() {
     }
     assert!(words.iter().all(|count| *count >= 10), "{words:?} applied, rejected and unknown");
 }
+
+#[test]
+#[should_panic(expected = "known issue K87")]
+fn commands_that_no_deleted_block_took_get_their_true_answers_in_order() {
+    let (mut bench, ids) = after_a_gap(parked(), &orders(), true, 200);
+    bench.finish();
+    let (told, ok) = (Vec::from_iter(ids.iter().map(|id| bench.told_of(*id))), Some(Ok(())));
+    let truth = [ok, ok, Some(Err(Rejection::Impossible)), ok, ok];
+    assert_eq!(told, truth, "known issue K87: they end as unknown");
+}

@@ -254,3 +254,16 @@ fn a_leader_that_holds_back_its_own_list_and_its_echo_is_not_excused() {
     story.run_ms(160);
     assert!(story[D].has_complained());
 }
+
+#[test]
+#[should_panic(expected = "known issue K85")]
+fn a_leader_that_holds_back_its_own_list_and_its_echo_is_refused_within_60_ms() {
+    let mut story = Story::solo(D);
+    let signed = list_of(&story, 0);
+    let block = story.branch(HOME).draft(A, naming(&signed));
+    story.hold(|letter| (letter.from, letter.to) == (A, D));
+    story.lead(&block, 0);
+    story.run_ms(60);
+    story.say(A, wire::wanted_commands(signed)).unwrap();
+    assert_eq!(story[D].signed, [nil(prevote(0, &block))], "known issue K85: it is waited for");
+}

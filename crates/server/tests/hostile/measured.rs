@@ -211,7 +211,7 @@ fn the_rates_at_which_one_agencys_lists_are_answered() {
 
 /// A clock that is slow by no more than the way from its mates is not put forward.
 #[test]
-fn a_distant_leader_whose_clock_is_slightly_slow_fails_no_round() {
+fn a_distant_leader_whose_clock_is_slightly_slow_is_not_deposed() {
     for one_way_ms in [15, 35, 100] {
         let mut group = Group::new(Fixture::grid(1, 1, 1));
         group.delay(move |_, _, _| ms(one_way_ms));
@@ -224,6 +224,14 @@ fn a_distant_leader_whose_clock_is_slightly_slow_fails_no_round() {
         }
         group.run(200);
         assert_eq!(group.took(1, Path::RoundFailed), failed, "at {one_way_ms} ms");
-        assert!(group.status(1).leader_changes <= leader_changes + 1, "at {one_way_ms} ms");
+        assert_eq!(group.status(1).leader_changes, leader_changes, "at {one_way_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K85")]
+fn a_censor_is_replaced_after_two_ticks() {
+    for flooders in [0, 2, 3] {
+        assert_eq!(censor_lasts(3, flooders, false), Some(2), "known issue K85: it lasts four");
     }
 }

@@ -563,3 +563,20 @@ fn a_region_that_commits_far_behind_a_halted_one_keeps_the_world_from_being_inte
     assert_eq!(crews.entry(0).furthest, furthest);
     assert!(crews.replica(4, ABROAD).tick < furthest);
 }
+
+/// Its lock has no polka, and no later tick is due, so the server itself sees no outage.
+#[test]
+#[should_panic(expected = "known issue S800")]
+fn the_servers_agree_on_the_clock_if_one_alone_has_seconded_the_last_tick_of_a_step() {
+    let mut crews = Crews::new();
+    crews.testnet.machines.iter_mut().flat_map(|it| &mut it.0).for_each(|it| it.vote_once());
+    crews.change(Pause);
+    crews.run_ms(3_000);
+    crews.submit(&Request::Motion(crews.agreed(Step(1), 2_000_000)));
+    crews.run_screening(90_000, |from, to, message| {
+        !matches!(message, Message::Vote(_)) || (from, to) == (0, 1)
+    });
+    let stops = Vec::from_iter((0..8).map(|server| crews.node(server).clock().interrupted_at));
+    let councils = crews.entry(0).interrupted_at(&crews.fixture.world);
+    assert_eq!(stops, [councils; 8], "known issue S800: it keeps its lock to itself");
+}

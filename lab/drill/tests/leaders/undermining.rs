@@ -375,9 +375,9 @@ fn a_liar_adds_no_lag_by_driving_the_lead_to_the_mate_that_alone_has_its_command
     assert!(*lag <= 336, "known issue L531: {lag} ms behind: {plot}");
 }
 
-/// Each server is some way from a hub, and the leader is at it.
-#[test]
-fn a_liar_cannot_fail_an_honest_leaders_round_wherever_its_mates_are() {
+/// The same where each server is some way from a hub, and the leader is at it.
+static AROUND_A_HUB: LazyLock<(u128, String)> = LazyLock::new(|| {
+    let mut worst = (0, String::new());
     for seed in 0..30 {
         let (mut net, mut dice) = (group(1), ChaCha8Rng::seed_from_u64(seed));
         let mut way_ms =
@@ -391,8 +391,22 @@ fn a_liar_cannot_fail_an_honest_leaders_round_wherever_its_mates_are() {
         let delays_ms = [(); 3].map(|()| Some(way_ms(&[0, 0, 30])).filter(|ms| *ms > 0));
         let claims_ms = [(); 3].map(|()| way_ms(&[0, 10, 500]) as u32);
         let lag = lag_when_misled(net, delays_ms, claims_ms);
-        assert!(lag <= 796, "{lag} ms behind: {spokes:?}, {delays_ms:?}, {claims_ms:?}");
+        worst = worst.max((lag, format!("{spokes:?}, {delays_ms:?}, {claims_ms:?}")));
     }
+    worst
+});
+
+#[test]
+fn a_liar_cannot_fail_an_honest_leaders_round_wherever_its_mates_are() {
+    let (lag, plot) = &*AROUND_A_HUB;
+    assert!(*lag <= 796, "{lag} ms behind: {plot}");
+}
+
+#[test]
+#[should_panic(expected = "known issue L531")]
+fn a_liar_adds_no_lag_by_driving_the_lead_away_from_the_hub() {
+    let (lag, plot) = &*AROUND_A_HUB;
+    assert!(*lag <= 542, "known issue L531: {lag} ms behind: {plot}");
 }
 
 fn proposes_late(ms: u64) -> Filter {
