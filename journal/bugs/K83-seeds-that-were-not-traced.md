@@ -20,5 +20,6 @@
 | 30022000000001041 | It had been traced already. | [R500](R500-slices-for-a-chain-to-come.md), fixed |
 
 **Not traced.** 20003000800000008, 2000700010288, 23000000002035, 20002000800000018 and 100002000000000013 pass at `066d6f8d`. The journal does not name the builds on which they failed.
+The first and the fourth also pass at `e4d5cb3b`, which wrote them down. A build of `a64dedfb`, for the second, did not finish.
 
 **Tests.** Those of the bugs that are named.

@@ -44,3 +44,5 @@ In a world older than five minutes a first command is sent only after the wait. 
   The commit "Have a new client ask the council when its group shows no fresh entry" mends that, and was reverted: it delayed a reader that reaches only one server, and had not passed the simulator.
 - *World A no longer runs for ever on a group's quorum alone,* since its lease ends. A client that refused every tick beyond the lease that it knows would make a thief need a quorum of an old council too, even if he controls the network.
   That is not built: it gains nothing where the council is one group, and would make every reader depend on the newest entry. So the limit could be narrower than it is.
+
+Its test, `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment`, is [restored](../restored-tests.md), and is expected to fail.

@@ -10,7 +10,7 @@ Nothing was lost. Promise 30 says that no operator is needed, and only one serve
 **Cause.** Doubtful votes count only among 2f+2, and a server that rejoins has no vote. That is [the chosen rule](../old-disks.md), and `operating.md` states it. But the limits named only a mate that is dead.
 
 **What changed.** The limits now name this case, and the list of promises names both. The product is the same: `baton status` names the right servers, though its first advice is to bring back one that is missing.
-The witness's round now vouches for the other disks, only at f = 1 and only if the old one has been exposed. Otherwise it still demands that the world recovers unaided. [A second reader](../outside-runs.md#a-second-readers-verdicts-on-the-tests-of-counters) found that weaker for promise 30, and as strict otherwise.
+The witness's round [complains](K86-the-witness-passed-a-halt.md), and then vouches for the other disks, only at f = 1 and only if the old one has been exposed. Otherwise it still demands that the world recovers unaided. [A second reader](../outside-runs.md#a-second-readers-verdicts-on-the-tests-of-counters) found that weaker for promise 30, and as strict otherwise.
 Since `421108f7`, a clean reboot of all halts the group in the same way, unless the counters are on another volume than the data.
 
 **A fix seems to exist, and is not built.** The exposed disk signs that it abstains at one height, and that counts only as the fourth beside three doubtful votes. If it is honest it is the one old disk, and otherwise it is the liar,
