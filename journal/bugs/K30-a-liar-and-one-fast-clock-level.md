@@ -1,11 +1,15 @@
 # K30. A liar and one fast clock can make the clock leap
 
-**State:** open
+**State:** fixed for a running clock. The rest is open, and has no test
 
 **Found by.** Reading, and listed among [the older faults](../older-faults.md).
 
 **Cause.** Among four seats a seconded block is a frontier, and needs only two signatures. Since [O70](O70-clocks-set-back-put-the-world-ahead.md) a server must also say that it missed a change, but the liar can say that.
 
-**Fix.** Not tried.
+**Fix.** A seconded block levels only a clock that stands. A running one gets there by itself, and a group that has really run ahead has commits to show it.
 
-**Test.** None.
+**Cost.** None.
+
+**Left.** The two can still move a pause by two blocks, but that pause is [not called final](../final-pause.md). A liar can still backdate, by up to 5 s, a leap that is called for.
+
+**Test.** `a_liar_and_one_fast_clock_do_not_make_a_running_clock_leap`.

@@ -15,3 +15,4 @@
 **Cost.** Up to 61 s by default. If over two minutes are left, it does not wait, and says for how long the servers must stay stopped.
 
 **Tests.** `a_world_that_is_upgraded_at_once_with_its_clock_running_comes_back_interrupted`.
+For a world that gets only the warning, `a_world_that_bears_long_outages_comes_back_interrupted_too` is expected to fail.

@@ -149,3 +149,21 @@ fn a_server_that_has_just_rejoined_rules_out_nothing_that_its_lost_disk_may_have
         assert_eq!(rules_out(&story, D, pause), is_ruled_out, "at {pause}");
     }
 }
+
+#[test]
+fn a_liar_and_one_fast_clock_do_not_make_a_running_clock_leap() {
+    let mut story = story_of(&[D]);
+    let block = with_header(&story.first_block(A), |header| header.last_tick = Tick(79));
+    let (proposal, prevote) =
+        (story.sign(A, proposal(0, &block)), story.sign(D, prevote(0, &block)));
+    let frontier =
+        Frontier::Seconded(block.header.clone(), None, Seconding { proposal, prevote }.into());
+    assert_eq!(frontier.verify(&mut story[D].verifier), Ok(()));
+    let first = ClockEntry::clone(F1.world.first_entry());
+    let (changed, time_us) =
+        (ClockEntry { level_max: first.leased, ..first }, story.clocks().unix_us);
+    let overrun = frontier.tick();
+    assert!(changed.is_behind(overrun, time_us) && changed.allows(overrun, overrun, time_us));
+    let agenda = Agenda { time_us, overrun, frontier: Some(frontier), ..Agenda::default() };
+    assert_eq!(changed.next(&F1.world, &agenda).schedule, changed.schedule);
+}

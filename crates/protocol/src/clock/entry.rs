@@ -171,7 +171,8 @@ impl ClockEntry {
             rejoins: agenda.rejoins.clone(),
             ..self.clone()
         };
-        let frontier = agenda.frontier.as_ref().map(Frontier::tick);
+        let frontier =
+            agenda.frontier.as_ref().filter(|it| self.heeds(it, time_us)).map(Frontier::tick);
         if let Some(tick) = frontier.filter(|tick| self.allows(*tick, agenda.overrun, time_us)) {
             if self.is_behind(tick, time_us) {
                 next.schedule = self.schedule.levelled(tick, time_us);
@@ -199,6 +200,14 @@ impl ClockEntry {
             true => has_missed_change && tick <= self.level_max,
             false => tick <= self.leased.max(self.level_max),
         }
+    }
+
+    /// K1: a seconded block may be the work of a liar and one fast clock. So it moves only a clock that
+    /// stands, and would never get there.
+    pub fn heeds(&self, frontier: &Frontier, unix_us: i64) -> bool {
+        !matches!(frontier, Frontier::Seconded(..))
+            || !self.is_behind(frontier.tick(), unix_us)
+            || self.stop(unix_us).is_some()
     }
 
     /// K1: whether a tick that was played while a server `held` another entry may be early by this one.
