@@ -12,3 +12,5 @@
 A header that names a schedule would need a voting rule, since a group's servers learn of a change at different times.
 
 **Tests.** `a_recording_that_lacks_the_newest_schedule_gives_no_wrong_time`, which is expected to fail.
+
+**Attacked.** This is no proof. A recorder could keep the council's newest entry, and wait for one more at a clean stop. An export could then mark only the times beyond that. It is not built.

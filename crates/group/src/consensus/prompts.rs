@@ -8,7 +8,7 @@ use baton_protocol::*;
 
 use crate::{
     probes::{ProbeNumber, Probes},
-    tuning::{PROMPTS_MAX, QUEUEING_MAX},
+    tuning::{HELD_UP_MAX, PROMPTS_MAX, QUEUEING_MAX},
     turn::Turn,
 };
 
@@ -35,15 +35,19 @@ impl Prompts {
     /// Sends the next if it is due. Returns whether the proposer has had them all, and its time.
     pub fn are_ignored(&mut self, turn: &mut Turn, probes: &mut Probes, proposer: Seat) -> bool {
         let Some(answered) = probes.quorum_echoed(turn, self.last) else { return false };
+        // A proposal may wait for a sync, which an echo does not. Its heartbeats say so.
+        let held_up = turn.peers.held_up(turn.me.server_at(proposer));
+        let least_deadline =
+            if held_up < HELD_UP_MAX { self.least_deadline + held_up } else { Moment::NEVER };
         if !probes.has_echoed(proposer, self.last) {
             // A liar would withhold its echo, so that is awaited only for as long as any queue counts.
-            return turn.timer.wait_until(self.least_deadline.max(answered + QUEUEING_MAX));
+            return turn.timer.wait_until(least_deadline.max(answered + QUEUEING_MAX));
         }
         if self.sent < PROMPTS_MAX {
             (self.last, self.sent) = (probes.next(), self.sent + 1);
             probes.send(turn);
             return false;
         }
-        turn.timer.wait_until(self.least_deadline)
+        turn.timer.wait_until(least_deadline)
     }
 }

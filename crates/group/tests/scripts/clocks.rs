@@ -310,6 +310,23 @@ fn a_leader_that_proposes_nothing_while_a_quorum_echoes_is_excused_for_one_queue
 }
 
 #[test]
+fn a_leader_that_says_that_it_waits_for_its_disk_keeps_its_time_among_strained_mates() {
+    let calm = patience_after(|story| heartbeats(story, &[2, 2]));
+    for (held_up_ms, more_ms) in [(900, 1_500), (1_200, 5_970)] {
+        let waited = patience_between(
+            |story| heartbeats(story, &[2, 9_000, 9_000]),
+            |story| {
+                let now = story.clocks();
+                let heartbeat =
+                    Heartbeat { held_up_ms, ..Peers::default().heartbeat(D, now, None) };
+                story[D].peers.on_heartbeat(A, now.steady, &heartbeat);
+            },
+        );
+        assert_eq!(waited, calm + more_ms);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue O83")]
 fn a_leader_that_proposes_and_withholds_its_block_holds_a_busy_group_for_under_three_seconds() {
     let waited = patience_for_block(|story| heartbeats(story, &[2, 9_000, 9_000]));
