@@ -10,6 +10,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [reports](reports.md): position reports ride in one command, and an entity's extras cost a plain one nothing.
 - [keys](keys.md): a key's home binds it to one id, and a census proves an entity gone.
 - [bridges](bridges.md): SUMO, DIS and TAK keep no state, and share one mark against echoes.
+- [tak-order](tak-order.md): which of two TAK events is the newer, when clocks and links may be slow.
 - [one-copy](one-copy.md): a command has one copy outstanding, pinned to one stay of its entity, which replaced recalls, permits and set-backs.
 - [chase](chase.md): one rule for catching an entity that keeps crossing was built, and failed the simulator.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
@@ -97,6 +98,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [mutants](mutants.md): the tests are themselves tested, with planted bugs and mutation testing.
 - [model-checking](model-checking.md): the rules of the handoff, of rejoining, of proposing ahead and of changing a seat are searched exhaustively at a small size.
 - [council](council.md): the clock in one ordered log, with a lease and levelling; what it replaced, and the promises that were reworded.
+- [final-pause](final-pause.md): when a client may call a pause final.
 - [accounts](accounts.md): a leader is charged for all lateness and hands over cheaply, what that replaced, and each test that was restated.
 - [crews](crews.md): one chain for a patch's regions, why nobody joins or leaves it, and what it gained.
 - [direct-sending](direct-sending.md): a neighbour's leader collects the precommits itself, and where the time of a tick goes.

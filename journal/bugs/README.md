@@ -738,7 +738,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [B729](B729-a-greeting-by-the-wrong-clock.md): A TAK bridge whose machine's clock was ahead dropped the server's greeting
 - [B730](B730-a-greeting-moved-a-track-back.md): A TAK event that was heard again moved its entity back
 - [B731](B731-a-silent-track-raced.md): A change of speed did not reach a track that was heard over 15 s ago
-- [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted (**open**)
+- [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted (**fixed for a deletion that a bridge has heard, and open for one while none runs**)
 - [B733](B733-a-slow-phone-was-ignored.md): A deletion or a move from a TAK phone with a slow clock was lost
 - [B734](B734-unread-tak-events-were-lost.md): A TAK bridge that started in a pause, before the servers, lost events
 - [B735](B735-a-greeted-track-overshot.md): After a new link, a TAK track went on for more than 15 s
@@ -746,11 +746,11 @@ The ids are those of [the older faults](../older-faults.md).
 - [B737](B737-a-stopped-entity-turns-back.md): An entity that is driven and then stopped faces as it was last reported
 - [B738](B738-from-now-in-an-outage.md): `baton-sumo --from-now` in an outage began the traffic late
 - [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early
-- [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one (**open**)
+- [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one (**fixed in part**)
 - [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event (**fixed, but for B800**)
 - [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints (**fixed for a replay that stands, and open while it plays**)
-- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew (**fixed for a delay of 3 to 15 s**)
+- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew (**open, and no rule can close it without losing deletions**)
 - [B745](B745-a-new-link-throws-a-track-ahead.md): After a new link, a slow phone's track is thrown ahead
 - [B746](B746-a-departed-thing-stays.md): A thing that left the world while the bridge was down stays
 - [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link (**open, and no rule can close it**)
@@ -763,7 +763,15 @@ The ids are those of [the older faults](../older-faults.md).
 - [B807](B807-the-feed-and-wall-time.md): TAK's markers expired in a pause with the servers off, and their speed ignored the clock's
 - [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars (**open**)
 - [B809](B809-a-steered-entity-drove-backwards.md): A reported entity that was steered kept its old heading
+- [B820](B820-a-slow-phones-deletion-was-lost.md): A slow TAK phone's deletion was lost
+- [B821](B821-a-stalled-tak-bridge-gave-new-ids.md): A stalled TAK bridge gave its things new entities
+- [B822](B822-a-held-up-event-was-taken-for-a-slow-clock.md): One held-up event was taken for a slow clock
+- [B823](B823-a-missed-pause-threw-tracks-ahead.md): A pause that a stalled bridge missed threw its tracks ahead
+- [B824](B824-the-gateways-service-stayed-down.md): The gateway's service stayed down if its new key came late
+- [B825](B825-resting-viewers-were-never-exact.md): Five resting viewers of a large replay were never counted exactly
+- [B826](B826-a-saved-state-was-read-by-its-name.md): `baton-sumo` died on a saved state that SUMO reads
 - [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk (**fixed, in the manual**)
+- [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited (**open**)
 - [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
@@ -802,7 +810,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [G745](G745-an-empty-plan-stopped-an-entity.md): Over gRPC, a drive with an empty plan stopped its entity
 - [G746](G746-a-table-over-quota-took-minutes.md): A table that was far over its quota took minutes to be refused
 - [G747](G747-another-gateways-older-row-beats-a-left-out-report.md): Another gateway's older row undoes a report that was left out
-- [G748](G748-a-keyed-spawn-has-no-ticket.md): A spawn with a key that ends as unknown has no ticket (**open**)
+- [G748](G748-a-keyed-spawn-has-no-ticket.md): A spawn with a key that ends as unknown has no ticket
 - [G749](G749-a-tolerance-missed-a-rival-at-birth.md): A tolerance missed what was done in the block of an entity's birth
 - [G750](G750-reports-starved-behind-commands.md): Reports never got their turn behind a backlog of commands
 - [G751](G751-a-dated-removal-left-a-spawned-entity.md): A removal from a tick just past left a spawned entity
@@ -812,28 +820,62 @@ The ids are those of [the older faults](../older-faults.md).
 - [G801](G801-a-tolerance-misplaced-a-late-report.md): A tolerance left out a late report, though the last one had run out
 - [G802](G802-callers-at-once-aborted-a-gateway.md): Under `ulimit -v`, callers that came at once aborted a gateway
 - [G803](G803-unread-grpc-answers-had-no-bound.md): gRPC's single answers were outside the budget for unread ones
+- [G804](G804-an-unknown-command-undid-a-report.md): A command that was unknown undid a later report
+- [G805](G805-a-board-after-a-report-was-refused.md): A `board` straight after a report was refused
+- [G806](G806-a-branch-forgot-a-removal-dated-ahead.md): A branch forgot a removal that was dated after its tick
+- [G807](G807-an-unknown-removal-undid-a-spawn.md): A removal that was unknown undid a later spawn
+- [G808](G808-a-ticket-stayed-open.md): The ticket of a command for a long-retired entity stayed open
+- [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32 (**open**)
+- [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities (**fixed in part**)
+- [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K5](K5-rot-waits-for-a-reader.md): Rot was noticed only by a reader
 - [K6](K6-a-trusted-disk-proposes-twice.md): A trusted disk could propose twice, and so halt its group
+- [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold (**open**)
 - [K8](K8-ditto-marks-swallowed-a-faulty-row.md): Two ditto marks swallowed a faulty row
 - [K9](K9-a-cue-was-dated-by-a-wrong-clock.md): A branch dated a cue by a wrong clock
 - [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times (**open**)
 - [K11](K11-the-audit-spoke-of-a-tick-that-it-lacked.md): The audit spoke of a tick that it had not seen
+- [K13](K13-a-halted-front-region.md): A world is called interrupted when its furthest region halts (**not a bug**)
 - [K14](K14-a-replay-followed-one-side-of-a-fork.md): A replay followed one side of a fork in silence
 - [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id (**open**)
-- [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
+- [K16](K16-counts-and-stale-regions.md): Stale regions show retired entities, and counts can be off by those that cross (**not a bug**)
+- [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars (**fixed up to 32 sorts, and open beyond**)
+- [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause (**open**)
+- [K19](K19-two-untried-cases-of-changed-rosters.md): Two cases of changed rosters had never been tried
 - [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port (**open**)
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port (**fixed in part**)
 - [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities (**open**)
+- [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding (**open**)
+- [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client (**open**)
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood (**open**)
+- [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played (**open**)
+- [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap (**fixed for a running clock. The rest is open, and has no test**)
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
+- [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
 - [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice (**open**)
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked (**open**)
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act (**open**)
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
+- [K44](K44-two-dead-seats-stop-every-region.md): Two dead seats of the council stop every region (**open**)
+- [K45](K45-a-command-waits-for-its-copy.md): A command waits for an unreadable region that has its copy (**open**)
+- [K46](K46-two-slow-runs-that-were-not-traced.md): Two slow runs that were not traced (K46 and K50) (**open**)
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
+- [K48](K48-no-seat-changes-in-a-pause.md): In a pause, no seat changes, no lost disk rejoins and no doubt ends (**open**)
+- [K51](K51-a-halted-home-blocks-its-keys.md): A halted region blocks its share of all new keys and removals (**open**)
+- [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change (**open**)
 - [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined (**open**)
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
+- [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced (**open, for five seeds that do not fail at `066d6f8d`**)
+- [K84](K84-a-planted-loss-of-locks-escaped.md): No test caught a compaction that loses the siblings' locks
+- [K85](K85-a-bad-leader-lasts-longer.md): A slow or censoring leader lasts two to six blocks longer than in format 8 (**open**)
+- [K86](K86-the-witness-passed-a-halt.md): The witness vouched for disks, and so passed a halt
+- [K87](K87-commands-after-a-gap-or-a-start.md): Commands end as unknown after a gap, and a first command is slower (**open**)
+- [K88](K88-the-simulator-demands-less.md): The simulator demands less than in format 8 (**open, in the simulator alone**)
+- [K89](K89-the-simulator-lacks-the-defaults.md): The simulator never ran with the default counter or history budget
+- [K92](K92-tests-that-need-an-idle-machine.md): The outsider's and the demo's tests fail on a busy machine (**open, in the tests alone**)
+- [K93](K93-gaps-in-the-outside-checks.md): The outside checks excused too much, and left faults out (**open, in the outside checks alone**)
+- [K94](K94-expected-failures-went-with-no-fix.md): Expected failures were removed with no fix (**fixed, but for one planted bug**)
 - [K100](K100-trusted-disks-lose-blocks.md): After `trust-disk`, acknowledged blocks were lost while every server said `ok`
 - [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
 - [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
@@ -842,23 +884,26 @@ The ids are those of [the older faults](../older-faults.md).
 - [M704](M704-a-countersigned-pause-names-the-wrong-groups.md): A countersigned pause names no group and then moves, or names them all
 - [M705](M705-a-carried-change-is-called-refused.md): A change of the clock that was carried is called refused
 - [M706](M706-a-refused-approval-is-enacted.md): The last `approve` says "refused", and its signature is then used
-- [M707](M707-a-pause-drops-a-planned-speed.md): A pause drops a planned change of speed, and nothing says so (**open**)
+- [M707](M707-a-pause-drops-a-planned-speed.md): A pause drops a planned change of speed, and nothing says so
 - [M708](M708-a-stopped-relocation-is-forgotten.md): A stopped `relocate` is forgotten when one server restarts
 - [M709](M709-a-moved-server-that-is-down-is-called-whole.md): "Every group is whole" while a server with a new address is down
 - [M710](M710-an-outage-undoes-a-speed.md): An outage undoes a change of speed
-- [M711](M711-a-planned-resume-undoes-a-speed.md): A planned resume undoes a later change of speed (**open**)
+- [M711](M711-a-planned-resume-undoes-a-speed.md): A planned resume undoes a later change of speed
 - [M712](M712-a-split-council-passes-status.md): The council has no quorum, and `baton status` exits with 0
-- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past (**open**)
+- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past (**fixed, but for [M800](M800-a-late-entry-can-still-get-out.md)**)
 - [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
-- [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final (**open**)
+- [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final
 - [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it (**open**)
 - [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
+- [M800](M800-a-late-entry-can-still-get-out.md): A change that the council finished late can still get out (**open**)
+- [M801](M801-status-passes-a-group-that-missed-a-pause.md): `baton status` passed a group that played through a pause
+- [M802](M802-a-missed-pause-lengthened-a-commands-life.md): A missed pause lengthened a command's life (**fixed, but for a command that has a copy outstanding when the news comes**)
 - [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
 - [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat
 - [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent
 - [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
-- [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max` (**open**)
+- [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max`
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack (**open**)
 - [R700](R700-recorders-with-one-path.md): Two recorders with the same path hid each other's death
 - [R701](R701-fifth-recorder-forgotten.md): With five recorders, the dead one was the one that was forgotten
@@ -895,6 +940,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
+- [S800](S800-one-server-denies-an-interruption.md): One server denies an interruption that begins just before a pause (**open**)
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
 - [T701](T701-a-merged-header-lost-its-column.md): A name that was merged over two rows of a header lost its column
 - [T702](T702-a-cue-set-off-another-row.md): A cue set off a row that nobody had cued
