@@ -84,6 +84,16 @@ fn a_recorder_is_warned_of_for_half_of_the_time_that_its_ticks_are_kept_whatever
 }
 
 #[test]
+#[should_panic(expected = "known issue K4")]
+fn a_recorder_can_go_on_however_long_it_was_down() {
+    let mut rig = Rig::new().with_budget();
+    rig.run(20, &[WEST]);
+    rig.record(7, Some(20));
+    rig.run(500, &[WEST]);
+    assert!(rig.blocks(WEST).contains(&21), "known issue K4: its next tick is gone");
+}
+
+#[test]
 fn only_a_recorder_itself_ends_the_warning_that_it_is_behind() {
     let mut rig = Rig::new();
     rig.run(20, &[WEST]);
