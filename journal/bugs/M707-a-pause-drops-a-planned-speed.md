@@ -15,3 +15,6 @@ That also mends [M711](M711-a-planned-resume-undoes-a-speed.md), and a speed tha
 
 **Tests.** `a_planned_speed_outlasts_a_pause_and_a_resume_before_its_time`, which was expected to fail, `a_speed_that_falls_in_a_pause_holds_from_the_resume_unless_that_names_another`,
 `a_speed_that_fell_in_an_outage_outlasts_a_pause`, and `a_planned_speed_is_shown_and_a_change_that_calls_it_off_says_so`.
+
+**Attacked.** A tester of the clock found that a leap in a pause dropped a plan, that a plan for the very time of a change was not called off, and that a paused world showed its old speed after a planned one had come.
+Those are fixed: `a_speed_that_fell_in_a_pause_is_shown_and_outlasts_a_leap`, `a_change_calls_off_a_plan_for_the_very_same_time`. [M803](M803-a-leap-moves-a-planned-speed.md) is open.

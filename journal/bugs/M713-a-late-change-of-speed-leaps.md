@@ -23,3 +23,6 @@ These were thought through, and not built.
 | Servers hold back a faster schedule that reaches them late, until an entry has moved its start up to the furthest frontier | A group that got it in time has played by it, and clients believe a certified entry at once. It needs a fifth rule of the clock, a mark in the entry, which is a new format, and the clock's model. |
 
 **Tests.** `late_changes.rs`. The first of them was expected to fail.
+
+**Attacked.** A tester of the clock found that an entry was not withheld once a planned pause had begun, since both schedules then stand at one tick. That tick's times are now compared:
+`a_faster_speed_is_overtaken_from_its_time_on_though_a_planned_pause_has_begun`.

@@ -155,7 +155,7 @@ pub fn describe(client: &Client, tick: Tick, phase: Phase) -> api::Clock {
     };
     api::Clock {
         phase: word.into(),
-        speed: schedule.speed_at(tick.next()).as_f64(),
+        speed: schedule.next_speed(client.time().unix_us).as_f64(),
         runs_from_unix_ms: runs_from_us.map(in_ms),
         pauses_at_unix_ms: schedule.next_pause(tick).and_then(|last| schedule.due(last)).map(in_ms),
         signers: signers.map(|agency| edition.agency(agency).name.clone()).collect(),

@@ -72,7 +72,7 @@ impl ClockView {
             phase,
             tick,
             exercise_s: f64::from(tick.0) / f64::from(world.tick_hz()),
-            speed: schedule.speed_at(tick.next()).as_f64(),
+            speed: schedule.next_speed(unix_us).as_f64(),
             runs_from: entry.runs_from_us(phase, unix_us).map(utc),
             last_tick,
             stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),

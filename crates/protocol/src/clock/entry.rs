@@ -154,7 +154,8 @@ impl ClockEntry {
             Ordering::Less if !new.phase_at(self.time_us).is_running() => new.stopped_at(then),
             _ => return None,
         };
-        (may_wait && new.tick_at(unix_us) > kept.tick_at(unix_us)).then_some(kept)
+        let due = new.tick_at(unix_us);
+        (may_wait && due > then && new.due_us(due) < kept.due_us(due)).then_some(kept)
     }
 
     fn followed_by(&self, world: &World, agenda: &Agenda) -> Self {

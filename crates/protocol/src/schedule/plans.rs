@@ -47,6 +47,12 @@ impl Schedule {
         self.last_naming(unix_us).and_then(|plan| plan.speed).unwrap_or(self.speed_at(tick))
     }
 
+    /// The speed of the next tick. If no resume is planned, it is that of one at this time which names none.
+    pub fn next_speed(&self, unix_us: i64) -> Speed {
+        let next = self.tick_at(unix_us).next();
+        if self.due(next).is_some() { self.speed_at(next) } else { self.speed_for(unix_us) }
+    }
+
     /// Whether the resume or step that begins this span named no speed.
     pub(super) fn inherits_speed(&self, span: &Span) -> bool {
         self.plans.contains(&Plan { at_us: span.from_us, speed: None, goes_on: true })
@@ -65,7 +71,13 @@ impl Schedule {
 
     /// Forgets the plans that the spans up to this tick have carried out.
     pub(crate) fn settled_to(self, tick: Tick) -> Self {
-        let until_us = self.due(tick.minus(1)).filter(|_| tick.minus(1) > self.base);
+        // A leap carries out none.
+        let is_played =
+            |index: &usize| !self.spans[*index].is_leap() && self.before(*index) < tick.minus(1);
+        let played = (0..self.spans.len()).rfind(is_played);
+        let until_us = played.map(|index| {
+            self.due_us(self.spans[index].last.min(tick).minus(1)).max(self.spans[index].from_us)
+        });
         self.without_plans(|plan| Some(plan.at_us) < until_us)
     }
 

@@ -328,3 +328,50 @@ fn plans_that_have_been_carried_out_leave_room_for_more() {
         assert_eq!(log.decide(s, ClockChange::Speed(Speed::REAL), s), None);
     }
 }
+
+#[test]
+fn a_speed_that_fell_in_a_pause_is_shown_and_outlasts_a_leap() {
+    let (mut log, speed) = (Log::running(), Speed::times(2.0).unwrap());
+    log.decide(1, ClockChange::Speed(speed), 20);
+    log.decide(2, Pause, 10);
+    log.renew(30, Some(600));
+    assert_eq!(log.entry.schedule.next_speed(DAWN + 31 * S), speed);
+    log.decide(38, Resume(None), 40);
+    assert_eq!(log.tick_at(41), 640);
+}
+
+#[test]
+#[should_panic(expected = "known issue M803")]
+fn a_planned_speed_keeps_its_time_when_a_running_clock_leaps() {
+    let mut log = Log::running();
+    log.decide(1, ClockChange::Speed(Speed::times(2.0).unwrap()), 50);
+    log.renew(10, Some(500));
+    assert_eq!(
+        log.entry.schedule.next_speed(DAWN + 45 * S),
+        Speed::REAL,
+        "known issue M803: it is early"
+    );
+}
+
+#[test]
+fn a_change_calls_off_a_plan_for_the_very_same_time() {
+    let [slow, fast] = [2.0, 5.0].map(|it| Speed::times(it).unwrap());
+    let mut log = Log::running();
+    log.decide(1, ClockChange::Speed(fast), 10);
+    log.decide(2, ClockChange::Speed(slow), 10);
+    assert_eq!(Vec::from_iter(log.entry.schedule.planned_speeds(DAWN).map(|it| it.speed)), [slow]);
+    for (change, at_s) in [(Pause, 20), (Resume(Some(fast)), 30), (Pause, 30), (Resume(None), 40)] {
+        assert_eq!(log.decide(3, change, at_s), None);
+    }
+    assert_eq!(log.entry.schedule.speed_at(Tick::NEVER), slow);
+}
+
+#[test]
+fn a_faster_speed_is_overtaken_from_its_time_on_though_a_planned_pause_has_begun() {
+    let mut log = Log::running();
+    log.decide(1, Pause, 20);
+    let held = log.entry.clone();
+    log.decide(2, ClockChange::Speed(Speed::times(5.0).unwrap()), 4);
+    let is_overtaken = |s: i64| log.entry.overtaken(&held, DAWN + s * S).is_some();
+    assert_eq!([3, 5, 30].map(is_overtaken), [false, true, true]);
+}
