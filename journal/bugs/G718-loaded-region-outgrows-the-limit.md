@@ -14,3 +14,5 @@ The allocator keeps the addresses that are freed. So pages that were resident on
 **Cost.** That room is an estimate, and may be in pieces.
 
 **Tests.** `test_a_gateway_outlives_a_loaded_region_that_outgrows_its_limit`.
+
+**Attacked.** The blocks after a checkpoint were not checked while a region loaded. Now they are. Only a tester's script has checked that.

@@ -16,3 +16,5 @@ The block may be unread when the home answers. So a spawn waits for a later reti
 **Cost.** 25 bytes for each such retirement. A spawn that waits so may be waiting for another entity's retirement.
 
 **Tests.** `a_retirement_does_not_overtake_a_spawn_though_another_client_frees_the_key` and `a_spawn_waits_for_a_later_retirement_that_may_have_freed_its_key_unseen`.
+
+**Attacked.** A spawn waited so after its own client's removal that was dated ahead. Such a removal now counts as explained: `a_spawn_after_its_clients_own_removal_waits_for_no_other_entitys_retirement`.

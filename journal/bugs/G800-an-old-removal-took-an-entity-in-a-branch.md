@@ -8,7 +8,8 @@
 
 **Cause.** A branch's homes know of no removal, and a spawned entity has no report to compare with. [R708](R708-branch-revives-removed-key.md) mended only free keys.
 
-**Fix.** From format 10 on, a region rejects a row as `expired` if the entity has no report, and was born after the row's tick but by the world's first.
+**Fix.** From format 10 on, a region rejects a row as `expired` if the entity has no report, was born in the parent, and the row is from before the branch and less than 2 s after that birth.
+At first it left those 2 s out, so a removal that had been dated ahead still took the entity.
 
 **Cost.** Such a row is refused even if no removal had overtaken it.
 

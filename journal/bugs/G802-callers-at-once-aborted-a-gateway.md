@@ -13,3 +13,5 @@
 **Cost.** Short of memory, such requests take turns, and may end as `exhausted`.
 
 **Tests.** `test_callers_that_come_at_once_take_turns_under_a_limit`.
+
+**Attacked.** Short of memory, even batches of one command took turns, so one for a halted region held up the rest. Small requests no longer wait. Only a tester's script has checked that.

@@ -471,7 +471,9 @@ impl Reporter {
             let Some(track) = tracks.get(slot) else { continue };
             if track.activity == Activity::Idle {
                 track.idle_reviews += 1;
-                if track.idle_reviews > idle_max || track.id().is_none() {
+                if track.idle_reviews > idle_max
+                    || (track.id().is_none() && track.removed_until <= now)
+                {
                     tracks.forget(slot);
                 }
                 continue;

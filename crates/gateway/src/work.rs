@@ -18,6 +18,8 @@ use crate::{
 };
 
 const HEAVY_THREADS_MAX: usize = 8;
+/// A request that takes no more never waits for memory, since some is kept spare for it.
+const SMALL_BYTES: u64 = 16 << 10;
 const GLANCE: Duration = Duration::from_millis(50);
 /// Well under the ten seconds after which Tokio ends an idle thread.
 const THREAD_NUDGE: Duration = Duration::from_secs(4);
@@ -66,7 +68,10 @@ impl Permits {
     }
 
     pub async fn take(&self, count: usize, wait: Duration) -> Result<OwnedSemaphorePermit> {
-        if self.has_memory_for(self.all)
+        let bytes = |count: usize| count as u64 * self.bytes_each;
+        let is_small =
+            bytes(count) <= SMALL_BYTES || bytes(self.taken() + count) <= SPARE_BYTES / 8;
+        if (is_small || self.has_memory_for(self.all))
             && let Ok(permit) = self.free.clone().try_acquire_many_owned(count as u32)
         {
             return Ok(permit);

@@ -266,7 +266,8 @@ fn a_row_from_before_a_branch_spares_an_entity_that_its_parent_spawned_later() {
     let spawn = json!({"spawn": {"kind": "vehicle", "key": "car", "at": {"x_m": 5, "y_m": 5}}});
     let gateway = Gateway::start(&shell, "agency-0", "");
     let spawned = answer(gateway.ask("/v1/command", &spawn.to_string()));
-    assert!(spawned.contains("applied"), "{spawned}");
+    let spawned: Value = spawned.split_once("\r\n\r\n").unwrap().1.parse().unwrap();
+    let born = spawned["tick"].as_u64().unwrap();
     drop(gateway);
     let at = shell.json("send spawn fire --at 5,5")["certificate"]["tick"].as_u64().unwrap();
     await_recorded(&shell, "kept", at);
@@ -278,7 +279,7 @@ fn a_row_from_before_a_branch_spares_an_entity_that_its_parent_spawned_later() {
     let gateway = Gateway::start(&shell, "agency-0", "-w again");
     for (path, row) in [
         ("/v1/reports", json!({"key": "car", "x_m": 9, "y_m": 9, "tick": 0})),
-        ("/v1/removals", json!({"key": "car", "tick": 1})),
+        ("/v1/removals", json!({"key": "car", "tick": born})),
     ] {
         let answer = answer(gateway.ask(path, &row.to_string()));
         assert!(answer.contains("expired"), "{answer}");

@@ -111,6 +111,8 @@ pub(super) struct Track {
     pub has_got_on: Option<bool>,
     /// By when its entity should be there, if it was reported beyond a border.
     pub arrives_by: Tick,
+    /// The `revives_from` that this client's own removals account for.
+    pub removed_until: Tick,
     /// The tick of the newest word on where its entity is.
     seen: Tick,
     /// How many more times that region may lack it.
@@ -140,6 +142,7 @@ impl Track {
             heard_rumour: false,
             has_got_on: None,
             arrives_by: Tick(0),
+            removed_until: Tick(0),
             seen: Tick(0),
             tries: 0,
             after: Tick(0),
@@ -157,6 +160,9 @@ impl Track {
 
     pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches) {
         self.idle_reviews = 0;
+        if let Statement::Removal(tick) = wish.statement {
+            self.removed_until = self.removed_until.max(tick.next());
+        }
         self.reached.into_iter().for_each(|it| wish.slip_past(it));
         if self.reached.is_some_and(|it| wish.is_answered_by(it)) {
             return batches.end(wish.row, Ending::Superseded);
@@ -364,10 +370,10 @@ impl Track {
     /// Answers the spawns whose entity a later retirement has taken. The others wait, if one that is
     /// still open may be why the home has this `revives_from`.
     fn yield_to_retirements(&mut self, revives_from: Tick, on: &mut Occasion) -> Option<Next> {
-        let mut explained = Tick(0);
+        let mut explained = self.removed_until;
         for (after, holder) in on.retirements.of_key(self.agency, self.digest) {
             self.wishes.grant_spawns_until(after, holder, on.batches);
-            explained = holder.tick.next();
+            explained = explained.max(holder.tick.next());
         }
         let spawn = self
             .wishes

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_client::Error;
+use baton_client::{Error, VerifiedBlock};
 use baton_protocol::{Event, Holding, RegionId, Tick};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{
@@ -205,9 +205,7 @@ impl Feeder {
             self.state.send_modify(|state| state.loaded = Some(loaded));
             _ = self.demand.wait_for(|demand| newest < demand.goal).await;
             let Some(block) = blocks.try_next().await? else { return Ok(()) };
-            if !self.headroom.may_grow(block.events().map(|(_, event)| growth(event)).sum()) {
-                return Err(Error::NoMemory(self.region));
-            }
+            self.check_room(&block)?;
             let reading = self.demand.borrow().reading;
             let mut sheet = sheet.write();
             sheet.apply(&block)?;
@@ -215,6 +213,11 @@ impl Feeder {
             // Pages go only twice as fast as they come, so that a reader who has held many can catch up.
             sheet.forget(optional, 2 * block.ticks.len());
         }
+    }
+
+    fn check_room(&self, block: &VerifiedBlock) -> Result<(), Error> {
+        let fits = self.headroom.may_grow(block.events().map(|(_, event)| growth(event)).sum());
+        fits.then_some(()).ok_or(Error::NoMemory(self.region))
     }
 
     /// The sheet as of the first tick, and the blocks that follow.
@@ -239,6 +242,7 @@ impl Feeder {
         let (unread, mut last, mut is_silent) = (self.first.minus(MARGIN_TICKS), None, false);
         while ledger.tick() < unread && !is_silent {
             last = timeout(LOAD_PATIENCE, blocks.try_next()).await.unwrap_or(Ok(None))?;
+            last.iter().try_for_each(|block| self.check_room(block))?;
             last.iter().try_for_each(|block| ledger.apply_until(block, unread))?;
             is_silent = last.is_none();
             yield_now().await;
@@ -249,7 +253,9 @@ impl Feeder {
             && *sheet.read().pages.ticks().end() < self.first
             && let Ok(Some(block)) = timeout(LOAD_PATIENCE, blocks.next()).await
         {
-            sheet.write().apply(&*block?)?;
+            let block = block?;
+            self.check_room(&block)?;
+            sheet.write().apply(&block)?;
         }
         Ok((sheet, blocks))
     }

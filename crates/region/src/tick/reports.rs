@@ -90,11 +90,14 @@ impl Execution<'_> {
     }
 
     /// A branch has none of its parent's removals. One may have overtaken a row from before the birth of
-    /// an entity that the parent spawned.
+    /// an entity that the parent spawned, or from just after if it was dated ahead.
     pub(super) fn refuse_if_before_branch(&self, entity: &Entity, tick: Tick) -> Row {
+        let clear = entity.born.plus(REPORT_AHEAD_SECONDS * self.world.tick_hz());
         let is_inherited = entity.born <= self.world.first_tick() && entity.extras.fix.is_none();
         refuse_if(
-            self.edition.plays_format10() && is_inherited && tick < entity.born,
+            self.edition.plays_format10()
+                && is_inherited
+                && tick < clear.min(self.world.first_tick()),
             Rejection::Expired,
         )
     }

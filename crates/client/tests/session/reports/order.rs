@@ -258,3 +258,15 @@ fn a_removal_that_is_unknown_does_not_undo_a_later_spawn() {
     bench.run_ticks(200);
     assert_eq!(bench.owners().len(), 1);
 }
+
+#[test]
+fn a_spawn_after_its_clients_own_removal_waits_for_no_other_entitys_retirement() {
+    let (mut bench, key) = (bench(), key_at_home_in(EAST));
+    bench.report([spawn("another", 10)]);
+    bench.report([removal(&key, bench.tick().plus(40))]);
+    bench.run_ticks(25);
+    bench.group(WEST).is_stalled = true;
+    let ticket = bench.begin_report(US, vec![spawn(&key, 250)], 0);
+    retire_first(&mut bench);
+    assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+}
