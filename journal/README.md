@@ -121,6 +121,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [older-faults](older-faults.md): the faults, limits and loosened tests that were known at `066d6f8d`, with ids that begin with K.
 - [unlanded](unlanded.md): what became of the work after `066d6f8d` that was refused.
 - [planted](planted.md): a whole run of the planted bugs, and those that escaped.
+- [restored-tests](restored-tests.md): a verdict on each fault test that had been loosened.
 - [suspicions](suspicions.md): what became of the things that the review of `b7cb232` suspected.
 - [changed-tests-clock](changed-tests-clock.md): a second reader on the tests that the pledges changed.
 - [changed-tests-council](changed-tests-council.md): a second reader on the tests and promises that the council replaced found two holes, and wrote the tests that were missing.

@@ -9,7 +9,7 @@
 **Cause.** A seat bears a proposer's time that is 1 s early, or 5 s in later rounds. A late motion takes effect only 0.1 s after that time.
 
 **Fix.** A seat prevotes no change but a pause that would take effect over 0.1 s before its own time. Each round allows 0.1 s more, since an honest proposal takes time to arrive too.
-Allowing nothing would keep a council with distant seats or slow disks from ever carrying a late motion. An entry that is backdated by less is put off, as in [M713](M713-a-late-change-of-speed-leaps.md), unless the liar passes it on itself ([M800](M800-a-late-entry-can-still-get-out.md)).
+Allowing nothing would keep a council with distant seats or slow disks from ever carrying a late motion. What is left is of the size of an honest council's own delay, which is [M713](M713-a-late-change-of-speed-leaps.md).
 
 **Cost.** A late motion takes one more round for each 0.1 s by which a proposal's way exceeds 0.2 s.
 

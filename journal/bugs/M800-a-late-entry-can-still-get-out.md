@@ -1,17 +1,16 @@
-# M800. A change that the council finished late can still get out
+# M800. Putting off a late change could move one that was confirmed
 
-**State:** open
+**State:** fixed, by withdrawing the fix of M713
 
-**Found by.** Reading the fix of [M713](M713-a-late-change-of-speed-leaps.md).
+**Found by.** The simulator, in seeds 10000000607 and 10003000000001900.
 
-**How it shows.** The council halts between its precommits and its decision on a faster speed or a resume, and then one of these happens:
+**How it showed.** One seat finished an entry in time, and a client saw its step in force. The other three finished late, and put the step off. Ticks that had been played got later times.
 
-- A lying seat passes the late entry on, or the entry also changes the members. The world plays the ticks since its time at once, as in M713.
-- One seat had finished in time, and it and all that heard from it are cut off while the others finish. They put the change off. A group that has played by it is levelled, and its ticks get later times. This case came with the fix.
-  The simulator's seed 10000000607 fails by it: one seat had a step in force, a client saw that, and the other three put it off. The judge was left as strict as it was.
+**Cause.** [M713](M713-a-late-change-of-speed-leaps.md)'s fix took an entry that a quorum had withheld for one that nobody had seen. But a certificate does not show when it was complete.
+A lying seat could also pass the late entry on, and a tester found that putting off lost a speed before a planned pause.
 
-**Cause.** A certificate does not show when it was complete. Its last precommit may be a liar's, or may have reached one seat only.
+**Fix.** That rule is gone. It had never been in the clock's model, which should come first next time. It is in the history, as "Put off a change that the council finishes after its time".
 
 **Tried.** A second certificate, which says that the first came in time, can be late in the same way. If every server and client judged lateness for itself, each that had been cut off would refuse a sound change.
 
-**Test.** `a_lying_seat_cannot_put_a_late_change_in_force` is expected to fail.
+**Test.** `seeds_that_once_failed_pass_on_solo_chains`.

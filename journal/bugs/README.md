@@ -829,6 +829,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities (**fixed in part**)
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
+- [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks (**open**)
 - [K5](K5-rot-waits-for-a-reader.md): Rot was noticed only by a reader
 - [K6](K6-a-trusted-disk-proposes-twice.md): A trusted disk could propose twice, and so halt its group
 - [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold (**open**)
@@ -853,10 +854,12 @@ The ids are those of [the older faults](../older-faults.md).
 - [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap (**fixed for a running clock. The rest is open, and has no test**)
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
 - [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
+- [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats (**open**)
 - [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice (**open**)
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked (**open**)
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act (**open**)
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
+- [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s (**open, and not reproduced**)
 - [K44](K44-two-dead-seats-stop-every-region.md): Two dead seats of the council stop every region (**open**)
 - [K45](K45-a-command-waits-for-its-copy.md): A command waits for an unreadable region that has its copy (**open**)
 - [K46](K46-two-slow-runs-that-were-not-traced.md): Two slow runs that were not traced (K46 and K50) (**open**)
@@ -890,17 +893,20 @@ The ids are those of [the older faults](../older-faults.md).
 - [M710](M710-an-outage-undoes-a-speed.md): An outage undoes a change of speed
 - [M711](M711-a-planned-resume-undoes-a-speed.md): A planned resume undoes a later change of speed
 - [M712](M712-a-split-council-passes-status.md): The council has no quorum, and `baton status` exits with 0
-- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past (**fixed, but for [M800](M800-a-late-entry-can-still-get-out.md)**)
+- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past (**open**)
 - [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
 - [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final
 - [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it (**open**)
 - [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
-- [M800](M800-a-late-entry-can-still-get-out.md): A change that the council finished late can still get out (**open**)
+- [M800](M800-a-late-entry-can-still-get-out.md): Putting off a late change could move one that was confirmed (**fixed, by withdrawing the fix of M713**)
 - [M801](M801-status-passes-a-group-that-missed-a-pause.md): `baton status` passed a group that played through a pause
 - [M802](M802-a-missed-pause-lengthened-a-commands-life.md): A missed pause lengthened a command's life (**fixed, but for a command that has a copy outstanding when the news comes**)
+- [M803](M803-a-leap-moves-a-planned-speed.md): A leap moves a planned change of speed (**open**)
 - [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
 - [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat
+- [M832](M832-evidence-that-readers-refuse.md): After a change of seats, readers refuse a true proof of a false block or a fork (**open**)
+- [M833](M833-documents-on-history-and-addresses.md): The documents disagreed on how much history is kept, and on how an address changes
 - [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent
 - [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
 - [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max`

@@ -105,7 +105,6 @@ impl Docket {
             frontier: chamber.frontier.cloned(),
             overrun: chamber.overrun,
             sightings: chamber.sightings.clone(),
-            kept: chamber.withheld.map(|it| it.kept.clone()),
             motion: self.motion.clone(),
             act: self.bills.to_enact(chamber).cloned(),
             rejoins: self.rejoins().collect(),
@@ -137,7 +136,6 @@ impl Docket {
             <= tolerance.as_micros()
             && (is_ahead(chamber.unix_us) || !is_ahead(agenda.time_us))
             && !agenda.motion.iter().any(is_backdated)
-            && agenda.kept.as_ref() == chamber.withheld.map(|it| &it.kept)
             && agenda.rejoins.len() <= 2 * COUNCIL_SEATS_MAX
             && (agenda.next_edition == chamber.entry.next_edition
                 || self.may_hand_over(chamber, agenda.next_edition))

@@ -45,8 +45,6 @@ pub enum CouncilMessage {
     Ready,
     /// Answers a `Rejoin`, if the sender has kept its own votes.
     Remembers,
-    /// The sender has decided this entry too late, and shows it only to the other seats.
-    Withheld(Arc<CertifiedEntry>),
 }
 
 /// An entry that a quorum has prevoted.

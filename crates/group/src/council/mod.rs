@@ -18,8 +18,8 @@ use std::{
 
 use baton_protocol::{
     Bill, CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height, Moment,
-    Party, ProofError, Schedule, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing,
-    Tick, Verifier, Vote, World, encoded_len,
+    Party, ProofError, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing, Tick,
+    Verifier, Vote, World, encoded_len,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
@@ -28,19 +28,9 @@ use sitting::Sitting;
 
 use crate::{
     Fence,
-    tuning::{
-        LAST_MATES_AWAITED,
-        council::{REPEAT_EVERY, TIMELY_SEATS_AWAITED},
-    },
+    tuning::{LAST_MATES_AWAITED, council::REPEAT_EVERY},
     turn::carrying,
 };
-
-/// An entry that was [overtaken](ClockEntry::overtaken) while the council voted on it. It stays among the
-/// seats, and the next entry puts its change off.
-pub struct Withheld {
-    pub certified: Arc<CertifiedEntry>,
-    pub kept: Schedule,
-}
 
 /// What the server lends its councillor for one call.
 pub struct Chamber<'a> {
@@ -54,8 +44,6 @@ pub struct Chamber<'a> {
     /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
     pub overrun: Tick,
     pub sightings: &'a Sightings,
-    /// It is there if `entry` is not in force.
-    pub withheld: Option<&'a Withheld>,
     pub verifier: &'a mut Verifier,
     pub effects: &'a mut Vec<CouncilEffect>,
 }
@@ -231,12 +219,6 @@ impl Councillor {
                 return sitting.on_polka(chamber, polka);
             }
             (CouncilMessage::Vote(..) | CouncilMessage::Polka(_), _) => {}
-            (CouncilMessage::Withheld(certified), _) => {
-                if seat.is_some() && certified.entry.rank() > chamber.entry.rank() {
-                    chamber.verifier.clock_entry(&certified)?;
-                    chamber.effects.push(CouncilEffect::Commit(certified));
-                }
-            }
             (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),
             (CouncilMessage::Bill(part), _) => self.on_bill(chamber, Party::Server(from), part)?,
             (CouncilMessage::Rejoin(nonce), _) => {
@@ -277,10 +259,7 @@ impl Councillor {
         let age_us = chamber.unix_us.saturating_sub(chamber.entry.time_us).max(0) as u64;
         let left = period.saturating_sub(Duration::from_micros(age_us));
         let wait = self.docket.urgency(chamber).unwrap_or(period);
-        let due = match chamber.withheld {
-            Some(_) => followed_at + TIMELY_SEATS_AWAITED,
-            None => (followed_at + wait).min(chamber.now + left),
-        };
+        let due = (followed_at + wait).min(chamber.now + left);
         let guides = matches!(self.fence, Fence::Trusted(_)).then_some(&self.survivors);
         sitting.advance(chamber, (&self.docket, due), guides, &mut self.logged).min(alarm)
     }
@@ -345,12 +324,10 @@ impl Councillor {
             true => (sits || will_sit).then_some(CouncilMessage::Rejoin(self.nonce)),
             false => (!sits && will_sit).then_some(CouncilMessage::Ready),
         };
-        let withheld = chamber.withheld.map(|it| CouncilMessage::Withheld(it.certified.clone()));
         let motion = self.docket.motion().cloned().map(CouncilMessage::Motion);
         let bill = self.docket.bills.first.iter().flat_map(|(_, parts)| parts.clone());
-        let business = Vec::from_iter(
-            word.into_iter().chain(withheld).chain(motion).chain(bill.map(CouncilMessage::Bill)),
-        );
+        let business =
+            Vec::from_iter(word.into_iter().chain(motion).chain(bill.map(CouncilMessage::Bill)));
         if business.is_empty() {
             return Moment::NEVER;
         }

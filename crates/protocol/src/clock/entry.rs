@@ -1,13 +1,12 @@
-//! One entry of the council's log, and the five rules that make the next.
+//! One entry of the council's log, and the four rules that make the next.
 //!
 //! - **K1, level.** The clock leaps to a region that missed a change and ran ahead, as far as a lease allowed.
 //! - **K2, order.** One motion of each number is carried or refused, for good, and one amendment enacted.
 //! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
 //! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`, and one that
 //!   shows a region to have moved counts the tick that was due then as reached.
-//! - **K5, put off.** A change that the council has finished after its time begins afresh.
 
-use std::{cmp::Ordering, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -23,10 +22,6 @@ const AHEAD_US: i64 = 2_000_000;
 const NOTICE_US: i64 = 100_000;
 /// A motion that is later than this is refused. One that is less late takes effect at once.
 const LATE_US_MAX: i64 = 10_000_000;
-/// A change that is put off begins this long after the entry that does so.
-const PUT_OFF_US: i64 = 1_000_000;
-/// A council that is too slow even for that must still renew the lease.
-const WITHHELD_MAX: u32 = 3;
 const RENEWALS_PER_OUTAGE: u32 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,8 +72,6 @@ pub struct Agenda {
     /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
     pub overrun: Tick,
     pub sightings: Sightings,
-    /// What the world goes by, if the last entry was [overtaken](ClockEntry::overtaken).
-    pub kept: Option<Schedule>,
     pub motion: Option<Arc<SignedMotion>>,
     pub act: Option<Arc<Act>>,
     pub rejoins: Vec<(ServerId, Hash)>,
@@ -133,32 +126,6 @@ impl ClockEntry {
 
     /// The entry after this one. The agenda's proofs must have been checked.
     pub fn next(&self, world: &World, agenda: &Agenda) -> Self {
-        let Some(kept) = &agenda.kept else { return self.followed_by(world, agenda) };
-        let schedule = self.schedule.put_off(kept, agenda.time_us + PUT_OFF_US);
-        // A seat that finished in time may have shown this entry to a region.
-        let level_max = self.level_max.max(self.leased);
-        Self { schedule, level_max, leased: self.reached, ..self.clone() }
-            .followed_by(world, agenda)
-    }
-
-    /// K5: if this entry's change would make ticks due in the past, the schedule to keep to meanwhile. The
-    /// world goes by the entry `held`. One that changes the members is never withheld.
-    pub fn overtaken(&self, held: &Self, unix_us: i64) -> Option<Schedule> {
-        let (new, then) = (&self.schedule, self.schedule.tick_at(self.time_us));
-        let may_wait = self.motions == held.motions + 1
-            && self.height.since(held.height) <= WITHHELD_MAX
-            && (self.enacted, self.next_edition) == (held.enacted, held.next_edition);
-        let kept = match then.cmp(&held.schedule.tick_at(self.time_us)) {
-            Ordering::Equal => held.schedule.clone(),
-            // It gives up the time of an outage.
-            Ordering::Less if !new.phase_at(self.time_us).is_running() => new.stopped_at(then),
-            _ => return None,
-        };
-        let due = new.tick_at(unix_us);
-        (may_wait && due > then && new.due_us(due) < kept.due_us(due)).then_some(kept)
-    }
-
-    fn followed_by(&self, world: &World, agenda: &Agenda) -> Self {
         let Agenda { time_us, next_edition, .. } = *agenda;
         let act = agenda.act.clone().filter(|act| self.may_enact(&act.amendment));
         let mut next = Self {

@@ -365,13 +365,3 @@ fn a_change_calls_off_a_plan_for_the_very_same_time() {
     }
     assert_eq!(log.entry.schedule.speed_at(Tick::NEVER), slow);
 }
-
-#[test]
-fn a_faster_speed_is_overtaken_from_its_time_on_though_a_planned_pause_has_begun() {
-    let mut log = Log::running();
-    log.decide(1, Pause, 20);
-    let held = log.entry.clone();
-    log.decide(2, ClockChange::Speed(Speed::times(5.0).unwrap()), 4);
-    let is_overtaken = |s: i64| log.entry.overtaken(&held, DAWN + s * S).is_some();
-    assert_eq!([3, 5, 30].map(is_overtaken), [false, true, true]);
-}

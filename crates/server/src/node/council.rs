@@ -1,9 +1,7 @@
 //! Calling the councillor, and carrying out what it asks for.
 
-use std::sync::Arc;
-
-use baton_group::{Chamber, CouncilEffect, Councillor, Envelope, LogRecord, Message, Withheld};
-use baton_protocol::{COUNCIL, CertifiedEntry, Moment, Now};
+use baton_group::{Chamber, CouncilEffect, Councillor, Envelope, LogRecord, Message};
+use baton_protocol::{COUNCIL, Moment, Now};
 
 use super::Node;
 
@@ -11,12 +9,11 @@ pub(super) struct Seat {
     pub councillor: Councillor,
     /// When the councillor next needs a turn.
     pub alarm: Moment,
-    pub withheld: Option<Withheld>,
 }
 
 impl Seat {
     pub fn new(councillor: Councillor) -> Self {
-        Self { councillor, alarm: Moment(0), withheld: None }
+        Self { councillor, alarm: Moment(0) }
     }
 }
 
@@ -27,22 +24,6 @@ impl Node {
             let alarm = self.without_council_turn(now.steady, Councillor::advance);
             self.council.alarm = self.council.alarm.min(alarm);
         }
-    }
-
-    /// Takes a checked entry that nobody outside the council is known to have.
-    pub(super) fn on_decided(&mut self, now: Moment, certified: Arc<CertifiedEntry>) {
-        if certified.entry.rank() <= self.clock.entry().rank() {
-            return;
-        }
-        let Some(kept) = certified.entry.overtaken(self.clock.entry(), self.unix_us(now)) else {
-            return self.adopt(now, certified);
-        };
-        tracing::warn!(
-            "the council has finished a change of the clock after its time, and puts it off"
-        );
-        self.store.keep_withheld(certified.clone());
-        self.council.withheld = Some(Withheld { certified, kept });
-        self.council.alarm = Moment(0);
     }
 
     /// Calls the councillor, gives it a turn in the next step, and carries out its effects.
@@ -61,13 +42,11 @@ impl Node {
         call: impl FnOnce(&mut Councillor, &mut Chamber) -> T,
     ) -> T {
         let mut effects = Vec::new();
-        let withheld = self.council.withheld.as_ref();
         let mut chamber = Chamber {
             world: &self.world,
             now,
             unix_us: self.unix_us(now),
-            entry: withheld.map_or(self.clock.entry(), |it| &it.certified.entry),
-            withheld,
+            entry: self.clock.entry(),
             frontier: self.clock.frontier(),
             overrun: self.clock.overrun(),
             sightings: &self.clock.movement.proven.1,
@@ -86,7 +65,7 @@ impl Node {
                 }
                 CouncilEffect::LogVotes(votes) => self.store.keep_council_votes(votes),
                 CouncilEffect::Sign(vote) => self.unsealed.logged.push(vote),
-                CouncilEffect::Commit(certified) => self.on_decided(now, certified),
+                CouncilEffect::Commit(certified) => self.adopt(now, certified),
             }
         }
         result

@@ -14,23 +14,14 @@ pub(super) struct StoredClock {
     pub votes: CouncilVotes,
     pub sightings: Sightings,
     pub overrun: Tick,
-    pub withheld: Option<Arc<CertifiedEntry>>,
     /// The last that format 8 logged, from which the council is founded.
     pub format8_schedule: Option<Arc<format8::SignedSchedule>>,
 }
 
 impl Default for StoredClock {
     fn default() -> Self {
-        let (entry, votes, sightings, overrun, withheld, format8_schedule) = Default::default();
-        Self {
-            entry,
-            fence: Fence::Forgotten,
-            votes,
-            sightings,
-            overrun,
-            withheld,
-            format8_schedule,
-        }
+        let (entry, votes, sightings, overrun, format8_schedule) = Default::default();
+        Self { entry, fence: Fence::Forgotten, votes, sightings, overrun, format8_schedule }
     }
 }
 
@@ -43,34 +34,15 @@ impl StoredClock {
         log.append(&Entry::CouncilVotes(self.votes.clone()));
         log.append(&Entry::Sightings(self.sightings.clone()));
         log.append(&Entry::Overrun(self.overrun));
-        if let Some(certified) = self.withheld() {
-            log.append(&Entry::Withheld(certified.clone()));
-        }
-    }
-
-    fn withheld(&self) -> Option<&Arc<CertifiedEntry>> {
-        let in_force = self.entry.as_ref().map(|it| it.entry.rank());
-        self.withheld.as_ref().filter(|it| Some(it.entry.rank()) > in_force)
     }
 }
 
 impl Store {
     pub fn clock_entry(&self) -> Option<&Arc<CertifiedEntry>> {
-        self.index.clock.entry.as_ref().filter(|it| self.knows_council_of(it))
-    }
-
-    pub fn withheld(&self) -> Option<&Arc<CertifiedEntry>> {
-        self.index.clock.withheld().filter(|it| self.knows_council_of(it))
-    }
-
-    /// Its amendment's file may be damaged. Peers send both again.
-    fn knows_council_of(&self, certified: &CertifiedEntry) -> bool {
-        certified.entry.next_edition <= self.world.edition().id()
-    }
-
-    pub fn keep_withheld(&mut self, certified: Arc<CertifiedEntry>) {
-        self.log.append(&Entry::Withheld(certified.clone()));
-        self.index.clock.withheld = Some(certified);
+        // Its amendment's file may be damaged. Peers send both again.
+        let is_known =
+            |it: &&Arc<CertifiedEntry>| it.entry.next_edition <= self.world.edition().id();
+        self.index.clock.entry.as_ref().filter(is_known)
     }
 
     /// Returns the sequence number that the log must pass before the entry is durable.
