@@ -206,3 +206,17 @@ The fixes had format 10, but not yet G714 and later, G749 to G751, or R708 and R
 | clients' cores | 1.80, 1.75, 1.64 | 1.76, 1.80, 1.69 | 2.35, 2.30, 2.17 | 2.44, 2.39, 2.45 |
 
 field shows no cost. With reports, the median run takes about 5% more CPU, and a report's p99 is 37 ms longer. No fix was timed by itself.
+
+## Two votes, and the other fixes of format 10
+
+Three runs of 15 s each, in turn with `066d6f8d`, on 32 cores. Times are the p99 in ms, and every audit passed. The fixes were not timed singly, but [K41](bugs/K41-two-proposals-and-a-reboot.md) alone predicts the tick more.
+
+| | `field`, before | after | `field-feeds`, before | after |
+| --- | --- | --- | --- | --- |
+| handoff | 54 to 56 | 95 | 92 to 93 | 99 to 101 |
+| transfer | 104 to 106 | 145 | 128 to 140 | 148 to 151 |
+| command | 171 to 179 | 181 to 196 | 190 to 196 | 198 to 207 |
+| report | | | 323 to 341 | 357 to 361 |
+| the servers' cores | 5.5 to 5.9 | 5.9 to 6.1 | 6.6 to 6.7 | 6.7 to 7.0 |
+
+`field` now misses its bound of 55 ms for a handoff, which was left as it is.

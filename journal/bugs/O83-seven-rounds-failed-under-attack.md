@@ -27,6 +27,7 @@ In `field-stampede` it was 366 to 498 ms, and then 390 to 520, with transfers 50
 
 **Attacked.** An echo needs no sync, and a proposal may. With syncs of 2 s, seven honest servers gave up a whole lap of rounds, and had no first block after 100 s, where it had taken 12.
 So the rule now covers f rounds and not a lap, and believes a proposer that says that it is held up. See `a_leader_that_says_that_it_waits_for_its_disk_keeps_its_time_among_strained_mates`.
+That block now comes in 11 to 12 s again, though round 0 was given up in two runs of three. Two silent seats cost 5.8 and 7.4 s, and two wiped ones 3.8, on a machine that was also busy with tests.
 
 **What is left.** A liar that says so, or that sends a proposal and withholds its block, still gets the whole wait. An honest leader on a full link looks the same.
 

@@ -7,7 +7,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
 ## State
 
-[The README](../../README.md#known-issues) lists the open bugs, worst first. O82 is open too, in the outsider alone. O82, O83, R727 and the rest of R712 have no test.
+[The README](../../README.md#known-issues) lists the open bugs, worst first. It marks those that have no test. K83, K88, K92 and K93 are open too, in the tests alone.
 [Found in format 9](#found-in-format-9) lists all that was found at `066d6f8d` or in its fixes. A find in a fix is often in that fix's own file.
 
 ### The first testers' finds at 066d6f8d
@@ -31,30 +31,30 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | python_unavailable_took_effect | G731 | fixed |
 | refused_report_applies_later, paused_removal_takes_effect, refused_rows_take_effect | G732 | fixed |
 | keyed_spawn_gets_removed_id, old_keyed_spawn_wins | G733 | fixed |
-| keyed_spawn_overtakes_retire | G734 | fixed, but for G753 |
+| keyed_spawn_overtakes_retire | G734 | fixed |
 | first_report_loses_kind_and_label | G735 | fixed |
-| tolerance_drops_report | G736 | fixed, but for G747 |
-| removal_leaves_spawned_entity | G737 | fixed, but for G752 |
+| tolerance_drops_report | G736 | fixed |
+| removal_leaves_spawned_entity | G737 | fixed |
 | large_fleet_never_appears, keyed_spawns_time_out_in_turn | G738 | fixed |
 | killed_removal_leaks_quota | G739 | fixed |
 | grpc_reports_fill_gateway, reports_overrun_memory_limit | G740 | fixed |
 | bad_word_fails_whole_batch | G741 | fixed |
 | relocate_loses_history | M700 | fixed |
-| relocate_drops_recorders_ticks_unwarned | M701 | fixed, but for R727 |
+| relocate_drops_recorders_ticks_unwarned | M701 | fixed |
 | slow_newcomer_halts_council | M702 | fixed, but for M717 |
 | status_passes_stopped_region | M703 | fixed |
 | countersigned_pause_names_wrong_groups | M704 | fixed |
 | carried_change_called_refused | M705 | fixed |
 | refused_approval_is_enacted | M706 | fixed |
-| pause_drops_planned_speed | M707 | **open** |
+| pause_drops_planned_speed | M707 | fixed |
 | stopped_relocation_is_forgotten | M708 | fixed |
 | late_speed_change_leaps | M713 | **open** |
 | liar_backdates_change | M714 | fixed, but for 0.1 s for each round |
-| silent_leaders_stall_busy_group, wiped_leaders_stall_busy_group | O83 | **open** |
+| silent_leaders_stall_busy_group, wiped_leaders_stall_busy_group | O83 | fixed for wiped seats. Silent ones cost 5 to 8 s, and were 18. **Open** |
 | dead_recorder_with_same_path_unwarned | R700 | fixed |
 | dead_recorder_of_five_unwarned | R701 | fixed |
 | recorder_forgets_archived_parts | R702 | fixed |
-| truncated_part_passes_audit | R704 | fixed, but for R728 |
+| truncated_part_passes_audit | R704 | fixed |
 | branch_silent_about_cut | R705 | fixed |
 | history_dropped_below_budget | R706 | fixed |
 | restart_overruns_history_budget | R707 | **open** |
@@ -63,9 +63,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | late_upgrade_calls_founding_forged | R710 | fixed |
 | export_denies_admitted_agency | R711 | fixed |
 | killed_world_runs_after_upgrade | R712 | fixed, but for a world with over two minutes of `outage_s` left, which gets only a warning. That part is **open**, with no test |
-| old_rot_halts_group | R713 | **open** |
+| old_rot_halts_group | R713 | fixed, but for the newest segment |
 | renamed_folder_halts_group | R714 | **open** |
-| late_init_disks_never_starts | R715 | **open** |
+| late_init_disks_never_starts | R715 | fixed |
 | slow_return_replays_all_history | R716 | fixed |
 | numeric_name_commands_another_entity | T700 | fixed |
 | merged_header_drops_the_cue_column | T701 | fixed |
@@ -77,26 +77,26 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | branch_refuses_list_with_a_name, branch_refuses_event_list_with_names | T707 | fixed |
 | admitted_agency_cannot_use_names | T708 | fixed |
 | recording_cannot_settle_an_unknown_row | T710 | fixed |
-| halted_region_holds_up_the_whole_list | T712 | **open** |
+| halted_region_holds_up_the_whole_list | T712 | fixed |
 | sumo_hangs_on_sigterm | B700 | fixed |
 | tak_marker_lost_in_halt, tak_late_after_outage | B701 | fixed |
 | removal_in_pause_lost | B702 | fixed |
 | deletion_after_restart_lost | B703 | fixed |
-| sumo_ends_early_after_load_state | B704 | fixed, but for B739 |
+| sumo_ends_early_after_load_state | B704 | fixed |
 | sumo_ahead_after_outage | B705 | fixed |
 | sumo_stalls_on_halted_region | B706 | fixed, but for B740 |
 | tak_drop_track_ignored | B707 | fixed |
-| tak_deleted_marker_returns, overtaken_packet_wins | B708 | fixed, but for B732 and B742 |
+| tak_deleted_marker_returns, overtaken_packet_wins | B708 | fixed, but for B732, B744 and B800 |
 | dis_marking_cut | B709 | fixed |
 | dis_start_not_sent | B710 | fixed |
 | cot_stale_at_resume | B711 | fixed |
 | the map's ten faults, and six smaller ones | B712 to B722 | fixed, but for B743 |
-| three smaller faults of the map: "standing" at a dead border, a vehicle drawn inside a region that refused it, and a gap with `--with` | | **not tried** |
+| three smaller faults of the map: "standing" at a dead border, a vehicle drawn inside a region that refused it, and a gap with `--with` | B802 to B804 | fixed, but for a refusal by quota |
 | ordinary files that were refused or misread | T709, T717 | fixed. Still refused: DuckDB's interval, `0 days 00:20:00`, tags as a list in Parquet, a short row of CSV, compound codes in GeoJSON |
 | a run of CI that hung, and nginx | B700, T711 | fixed |
 | a stampede at f = 2 that did not drain | | **not traced** |
 | three seeds that aborted a server | S700 | fixed |
-| seeds 909101113, 10909100412 and 909101356, and those with unanswered commands while agencies change | M501, G709 | **not traced** or run again |
+| seeds 909101113, 10909100412 and 909101356, and those with unanswered commands while agencies change | R30, O31, M501, G709 | traced in K83. The first two are R30, which is **open** |
 
 ### Older faults
 
@@ -104,25 +104,34 @@ The ids are those of [the older faults](../older-faults.md).
 
 | state | ids |
 | --- | --- |
-| fixed | L561, O71, K20 (M536), K80 (B700, T711), K81 (S701) |
-| fixed in part | K3 (M701; R727 is left), K14 (R717; not in a replay), K28 (R720; not run under systemd), K55 (T710), K66 (for 77 promises), O31 (riders), R70 |
-| open, with a fix in [the work that did not land](../unlanded.md) | M501, O70, K12 (M715) |
-| open, and not yet tried | all the others |
+| fixed | G176, L561, M501, O31, O70, O71, K2, K3, K6, K8, K9, K11, K12 (M715), K14, K19, K20 (M536), K31, K32, K41, K47, K70's export, K80 (B700, T711), K81 (S701), K84, K86, K100 |
+| fixed in part | A21, A23, L404, R70, K1, K5 (not if every disk has rotted), K17, K22, K28 (not run under systemd), K30, K55 (T710), K66 (for 77 promises), K89 (not the witness), K94 |
+| not a bug | K13, K16 |
+| open, with a proof that a second reader upheld | K34, K40 with a dead mate, K68 |
+| open, with an argument that nobody has checked | K4, K21, K23, K51 |
+| open, with a way to a fix in its file | O30, R714, K10, K15, M832 |
+| open, with a file and no fix built | G303, L531, R30, K7, K18, K24 to K26, K29, K33, K35, K43 to K46, K48, K50, K53, K83, K85, K87, K88, K92, K93 |
+| open, not tried, and with no file or test | G163, K27, K42, K49, K52, K54, K60, K61, K63, K64, K67, K82, K90, K91, K95 |
+| left, since they need speed or features | K62, K65, K69, the rest of K70 |
 
 ### Still to do
 
-- **Seeds that fail, untraced:** 100002000000700055, 100002000000710001 and 3000000700002, which also fail at `066d6f8d`. 100002000000000013 failed on some builds. 1000000000000000519 needed larger links. All these ran in format 9, and the format steers a seed.
-- **`make planted`** has not run whole. [Five bugs escape](../planted.md), and eleven tests were taken off their bugs.
-- The simulator does not stall a client's links to single groups, nor play an admission in two steps, or an upgrade to format 10.
-- **Tests that nobody has seen fail without their fix,** though most of their scripts did: G730, G740, G743, G744, R704, R709, R710, R716, R717, R719, R723, M536, B714, B727, B730, B731, B733, B735, B736, B741, and the second fixes of B733, M702, R700, R708 and T701 to T717. The second fix of R702 has no test.
+- **Seeds that fail, untraced:** 1100002000909100441 and 20003000000000033 each left a command unanswered on one build, and pass at `ea9a44fc`. The format steers a seed, so that alone shows no regression.
+- **`make planted`** has not run whole, and four tests [still miss their bug](../planted.md). No large run of seeds, the witness or the outsider has been made.
+- The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
+- **Under a load of over 400,** `a_row_that_falls_due_in_an_outage_is_played_after_the_resume` and `a_dead_recorder_is_warned_of_beside_one_with_its_path…` each gave up once. That is not traced.
+- **The documents.** The list of promises has 77 of 272. `promises.md` says that colluders cannot set a neighbour's servers against each other, and `limits.md` that they can cost it its leaders.
+  A second reader found these to promise less: `limits.md` on evidence that can no longer be checked, and on rot at a start; `members.md` on forged convictions; and `joining.md` on editing addresses.
+- **Tests that nobody has seen fail without their fix,** though most of their scripts did: A800, B714, B727, B730, B731, B733, B735, B736, B741, B801, B809, G176, G730, G740, G743, G744, G800, G802, G803, G806, G808, K11, K14, K30, K31, K70, M536, M801, M802, M830, M831, O82, O83,
+  R709, R710, R716, R717, R719, R723, R802, T804, T805, and most second fixes. The second fix of R702, the council's half of K100, and three second fixes of the gateway have no test.
 - **Leads, from reading:**
-  - The player of an event list counts f servers of the whole world in `send_due`.
-  - An old cue whose row is not in the list stays tied to no command. A cue for `retire @1` outlives an edit of row 1.
-  - `baton status` does not flag a group that missed a pause and plays on.
-  - `trust-disk` may hide a disk that is old by exactly one flush.
-  - A removal that is dated at or after a branch's tick is forgotten in it.
-  - The gateway's service and `inject --key` do not stop on a retired key.
-  - gRPC's `GetWorld` and `Find` are outside the budget for unread answers, and a view counts only once it is made.
+  - An `unknown` report that is still in a bulletin could undo the same client's later `drive`.
+  - Trusting more than f disks is unchecked, and can lose a block. Evidence convicts an honest server whose doubtful vote contradicts a lost one.
+  - A branch from before an `address` amendment gets the old address. A branch of an upgraded world may lose the founding's lease.
+  - An old cue whose row is not in the list stays tied to no command. A `type` of `NA` is dropped, and a workbook's hidden rows are read.
+  - A rider goes out to DIS and TAK with its own altitude. A stalled bridge that misses a resume leaves its tracks behind until their next events.
+  - A draft for the clock of format 8 is refused with an unclear message.
+- **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch.
 
 ## Consensus and old disks
 
@@ -431,7 +440,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
 - [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
 - [G175](G175-a-find-waits-for-other-crossings.md): An entity could not be found while another was crossing to a dead region
-- [G176](G176-a-checkpoint-too-slow-for-a-client.md): A client never gets a checkpoint that takes too long on its link (**open**)
+- [G176](G176-a-checkpoint-too-slow-for-a-client.md): A client never gets a checkpoint that takes too long on its link
 
 ## Members and the clock
 
@@ -528,7 +537,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [M281](M281-an-excuse-from-servers-with-no-seat.md): Servers with no seat switched off one of the simulator's checks
 - [M282](M282-paused-before-the-regions-had-heard.md): A client said `paused` before any honest server had heard of the pause
 - [M500](M500-a-claim-outlived-its-allowance.md): A claim outlived its allowance, and the audit accused an honest region
-- [M501](M501-a-new-key-waits-for-a-newcomer.md): A new key waits behind a newcomer that never comes (**open**)
+- [M501](M501-a-new-key-waits-for-a-newcomer.md): A new key waits behind a newcomer that never comes
 - [M530](M530-an-old-key-in-the-same-poll.md): A retired key could keep a link, and read on
 - [M531](M531-a-borrowers-repeats.md): A borrower's repeated command could apply twice, or be told that it had no right
 - [M532](M532-a-report-superseded-by-itself.md): A report that had applied was counted as superseded
