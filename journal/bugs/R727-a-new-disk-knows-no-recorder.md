@@ -18,4 +18,7 @@ What the agency itself has said in this run stands against that, or a message in
 
 **Cost.** A new message, of 14 bytes for each stopped recorder and region, to each mate five times a second. None is sent while all recorders run. Only eight of an agency's are named for a region.
 
-**Tests.** All of `crates/server/tests/node/recorders.rs`.
+**Attacked.** A tester of upkeep lost ticks in two ways. A newcomer took the later of a liar's word and one honest mate's, and then bore the liar out. It now takes the earlier, and hearsay moves no place back.
+And an agency's running recorder made a new disk drop its stopped one as lost, before the backfill had reached it. That now waits for the backfill.
+
+**Tests.** All of `crates/server/tests/node/recorders.rs`, and `a_running_recorder_does_not_make_a_new_disk_give_up_a_stopped_one`.

@@ -6,13 +6,12 @@ use baton_protocol::*;
 
 use crate::tuning::{HEARSAY_KEPT, STOPPED_RECORDERS_MAX};
 
-/// What f+1 mates bear out of one recorder's last tick.
+/// What f+1 mates bear out of one recorder's last tick. To err on the early side loses nothing.
 #[derive(Clone, Copy)]
 pub(crate) struct Attested {
     pub agency: AgencyId,
     pub recording: u64,
     pub at_least: Tick,
-    pub at_most: Tick,
 }
 
 /// For each region, each mate's last word and when it came.
@@ -33,8 +32,7 @@ impl Hearsay {
         let attested = |key @ &(agency, recording): &(AgencyId, u64)| {
             let mut ticks = Vec::from_iter(words.values().filter_map(|it| it.1.get(key).copied()));
             ticks.sort();
-            let (at_most, at_least) = (*ticks.get(f)?, *ticks.iter().nth_back(f)?);
-            Some(Attested { agency, recording, at_least, at_most })
+            Some(Attested { agency, recording, at_least: *ticks.iter().nth_back(f)? })
         };
         words[&mate].1.keys().filter_map(attested).collect()
     }

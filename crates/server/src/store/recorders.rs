@@ -105,7 +105,11 @@ impl Store {
         let mut places = self.index.recorders.places.get(&agency).cloned().unwrap_or_default();
         places.retain(|other| other.recording != place.recording);
         // An agency that records a region again has no more need to be told that it was lost.
-        let is_lost = |region, tick| self.risk(agency, region, tick).is_some_and(|it| it.is_lost);
+        // What the backfill may yet bring is not lost.
+        let is_lost = |region, tick| {
+            self.risk(agency, region, tick).is_some_and(|it| it.is_lost)
+                && !self.lacks_history(region)
+        };
         let mut concerned = vec![place.recording];
         for other in &mut places {
             let before = other.ticks.len();
@@ -148,17 +152,16 @@ impl Store {
         all
     }
 
-    /// Brings our places within what the region's mates bear out.
+    /// Moves our places on as far as the region's mates bear out.
     pub fn learn_of_recorders(&mut self, region: RegionId, attested: &[Attested]) {
         let recorders = &mut self.index.recorders;
-        for &Attested { agency, recording, at_least, at_most } in attested {
+        for &Attested { agency, recording, at_least } in attested {
             let places = recorders.places.get(&agency).map_or(&[][..], Vec::as_slice);
             let place = places.iter().find(|it| it.recording == recording);
             let ours = place.and_then(|it| it.ticks.get(&region).copied());
-            let tick = ours.unwrap_or(at_most).max(at_least).min(at_most);
-            if ours != Some(tick) && recorders.last_word(agency, recording).is_none() {
+            if ours < Some(at_least) && recorders.last_word(agency, recording).is_none() {
                 let mut ticks = place.map(|it| it.ticks.clone()).unwrap_or_default();
-                ticks.insert(region, tick);
+                ticks.insert(region, at_least);
                 let others = places.iter().filter(|it| it.recording != recording).cloned();
                 let places = others.chain([RecorderPlace { recording, ticks }]).collect();
                 recorders.keep(agency, places, self.index.regions.len());

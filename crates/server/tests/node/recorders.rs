@@ -73,3 +73,13 @@ fn the_late_word_of_mates_does_not_bring_back_a_recording_that_has_ended() {
     crews.run_ms(1_000);
     assert_eq!(warned_of(&crews, 4), []);
 }
+
+#[test]
+fn of_a_liars_word_and_one_honest_mates_the_earlier_is_taken() {
+    let mut crews = with_a_recorder_that_stopped_at(Tick(10));
+    let agency = crews.replica(4, ABROAD).recorders_at_risk[0].agency;
+    for (mate, tick) in [(5, Tick(1_000_000)), (6, Tick(5))] {
+        crews.tell(mate, 4, ABROAD, Message::Recorders([((agency, RECORDING + 1), tick)].into()));
+    }
+    assert_eq!(warned_of(&crews, 4), [Tick(5)]);
+}

@@ -207,6 +207,14 @@ fn a_new_disk_fetches_what_a_recorder_lacks_however_slowly_and_keeps_it() {
 }
 
 #[test]
+fn a_running_recorder_does_not_make_a_new_disk_give_up_a_stopped_one() {
+    let mut rig = Rig::new().with_budget();
+    assert!(!backfill_for_a_recorder(&mut rig, 30));
+    rig.record(8, Some(61));
+    assert_eq!(rig.store.index.recorders.furthest_behind(WEST), Some(Tick(20 * STEP_TICKS)));
+}
+
+#[test]
 fn no_recorder_makes_a_disk_fetch_more_than_its_budget_holds() {
     let mut rig = Rig::new();
     assert!(backfill_for_a_recorder(&mut rig, 30));
