@@ -154,11 +154,13 @@ async fn ask_servers(gateway: &Gateway, id: EntityId, has_slipped: bool) -> Resu
 /// The servers of the region in which it was seen, and the agency that commanded it then.
 async fn custody(gateway: &Gateway, seen: &Seen) -> Result<(Vec<ServerId>, AgencyId)> {
     let (region, tick, keeper) = (seen.region, seen.tick, seen.entity.keeper());
-    let under = move |it: &Edition| (it.group(region).to_vec(), it.commander_of(keeper));
-    let Origin::Replay(replay) = gateway.origin.clone() else {
-        return Ok(under(gateway.world().edition()));
+    let under = move |[seats, terms]: [&Edition; 2]| {
+        (seats.group(region).to_vec(), terms.commander_of(keeper))
     };
-    search(gateway, move |_| Ok(under(replay.edition_at(region, tick)?))).await
+    let Origin::Replay(replay) = gateway.origin.clone() else {
+        return Ok(under([gateway.world().edition(); 2]));
+    };
+    search(gateway, move |_| Ok(under(replay.editions_at(region, tick)?))).await
 }
 
 /// Those that can be had, and what has kept any earlier one from us.

@@ -221,4 +221,5 @@ fn an_export_gives_a_borrowers_command_to_the_borrower() {
     let [row] = list(&written["features"]) else { panic!("{written}") };
     let values = ["tick", "agency", "commander"].map(|column| &row["properties"][column]);
     assert_eq!(values, [tick, &"agency-0".into(), &"agency-1".into()]);
+    assert!(shell.ok(&format!("custody {engine} kept")).contains("commanded by agency-1"));
 }

@@ -87,12 +87,13 @@ impl Replay {
         }))
     }
 
-    /// The members whose servers had the region at this tick.
-    pub(crate) fn edition_at(&self, region: RegionId, tick: Tick) -> Result<&Edition, Error> {
+    /// The edition whose servers had the region at this tick, and that whose terms it played by.
+    pub(crate) fn editions_at(&self, region: RegionId, tick: Tick) -> Result<[&Edition; 2], Error> {
         let before = self.run(&[region], tick)?.start.max(tick.minus(1));
         let block = self.blocks_after(region, before)?.next().transpose()?;
-        let then = block.and_then(|block| self.world().edition_named(block.header().edition));
-        Ok(then.unwrap_or(self.world().edition()))
+        let ids = block.map(|it| [it.header().edition, it.header().terms()]);
+        let named = |id| self.world().edition_named(id).unwrap_or(self.world().edition());
+        Ok(ids.map_or([self.world().edition(); 2], |ids| ids.map(named)))
     }
 
     /// As far back as the servers would have kept them, and not across a gap.
