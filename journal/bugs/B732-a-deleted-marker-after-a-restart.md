@@ -30,3 +30,5 @@ So it may beyond 4,096 deleted markers or greetings, or while its `time` is stil
 
 **Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale`, `a_greeting_is_taken_if_no_answer_comes_and_a_later_event_whatever_the_answer`.
 `test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so` is expected to fail.
+
+**Attacked.** No live marker of 4,502 was lost in three restarts. But if a marker's last move was `late`, the tombstone is for another event than the one that taky repeats, and the marker comes back. That case has no test.

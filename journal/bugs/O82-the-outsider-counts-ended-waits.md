@@ -12,3 +12,5 @@ The outsider also allows `Busy` only for a rogue, though anyone gets it with `WA
 **Fix.** The outsider keeps each agency's waiting commands. An answer that ends a wait is no input, and `Busy` is deserved while `WAITING_COMMANDS_MAX` wait. The seed was not run again.
 
 **Tests.** `a_command_that_waits_is_an_input_only_when_it_comes`.
+
+**Attacked.** By reading, the outsider now accepts too much. With 1,024 waiting it excuses `Busy` for any order, though only a copy that must wait deserves it.

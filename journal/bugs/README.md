@@ -123,7 +123,7 @@ The ids are those of [the older faults](../older-faults.md).
 - **The documents.** The list of promises has 77 of 272. `promises.md` says that colluders cannot set a neighbour's servers against each other, and `limits.md` that they can cost it its leaders.
   A second reader found these to promise less: `limits.md` on evidence that can no longer be checked, and on rot at a start; `members.md` on forged convictions; and `joining.md` on editing addresses.
 - **Tests that nobody has seen fail without their fix,** though most of their scripts did: A800, B714, B727, B730, B731, B733, B735, B736, B741, B801, B809, G176, G730, G740, G743, G744, G800, G802, G803, G806, G808, K11, K14, K30, K31, K70, M536, M801, M802, M830, M831, O82, O83,
-  R709, R710, R716, R717, R719, R723, R802, T804, T805, and most second fixes. The second fix of R702, the council's half of K100, and three second fixes of the gateway have no test.
+  R709, R710, R716, R717, R719, R723, R802, T804, T805, and most second fixes. B830, the second fix of R702, the council's half of K100, and three second fixes of the gateway have no test.
 - **Leads, from reading:**
   - An `unknown` report that is still in a bulletin could undo the same client's later `drive`.
   - Trusting more than f disks is unchecked, and can lose a block. Evidence convicts an honest server whose doubtful vote contradicts a lost one.
@@ -779,9 +779,14 @@ The ids are those of [the older faults](../older-faults.md).
 - [B824](B824-the-gateways-service-stayed-down.md): The gateway's service stayed down if its new key came late
 - [B825](B825-resting-viewers-were-never-exact.md): Five resting viewers of a large replay were never counted exactly
 - [B826](B826-a-saved-state-was-read-by-its-name.md): `baton-sumo` died on a saved state that SUMO reads
+- [B830](B830-a-replay-named-an-expelled-commander.md): A replay named an expelled agency as commander
 - [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk (**fixed, in the manual**)
 - [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited (**open**)
 - [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
+- [C801](C801-a-wide-council-loses-a-pause.md): Trusted disks can lose a wide council's confirmed pause (**open**)
+- [C802](C802-a-trusted-disk-ignores-a-rejoined-mate.md): A trusted disk does not follow a mate that has just rejoined (**open**)
+- [C803](C803-status-names-no-doubtful-survivor.md): After lost disks, status does not name a doubtful survivor (**open**)
+- [C804](C804-a-trusted-server-keeps-status-at-3.md): After the procedure for lost disks, status keeps exiting with 3 (**open**)
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
 - [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
@@ -835,6 +840,8 @@ The ids are those of [the older faults](../older-faults.md).
 - [G807](G807-an-unknown-removal-undid-a-spawn.md): A removal that was unknown undid a later spawn
 - [G808](G808-a-ticket-stayed-open.md): The ticket of a command for a long-retired entity stayed open
 - [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32 (**open**)
+- [G810](G810-a-report-ends-an-unknown-label.md): A report ends an unknown label or offer too (**open**)
+- [G811](G811-an-unknown-move-holds-up-other-reports.md): One unknown move holds up a gateway's other reports for that region (**open**)
 - [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities (**fixed in part**)
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed

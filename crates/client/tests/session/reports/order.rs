@@ -270,3 +270,38 @@ fn a_spawn_after_its_clients_own_removal_waits_for_no_other_entitys_retirement()
     retire_first(&mut bench);
     assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue G810")]
+fn a_report_ends_no_abandoned_command_but_a_move() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, bench.tick())]);
+    bench.group(WEST).drops_commands = true;
+    let actions = [Action::Set(b"new"[..].into()), Action::Drive { speed: 0, plan: Plan::Stop }];
+    let ids = actions.map(|action| bench.send(Order::Entity(FIRST, action)).id);
+    bench.run_ticks(5);
+    ids.into_iter().for_each(|id| bench.ask(|session, _| session.abandon(id)));
+    bench.begin_report(US, vec![parked("a", 20, bench.tick())], 0);
+    bench.run_ticks(150);
+    bench.group(WEST).drops_commands = false;
+    bench.finish();
+    assert!(bench.answers().any(|it| it.id == ids[0] && it.result.is_ok()), "known issue G810");
+}
+
+#[test]
+#[should_panic(expected = "known issue G811")]
+fn an_abandoned_move_holds_up_no_report_of_another_entity() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, bench.tick())]);
+    bench.report([parked("b", 30, bench.tick())]);
+    bench.group(WEST).holds_lists_ms = 9_000;
+    let id = bench.send(Order::Entity(FIRST, Action::Drive { speed: 0, plan: Plan::Stop })).id;
+    bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+    bench.ask(|session, _| session.abandon(id));
+    bench.group(WEST).holds_lists_ms = 0;
+    bench.begin_report(US, vec![parked("a", 20, bench.tick())], 0);
+    bench.run_ticks(2);
+    let began = bench.tick();
+    bench.report([parked("b", 40, began)]);
+    assert!(bench.tick().since(began) < 20, "known issue G811");
+}
