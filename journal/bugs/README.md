@@ -780,6 +780,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [B825](B825-resting-viewers-were-never-exact.md): Five resting viewers of a large replay were never counted exactly
 - [B826](B826-a-saved-state-was-read-by-its-name.md): `baton-sumo` died on a saved state that SUMO reads
 - [B830](B830-a-replay-named-an-expelled-commander.md): A replay named an expelled agency as commander
+- [B831](B831-a-test-of-sumo-ignored-the-worlds-edge.md): A test of SUMO expected a car beyond the world's edge
 - [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk (**fixed, in the manual**)
 - [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited (**open**)
 - [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
@@ -960,6 +961,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
 - [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gives back a key that the first has changed (**open**)
 - [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
+- [R803](R803-a-finished-recorder-may-leave-its-place.md): A finished recorder may leave its place behind (**open**)
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
 - [S800](S800-one-server-denies-an-interruption.md): One server denies an interruption that begins just before a pause (**open**)

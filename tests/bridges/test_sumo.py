@@ -135,6 +135,10 @@ def assert_true_to(truth, seen, offset_s=BEGIN_S):
         true = truth[offset_s + it["report_tick"] / TICK_HZ][key]
         gone_m = float(true["speed"]) * min((it["tick"] - it["report_tick"]) / TICK_HZ, 15)
         lon, lat, _ = EARTH.fwd(float(true["x"]), float(true["y"]), it["heading_deg"], gone_m)
+        # One car drives out to the west, and stops at the world's edge until its removal comes.
+        if lon < 150.1:
+            beyond = (150.1 - lon) / (float(true["x"]) - lon)
+            lon, lat = 150.1, lat + beyond * (float(true["y"]) - lat)
         assert EARTH.inv(lon, lat, it["lon"], it["lat"])[2] < 1, (it, true)
         turned = (it["heading_deg"] - float(true["angle"])) % 360
         assert turned == pytest.approx(1.6, abs=0.05)
