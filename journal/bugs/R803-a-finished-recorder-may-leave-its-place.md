@@ -5,7 +5,7 @@
 **Found by.** A second reader of a changed test. It has not been shown on purpose.
 
 **How it showed.** On a very busy machine, new disks fetched old history after `record --until` had ended, and `an_answer_that_the_servers_have_dropped_is_found_in_a_recording_and_never_guessed` failed.
-That test now has no history budget, so it no longer checks this. `baton status` should later warn of such a recorder, falsely.
+It failed with no history budget too. It now ends the recording up to three times, so it no longer checks this. The cause is inferred. `baton status` should later warn of such a recorder, falsely.
 
 **Cause.** `take_leave` says once that the recording is over, and succeeds whether or not the servers have heard. New disks inherit the place.
 
