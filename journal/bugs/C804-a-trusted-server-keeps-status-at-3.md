@@ -1,6 +1,6 @@
 # C804. After the procedure for lost disks, status keeps exiting with 3
 
-**State:** open
+**State:** fixed, by withdrawing the fix of M831
 
 **Found by.** A tester of lost disks, on real processes.
 
@@ -8,6 +8,4 @@
 
 **Cause.** A trusted server votes again where the group halted, and that evidence makes it a seated liar.
 
-**To try.** None was tried. The manual now says to replace that server.
-
-**Tests.** None yet.
+**Tests.** The witness again demands exit code 0 after that procedure.

@@ -1,6 +1,6 @@
 # M831. `baton status` exited with 0 while a proven liar had a seat
 
-**State:** fixed
+**State:** open
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,8 +8,6 @@
 
 **Cause.** The exit code did not look at the evidence.
 
-**Fix.** It exits with 3 until the convict has handed over its last seat. `baton amend` does not wait for that, so a convict cannot hold up its own removal.
+**Tried.** Exiting with 3 until the convict had left broke the documented procedure for lost disks (C804), and was withdrawn. A trusted server's second vote must first be told from a lie.
 
-**Cost.** A server that was convicted after `trust-disk` must be replaced too, before `baton status` exits with 0 again. The witness, which leaves such a server in its seat, now reads `is_whole` in that case.
-
-**Test.** `a_world_is_degraded_while_a_proven_liar_has_a_seat`.
+**Test.** `a_world_is_degraded_while_a_proven_liar_has_a_seat` is expected to fail.

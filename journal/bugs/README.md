@@ -787,7 +787,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [C801](C801-a-wide-council-loses-a-pause.md): Trusted disks can lose a wide council's confirmed pause (**open**)
 - [C802](C802-a-trusted-disk-ignores-a-rejoined-mate.md): A trusted disk does not follow a mate that has just rejoined (**open**)
 - [C803](C803-status-names-no-doubtful-survivor.md): After lost disks, status does not name a doubtful survivor (**open**)
-- [C804](C804-a-trusted-server-keeps-status-at-3.md): After the procedure for lost disks, status keeps exiting with 3 (**open**)
+- [C804](C804-a-trusted-server-keeps-status-at-3.md): After the procedure for lost disks, status keeps exiting with 3 (**fixed, by withdrawing the fix of M831**)
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
 - [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
@@ -921,7 +921,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [M802](M802-a-missed-pause-lengthened-a-commands-life.md): A missed pause lengthened a command's life (**fixed, but for a command that has a copy outstanding when the news comes**)
 - [M803](M803-a-leap-moves-a-planned-speed.md): A leap moves a planned change of speed (**open**)
 - [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
-- [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat
+- [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat (**open**)
 - [M832](M832-evidence-that-readers-refuse.md): After a change of seats, readers refuse a true proof of a false block or a fork (**open**)
 - [M833](M833-documents-on-history-and-addresses.md): The documents disagreed on how much history is kept, and on how an address changes
 - [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent

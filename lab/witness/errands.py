@@ -119,8 +119,7 @@ def stop_f_once_it_is_safe(stage, rng):
     _restart(stage, [first], rng.choice([0, 3]))
     if rng.random() < 0.6:
         operations.give_an_empty_disk(stage, first)
-    is_ok = rng.choice([first.is_healthy, lambda: stage.is_whole(stage.status())])
-    stage.eventually(33, "`ok`", is_ok)
+    stage.eventually(33, "`ok`", rng.choice([first.is_healthy, lambda: stage.status().ok]))
     for mate in mates:
         stage.record.add("fault", what="kill", name=mate.name)
         mate.kill()

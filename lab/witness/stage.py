@@ -119,19 +119,12 @@ class Stage:
                 )
             return self.change_clock("resume" if self.common_tick() % 3 else "catch-up")
 
-    @staticmethod
-    def is_whole(status):
-        """A trusted disk may be convicted, and keep its seat. `settle` checks who was."""
-        said = status.value
-        is_but_for_that = all(said.get(it) for it in ("ok", "is_whole", "has_seated_convict"))
-        return status.ok or (is_but_for_that and not said["recorders_at_risk"])
-
     def is_well(self):
         for process in self.world.servers + self.world.gateways + self.recorders:
             process.start()  # one that ended by itself is in the record by now
         ran = self.status()
         clock = ran.value.get("clock") or {}
-        if not self.is_whole(ran) or clock["state"] != "running" or clock["last_tick"] is not None:
+        if not ran.ok or clock["state"] != "running" or clock["last_tick"] is not None:
             return False
         behind = ran.value["tick_due"] - self.common_tick()
         return (
