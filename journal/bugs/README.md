@@ -989,3 +989,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [T803](T803-a-list-was-refused-for-an-old-edition.md): A list, a bridge and a feed were refused for an agency that had been admitted
 - [T804](T804-check-failed-after-an-admission.md): `baton check` failed a world of `baton init` after an admission
 - [T805](T805-a-restarted-player-played-a-row-early.md): A player that was restarted in an outage played rows before their time
+- [W900](W900-a-limit-that-began-late.md): The lab's limit on CPU began late on a busy machine

@@ -8,6 +8,7 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
     },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -45,14 +46,18 @@ impl CpuLimit {
     pub fn impose(child: &Child, cores: f64) -> io::Result<Self> {
         let (target, is_lifted) = (Target::of(child)?, Arc::new(AtomicBool::new(false)));
         let (bucket, lifted) = (Bucket::new(cores, cpu_time(target.pid)?), is_lifted.clone());
+        let (is_ready, ready) = mpsc::channel();
         let thread = thread::Builder::new().name("cpu limit".into()).spawn(move || {
             // Without these it wakes late on a busy machine, and makes up for that afterwards.
             let _ = rustix::thread::set_current_timer_slack(1.try_into().ok());
             let _ = run_in_real_time();
+            let _ = is_ready.send(());
             if let Err(error) = enforce(&target, bucket, &lifted) {
                 tracing::debug!(%error, "a starved server has ended");
             }
         })?;
+        // Until it has its priority, the thread may wait long for a core while the process has one.
+        ready.recv().map_err(io::Error::other)?;
         Ok(Self { cores, is_lifted, thread: Some(thread) })
     }
 }
@@ -175,6 +180,7 @@ mod tests {
         let (began, before) = (Instant::now(), cpu_time(child.id()).unwrap());
         let used = || cpu_time(child.id()).unwrap() - before;
         while used() < Duration::from_millis(150) {
+            assert!(began.elapsed() < Duration::from_secs(300), "it has used only {:?}", used());
             thread::sleep(Duration::from_millis(50));
         }
         let cores = used().div_duration_f64(began.elapsed());
