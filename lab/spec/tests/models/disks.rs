@@ -14,11 +14,19 @@ use crate::search::{assert_sound, counter_example};
 #[test]
 fn a_trusted_disk_loses_no_block_however_many_disks_are_lost() {
     use trust::Flaw::*;
-    let checker = Trust { flaw: None }.checker().spawn_dfs().join();
-    assert_sound(&checker, &[trust::AGREEMENT], &[trust::REVIVED]);
+    let checker = Trust { seats: 4, flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[trust::AGREEMENT], &[trust::REVIVED, trust::FOLLOWS_REJOINED]);
     for flaw in [DoesNotFollow, OneSurvivorIsEnough, TrustedSeatAnswers, DoubtedSeatLeads] {
-        counter_example(Trust { flaw: Some(flaw) }, trust::AGREEMENT);
+        counter_example(Trust { seats: 4, flaw: Some(flaw) }, trust::AGREEMENT);
     }
+}
+
+#[test]
+fn a_trusted_seat_of_a_wide_council_must_follow_a_part_of_every_quorum() {
+    let checker = Trust { seats: 6, flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[trust::AGREEMENT], &[trust::REVIVED]);
+    let flaw = Some(trust::Flaw::TwoSurvivorsAreEnough);
+    counter_example(Trust { seats: 6, flaw }, trust::AGREEMENT);
 }
 
 #[test]
