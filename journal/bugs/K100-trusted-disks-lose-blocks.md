@@ -8,7 +8,7 @@
 
 **Cause.** Trusting is safe only if at most 2f disks are lost. A table in the manual said so, and nothing checked it.
 
-**Fix.** A trusted disk has a fence of its own. It votes only once f+1 mates have answered that they remember their votes, in a region and in the council alike. Any 2f+1 signers include one of those.
+**Fix.** A trusted disk has a fence of its own. It votes only once f+1 mates have answered that they remember their votes, since any 2f+1 signers include one of those. [C801](C801-a-wide-council-loses-a-pause.md) has the council's number, and its tests.
 With fewer, the group stays halted and says so. A trusted disk gives no such answer until it has rejoined by a nonce. Without that, the model loses a block when a third disk fails just after the first is trusted.
 
 **What no fix can do.** Blocks whose every copy is lost cannot come back, and no survivor can tell whether there were any. Operators who can bear that say so with `--accept-loss`.

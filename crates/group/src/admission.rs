@@ -88,10 +88,11 @@ impl Admission {
         self.is_backed = self.survivors.len() > turn.me.world.f();
     }
 
-    /// What we wait for the group to commit.
+    /// What we wait for the group to commit. A trusted disk asks until it has rejoined, since the
+    /// answers tell it whom it may follow.
     pub fn request(&self, seat: Seat) -> Option<Rejoin> {
-        let is_asking = self.caught_up && self.must_rejoin() && !self.is_nonce_committed;
-        is_asking.then_some(Rejoin { seat, nonce: self.nonce })
+        let is_asking = self.guides().is_some() || (self.must_rejoin() && !self.is_nonce_committed);
+        (self.caught_up && is_asking).then_some(Rejoin { seat, nonce: self.nonce })
     }
 
     pub fn forget(&mut self, turn: &mut Turn, nonce: Hash) {

@@ -90,6 +90,10 @@ impl TrustDisk {
             say(format!(
                 "it stays `rejoining` until it hears {needed} mates that have kept their disks"
             ))?;
+            let seats = server.world.edition().council().witnesses();
+            if seats > needed {
+                say(format!("in the council, a trusted seat must hear {seats} such seats"))?;
+            }
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -39,9 +39,10 @@ impl CouncilRow {
         Self { quorum: council.count(voters.map(|it| it == Standing::Doubtful)).is_met(), seats }
     }
 
-    /// The doubtful seats, if the council would have a quorum but for their doubt.
+    /// The doubtful seats, if the council would have a quorum but for their doubt and its lost disks.
     pub fn halted_by_doubt(&self, world: &World) -> impl Iterator<Item = ServerView> {
-        let voters = self.seats.iter().filter(|it| it.standing.is_some_and(Standing::votes));
+        let could_vote = |it: Standing| it.votes() || it == Standing::Rejoining;
+        let voters = self.seats.iter().filter(move |it| it.standing.is_some_and(could_vote));
         let is_halted =
             !self.quorum && voters.clone().count() >= world.edition().council().quorum();
         let doubtful =

@@ -128,10 +128,12 @@ impl<'a> GroupReport<'a> {
         Quorum::count(world.f(), self.voters().map(|(_, it)| it == Standing::Doubtful)).is_met()
     }
 
-    /// The doubtful servers, if their doubt may be all that halts the group. A mate that says that it
-    /// votes may not, so a stall counts too.
+    /// The doubtful servers, if the group is halted though a quorum is there. A mate that says that it
+    /// votes may not, so a stall counts too. One that is rejoining may be trusted, and wait for them.
     pub fn halted_by_doubt(&self, world: &World) -> impl Iterator<Item = ServerId> {
-        let is_halted = self.voting() >= world.quorum()
+        let standings = self.sitting.iter().filter_map(|it| self.standing(*it));
+        let rejoining = standings.filter(|it| *it == Standing::Rejoining).count();
+        let is_halted = self.voting() + rejoining >= world.quorum()
             && (!self.has_quorum(world) || self.stall(world).is_some());
         self.voters().filter(move |(_, it)| is_halted && *it == Standing::Doubtful).map(|it| it.0)
     }

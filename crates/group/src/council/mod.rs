@@ -295,8 +295,9 @@ impl Councillor {
     }
 
     fn votes_above(&self, world: &World, entry: &ClockEntry) -> Option<Height> {
-        let seats = entry.council(world).servers().iter();
-        self.fence.votes_above(seats.filter(|it| self.survivors.contains(it)).count() > world.f())
+        let council = entry.council(world);
+        let survivors = council.servers().iter().filter(|it| self.survivors.contains(it));
+        self.fence.votes_above(survivors.count() >= council.witnesses())
     }
 
     /// A vote of ours would hide the stamp by which a colleague can show that our disk is old. So we first

@@ -146,7 +146,7 @@ impl Sitting {
     }
 
     /// Votes as far as it can now, and returns when to call again. The next entry is `due` then.
-    /// A trusted disk has `guides`, and prevotes an entry only after f+1 of them.
+    /// A trusted disk has `guides`, and prevotes an entry only after enough of them.
     pub fn advance(
         &mut self,
         chamber: &mut Chamber,
@@ -209,14 +209,14 @@ impl Sitting {
         self.agenda = Some(Arc::new(agenda));
     }
 
-    /// Whether more than f of these have prevoted this round's proposal.
+    /// Whether so many of these have prevoted this round's proposal that every quorum has one of them.
     fn is_prevoted_by(&self, chamber: &Chamber, servers: &BTreeSet<ServerId>) -> bool {
         let Some((proposal, _)) = self.ballots.proposal(self.driver.round) else { return false };
         let (council, prevote) = (chamber.council(), Vote { kind: VoteKind::Prevote, ..proposal });
         let seats = servers.iter().filter_map(|it| council.seat_of(*it));
         let cast = seats.flat_map(|seat| self.ballots.cast_by(seat));
         cast.filter(|(it, _)| it.vote == prevote && !it.seal.is_doubtful()).count()
-            > council.faults()
+            >= council.witnesses()
     }
 
     /// Tells the driver whether this round's proposal is valid, once we can say.

@@ -89,6 +89,11 @@ impl Council {
         (self.servers.len() + self.faults()) / 2 + 1
     }
 
+    /// Every quorum has one of any so many seats. That can be two more than may lie.
+    pub fn witnesses(&self) -> usize {
+        self.servers.len() - self.quorum() + 1
+    }
+
     /// Counts seats. Each item says whether its seat is doubtful.
     pub fn count(&self, doubts: impl IntoIterator<Item = bool>) -> Quorum {
         Quorum::count_to(self.quorum(), doubts)

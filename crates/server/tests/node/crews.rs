@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 use baton_group::{ClockNews, CouncilMessage};
 use baton_protocol::testing::Fixture;
 use baton_server::{
-    Disk, Node,
+    Disk, Node, ServerError, Trust,
     testing::{self, MemoryDisk, Slot, TestNet},
+    trust_disk,
 };
 
 use crate::cluster::*;
@@ -136,6 +137,22 @@ impl Crews {
                 self.testnet.deliver(id, LinkEvent::Up(Link::Server(other)));
             }
         }
+    }
+
+    pub fn wipe(&mut self, server: u16) {
+        self.switch_off(server);
+        self.disk(server).files().clear();
+        self.switch_on(server);
+    }
+
+    /// Stops it for `trust-disk`. With no region, that is for the council alone.
+    pub fn trust(&mut self, server: u16, regions: &[RegionId]) -> Result<(), ServerError> {
+        self.switch_off(server);
+        let (world, key) = (&self.fixture.world, &self.fixture.server_keys[usize::from(server)]);
+        let (disk, now) = (self.disk(server).clone(), testing::at(world, self.testnet.now));
+        let trusted = trust_disk(world, key, disk, regions, Trust::WithoutLoss, now);
+        self.switch_on(server);
+        trusted.map(drop)
     }
 
     pub fn is_on(&self, server: u16) -> bool {

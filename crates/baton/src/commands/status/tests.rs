@@ -204,6 +204,29 @@ fn one_replica_that_cannot_be_counted_on_is_named_and_makes_the_exit_code_3() {
     }
 }
 
+/// A trusted disk says `rejoining` until its doubtful mate has been vouched for.
+#[test]
+fn a_doubtful_survivor_of_lost_disks_is_named_in_a_region_and_in_the_council() {
+    use Standing::*;
+    type Place = fn(&mut Report, Standing);
+    let places: [Place; 2] =
+        [|it, standing| it.replicas[0].standing = standing, |it, seat| it.council = Some(seat)];
+    for place in places {
+        let is_named = |standings: [Option<Standing>; 4]| {
+            let [honest @ .., last] = standings.map(|standing| {
+                let mut report = committing()?;
+                place(&mut report, standing?);
+                Some(report)
+            });
+            survey(1, &honest, &last, 0).to_string().contains("DOUBTFUL: server 0 (agency-0)\n")
+        };
+        assert!(is_named([Doubtful, Voting, Rejoining, Rejoining].map(Some)));
+        assert!(is_named([Some(Doubtful), Some(Voting), Some(Rejoining), None]));
+        assert!(!is_named([Some(Doubtful), Some(Voting), None, None]));
+        assert!(!is_named([Doubtful, Voting, Voting, Voting].map(Some)));
+    }
+}
+
 /// Server 4 is to replace server 0, which leads. Each server that answers has adopted this edition.
 fn while_replacing(editions: [Option<u16>; 5]) -> Survey {
     let mut fixture = Fixture::grid(1, 1, 1);

@@ -1,0 +1,86 @@
+//! Whom a trusted disk follows, in the council and in a region.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_group::CouncilMessage;
+use baton_protocol::ClockChange::*;
+
+use crate::{cluster::*, council::vote_in, crews::*};
+
+/// The four seats of twelve that a quorum can leave out.
+const ABSENT: [u16; 4] = [0, 8, 16, 17];
+const SIGNERS: [u16; 8] = [1, 2, 3, 9, 10, 11, 18, 19];
+
+/// `SIGNERS` precommit a pause, which makes a certificate, though no server is let see it.
+fn with_a_certified_pause() -> Crews {
+    let (mut crews, mut signers) = (Crews::of_twelve(|_| {}), BTreeMap::<_, BTreeSet<_>>::new());
+    let pause = crews.agreed(Pause, 2_000_000);
+    ABSENT.into_iter().for_each(|server| crews.switch_off(server));
+    crews.submit(&Request::Motion(pause));
+    crews.run_screening(3_000, |from, _, message| match vote_in(message) {
+        Some((Vote { kind: VoteKind::Precommit, value: Some(entry), .. }, _)) => {
+            signers.entry(*entry).or_default().insert(from);
+            false
+        }
+        _ => true,
+    });
+    assert_eq!(Vec::from_iter(signers.into_values()), [SIGNERS.into()]);
+    crews
+}
+
+fn lose_and_trust(crews: &mut Crews, lost: &[u16]) {
+    for server in lost {
+        crews.wipe(*server);
+        crews.trust(*server, &[]).unwrap();
+    }
+    ABSENT.into_iter().for_each(|server| crews.switch_on(server));
+}
+
+#[test]
+fn a_wide_council_stays_halted_if_its_survivors_may_all_have_missed_an_entry() {
+    let mut crews = with_a_certified_pause();
+    let last = crews.entry(1).height;
+    lose_and_trust(&mut crews, &SIGNERS);
+    crews.run_ms(20_000);
+    assert_eq!(crews.entry(0).height, last);
+    assert_eq!(crews.node(1).status().council, Some(Standing::Rejoining));
+}
+
+#[test]
+fn trusted_seats_of_a_wide_council_do_not_outvote_the_one_survivor_that_has_a_lock() {
+    let (mut crews, [lost @ .., witness]) = (with_a_certified_pause(), SIGNERS);
+    let last = crews.entry(1).height;
+    // It then has the pause in its lock alone.
+    crews.switch_off_for(0, witness..witness + 1);
+    lose_and_trust(&mut crews, &lost);
+    crews.run_screening(10_000, |from, _, message| {
+        let is_polka = matches!(message, Message::Council(CouncilMessage::Polka(_)));
+        from != witness || !(is_polka || vote_in(message).is_some())
+    });
+    assert_eq!(crews.entry(0).height, last);
+    crews.run_ms(60_000);
+    assert_eq!(crews.entry(0).motions, 1);
+}
+
+#[test]
+fn a_trusted_disk_follows_a_mate_that_rejoins_before_it() {
+    let mut crews = Crews::new();
+    let change = |crews: &mut Crews, change| {
+        crews.change(change);
+        crews.run_ms(10_000);
+        crews.replica(0, HOME).tick
+    };
+    let paused = change(&mut crews, Pause);
+    [2, 3].into_iter().for_each(|server| crews.wipe(server));
+    crews.run_ms(5_000);
+    crews.trust(2, &[HOME, BORDERING]).unwrap();
+    crews.run_ms(10_000);
+    change(&mut crews, Step(1));
+    // It draws a new nonce, and so is a block behind server 3 in rejoining.
+    crews.switch_off_for(100, 2..3);
+    crews.run_ms(5_000);
+    assert_eq!(change(&mut crews, Step(1)), paused.plus(2));
+    assert_eq!(crews.replica(3, HOME).standing, Standing::Voting);
+    crews.switch_off(1);
+    assert_eq!(change(&mut crews, Step(1)), paused.plus(3));
+}
