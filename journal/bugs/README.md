@@ -990,3 +990,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [T804](T804-check-failed-after-an-admission.md): `baton check` failed a world of `baton init` after an admission
 - [T805](T805-a-restarted-player-played-a-row-early.md): A player that was restarted in an outage played rows before their time
 - [W900](W900-a-limit-that-began-late.md): The lab's limit on CPU began late on a busy machine
+- [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders

@@ -454,19 +454,22 @@ fn a_world_on_small_links_recovers_from_a_pile_of_batches() {
     }
 }
 
-/// Panics if any take of these seeds fails with this symptom, on solo chains or on shared ones.
+/// Panics if any take of these seeds fails with this symptom.
+fn rule_out(name: &str, seeds: &[u64], symptom: &str) {
+    for take in 0..TAKES {
+        for &seed in seeds {
+            let why =
+                retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
+            assert!(!why.contains(symptom), "{name}: take {take} of {seed}: {why}");
+        }
+    }
+}
+
+/// The same for a known issue, on solo chains and on shared ones.
 fn seek(issue: &str, seeds: &[u64], symptom: &str) {
     for chains in [SOLO_SEEDS, 0] {
-        for take in 0..TAKES {
-            for seed in seeds.iter().map(|it| chains + it) {
-                let why =
-                    retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
-                assert!(
-                    !why.contains(symptom),
-                    "known issue {issue}: take {take} of {seed}: {why}"
-                );
-            }
-        }
+        let seeds = Vec::from_iter(seeds.iter().map(|it| chains + it));
+        rule_out(&format!("known issue {issue}"), &seeds, symptom);
     }
 }
 
@@ -493,24 +496,15 @@ fn regions_play_on_while_one_that_is_to_join_them_waits_for_a_dead_newcomer() {
 
 #[test]
 fn commands_catch_an_entity_that_is_refused_at_a_border_again_and_again() {
-    for take in (0..TAKES).step_by(7) {
-        for seed in [20_000_000_700_010_261, 700_000_275] {
-            let why =
-                retake(seed, AsDrawn, take).err().map(|it| it.to_string()).unwrap_or_default();
-            assert!(!why.contains("unanswered"), "take {take} of {seed}: {why}");
-        }
-    }
+    rule_out("O31", &[20_000_000_700_010_261, 700_000_275], "unanswered");
 }
 
 #[test]
 #[should_panic(expected = "known issue G303")]
 fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
-    for take in 0..TAKES {
-        let why = retake(3_000_503_100_317, AsDrawn, take)
-            .err()
-            .map(|it| it.to_string())
-            .unwrap_or_default();
-        assert!(!why.contains("unanswered"), "known issue G303: take {take}: {why}");
+    for chains in [0, SOLO_SEEDS] {
+        let seeds = [3_000_503_100_317, 3_000_503_100_461].map(|it| chains + it);
+        rule_out("known issue G303", &seeds, "unanswered");
     }
 }
 
