@@ -1,6 +1,6 @@
 # B732. A deleted TAK marker comes back when the bridge is restarted
 
-**State:** fixed for a deletion that a bridge has heard, and open for one while none runs
+**State:** fixed for a deletion that the world has heard of, and open for others
 
 **Found by.** A tester of the bridges.
 
@@ -8,9 +8,10 @@
 
 **Cause.** taky keeps a marker until it is stale, whatever is deleted, and greets each new link with it. A running bridge remembers the deletion ([B708](B708-an-older-packet-won.md)). A new one cannot tell this marker from one that was placed while it was down.
 
-**Fix.** The world remembers. A deleted marker's last event gets a key of its own, from a hash, and the bridge removes that key. Its home keeps a tombstone for 12,000 ticks, which the bridge renews every 1,000 until the event is stale.
-A new bridge asks about each greeting with a removal from tick 0, which only such a tombstone supersedes. No phone's clock decides that a marker is deleted, and one that was placed anew is another event.
-With no answer in a second, the marker is shown, and an answer that comes later removes it.
+**Fix.** The world remembers. The last event of a thing that goes before that is stale gets a key of its own, from a hash, and the bridge removes that key. Its home keeps a tombstone for 12,000 ticks, which the bridge renews every 1,000 until the event is stale.
+So does an event that came late, since taky repeats the last that came.
+A bridge asks about each thing's first event with a removal from tick 0, which only such a tombstone supersedes. No phone's clock decides that a marker is deleted, and one that was placed anew is another event.
+A marker with no entity waits for the answer, however long that takes. The event's key is chosen to have the marker's home, without which it could get no entity anyway.
 
 | weighed, and not built | why not |
 | --- | --- |
@@ -21,14 +22,18 @@ With no answer in a second, the marker is shown, and an answer that comes later 
 **What is left.** Take two histories. In one a marker is placed while the bridge is down. In the other it is placed and deleted then. taky greets the new bridge with the same bytes, and the world has seen neither.
 So any bridge is wrong in one of them, as is every phone that connects.
 
-The marker also comes back if no bridge has run for 11,000 ticks, if the bridge was killed before the world took the tombstone, as in a pause, or if the tombstone's home does not answer within `--timeout`.
-So it may beyond 4,096 deleted markers or greetings, or while its `time` is still ahead.
+The same goes for a deletion in a pause, or in a halt of the marker's home, if the bridge is killed before that ends. The world takes nothing then, and a bridge keeps nothing on disk, so the next has the same inputs as if there had been none.
+A server that forgets deleted markers closes both cases.
 
-**Cost.** A greeting of an unknown thing waits for one round trip, or at most a second. It leaves a record under `records_max`, and so does each renewal.
+Two limits have no such proof. The marker comes back if no bridge has run for 11,000 ticks, since a region keeps no record for longer. So it may beyond 20,000 deleted markers, or 100,000 things.
+
+**Cost.** A new TAK thing appears one round trip later. Its question leaves a record under `records_max`, and so does each renewal. Finding the key takes about as many hashes as the world has regions.
 
 **Checks.** Of 2,000 fires on taky, 200 were deleted. Without the fix a restart brought all back. With it none showed, and the others kept their ids, through four restarts: one of them in a pause, and one 13,000 ticks later.
 
-**Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale`, `a_greeting_is_taken_if_no_answer_comes_and_a_later_event_whatever_the_answer`.
+**Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, which was seen to fail without either fix. In `tracks/tests.rs`, the six from `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale` on.
 `test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so` is expected to fail.
 
-**Attacked.** No live marker of 4,502 was lost in three restarts. But if a marker's last move was `late`, the tombstone is for another event than the one that taky repeats, and the marker comes back. That case has no test.
+**Attacked.** No live marker of 4,502 was lost in three restarts. A second reader found the first fix's test less strict than the one that it replaced: a marker could come back, if it went again. The test now looks at every tick.
+That fix had five gaps, which a second has closed. A marker came back if its last move was `late`, if its `time` was still ahead, if a newer event that was stale had removed it, or if its tombstone had failed once.
+And it was shown if the answer took over a second, for good if a pause overtook the question.

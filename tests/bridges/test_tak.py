@@ -192,23 +192,31 @@ def confirmed(bridge):
 
 
 def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
-    world, phone = make_world(), Phone(taky, loop)
+    # At one tick a second, the answer to a question takes as long as on a very busy machine.
+    world, phone = make_world("--tick-hz", 1), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
-    phone.send(position("fire"), position("anew"), position("kept"))
-    eventually(lambda: confirmed(bridge) >= 3, "the markers")
-    phone.send(deletion("fire"), deletion("anew"))
-    eventually(lambda: confirmed(bridge) >= 7, "the removals and their tombstones")
+    fast, overtaken, moved = position("fast", stale=900), position("moved"), position("moved")
+    fast.set("time", (datetime.now(UTC) + timedelta(minutes=5)).isoformat())
+    before = datetime.fromisoformat(moved.get("time")) - timedelta(seconds=1)
+    overtaken.set("time", before.isoformat())
+    phone.send(position("fire"), position("anew"), position("kept"), fast, moved, overtaken)
+    eventually(lambda: confirmed(bridge) >= 5, "the markers")
+    phone.send(*map(deletion, ["fire", "anew", "fast", "moved"]))
+    eventually(lambda: confirmed(bridge) >= 13, "the removals and their tombstones")
     kept = entity(gateway, "tak/kept")["id"]
-    expected = {"tak/kept"}
+    expected, first = {"tak/kept"}, gateway.json("/v1/snapshot")["tick"]
     for placed in ["anew", "other"]:
         bridge.kill()
         phone.send(position(placed))
         expected.add(f"tak/{placed}")
         bridge = taky.bridge(world, "--only", "in")
-        # A row for each marker, and the fire's tombstone.
-        eventually(lambda it=bridge: confirmed(it) >= len(expected) + 2, "the greeting's rows")
-        eventually(lambda: by_key(gateway).keys() == expected, "all markers but the fire")
+        # A row for each marker, and a tombstone for each of the three that are deleted.
+        eventually(lambda it=bridge: confirmed(it) >= len(expected) + 6, "the greeting's rows")
+        eventually(lambda: by_key(gateway).keys() >= expected, "the live markers")
         assert by_key(gateway)["tak/kept"]["id"] == kept
+    for tick in range(first, gateway.json("/v1/snapshot")["tick"] + 1):
+        then = gateway.json(f"/v1/snapshot?tick={tick}")["entities"]
+        assert {it["key"] for it in then} <= expected, f"one was back at tick {tick}"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")

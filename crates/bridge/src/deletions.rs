@@ -7,16 +7,16 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    hash::{DefaultHasher, Hash, Hasher},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem,
     time::Duration,
 };
 
 use baton_client::{KeyRow, Statement};
-use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityKey, Tick};
+use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityKey, Tick, World};
 
-/// The most events that are kept, and that are asked about. Each counts against `records_max`.
-const EVENTS_MAX: usize = 4_096;
+/// With twelve renewals each, they take under half of what the default `records_max` gives.
+const TOMBSTONES_MAX: usize = 20_000;
 const RENEWAL_TICKS: u32 = COMMAND_LIFETIME_TICKS_MAX / 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,23 +27,24 @@ pub struct EventId {
 
 impl EventId {
     /// The row that is superseded if the event's marker was deleted.
-    pub fn question(&self) -> KeyRow {
-        self.removal(Tick(0))
+    pub fn question(&self, world: &World) -> KeyRow {
+        KeyRow { key: self.own_key(world), statement: Statement::Removal(Tick(0)) }
     }
 
-    fn removal(&self, tick: Tick) -> KeyRow {
-        let mut hasher = DefaultHasher::new();
-        self.hash(&mut hasher);
-        let bridge = self.key.split('/').next().unwrap_or_default();
-        let key = format!("{bridge}/deleted/{:016x}", hasher.finish());
-        let key = key.parse().expect("a bridge's name is short");
-        KeyRow { key, statement: Statement::Removal(tick) }
+    /// It has the marker's home. So while a question gets no answer, the marker could get no entity.
+    fn own_key(&self, world: &World) -> EntityKey {
+        let home = |key: &EntityKey| key.digest().home(world.regions().len());
+        let (wanted, bridge) = (home(&self.key), self.key.split('/').next().unwrap_or_default());
+        let first = BuildHasherDefault::<DefaultHasher>::new().hash_one(self);
+        let key = |step| format!("{bridge}/deleted/{:016x}", first.wrapping_add(step)).parse();
+        let mut keys = (0..).map(|step| key(step).expect("a bridge's name is short"));
+        keys.find(|key| home(key) == wanted).expect("each region is some key's home")
     }
 }
 
-#[derive(Default)]
 pub struct Deletions {
-    kept: HashMap<EventId, Tombstone>,
+    kept: HashMap<EntityKey, Tombstone>,
+    questions_max: usize,
     asked: HashSet<EventId>,
     to_ask: Vec<EventId>,
 }
@@ -51,19 +52,25 @@ pub struct Deletions {
 struct Tombstone {
     expires: Duration,
     renewed: Option<Tick>,
+    rests_until: Duration,
 }
 
 impl Deletions {
-    pub fn keep(&mut self, event: EventId, expires: Duration) {
-        if self.kept.len() < EVENTS_MAX {
-            self.kept.insert(event, Tombstone { expires, renewed: None });
+    pub fn new(questions_max: usize) -> Self {
+        Self { kept: HashMap::new(), questions_max, asked: HashSet::new(), to_ask: Vec::new() }
+    }
+
+    pub fn keep(&mut self, world: &World, event: EventId, expires: Duration) {
+        if self.kept.len() < TOMBSTONES_MAX {
+            let tombstone = Tombstone { expires, renewed: None, rests_until: Duration::ZERO };
+            self.kept.entry(event.own_key(world)).or_insert(tombstone);
         }
     }
 
     /// Says whether it will be asked about. That is never done twice, since the client would
     /// call the second question superseded by the first.
     pub fn ask(&mut self, event: EventId) -> bool {
-        let is_new = self.asked.len() < EVENTS_MAX && self.asked.insert(event.clone());
+        let is_new = self.asked.len() < self.questions_max && self.asked.insert(event.clone());
         self.to_ask.extend(is_new.then_some(event));
         is_new
     }
@@ -74,10 +81,19 @@ impl Deletions {
 
     pub fn rows(&mut self, now: Duration, tick: Tick) -> Vec<KeyRow> {
         self.kept.retain(|_, it| now < it.expires);
-        let row = |(event, it): (&EventId, &mut Tombstone)| {
+        let row = |(key, it): (&EntityKey, &mut Tombstone)| {
             let is_due = it.renewed.is_none_or(|last| tick.since(last) >= RENEWAL_TICKS);
-            is_due.then(|| event.removal(*it.renewed.insert(tick)))
+            (is_due && it.rests_until <= now).then(|| {
+                it.renewed = Some(tick);
+                KeyRow { key: key.clone(), statement: Statement::Removal(tick) }
+            })
         };
         self.kept.iter_mut().filter_map(row).collect()
+    }
+
+    pub fn on_failed(&mut self, row: &KeyRow, retry_at: Duration) {
+        if let Some(it) = self.kept.get_mut(&row.key) {
+            (it.renewed, it.rests_until) = (None, retry_at);
+        }
     }
 }

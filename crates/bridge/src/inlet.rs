@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, KeyRow, RowFailure, Time};
+use baton_client::{Client, Failure, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
 use tokio::time::sleep;
 
@@ -22,6 +22,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const RETRY_REJECTED: Duration = Duration::from_secs(5);
 /// By now the last reports of an earlier bridge have made their entities.
 const ADOPTION_DELAY: Duration = Duration::from_secs(3);
+/// A question that has ended as unknown cannot be asked again, so it must outlast a halt or a pause.
+const QUESTION_TIME: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 pub struct Inlet {
     gateway: Arc<Gateway>,
@@ -114,7 +116,7 @@ impl Inlet {
                 continue;
             }
             let mut tracks = lock(&self.tracks);
-            for rows in [tracks.deletions.rows(now, beat.tick), tracks.rows(now, beat)] {
+            for rows in [tracks.rows(now, beat), tracks.deletions.rows(now, beat.tick)] {
                 if !rows.is_empty() {
                     // A row that waits for a halted region must not hold up the next tick's.
                     tokio::spawn(self.clone().report(rows));
@@ -128,8 +130,17 @@ impl Inlet {
 
     /// With no answer the marker stays, since a lost fire is worse than one too many.
     async fn ask_if_deleted(self: Arc<Self>, event: EventId) {
-        let reply = self.client.report(vec![event.question()], 0, self.gateway.timeout());
-        let is_deleted = reply.await.is_ok_and(|tally| tally.superseded > 0);
+        let question = event.question(self.client.world());
+        let is_deleted = loop {
+            match self.client.report(vec![question.clone()], 0, QUESTION_TIME).await {
+                Ok(tally) if tally.failures.iter().all(|it| it.1 == RowFailure::Unknown) => {
+                    break tally.superseded > 0;
+                }
+                Err(Failure::Unknown(_)) => break false,
+                // It has had no effect, as when a pause overtakes it.
+                _ => sleep(RETRY).await,
+            }
+        };
         lock(&self.tracks).on_answer(event, is_deleted, self.now());
     }
 

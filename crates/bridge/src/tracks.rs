@@ -28,8 +28,6 @@ const COAST: Duration = Duration::from_secs(COAST_SECONDS as u64);
 const RENEWAL_SECONDS: u32 = COAST_SECONDS * 2 / 3;
 /// Two of a simulator's heartbeats, and some slack.
 const REPRIEVE: Duration = Duration::from_secs(12);
-/// A greeting waits so long for word of its deletion. The region that would know may be halted.
-const QUESTION_TIME: Duration = Duration::from_secs(1);
 
 pub struct Tracks {
     pub deletions: Deletions,
@@ -53,6 +51,9 @@ struct Track {
     sighting: Option<(Sighting, Duration)>,
     /// Of the TAK event that gave the sighting.
     digest: Option<u64>,
+    /// What a server may repeat, and until when: the last live event that was taken, and the last
+    /// that has come late since.
+    repeated: [Option<(u64, Duration)>; 2],
     /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
     owes_removal: bool,
     /// Whether its last row has set its entity moving.
@@ -69,7 +70,7 @@ impl Tracks {
     pub fn new(world: Arc<World>) -> Self {
         let order = Order::new(TRACKS_MAX);
         Self {
-            deletions: Deletions::default(),
+            deletions: Deletions::new(TRACKS_MAX),
             world,
             all: HashMap::new(),
             order,
@@ -87,11 +88,14 @@ impl Tracks {
         sighting: Option<Sighting>,
         now: Duration,
     ) -> Result<(), Dropped> {
-        if self.order.is_late(&key, stamp, now) {
-            return Err(Dropped::Late);
-        }
         let event = if let Stamp::Utc(event) = stamp { Some(event) } else { None };
         let (act, digest) = event.map(|it| (it.act, it.digest)).unzip();
+        if self.order.is_late(&key, stamp, now) {
+            if let Some((digest, seen)) = digest.zip(sighting) {
+                self.note_late(EventId { key, digest }, &seen, now);
+            }
+            return Err(Dropped::Late);
+        }
         if act == Some(Act::Lapsed)
             && let Some(Track { expires: Some(expires), .. }) = self.all.get_mut(&key)
         {
@@ -122,17 +126,31 @@ impl Tracks {
             let seen = Sighting { age: seen.age + waited, lifetime, ..seen };
             let track = self.all.entry(key.clone()).or_default();
             track.see(seen, digest, now);
-            if let Some(digest) = digest.filter(|_| is_new && !waited.is_zero())
+            if let Some(digest) = digest.filter(|_| is_new)
                 && self.deletions.ask(EventId { key, digest })
+                && !is_followed
             {
-                track.due = track.due.map(|it| it + QUESTION_TIME);
+                track.due = None;
             }
-        } else if is_followed && act == Some(Act::Removal) {
-            self.delete(key, now);
         } else if is_followed || (has_room && may_be_left) {
-            self.all.entry(key).or_default().end(now);
+            let track = self.all.entry(key).or_default();
+            track.end(now);
+            if outcome == Err(Dropped::OutsideTheWorld) {
+                track.repeated = [None; 2];
+            }
         }
         outcome
+    }
+
+    /// A late event changes nothing here, but it is the one that its server will repeat.
+    fn note_late(&mut self, event: EventId, seen: &Sighting, now: Duration) {
+        if seen.lifetime.is_zero() || report(&self.world, seen, 0.0, Tick(0), 1.0).is_err() {
+            return;
+        }
+        match self.all.get_mut(&event.key).filter(|it| it.expires.is_some()) {
+            Some(track) => track.repeated[1] = Some((event.digest, now + seen.lifetime)),
+            None => self.deletions.keep(&self.world, event, now + seen.lifetime),
+        }
     }
 
     /// The world has said whether an earlier bridge heard this event's marker deleted.
@@ -142,24 +160,17 @@ impl Tracks {
             return;
         };
         if is_deleted {
-            self.delete(event.key, now);
-        } else if track.last_said.is_none() {
-            track.due = Some(now);
+            track.end(now);
+        } else {
+            track.stop_waiting();
         }
-    }
-
-    fn delete(&mut self, key: EntityKey, now: Duration) {
-        let Some(track) = self.all.get_mut(&key) else { return };
-        if let Some((digest, expires)) = track.digest.zip(track.expires) {
-            self.deletions.keep(EventId { key, digest }, expires);
-        }
-        track.end(now);
     }
 
     /// Takes on an entity that an earlier bridge left. A thing that was heard of and has no track is gone.
     pub fn adopt(&mut self, key: EntityKey, expires: Duration) {
         let expires = if self.order.knows(&key) { Duration::ZERO } else { expires };
-        self.all.entry(key).or_insert(Track { expires: Some(expires), ..Track::default() });
+        let left = Track { expires: Some(expires), ..Track::default() };
+        self.all.entry(key).or_insert(left).stop_waiting();
     }
 
     /// Gives back time for which the clock has turned out to have stood still. Nor was a thing silent
@@ -189,6 +200,12 @@ impl Tracks {
             if track.expires.is_some_and(|expires| expires <= now) {
                 track.end(now);
             }
+            if track.expires.is_none() {
+                let repeated = mem::take(&mut track.repeated).into_iter().flatten();
+                for (digest, stale) in repeated.filter(|(_, stale)| now < *stale) {
+                    self.deletions.keep(&self.world, EventId { key: key.clone(), digest }, stale);
+                }
+            }
             let is_due = track.due.is_some_and(|due| due <= now)
                 || track.last_said > Some(beat.tick)
                 || (track.is_moving
@@ -216,6 +233,7 @@ impl Tracks {
     }
 
     pub fn on_failed(&mut self, row: &KeyRow, retry_at: Duration) {
+        self.deletions.on_failed(row, retry_at);
         if let Some(track) = self.with_last_word(row) {
             track.due.get_or_insert(retry_at);
         }
@@ -233,10 +251,17 @@ impl Track {
     }
 
     fn see(&mut self, seen: Sighting, digest: Option<u64>, now: Duration) {
-        self.digest = digest;
+        (self.digest, self.repeated) = (digest, [digest.map(|it| (it, now + seen.lifetime)), None]);
         (self.expires, self.sighting) = (Some(now + seen.lifetime), Some((seen, now)));
         if !self.owes_removal {
             self.due = Some(now);
+        }
+    }
+
+    /// A TAK thing's first row waits until it is known not to be deleted, or to have an entity.
+    fn stop_waiting(&mut self) {
+        if self.sighting.is_some() && self.last_said.is_none() {
+            self.due = Some(Duration::ZERO);
         }
     }
 

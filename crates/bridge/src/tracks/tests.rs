@@ -443,7 +443,7 @@ fn a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale() {
     assert!(is_taken(&mut earlier, Act::Mark, (0, 0, LIVE)));
     assert!(is_taken(&mut earlier, Act::Mark, (1, 1, None)));
     let (mut tracks, event) = greeted();
-    assert_eq!(earlier.deletions.rows(SECOND, Tick(1))[0].key, event.question().key);
+    assert_eq!(tombstones(&mut earlier, 1), [event.question(&tracks.world).key]);
     assert_eq!(rows(&mut tracks, 0), []);
     tracks.on_answer(event, true, Duration::ZERO);
     assert_eq!(rows(&mut tracks, 1), [removal(1)]);
@@ -453,14 +453,70 @@ fn a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale() {
 }
 
 #[test]
-fn a_greeting_is_taken_if_no_answer_comes_and_a_later_event_whatever_the_answer() {
-    for is_placed_anew in [false, true] {
+fn a_greeting_waits_for_an_answer_or_a_later_event_unless_it_has_an_entity() {
+    let releases: [fn(&mut Tracks, EventId); 3] = [
+        |tracks, event| tracks.on_answer(event, false, SECOND),
+        |tracks, _| tracks.adopt(key(), 300 * SECOND),
+        |tracks, event| {
+            assert!(is_taken(tracks, Act::Mark, (900, 900, LIVE)));
+            tracks.on_answer(event, true, SECOND);
+        },
+    ];
+    for release in releases {
         let (mut tracks, event) = greeted();
         assert!(!tracks.deletions.ask(event.clone()));
-        if is_placed_anew {
-            assert!(is_taken(&mut tracks, Act::Mark, (1, 1, LIVE)));
-            tracks.on_answer(event, true, SECOND);
-        }
-        assert!(matches!(rows(&mut tracks, 1)[0].statement, Statement::Position { .. }));
+        assert_eq!(rows(&mut tracks, 900), []);
+        release(&mut tracks, event);
+        assert!(matches!(rows(&mut tracks, 901)[0].statement, Statement::Position { .. }));
     }
+}
+
+#[test]
+fn a_question_needs_only_the_region_that_its_marker_needs() {
+    let world = Fixture::grid(4, 4, 1).world;
+    let home = |key: &EntityKey| key.digest().home(world.regions().len());
+    for digest in 0..100 {
+        assert_eq!(home(&EventId { key: key(), digest }.question(&world).key), home(&key()));
+    }
+}
+
+fn tombstones(tracks: &mut Tracks, tick: u32) -> Vec<EntityKey> {
+    rows(tracks, tick);
+    tracks.deletions.rows(tick * SECOND, Tick(tick)).into_iter().map(|it| it.key).collect()
+}
+
+#[test]
+fn whichever_event_a_server_repeats_of_a_thing_that_is_gone_the_next_bridge_finds_its_tombstone() {
+    let (placed, late, deleted) = ((100, 100, LIVE), (99, 101, LIVE), (101, 101, None));
+    let (from_a_fast_phone, lapsed) = ((700, 100, LIVE), (101, 101, Some(0)));
+    for events in [
+        &[placed, late, deleted][..],
+        &[placed, deleted, late],
+        &[placed, lapsed],
+        &[from_a_fast_phone, deleted],
+    ] {
+        let (mut earlier, mut next) = (tracks(), tracks());
+        events.iter().for_each(|it| _ = is_taken(&mut earlier, Act::Mark, *it));
+        let (sent_s, ..) = *events.iter().rfind(|it| it.2 == LIVE).unwrap();
+        assert!(is_taken(&mut next, Act::Mark, (sent_s, 200, LIVE)));
+        let asked = next.deletions.take_questions().remove(0).question(&next.world).key;
+        assert!(tombstones(&mut earlier, 102).contains(&asked), "{events:?}");
+    }
+}
+
+#[test]
+fn a_thing_that_is_there_or_has_only_gone_stale_gets_no_tombstone() {
+    let mut tracks = tracks();
+    let events = [(100, 100, LIVE), (101, 101, None), (102, 102, LIVE), (99, 102, LIVE)];
+    events.iter().for_each(|it| _ = is_taken(&mut tracks, Act::Mark, *it));
+    assert!((102..4_000).all(|tick| tombstones(&mut tracks, tick).is_empty()));
+}
+
+#[test]
+fn a_tombstone_that_has_failed_is_sent_again() {
+    let (mut tracks, event) = greeted();
+    tracks.on_answer(event, true, Duration::ZERO);
+    let key = tombstones(&mut tracks, 1).remove(0);
+    tracks.on_failed(&KeyRow { key, ..removal(1) }, 5 * SECOND);
+    assert_eq!((2..99).find(|it| !tombstones(&mut tracks, *it).is_empty()), Some(5));
 }
