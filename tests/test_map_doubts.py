@@ -8,7 +8,7 @@ import baton
 import pytest
 from playwright.sync_api import expect
 
-from conftest import BATON, MAP, PATIENCE_S, eventually
+from conftest import BATON, MAP, PATIENCE_S, eventually, free_ports
 from test_map import status_of
 
 
@@ -251,3 +251,28 @@ def test_the_demo_forgets_a_refusal_once_something_else_is_going_on(world, page)
     expect(page.locator(".demo output")).to_have_text("One thing at a time")
     demo["doing"] = []
     expect(page.locator(".demo output")).to_contain_text("Click anything")
+
+
+def test_a_replay_names_the_heir_from_its_terms_on_though_the_seats_still_wait(make_world):
+    world = make_world("--servers", 8, "--agencies", 9, "--grid", "2x1", "--tick-hz", 5)
+    live = world.gateway()
+    engine = live.spawn("vehicle", 1500, 500)
+    live.send(offer={"id": engine, "agency": "agency-8"})
+    world.run("send", "accept", engine, "--agency", "agency-8")
+    lent = live.json("/v1/snapshot")["tick"]
+    eventually(lambda: status_of(world).returncode == 0, "the servers to vote")
+    never_started = ["replace", 7, "--address", f"127.0.0.1:{free_ports()}"]
+    for change in [never_started, ["expel", "agency-8", "--heir", "agency-1"]]:
+        file = f"{change[0]}.toml"
+        world.run("amend", "draft", file, *change)
+        for agency in range(8):
+            world.run("amend", "sign", file, "--agency", f"agency-{agency}")
+        world.run("amend", "submit", file, "--no-wait", "--timeout", 2 * PATIENCE_S)
+    heir = [BATON, "send", "steer", str(engine), "90", "--agency", "agency-1"]
+    eventually(lambda: subprocess.call(heir, cwd=world.folder) == 0, "the heir to command")
+    last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("record", "kept", "--until", last)
+    replay = world.gateway("--replay", world.folder / "kept")
+    for tick, commander in [(lent, "agency-8"), (last, "agency-1")]:
+        assert replay.json(f"/v1/entities/{engine}?at={tick}")["commander"] == commander
+        assert f"Commanded by {commander}." in replay.open(f"/v1/cot?at={tick}").read().decode()

@@ -10,4 +10,4 @@
 
 **Fix.** The commander comes from the block's terms.
 
-**Tests.** None yet, but the tester's script.
+**Tests.** `test_a_replay_names_the_heir_from_its_terms_on_though_the_seats_still_wait`, which was seen to fail without the fix.

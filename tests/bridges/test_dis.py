@@ -155,6 +155,21 @@ def test_entities_go_out_and_follow_the_clock(make_world, simulator):
     assert gone.entityID.entityID == engine.entityID.entityID
 
 
+def test_a_rider_goes_out_at_its_vehicles_altitude(make_world, simulator):
+    world = make_world()
+    gateway = world.gateway()
+    both = {"key": ["Ann", "Bus"], "name": ["Ann", "Bus"], "kind": ["person", "vehicle"]}
+    report(gateway, lon=LON, lat=LAT, altitude_m=900, **both)
+    gateway.send(
+        board={"id": entity(gateway, "Ann")["id"], "vehicle": entity(gateway, "Bus")["id"]}
+    )
+    report(gateway, key="Bus", lon=LON, lat=LAT, altitude_m=1200)
+    entity(gateway, "Bus", lambda it: it["altitude_m"] == 1200)
+    eventually(lambda: b'hae="1200.0"' in gateway.open("/v1/cot?name=Ann").read(), "Ann to climb")
+    Bridge(world, "dis", "--send", simulator.address, "--filter", "kind=person")
+    simulator.next(such_that=lambda it: GEOMETRY.ecef2lla(vector(it.entityLocation))[2] > 1199)
+
+
 def test_nothing_goes_back_the_way_that_it_came(make_world, simulator):
     world = make_world()
     gateway = world.gateway()

@@ -6,10 +6,16 @@
 mod events;
 mod symbols;
 
-use std::{future, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future, io,
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_client::Time;
-use baton_protocol::World;
+use baton_protocol::{AgencyId, World};
+use baton_setup::metres;
 pub use events::UID_PREFIX;
 use futures_util::{Stream, StreamExt, stream};
 pub use symbols::for_type;
@@ -20,14 +26,15 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Gateway, Role, Selection,
-    api::outgoing,
+    Gateway, Role, Seen, Selection,
+    api::{self, outgoing},
     door::Door,
     error::Result,
     gateway::{Origin, Present},
     heartbeat::with_heartbeat,
     params::Params,
     vantage::Vantage,
+    work::blocking,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -80,13 +87,10 @@ impl Feed {
         let (present, _turn) = self.selection.present_in_turn().await?;
         let vantage = self.selection.vantage();
         let (schedule, time) = (vantage.schedule(), Time { tick: present.tick, ..vantage.time() });
-        let event = |seen| {
-            let entity = outgoing::entity(vantage.world(), seen);
-            let commander = match vantage {
-                Vantage::Now(_) => vantage.world().edition().commander_of(seen.entity.keeper()),
-                // A replay's members are its last, and an heir among them may not have been one yet.
-                Vantage::Replayed(_) => seen.entity.keeper(),
-            };
+        let commanders = commanders(vantage, &present.entities).await?;
+        let event = |(seen, commander): (&Seen, AgencyId)| {
+            let altitude_m = seen.altitude.map(metres);
+            let entity = api::Entity { altitude_m, ..outgoing::entity(vantage.world(), seen) };
             events::entity(
                 vantage.world(),
                 &schedule,
@@ -95,7 +99,7 @@ impl Feed {
                 time,
             )
         };
-        Ok((present.entities.iter().map(event).collect(), present))
+        Ok((present.entities.iter().zip(commanders).map(event).collect(), present))
     }
 
     /// A stream has nothing round its events, so a sample is marked by one more.
@@ -143,6 +147,27 @@ impl Feed {
         });
         rounds.filter(|round| future::ready(!round.is_empty()))
     }
+}
+
+/// The agency that commands each, at the tick at which it was seen.
+async fn commanders(vantage: &Vantage, entities: &[Seen]) -> Result<Vec<AgencyId>> {
+    let (newest, stay) =
+        (vantage.world().edition(), |it: &Seen| (it.region, it.tick, it.entity.keeper()));
+    let mut then = BTreeMap::new();
+    if let Vantage::Replayed(playhead) = vantage {
+        // A replay's members are its last, and an heir among them may not have been one yet.
+        let inherited =
+            entities.iter().map(stay).filter(|(.., it)| newest.commander_of(*it) != *it);
+        let (replay, inherited) = (playhead.replay.clone(), BTreeSet::from_iter(inherited));
+        let look_up = move |stay @ (region, tick, keeper)| {
+            replay.editions_at(region, tick).map(|[_, terms]| (stay, terms.commander_of(keeper)))
+        };
+        then =
+            blocking(move || inherited.into_iter().map(look_up).collect::<Result<_, _>>()).await?;
+    }
+    let commander =
+        |stay @ (_, _, keeper)| then.get(&stay).copied().unwrap_or(newest.commander_of(keeper));
+    Ok(entities.iter().map(stay).map(commander).collect())
 }
 
 pub async fn serve(mut door: Door, tls: Option<TlsAcceptor>, feed: Feed) {

@@ -172,7 +172,8 @@ async fn handoffs(
     if limit.min(seen.entity.hops) == 0 {
         return Ok((Vec::new(), None));
     }
-    let Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside } = seen.clone();
+    let Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside, .. } =
+        seen.clone();
     let entity = Arc::unwrap_or_clone(entity);
     let listed = Listed { entity, position, velocity, crossing_to, is_set_aside };
     // A rider's handoffs are traced through the arrivals that name it, and not through its vehicle.

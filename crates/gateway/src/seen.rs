@@ -13,6 +13,8 @@ pub struct Seen {
     pub tick: Tick,
     pub position: Point,
     pub velocity: Velocity,
+    /// In millimetres. A rider has its vehicle's, as with the two above.
+    pub altitude: Option<i32>,
     /// It is frozen, and this neighbour is not known to have accepted it.
     pub crossing_to: Option<RegionId>,
     pub is_set_aside: bool,

@@ -97,7 +97,7 @@ impl Outlet {
         let behind_s = f64::from(beat.tick.since(seen.tick)) / f64::from(world.tick_hz());
         let age_s = beat.age.as_secs_f64() + behind_s / beat.speed;
         let unix_us = time.unix_us - (age_s * 1e6) as i64;
-        let height_m = entity.extras.fix.and_then(|fix| fix.altitude).map_or(self.ground_m, metres);
+        let height_m = seen.altitude.map_or(self.ground_m, metres);
         let on =
             Point { x: position.x.saturating_add(*east), y: position.y.saturating_add(*north) };
         let [at, on] = [*position, on].map(|it| Projection::new(world.origin()).lon_lat(it));

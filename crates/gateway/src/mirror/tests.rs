@@ -399,9 +399,18 @@ fn a_sample_shows_the_newest_copy_of_an_entity_that_has_lost_its_name() {
     let [nameless, named] = [nameless, named].map(|it| Entity { id: EntityId(9), ..it });
     let mut sample = Sample::new(100);
     for entity in others.iter().chain([&named, &nameless]) {
-        let (region, tick, position, velocity) = Default::default();
+        let (region, tick, position, velocity, altitude) = Default::default();
         let (entity, crossing_to, is_set_aside) = (entity.clone().into(), None, false);
-        sample.offer(&Seen { entity, region, tick, position, velocity, crossing_to, is_set_aside });
+        sample.offer(&Seen {
+            entity,
+            region,
+            tick,
+            position,
+            velocity,
+            altitude,
+            crossing_to,
+            is_set_aside,
+        });
     }
     let (shown, passed) = sample.finish();
     assert_eq!((Vec::from_iter(shown.iter().map(|it| it.entity.hops)), passed), (vec![1; 9], 9));

@@ -111,6 +111,7 @@ impl View {
             tick: self.tick(),
             position: self.reckoning.position(row.carrier()),
             velocity: self.reckoning.velocity(row.carrier()),
+            altitude: row.carrier().extras.fix.and_then(|fix| fix.altitude),
             crossing_to: None,
             is_set_aside: false,
             entity: row.entity,
@@ -160,6 +161,7 @@ impl View {
             tick: if is_open { self.tick() } else { self.tick().min(stops_at) },
             position: self.reckoning.frozen_position(traveller, stops_at),
             velocity: self.reckoning.frozen_velocity(traveller, stops_at),
+            altitude: traveller.extras.fix.and_then(|fix| fix.altitude),
             crossing_to: Some(to),
             is_set_aside: false,
         };

@@ -14,7 +14,16 @@ fn seen(id: usize, hops: u32, (_, agency, kind, priority): Crowd) -> Seen {
     let mut entity = Entity { id: EntityId(id as u64), hops, ..still };
     entity.extras.edit(|it| it.label = LabelParts { priority, ..LabelParts::default() }.into());
     let (region, tick, position, velocity, crossing_to, is_set_aside) = Default::default();
-    Seen { entity: entity.into(), region, tick, position, velocity, crossing_to, is_set_aside }
+    Seen {
+        entity: entity.into(),
+        region,
+        tick,
+        position,
+        velocity,
+        altitude: None,
+        crossing_to,
+        is_set_aside,
+    }
 }
 
 /// How many of each crowd are in the sample.
