@@ -293,6 +293,26 @@ def test_nothing_times_out_in_a_pause_that_the_bridge_has_missed(make_world, tak
     assert "tak/crew" in by_key(gateway) or gateway.json("/v1/time")["exercise_s"] > began + 12
 
 
+def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway = world.gateway()
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    bridge = taky.bridge(world, "--only", "in")
+    phone.send(position("mark"))
+    eventually(lambda: bridge.received().get("taken") == 1, "the link")
+    time.sleep(2)
+    phone.send(position("truck", course="90", speed="10"))
+    eventually(lambda: bridge.received().get("taken") == 2, "the truck")
+    bridge.pause()
+    paused_s = gateway.json("/v1/time")["exercise_s"]
+    world.run("clock", "resume")
+    eventually(lambda: gateway.json("/v1/time")["exercise_s"] > paused_s + 6, "six seconds")
+    bridge.resume()
+    mark, truck = entity(gateway, "tak/mark"), entity(gateway, "tak/truck")
+    assert truck["x_m"] - mark["x_m"] > 50
+
+
 def test_each_direction_can_be_had_alone(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()

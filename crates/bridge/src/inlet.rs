@@ -2,12 +2,14 @@
 
 use std::{
     collections::HashMap,
+    mem,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
 use baton_client::{Client, Failure, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
+use baton_protocol::EntityKey;
 use tokio::time::sleep;
 
 use crate::{
@@ -59,8 +61,14 @@ impl Inlet {
 
     pub fn hear(&self, heard: Result<Heard, Dropped>) {
         let take = |Heard { id, stamp, sighting }| {
-            let key = format!("{}{id}", self.prefix).parse().map_err(|_| Dropped::Malformed)?;
-            lock(&self.tracks).hear(key, stamp, sighting, self.now())
+            let key: EntityKey =
+                format!("{}{id}", self.prefix).parse().map_err(|_| Dropped::Malformed)?;
+            let (mut tracks, stopwatch) = (lock(&self.tracks), lock(&self.stopwatch));
+            tracks.hear(key.clone(), stamp, sighting, stopwatch.read())?;
+            if !stopwatch.is_running() {
+                tracks.note_pause(&key, Instant::now());
+            }
+            Ok(())
         };
         self.metrics.count_received(heard.and_then(take));
     }
@@ -97,25 +105,28 @@ impl Inlet {
 
     async fn keep_reporting(self: Arc<Self>) {
         let (client, mut last_tick) = (&self.client, None);
-        let mut last_glance: Option<(Duration, Instant)> = None;
+        let mut last_glance = (Duration::ZERO, Instant::now());
         loop {
             sleep(GLANCE).await;
             let time = self.confirmed_time().await;
+            let (mut tracks, was_running) =
+                (lock(&self.tracks), lock(&self.stopwatch).is_running());
             lock(&self.stopwatch).set_running(time.phase.is_running());
-            // A stopwatch that ran has run on while we were stalled or cut off, even through a pause.
+            // While we were stalled or cut off, the stopwatch has missed any pause or resume.
             let (now, looked) = (self.now(), Instant::now());
-            if let Some((before, then)) = last_glance.replace((now, looked))
-                && let Some(deaf) = (looked - then).checked_sub(STALL)
-            {
+            let (before, then) = mem::replace(&mut last_glance, (now, looked));
+            if let Some(deaf) = (looked - then).checked_sub(STALL) {
                 let stood = (now - before).saturating_sub(self.run_since(then));
-                lock(&self.tracks).prolong(stood, deaf, now);
+                tracks.prolong(stood, deaf, now);
+                if !was_running {
+                    tracks.catch_up(then, |since| self.run_since(since));
+                }
             }
             let beat =
                 Beat::at(&client.schedule(), client.world().tick_hz(), client.time().unix_us);
             if !time.phase.is_running() || last_tick.replace(beat.tick) == Some(beat.tick) {
                 continue;
             }
-            let mut tracks = lock(&self.tracks);
             for rows in [tracks.rows(now, beat), tracks.deletions.rows(now, beat.tick)] {
                 if !rows.is_empty() {
                     // A row that waits for a halted region must not hold up the next tick's.

@@ -5,7 +5,12 @@
 //! Senders move in wall time, and the world in exercise time. So a velocity is divided by the
 //! clock's speed, and nothing ages while the clock stands still.
 
-use std::{collections::HashMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use baton_client::{KeyRow, Statement};
 use baton_gateway::Beat;
@@ -49,6 +54,8 @@ struct Track {
     expires: Option<Duration>,
     /// The newest, and when it came.
     sighting: Option<(Sighting, Duration)>,
+    /// When that came, if the clock was thought to stand still.
+    came_in_pause: Option<Instant>,
     /// Of the TAK event that gave the sighting.
     digest: Option<u64>,
     /// What a server may repeat, and until when: the last live event that was taken, and the last
@@ -184,6 +191,23 @@ impl Tracks {
                 *heard += stood;
             }
             *expires = expires.map(|it| (it + stood).max((it + deaf).min(now + REPRIEVE)));
+        }
+    }
+
+    /// `now` does not tell when in a pause a packet was taken.
+    pub fn note_pause(&mut self, key: &EntityKey, came: Instant) {
+        if let Some(track) = self.all.get_mut(key) {
+            track.came_in_pause = Some(came);
+        }
+    }
+
+    /// The clock has turned out to have run, though it stood `then`. Each thing has gone on meanwhile.
+    pub fn catch_up(&mut self, then: Instant, run_since: impl Fn(Instant) -> Duration) {
+        let missed = run_since(then);
+        for track in self.all.values_mut() {
+            if let Some((seen, _)) = &mut track.sighting {
+                seen.age += track.came_in_pause.filter(|it| *it > then).map_or(missed, &run_since);
+            }
         }
     }
 

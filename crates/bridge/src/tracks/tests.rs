@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_client::{KeyRow, Statement};
 use baton_gateway::Beat;
@@ -425,6 +425,20 @@ fn a_thing_does_not_go_on_in_a_pause_that_the_bridge_has_missed() {
     let made = rows(&mut tracks, 22);
     let Statement::Position { report, .. } = made[0].statement else { panic!("{made:?}") };
     assert_eq!((report.at.x, report.velocity.x), (40_000, 10_000));
+}
+
+#[test]
+fn a_thing_goes_on_from_a_resume_that_the_bridge_has_missed_or_from_its_later_packet() {
+    let paused = Instant::now();
+    let (resumed, woke) = (paused + 20 * SECOND, paused + 26 * SECOND);
+    for (came_s, x_m) in [(None, 80), (Some(0), 80), (Some(9), 80), (Some(25), 30)] {
+        let mut tracks = tracks();
+        see(&mut tracks, 20, 0).unwrap();
+        came_s.into_iter().for_each(|it| tracks.note_pause(&key(), paused + it * SECOND));
+        tracks.catch_up(paused, |since| woke - since.max(resumed));
+        let said = rows(&mut tracks, 0).remove(0).statement;
+        assert!(matches!(said, Statement::Position { report, .. } if report.at.x == x_m * 1_000));
+    }
 }
 
 /// A new bridge that has been greeted with a marker, and what it asks the world.
