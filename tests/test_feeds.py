@@ -103,18 +103,21 @@ def test_a_sample_keeps_engines_among_their_own_agencys_named_cars(make_world):
     assert (len(contacts), sum("engine" in it.get("callsign") for it in contacts)) == (300, 50)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K17")
-def test_a_sample_keeps_engines_among_cars_that_are_named_by_number_plates(make_world):
+K17 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K17")
+
+
+@pytest.mark.parametrize("word", ["Engine", pytest.param("ENG", marks=K17)])
+def test_a_sample_keeps_engines_among_cars_that_are_named_by_number_plates(make_world, word):
     gateway = make_world("--grid", "1x1").gateway()
     plates = [f"{''.join(letters)} 123" for letters in product("ABCDEFGHIJ", repeat=3)]
-    names = [*plates, *(f"Engine {number}" for number in range(20))]
+    names = [*plates, *(f"{word} {number}" for number in range(20))]
     spawns = [
         {"spawn": {"kind": "vehicle", "at": {"x_m": 5, "y_m": 5}, "name": it}} for it in names
     ]
     gateway.json("/v1/commands", {"commands": spawns})
     with gateway.open("/v1/cot?limit=300") as document:
         contacts = ElementTree.parse(document).findall("event/detail/contact")
-    engines = sum("Engine" in it.get("callsign") for it in contacts)
+    engines = sum(word in it.get("callsign") for it in contacts)
     assert engines == 20, "known issue K17: each plate is a sort of its own"
 
 

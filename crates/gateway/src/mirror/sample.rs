@@ -22,8 +22,9 @@ const TURNS: usize = 1_000;
 /// The most sorts of one class that take turns.
 const SORTS: usize = 32;
 
-/// Whether an entity lacks a type, and a hash of its type, or else of the letters that begin its name.
-type Sort = (bool, u64);
+/// A hash of an entity's type, or else of the letters that begin its name. Types come first, and then
+/// longer words, since number plates and generated ids begin with any number of short ones.
+type Sort = (Reverse<usize>, u64);
 
 type Rank = (Reverse<Priority>, bool, u64);
 
@@ -70,11 +71,11 @@ fn rank(Seen { entity, .. }: &Seen) -> Rank {
 fn sort(entity: &Entity) -> Option<Sort> {
     let label = &entity.extras.label;
     if let Some(r#type) = label.r#type.as_deref() {
-        return Some((false, FxBuildHasher.hash_one(r#type)));
+        return Some((Reverse(usize::MAX), FxBuildHasher.hash_one(r#type)));
     }
     let name = label.name.as_deref().map_or(&entity.attributes[..], str::as_bytes);
     let word = name.split(|byte| byte.is_ascii() && !byte.is_ascii_alphabetic()).next()?;
-    (!word.is_empty()).then(|| (true, FxBuildHasher.hash_one(word)))
+    (!word.is_empty()).then(|| (Reverse(word.len()), FxBuildHasher.hash_one(word)))
 }
 
 impl Sample {
