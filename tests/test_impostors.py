@@ -16,6 +16,7 @@ import socketserver
 import ssl
 import subprocess
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
@@ -238,6 +239,18 @@ def test_a_tool_that_is_set_up_for_http_gives_an_impostor_nothing(world):
         port.settimeout(PATIENCE_S)
         with subprocess.Popen([*curl, url]), port.accept()[0] as line:
             assert token.encode() not in line.recv(1 << 16), "known issue K21"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K22")
+def test_a_token_that_was_made_ten_years_ago_is_refused(world, tmp_path):
+    first = world.gateway("--tokens", tmp_path / "tokens")
+    first.kill()
+    token, then = first.token("view"), time.time() - 10 * 365 * 86_400
+    os.utime(first.tokens / "view.token", (then, then))
+    again = world.gateway("--tokens", first.tokens)
+    curl = [need("curl"), "-sf", "--noproxy", "*", "--cacert", again.certificate]
+    asked = [*curl, "--oauth2-bearer", token, f"{again.url}/v1/world"]
+    assert subprocess.call(asked, timeout=PATIENCE_S), "known issue K22: tokens do not expire"
 
 
 def test_without_tls_the_map_neither_asks_for_a_token_nor_opens_with_one(world, listen, page):

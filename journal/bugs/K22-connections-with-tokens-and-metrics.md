@@ -6,8 +6,9 @@
 
 **How it showed.** With 200 files, viewers who left their connections open shut everyone out. Each silent connection held up a scrape for 2 s.
 
-**Fix.** Connections with tokens have half of the files, or 9/16 for commanders and 10/16 for controllers. Further ones are served, but stay strangers. A metrics port waits for 16 requests at once, on its one thread.
+**Fix.** Connections with tokens have half of the files, or 9/16 for commanders and 10/16 for controllers. Further ones are served, but stay strangers. A metrics port waits for 16 requests at once, on its one thread. Nor does it wait for a caller to read: it keeps up to 16 unread answers, and drops the oldest.
 
-**What is left.** Tokens last until they are replaced, and a metrics port has no password. Each would be a new feature, and neither was tried. A caller who does not read a large answer can still hold that port for 2 s.
+**What is left.** Tokens last until they are replaced, and a metrics port has no password. Each would be a new feature, and neither was tried. A token that expired by default would also break every tool that was set up by the released manual.
 
-**Tests.** `test_viewers_who_leave_connections_open_do_not_shut_out_a_controller`, `test_silent_connections_do_not_hold_up_a_scrape`.
+**Tests.** `test_viewers_who_leave_connections_open_do_not_shut_out_a_controller`, `test_silent_connections_do_not_hold_up_a_scrape`, and `callers_who_do_not_read_do_not_hold_up_a_scrape`, which was seen to fail without its fix.
+`a_caller_with_no_password_is_told_nothing` and `test_a_token_that_was_made_ten_years_ago_is_refused` are expected to fail.

@@ -5,6 +5,7 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, Read, Write},
+    mem,
     net::{SocketAddr, TcpListener, TcpStream},
     thread,
     time::{Duration, Instant},
@@ -15,7 +16,7 @@ use prometheus::{Registry, TEXT_FORMAT, TextEncoder};
 
 const REQUEST_BYTES_MAX: usize = 8 << 10;
 const HEADERS_MAX: usize = 64;
-/// So many may be slow to ask. Each newcomer then pushes out the oldest.
+/// So many may be slow to ask, and as many to read. Each newcomer then pushes out the oldest.
 const CALLERS_MAX: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The pause between requests, so that a flood costs a small part of one core.
@@ -61,23 +62,57 @@ struct Caller {
     came: Instant,
 }
 
+/// A connection whose answer is on its way.
+struct Reader {
+    stream: TcpStream,
+    unsent: VecDeque<u8>,
+    got_on: Instant,
+}
+
+impl Reader {
+    /// Says whether there is more to send later.
+    fn send_more(&mut self) -> bool {
+        while !self.unsent.is_empty() {
+            match self.stream.write(self.unsent.as_slices().0) {
+                Ok(sent) => drop(self.unsent.drain(..sent)),
+                Err(error) => {
+                    return error.kind() == ErrorKind::WouldBlock
+                        && self.got_on.elapsed() < PATIENCE;
+                }
+            }
+            self.got_on = Instant::now();
+        }
+        false
+    }
+}
+
 fn serve(listener: &TcpListener, page: impl Fn(&str) -> Page) {
-    let mut callers = VecDeque::new();
+    let (mut callers, mut readers) = (VecDeque::new(), VecDeque::new());
     loop {
         // Only half are new at a time, so each is looked at twice before it can be pushed out.
         for _ in 0..CALLERS_MAX / 2 {
-            let Ok(caller) = accept(listener, callers.is_empty()) else { break };
+            let Ok(caller) = accept(listener, callers.is_empty() && readers.is_empty()) else {
+                break;
+            };
             callers.drain(..callers.len() / CALLERS_MAX);
             callers.push_back(caller);
         }
-        callers.retain_mut(|caller| match answer(caller, &page) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => caller.came.elapsed() < PATIENCE,
-            ended => {
-                tracing::debug!(?ended, "a request for metrics has ended");
-                thread::sleep(REST);
-                false
+        for mut caller in mem::take(&mut callers) {
+            match answer(&mut caller, &page) {
+                Ok(bytes) => {
+                    let (stream, unsent, got_on) = (caller.stream, bytes.into(), Instant::now());
+                    readers.push_back(Reader { stream, unsent, got_on });
+                    readers.retain_mut(Reader::send_more);
+                    readers.drain(..readers.len().saturating_sub(CALLERS_MAX));
+                    thread::sleep(REST);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    callers.extend((caller.came.elapsed() < PATIENCE).then_some(caller));
+                }
+                Err(error) => tracing::debug!(%error, "a request for metrics has failed"),
             }
-        });
+        }
+        readers.retain_mut(Reader::send_more);
         thread::sleep(REST);
     }
 }
@@ -90,7 +125,7 @@ fn accept(listener: &TcpListener, waits: bool) -> io::Result<Caller> {
 }
 
 /// It fails with `WouldBlock` until the request is whole.
-fn answer(caller: &mut Caller, page: impl Fn(&str) -> Page) -> io::Result<()> {
+fn answer(caller: &mut Caller, page: impl Fn(&str) -> Page) -> io::Result<Vec<u8>> {
     let (Caller { stream, request: bytes, .. }, mut more) = (caller, [0; REQUEST_BYTES_MAX]);
     let Page { status, content_type, body } = loop {
         let read = stream.read(&mut more[..REQUEST_BYTES_MAX - bytes.len()])?;
@@ -105,9 +140,43 @@ fn answer(caller: &mut Caller, page: impl Fn(&str) -> Page) -> io::Result<()> {
             _ => break Page::plain("400 Bad Request", "expected a GET of at most 8 KiB"),
         }
     };
-    stream.set_nonblocking(false)?;
     let (length, close) = (body.len(), "Connection: close");
     let head = format!("Content-Type: {content_type}\r\nContent-Length: {length}\r\n{close}");
-    stream.set_write_timeout(Some(PATIENCE))?;
-    stream.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}").as_bytes())
+    Ok(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}").into_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_secs(60);
+    /// More than a connection's buffers take.
+    const LARGE_BYTES: usize = 8 << 20;
+
+    fn ask(address: SocketAddr) -> TcpStream {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(DEADLINE)).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+        stream
+    }
+
+    fn port(page_bytes: usize) -> SocketAddr {
+        let page = move |_: &str| Page::plain("200 OK", &"x".repeat(page_bytes));
+        listen(([127, 0, 0, 1], 0).into(), page).unwrap()
+    }
+
+    #[test]
+    fn callers_who_do_not_read_do_not_hold_up_a_scrape() {
+        let address = port(LARGE_BYTES);
+        // One after the other, they would take twice as long as the scrape waits.
+        let _deaf = Vec::from_iter((0..DEADLINE.as_secs()).map(|_| ask(address)));
+        assert!(io::read_to_string(ask(address)).unwrap().len() > LARGE_BYTES);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue K22")]
+    fn a_caller_with_no_password_is_told_nothing() {
+        let answer = io::read_to_string(ask(port(1))).unwrap();
+        assert!(!answer.contains("200 OK"), "known issue K22: a metrics port has no password");
+    }
 }
