@@ -2,11 +2,40 @@
 
 The rule was patched three times ([B708](bugs/B708-an-older-packet-won.md), B733, and then for events that were held up), and testers broke it each time.
 
-**No rule is always right.** An event names no sender. Phone 1 places a marker at 100 s. An event for it comes at 129 s, stamped 99 s.
-Either phone 2 is 30 s slow and has just sent it, or its clock is right and its link held the event for 30 s. The bridge gets the same bytes at the same times, and the right answers are opposite.
-Each patch had only moved the line between those two.
+## No rule is always right
 
-**The rule.** Events count in the order of their coming. One is late only if it has been heard before, or if the clock of the event in force stamped it earlier.
+**Claim.** No bridge has, in every history, the last deed in force once all events have come. It rests on four assumptions:
+
+1. A bridge knows only the bytes that its server sends, the times at which they come, and the world.
+2. A phone's clock may be slow, and a phone's link to the server may hold events up, by the same amount.
+3. A sender need send nothing but its deeds, and need answer nothing. pytak's need not.
+4. The server adds nothing that tells when an event left its phone. A stamp of its coming to the server tells no more than the bridge knows.
+
+**Proof.** Phone 1 has a right clock and a quick link, and places a marker at 100 s. Phone 2 sends one event for it, which is stamped *s* < 100 and comes at *c* > 100.
+
+| history | phone 2's clock | its link | its deed is at | the last deed is |
+| --- | --- | --- | --- | --- |
+| A | slow by *c* − *s* | quick | *c* | phone 2's |
+| B | right | holds it for *c* − *s* | *s* | phone 1's |
+
+By 2 both can happen. By 3 and 4 the bridge gets the same bytes at the same times in both, whatever it sends. By 1 it does the same in both, and so is wrong in one.
+That holds for every *s* and *c*, and for a move as for a deletion. So a rule can only choose, for each pair, the history in which it is wrong:
+
+| event | *s*, *c* | the rule is wrong in | |
+| --- | --- | --- | --- |
+| a deletion | any, such as 99, 106 | B | [B744](bugs/B744-a-held-up-deletion-wins.md) |
+| a move | 99, 129 | A | [B800](bugs/B800-a-slow-clock-looks-like-a-slow-link.md) |
+| a move | 70, 101 | B | B800 |
+| a machine's report | 73, 103 | A | B800 |
+
+A greeting's age is the same case: an event that is stamped 10 s ago has waited for 10 s, or is new and from a slow phone.
+
+**What it does not show.** It does not show that this rule is wrong least often. A phone that names itself in its markers, and often reports its own place, breaks assumption 3: a short stall then shows as a change in its delay.
+A delay that is constant still looks like a slow clock.
+
+## The rule
+
+Events count in the order of their coming. One is late only if it has been heard before, or if the clock of the event in force stamped it earlier.
 Whether it was that clock is one guess, in one function, by what the two events do:
 
 | in force | then | one clock, if | why |

@@ -30,6 +30,7 @@ Two limits have no such proof. The marker comes back if no bridge has run for 11
 **Cost.** A new TAK thing appears one round trip later. Its question leaves a record under `records_max`, and so does each renewal. Finding the key takes about as many hashes as the world has regions.
 
 **Checks.** Of 2,000 fires on taky, 200 were deleted. Without the fix a restart brought all back. With it none showed, and the others kept their ids, through four restarts: one of them in a pause, and one 13,000 ticks later.
+For the second fix, a stand-in for taky had 6,000 fires, of which 5,000 were deleted. The bridge was restarted four times, once just before a pause and once in a halt. With the first fix 1,587 to 3,271 came back, and with the second none. No live one was lost.
 
 **Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, which was seen to fail without either fix. In `tracks/tests.rs`, the six from `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale` on.
 `test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so` is expected to fail.

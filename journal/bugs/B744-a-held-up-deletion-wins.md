@@ -10,7 +10,6 @@
 
 **Tried.** A deletion that had taken 3 to 15 s longer than the marker was called late. That lost the deletion of a phone that was slow by as much ([B820](B820-a-slow-phones-deletion-was-lost.md)), and was undone.
 
-**Why no rule has both.** A marker comes at 100 s, and a deletion that is stamped 99 s comes at 106 s. Either it was held up for 7 s, or a phone that is 7 s slow has just sent it.
-The bridge gets the same bytes at the same times. The manual promises the second: "A deletion counts whatever its `time`".
+**Why no rule has both.** [The proof](../tak-order.md#no-rule-is-always-right) has a pair of histories that the bridge cannot tell apart. The manual promises the other of the two: "A deletion counts whatever its `time`".
 
 **Tests.** `a_deletion_that_was_held_up_leaves_a_marker_that_was_placed_anew` and `deeds_on_a_link_that_stalls_never_beat_later_ones`, which are expected to fail.

@@ -991,3 +991,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [T805](T805-a-restarted-player-played-a-row-early.md): A player that was restarted in an outage played rows before their time
 - [W900](W900-a-limit-that-began-late.md): The lab's limit on CPU began late on a busy machine
 - [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
+- [B900](B900-a-missed-resume-left-tracks-behind.md): A resume that a stalled bridge missed left its tracks behind
+- [B901](B901-a-rider-kept-its-own-altitude.md): A rider went out to DIS and TAK at its own old altitude
+- [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander

@@ -45,13 +45,14 @@ test("it keeps to the clock's speed, and stops where the clock does", () => {
   expect(after(900, { speed: 0 })).toBe(100);
 });
 
+const corner = (x_m: number, y_m: number) => ({ x_m, y_m, lon: 0, lat: 0 });
+const regions: Region[] = [0, 1].map((region) => ({
+  region,
+  bounds: { south_west: corner(1000 * region, 0), north_east: corner(1000 * region + 1000, 900) },
+  group: [],
+}));
+
 test("none is drawn inside a region that is closed to it, or has stopped", () => {
-  const corner = (x_m: number, y_m: number) => ({ x_m, y_m, lon: 0, lat: 0 });
-  const regions: Region[] = [0, 1].map((region) => ({
-    region,
-    bounds: { south_west: corner(1000 * region, 0), north_east: corner(1000 * region + 1000, 900) },
-    group: [],
-  }));
   const drawn = (vx: number, closed: Kind[], health: RegionStatus["health"] = "ok") => {
     const view = { ...viewAt(0, { id: 7, x: 990, vx, kind: 2 }), speed: 10 };
     const limitsS = secondsToBarriers(view, regions, [{ region: 1, health, closed }]);
@@ -59,6 +60,13 @@ test("none is drawn inside a region that is closed to it, or has stopped", () =>
   };
   expect([drawn(20, ["vehicle"]), drawn(20, [], "unreachable")]).toEqual([1000, 1000]);
   expect([drawn(20, ["person"]), drawn(-20, ["vehicle"])]).toEqual([1040, 940]);
+});
+
+test("known issue B803: one is drawn inside a region whose quota then refuses it", () => {
+  const view = viewAt(0, { id: 7, x: 999, vx: 20, kind: 2 });
+  const limitsS = secondsToBarriers(view, regions, [{ region: 1, health: "ok", closed: [] }]);
+  const drawnX = new Reckoning(view, 0, undefined, limitsS).at(250).x(0);
+  expect(() => expect(drawnX, "known issue B803").toBe(1000)).toThrow("known issue B803");
 });
 
 test("one that is held is never drawn over the border", () => {
