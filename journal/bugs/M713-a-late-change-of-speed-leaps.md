@@ -1,23 +1,37 @@
 # M713. A change of speed that the council finishes late takes effect in the past
 
-**State:** open
+**State:** fixed if a quorum of the seats that answer has not locked on the change. The rest is open, and no fix can keep all the promises
 
 **Found by.** A tester with liars, though it takes none.
 
-**How it showed.** The council's servers were paused for 15 s as they voted on `speed 10`. When they woke, the other group played two minutes of the exercise at once. A late `start` or `resume` should do the same.
+**How it showed.** The council's servers were paused for 15 s as they voted on `speed 10`. One had precommitted. When they woke, the other group played two minutes of the exercise at once. A `resume` did the same after a power cut.
 
-**Cause.** An entry dates its change, and one that has a polka is committed however old it is.
+**Cause.** An entry dates its change, and one that had a polka was committed however old it was.
 
-**A fix that was withdrawn,** for [M800](M800-a-late-entry-can-still-get-out.md). A seat that decides such an entry after its time logs it, and shows it only to the other seats. The next entry keeps the old schedule until a second after its own time, and begins the change there.
-If that one is late too, it is withheld likewise, up to three in a row. A seat prevotes it only if it withholds the last itself. A seat that hears of the entry as ordinary news takes it, since somebody had it in time.
-No vote or quorum changes, and no stored entry.
+**Fix.** A seat overlooks the first polka that it sees for an entry whose start, resume, step or speed began over a second ago. It precommits nothing, and proposes afresh in its turn.
+If a quorum does so, a fresh entry wins, and that dates the change anew or refuses it as late. If none has won once that quorum must have had a proposer, the seats give way.
 
-These were thought through, and not built.
+To Tendermint an overlooked polka is a lost message. So no lock, quorum or stored entry changes, and a certified entry never moves.
 
-| option | why not |
+**Cost.** An overdue entry that cannot be replaced takes up to three more rounds among four seats, and six among twelve.
+
+On real processes the tester's script showed no leap in 21 halts. Before, it showed one in two.
+
+**Left.** The change keeps its time if two seats of four had locked when the council halted, or one had and another stays silent. So it may if a seat had the polka in time without locking, or if the rounds fail for another reason until the seats give way.
+
+**Why no protocol removes all of that.** Take the first moment at which any honest server or client has a change in force, for time T. Delay every message between it, the council and another group from then until long after T.
+That group plays on by the old schedule, as its lease promises. Afterwards the change either keeps T, which is in that group's past, or moves, though it was confirmed.
+Now delay one message more, the one that put it in force. Nobody has seen the change, but all the others hear just what they did before. They must not wait for one server, so they decide the same.
+
+More phases only move that last message. So one of three promises must yield: that a confirmed change stays, that regions play without the council, or that no due tick changes. The third does, as it does for any group that misses a change.
+
+| tried or thought through | why not |
 | --- | --- |
-| Refuse a locked entry that has grown old | Another seat may have committed it, so the log could fork. |
-| Let a second entry date the change | That one can be late in the same way. |
-| Servers hold back a faster schedule that reaches them late, until an entry has moved its start up to the furthest frontier | A group that got it in time has played by it, and clients believe a certified entry at once. It needs a fifth rule of the clock, a mark in the entry, which is a new format, and the clock's model. |
+| Seats withhold an entry that they decide late, and the next puts its change off | It moved a confirmed change, and was withdrawn: [M800](M800-a-late-entry-can-still-get-out.md). |
+| A locked seat refuses an entry that has grown old | Another seat may have committed it, so the log could fork. |
+| A second entry dates or confirms the change | That one can be late in the same way. |
+| Put it off only if every seat says that it was late | A liar can complete the certificate in time, show it to a client, and deny that. |
+| A first entry ends every lease at T | A council that halts then stops every region, and the ticks since T are still played at once. |
 
-**Test.** The one in `crates/server/tests/node/council.rs` that names M713 is expected to fail.
+**Tests.** In `crates/server/tests/node/late_changes.rs`, `an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it` and `a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it` failed without the fix.
+The proof's two runs are `a_change_that_one_seat_had_in_force_in_time_is_not_moved_by_the_rest`, and `an_overdue_change_on_which_every_seat_has_locked_leaves_the_past_alone`, which is expected to fail.

@@ -17,7 +17,9 @@ use crate::{
     agreement::{Driver, Poll, is_proposal},
     tuning::{
         ROUND_MAX,
-        council::{GROWING_ROUNDS, PROPOSAL_WAIT, REPEAT_EVERY, ROUNDS_PER_DRIVER, STEP_WAIT},
+        council::{
+            GROWING_ROUNDS, OVERDUE_US, PROPOSAL_WAIT, REPEAT_EVERY, ROUNDS_PER_DRIVER, STEP_WAIT,
+        },
     },
 };
 
@@ -72,6 +74,8 @@ pub(super) struct Sitting {
     /// The step that a quorum has taken and we wait out, and since when.
     waiting: Option<((Round, VoteKind), Moment)>,
     next_repeat: Moment,
+    /// The round from which we take the polka of an overdue entry after all.
+    gives_way_in: Option<Round>,
 }
 
 impl Sitting {
@@ -90,6 +94,7 @@ impl Sitting {
             opened: None,
             waiting: None,
             next_repeat: Moment(0),
+            gives_way_in: None,
         }
     }
 
@@ -188,7 +193,22 @@ impl Sitting {
         self.driver.skip_to(&NextEntry::of(chamber, &self.ballots), reached);
     }
 
+    /// Whether to act as if this polka had been lost, because its change would take effect in the past. If a
+    /// quorum does, a fresh entry wins. If none has won once such a quorum must have had a proposer, some
+    /// seat may have committed this one.
+    fn overlooks(&mut self, chamber: &Chamber, Polka { entry, certificate }: &Polka) -> bool {
+        let (council, round) = (chamber.council(), self.driver.round.max(certificate.round));
+        let spare_seats = (council.servers().len() - council.quorum()) as u32;
+        let begins_us = entry.schedule.first_new_run_us(&chamber.entry.schedule);
+        begins_us.is_some_and(|at_us| at_us < chamber.unix_us - OVERDUE_US)
+            && self.ballots.polkas.values().all(|held| held.entry != *entry)
+            && round < *self.gives_way_in.get_or_insert(round.plus(spare_seats + 2))
+    }
+
     fn keep_polka(&mut self, chamber: &Chamber, polka: Polka) {
+        if self.overlooks(chamber, &polka) {
+            return;
+        }
         self.ballots.polkas.insert(polka.certificate.round, polka.clone());
         let poll = NextEntry::of(chamber, &self.ballots);
         self.driver.skip_to(&poll, polka.certificate.round);

@@ -1,0 +1,95 @@
+//! The council halts while it votes on a change, and goes on after the change's time.
+
+use baton_group::CouncilMessage;
+
+use crate::{cluster::*, crews::*};
+
+const FASTER: ClockChange = ClockChange::Speed(Speed::FASTEST);
+
+fn is_vote(message: &Message, kind: VoteKind) -> bool {
+    matches!(message, Message::Council(CouncilMessage::Vote(it, _)) if it.vote.kind == kind)
+}
+
+/// Every seat prevotes the change, but only these hear of that, and lock on it.
+fn halt_with_locks(crews: &mut Crews, change: ClockChange, locked: &[u16], ms: u64) -> Request {
+    let motion = Request::Motion(crews.agreed(change, 200_000));
+    crews.submit(&motion);
+    crews.run_screening(ms, |_, to, it| {
+        !is_vote(it, VoteKind::Precommit)
+            && (locked.contains(&to) || !is_vote(it, VoteKind::Prevote))
+    });
+    motion
+}
+
+/// Lets the council decide, and returns whether that has changed which tick was due beforehand.
+fn changes_the_past(crews: &mut Crews) -> bool {
+    let (motions, unix_us) = (crews.entry(4).motions, crews.unix_us());
+    let due = crews.entry(4).schedule.tick_at(unix_us);
+    crews.run_ms(6_000);
+    assert_eq!(crews.entry(4).motions, motions + 1);
+    crews.entry(4).schedule.tick_at(unix_us) != due
+}
+
+#[test]
+fn an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it() {
+    for locked in [&[][..], &[0], &[1], &[2], &[3]] {
+        for (ms, refusal) in [(3_000, None), (12_000, Some(ScheduleError::RewritesPast))] {
+            let mut crews = Crews::new();
+            halt_with_locks(&mut crews, FASTER, locked, ms);
+            assert!(!changes_the_past(&mut crews), "{locked:?} were locked for {ms} ms");
+            assert_eq!(crews.entry(4).decision.unwrap().refusal, refusal);
+        }
+    }
+}
+
+#[test]
+fn a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it() {
+    for locked in 0..4 {
+        let mut crews = Crews::new();
+        crews.change(ClockChange::Pause);
+        crews.run_ms(1_000);
+        let motion = halt_with_locks(&mut crews, ClockChange::Resume(None), &[locked], 200);
+        crews.switch_off_for(5_000, 0..8);
+        crews.submit(&motion);
+        assert!(!changes_the_past(&mut crews), "seat {locked} was locked");
+        assert_eq!(crews.last_ticks(), [None]);
+    }
+}
+
+/// The quorum needs a seat that is locked, so the others must give way.
+#[test]
+fn an_overdue_change_that_cannot_be_replaced_does_not_halt_the_council() {
+    for (locked, dead) in [(&[0, 1][..], None), (&[0], Some(1)), (&[2], Some(3))] {
+        let mut crews = Crews::new();
+        halt_with_locks(&mut crews, FASTER, locked, 3_000);
+        dead.into_iter().for_each(|server| crews.switch_off(server));
+        crews.run_ms(10_000);
+        assert_eq!(crews.entry(4).motions, 1, "{locked:?} were locked");
+    }
+}
+
+/// Seat 0 alone gets the precommits, and nothing more is heard of it. The rest hear just what they do in
+/// the next test, so whatever makes that one pass is likely to fail this one.
+#[test]
+fn a_change_that_one_seat_had_in_force_in_time_is_not_moved_by_the_rest() {
+    let mut crews = Crews::new();
+    crews.change(FASTER);
+    crews.run_screening(5_000, |from, to, it| match it {
+        Message::Clock(_) => from != 0,
+        _ => to == 0 || !is_vote(it, VoteKind::Precommit),
+    });
+    let confirmed = crews.entry(0).schedule.clone();
+    assert_eq!((confirmed.number(), crews.entry(4).motions), (1, 0));
+    crews.switch_off(0);
+    crews.run_ms(6_000);
+    assert_eq!(crews.entry(4).schedule, confirmed);
+}
+
+#[test]
+#[should_panic(expected = "known issue M713")]
+fn an_overdue_change_on_which_every_seat_has_locked_leaves_the_past_alone() {
+    let mut crews = Crews::new();
+    halt_with_locks(&mut crews, FASTER, &[0, 1, 2, 3], 5_000);
+    crews.switch_off(0);
+    assert!(!changes_the_past(&mut crews), "known issue M713: the clock leaps");
+}
