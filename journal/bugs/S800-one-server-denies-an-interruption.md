@@ -1,6 +1,6 @@
 # S800. One server denies an interruption that begins just before a pause
 
-**State:** open
+**State:** fixed
 
 **Found by.** The simulator, in seed 3000000700002 at `066d6f8d`.
 
@@ -8,8 +8,10 @@
 The council and all other servers called the clock interrupted, and server 2 never did. The simulator's director waits until they agree, and so never resumed.
 Nothing was lost, and the client was told of the interruption.
 
-**Cause.** `Clock::review` counts the server's own lock as reached, and no later tick falls due. `Clock::needs` shows a lock with no polka to the council only if the server itself is interrupted.
+**Cause.** `Clock::review` counts the server's own lock as reached, and no later tick falls due. `Clock::needs` showed a lock with no polka to the council only if the server itself was interrupted.
 
-**Fix.** None has been tried. `needs` could also ask whether the council's entry is interrupted.
+**Fix.** It does so too if the council's entry is interrupted. The council then counts that tick as reached, as it does any other lock, and all agree.
 
-**Test.** `the_servers_agree_on_the_clock_if_one_alone_has_seconded_the_last_tick_of_a_step`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `the_servers_agree_on_the_clock_if_one_alone_has_seconded_the_last_tick_of_a_step` failed without the fix.

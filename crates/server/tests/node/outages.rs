@@ -566,7 +566,6 @@ fn a_region_that_commits_far_behind_a_halted_one_keeps_the_world_from_being_inte
 
 /// Its lock has no polka, and no later tick is due, so the server itself sees no outage.
 #[test]
-#[should_panic(expected = "known issue S800")]
 fn the_servers_agree_on_the_clock_if_one_alone_has_seconded_the_last_tick_of_a_step() {
     let mut crews = Crews::new();
     crews.testnet.machines.iter_mut().flat_map(|it| &mut it.0).for_each(|it| it.vote_once());
@@ -578,5 +577,5 @@ fn the_servers_agree_on_the_clock_if_one_alone_has_seconded_the_last_tick_of_a_s
     });
     let stops = Vec::from_iter((0..8).map(|server| crews.node(server).clock().interrupted_at));
     let councils = crews.entry(0).interrupted_at(&crews.fixture.world);
-    assert_eq!(stops, [councils; 8], "known issue S800: it keeps its lock to itself");
+    assert_eq!(stops, [councils; 8]);
 }
