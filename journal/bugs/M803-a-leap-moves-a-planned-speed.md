@@ -1,6 +1,6 @@
 # M803. A leap moves a planned change of speed
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the clock.
 
@@ -8,6 +8,10 @@
 
 **Cause.** Levelling keeps a span at its tick, and a plan at its time.
 
-**Fix.** None was built. It should lay the ticks out again by the plans, as a change of speed does.
+**Fix.** A span that a plan begins in a running world now begins at the tick after the plan's time. The span before it goes on until then, or until a planned pause.
+A schedule without plans is levelled as before, since a stored founding is checked by doing so.
 
-**Test.** `a_planned_speed_keeps_its_time_when_a_running_clock_leaps` is expected to fail.
+**Cost.** None.
+
+**Tests.** `a_planned_speed_keeps_its_time_when_a_running_clock_leaps` failed without the fix. `a_leap_keeps_the_past_each_pause_at_its_tick_and_each_speed_at_its_time` tries random plans.
+It found that the first fix missed a resume at the very time of its pause.

@@ -58,6 +58,14 @@ impl Schedule {
         self.plans.contains(&Plan { at_us: span.from_us, speed: None, goes_on: true })
     }
 
+    /// The time of the plan by which a running world turns into this span, if that is after `after_us`.
+    pub(super) fn planned_turn_us(&self, index: usize, after_us: i64) -> Option<i64> {
+        let (from_us, tick) = (self.spans.get(index)?.from_us, self.before(index));
+        let at_us = self.plans.iter().map(|plan| plan.at_us).rfind(|at_us| *at_us <= from_us)?;
+        let turns = from_us == self.due_us(tick) && self.tick_at(at_us).next() >= tick;
+        (turns && at_us > after_us && self.phase_at(at_us).is_running()).then_some(at_us)
+    }
+
     pub(super) fn with_plan(mut self, plan: Plan) -> Self {
         self.plans.insert(self.plans.partition_point(|it| it.at_us <= plan.at_us), plan);
         self.plans.drain(..self.plans.len().saturating_sub(SPANS_MAX));

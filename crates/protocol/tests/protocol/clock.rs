@@ -341,16 +341,40 @@ fn a_speed_that_fell_in_a_pause_is_shown_and_outlasts_a_leap() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M803")]
 fn a_planned_speed_keeps_its_time_when_a_running_clock_leaps() {
     let mut log = Log::running();
     log.decide(1, ClockChange::Speed(Speed::times(2.0).unwrap()), 50);
     log.renew(10, Some(500));
-    assert_eq!(
-        log.entry.schedule.next_speed(DAWN + 45 * S),
-        Speed::REAL,
-        "known issue M803: it is early"
-    );
+    assert_eq!(log.entry.schedule.next_speed(DAWN + 45 * S), Speed::REAL);
+    assert_eq!(log.entry.schedule.planned_speeds(DAWN + 10 * S).count(), 1);
+}
+
+proptest! {
+    #[test]
+    fn a_leap_keeps_the_past_each_pause_at_its_tick_and_each_speed_at_its_time(
+        plans in prop::collection::vec((0..7u32, 3..60i64), 0..8),
+        lead in 41..900u32,
+    ) {
+        let mut log = Log::running();
+        for (kind, at_s) in plans {
+            let speed = Speed::times(f64::from(kind + 1)).unwrap();
+            let others = [Pause, Resume(None), Resume(Some(speed)), Step(30)];
+            log.decide(1, *others.get(kind as usize).unwrap_or(&ClockChange::Speed(speed)), at_s);
+        }
+        let (old, present) = (log.entry.schedule.clone(), Tick(log.tick_at(10)));
+        let tick = Tick(log.tick_at(12) + lead);
+        log.entry.level_max = tick;
+        log.renew(10, Some(tick.0));
+        let new = &log.entry.schedule;
+        prop_assert_eq!(new.check(&log.fixture.world), Ok(()));
+        prop_assert_eq!((new.due(present), log.tick_at(10)), (old.due(present), tick.0));
+        prop_assert_eq!(new.last_tick(), old.last_tick().map(|last| last.max(tick)));
+        prop_assert!(old.next_pause(tick).is_none_or(|it| new.next_pause(it.minus(1)) == Some(it)));
+        for unix_us in (10..70).map(|s| DAWN + s * S + S / 2) {
+            let phase = new.phase_at(unix_us);
+            prop_assert!(!phase.is_running() || phase == old.phase_at(unix_us), "{old:?} {new:?}");
+        }
+    }
 }
 
 #[test]
