@@ -67,6 +67,8 @@ pub enum Flaw {
     NoLease,
     /// Each renewal counts the tick that is due as reached, though no crew has moved.
     RenewalsCountAsMovement,
+    /// So does each frontier that is new to the council, however old it is.
+    FrontiersCountAsMovement,
     /// An entry with an earlier time takes back part of a lease.
     LeaseMayFall,
     ServersIgnoreLapse,
@@ -208,7 +210,7 @@ impl Clock {
                     is_carried && is_to_go_on && outcome.entry.renewed.is_none();
             }
         }
-        history.on_entry(state.now, &outcome, state.crew.tick, is_asked);
+        history.on_entry(state.now, &outcome, state.crew.tick, is_asked, self.colluders);
         state.newest = outcome.entry;
     }
 

@@ -184,9 +184,9 @@ impl Entry {
         (is_overdue && !is_excused).then_some(reached)
     }
 
-    /// K4. Only a crew that has moved shows that there was no outage.
+    /// K4. Neither a renewal nor a frontier shows that a crew is moving now.
     fn count_as_reached(&mut self, model: &Clock, time: Time, has_moved: bool) {
-        if has_moved || model.has(Flaw::RenewalsCountAsMovement) {
+        if (has_moved && model.has(Flaw::FrontiersCountAsMovement)) || model.has(Flaw::RenewalsCountAsMovement) {
             self.reached = self.schedule.tick_at(time);
         } else if self.catch_up <= time {
             self.reached = self.reached.max(self.schedule.tick_at(self.catch_up));

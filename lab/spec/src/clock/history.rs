@@ -28,7 +28,7 @@ pub(super) struct History {
     pub has_stayed_interrupted: bool,
     /// The most motions of any entry that the crew has held.
     pub motions_heard: u8,
-    /// The last time at which the crew played, or the council learned that one had.
+    /// The last time at which the crew played, or colluders made it seem that theirs had.
     pub last_alive: Time,
     /// The tick at which a total outage began, until the world goes on.
     pub outage: Option<Tick>,
@@ -83,9 +83,9 @@ impl History {
     }
 
     /// `is_asked` says whether the agencies have just had a new motion carried.
-    pub fn on_entry(&mut self, now: Time, outcome: &Outcome, crew_tick: Tick, is_asked: bool) {
+    pub fn on_entry(&mut self, now: Time, outcome: &Outcome, crew_tick: Tick, is_asked: bool, may_be_forged: bool) {
         let Outcome { entry, leap, frontier, has_moved, .. } = outcome;
-        if *has_moved {
+        if *has_moved && may_be_forged {
             self.last_alive = now;
         }
         if is_asked && self.catch_up() == Some(now) {

@@ -114,6 +114,7 @@ fn each_rule_of_a_lapse_is_needed() {
 fn each_rule_of_a_lease_is_needed() {
     assert_breaks(Flaw::NoLease, LONG, NEAR);
     assert_breaks(Flaw::RenewalsCountAsMovement, PLAIN, OUTAGE);
+    assert_breaks(Flaw::FrontiersCountAsMovement, PLAIN, OUTAGE);
     assert_breaks(Flaw::LeaseMayFall, UNSTEADY_COUNCIL, LEVEL);
 }
 
