@@ -3,8 +3,8 @@
 //! - **K1, level.** The clock leaps to a region that missed a change and ran ahead, as far as a lease allowed.
 //! - **K2, order.** One motion of each number is carried or refused, for good, and one amendment enacted.
 //! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
-//! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`, and one that
-//!   shows a region to have moved counts the tick that was due then as reached.
+//! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`. One that
+//!   shows when a region moved counts the tick that was due then as reached.
 
 use std::{sync::Arc, time::Duration};
 
@@ -148,8 +148,8 @@ impl ClockEntry {
             (next.furthest, next.reached) = (self.furthest.max(tick), next.reached.max(tick));
         }
         // Before the motion, which would otherwise call off a catch-up that has begun.
-        if next.lapse(world, next.reached, time_us).is_none() {
-            next.count_as_reached(next.furthest > self.furthest);
+        if next.catch_up_us <= time_us && next.interrupted_at(world).is_none() {
+            next.reached = next.reached.max(next.schedule.tick_at(next.catch_up_us));
         }
         if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
             next.decide(world, signed);
@@ -184,7 +184,8 @@ impl ClockEntry {
         held.schedule.due(played).is_none_or(|played_us| played_us < due_us)
     }
 
-    /// K4: the tick that counts as reached, if a region was seen to commit at this time.
+    /// K4: the tick that counts as reached, if a region was seen to commit at this time. A frontier
+    /// counts only its own tick, since it may be old.
     pub fn reached_by(&self, sighted_us: i64) -> Tick {
         self.reached.max(self.schedule.tick_at(sighted_us.max(0)).min(self.leased))
     }
@@ -276,16 +277,6 @@ impl ClockEntry {
         match phase {
             Phase::Interrupted => Some(self.catch_up_us).filter(|at_us| *at_us > unix_us),
             phase => phase.ends_us(),
-        }
-    }
-
-    /// K4. A world that moves has had no outage, however far behind it is. That the council sits shows
-    /// nothing, since a seat can rejoin it in a pause, and not its regions.
-    fn count_as_reached(&mut self, has_moved: bool) {
-        if has_moved {
-            self.reached = self.schedule.tick_at(self.time_us);
-        } else if self.catch_up_us <= self.time_us {
-            self.reached = self.reached.max(self.schedule.tick_at(self.catch_up_us));
         }
     }
 

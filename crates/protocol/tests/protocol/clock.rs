@@ -130,7 +130,7 @@ fn plans_cannot_fill_the_schedule() {
 #[test]
 fn a_lease_is_renewed_unless_the_world_has_been_out_and_is_never_taken_back() {
     let mut log = Log::running();
-    log.renew(60, Some(1));
+    log.renew(60, Some(1_200));
     assert_eq!((log.entry.reached, log.entry.leased), (Tick(1_200), Tick(20 * 680)));
     log.renew(59, None);
     assert_eq!(log.entry.leased, Tick(20 * 680));
@@ -142,16 +142,16 @@ fn a_lease_is_renewed_unless_the_world_has_been_out_and_is_never_taken_back() {
 }
 
 #[test]
-fn only_a_new_frontier_counts_the_tick_that_is_due_as_reached() {
+fn a_frontier_counts_only_its_own_tick_as_reached() {
     let mut log = Log::running();
     log.renew(10, Some(5));
     log.renew(20, Some(6));
-    for (s, frontier) in [(30, None), (40, Some(5)), (50, Some(6)), (80, Some(6))] {
+    for (s, frontier) in [(30, None), (40, Some(5)), (50, Some(6)), (60, Some(6))] {
         log.renew(s, frontier);
-        assert_eq!((log.entry.reached, log.entry.leased.0), (Tick(400), 20 * (620 + s as u32)));
+        assert_eq!((log.entry.reached, log.entry.leased.0), (Tick(6), 20 * (620 + s as u32)));
     }
-    log.renew(81, Some(6));
-    assert_eq!(log.stop(), Some(400));
+    log.renew(61, Some(7));
+    assert_eq!(log.stop(), Some(7));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! When a region was last seen to commit, in a world that is behind the clock while its council is silent.
+//! When a region was last seen to commit, in a world that is behind the clock.
 
 use baton_protocol::{Sightings, World};
 

@@ -1,4 +1,4 @@
-//! Faults that the clock does not bear.
+//! Faults at the limit of what the clock bears.
 
 use baton_protocol::ClockChange::Pause;
 
@@ -10,7 +10,6 @@ fn with_short_limits() -> Crews {
 
 /// Only the council's messages get through, and the liar's commits are from before that.
 #[test]
-#[should_panic(expected = "known issue K29")]
 fn a_liar_that_doles_out_old_commits_does_not_have_an_outage_played() {
     let mut crews = with_short_limits();
     let halted = crews.replica(0, HOME).tick;
@@ -19,10 +18,7 @@ fn a_liar_that_doles_out_old_commits_does_not_have_an_outage_played() {
             .run_screening(1_000, |_, _, it| matches!(it, Message::Council(_) | Message::Clock(_)));
         (0..4).for_each(|seat| crews.show_forged(5, seat, halted.plus(second)));
     }
-    assert!(
-        crews.node(0).clock().interrupted_at.is_some(),
-        "known issue K29: it counts as running"
-    );
+    assert!(crews.node(0).clock().interrupted_at.is_some(), "it counts as running");
 }
 
 #[test]

@@ -336,16 +336,15 @@ fn only_a_long_power_cut_interrupts_a_world_that_is_behind() {
     }
 }
 
-/// Sightings would say the same, so the servers are told nothing but the council's entries.
+/// Sightings would say the same, so the servers abroad are told nothing but the council's entries.
 #[test]
 fn the_councils_word_alone_keeps_a_world_that_is_behind_from_being_interrupted() {
     let mut crews = far_behind();
-    crews.run_screening(
-        90_000,
-        |_, _, message| !matches!(message, Message::Clock(news) if !news.sightings.0.is_empty()),
-    );
+    crews.run_screening(90_000, |_, to, message| {
+        to < 4 || !matches!(message, Message::Clock(news) if !news.sightings.0.is_empty())
+    });
     assert_eq!(crews.entry(0).interrupted_at(&crews.fixture.world), None);
-    assert_eq!(crews.node(0).clock().interrupted_at, None);
+    assert_eq!(interrupted(&crews), 0);
 }
 
 /// No message of the council's gets through. Returns the ticks that the region abroad has played meanwhile.

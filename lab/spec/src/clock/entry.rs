@@ -186,7 +186,9 @@ impl Entry {
 
     /// K4. Neither a renewal nor a frontier shows that a crew is moving now.
     fn count_as_reached(&mut self, model: &Clock, time: Time, has_moved: bool) {
-        if (has_moved && model.has(Flaw::FrontiersCountAsMovement)) || model.has(Flaw::RenewalsCountAsMovement) {
+        if (has_moved && model.has(Flaw::FrontiersCountAsMovement))
+            || model.has(Flaw::RenewalsCountAsMovement)
+        {
             self.reached = self.schedule.tick_at(time);
         } else if self.catch_up <= time {
             self.reached = self.reached.max(self.schedule.tick_at(self.catch_up));

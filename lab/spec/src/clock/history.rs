@@ -83,7 +83,14 @@ impl History {
     }
 
     /// `is_asked` says whether the agencies have just had a new motion carried.
-    pub fn on_entry(&mut self, now: Time, outcome: &Outcome, crew_tick: Tick, is_asked: bool, may_be_forged: bool) {
+    pub fn on_entry(
+        &mut self,
+        now: Time,
+        outcome: &Outcome,
+        crew_tick: Tick,
+        is_asked: bool,
+        may_be_forged: bool,
+    ) {
         let Outcome { entry, leap, frontier, has_moved, .. } = outcome;
         if *has_moved && may_be_forged {
             self.last_alive = now;
