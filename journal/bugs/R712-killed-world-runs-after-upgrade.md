@@ -8,11 +8,11 @@
 
 **Cause.** The founding keeps the running schedule, so the world was interrupted only if it had been down for `outage_s`.
 
-**Fix.** `baton upgrade` waits out the rest of `outage_s` once the disks are done.
+**Fix.** If the founding has a running clock or unplayed ticks, the council withholds the lease, and the world is interrupted until the agencies change the clock or catch up.
+The founding and its entry keep their bytes. The entries after it carry a mark, which only format 10 writes.
 
-**Rejected.** Founding the world as interrupted. That changes the entry that a stored founding stands for, and so needs a new format.
+**Tried first.** `baton upgrade` waited out the rest of `outage_s`. That took up to 61 s by default, and beyond two minutes it only warned.
 
-**Cost.** Up to 61 s by default. If over two minutes are left, it does not wait, and says for how long the servers must stay stopped.
+**Cost.** Four bytes in each entry until the world goes on.
 
-**Tests.** `a_world_that_is_upgraded_at_once_with_its_clock_running_comes_back_interrupted`.
-For a world that gets only the warning, `a_world_that_bears_long_outages_comes_back_interrupted_too` is expected to fail.
+**Test.** `a_world_that_is_upgraded_at_once_with_its_clock_running_comes_back_interrupted`. With an `outage_s` of 600, the world ran on without the fix.

@@ -9,6 +9,7 @@ mod council;
 mod entry;
 mod founding;
 mod frontier;
+mod lease;
 mod motion;
 mod sightings;
 mod signatures;
@@ -20,6 +21,7 @@ pub use self::{
     entry::{Agenda, ClockEntry, Decision},
     founding::{Founding, SignedFounding},
     frontier::Frontier,
+    lease::Lease,
     motion::{ClockMotion, SignedMotion},
     sightings::Sightings,
     signatures::Signatures,

@@ -7,14 +7,11 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
-    thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use baton_protocol::{
-    AgencyId, CertifiedEntry, ClockEntry, Enacted, FORMAT, Hashable, ScheduleError, ServerId,
-    Verifier, World,
+    AgencyId, CertifiedEntry, Enacted, FORMAT, Hashable, ScheduleError, ServerId, Verifier, World,
 };
 use baton_setup::{FoundingFile, WorldFolder};
 use baton_transport::now;
@@ -25,11 +22,6 @@ use crate::{
     view::utc,
     world_path::open_world,
 };
-
-/// It is enough for the default `outage_s`.
-const WAIT_MAX: Duration = Duration::from_secs(120);
-/// The servers' clocks may be behind ours.
-const CLOCKS_APART: Duration = Duration::from_secs(1);
 
 /// Bring a stopped world of an older Baton up to this version, in place
 #[derive(clap::Args)]
@@ -239,31 +231,8 @@ impl Upgrade {
         if disks.is_empty() {
             say("No disk was found. Name one that is elsewhere with --server and --data.")?;
         }
-        if !self.check {
-            await_interruption(world, &founded.entry);
-        }
         Ok(())
     }
-}
-
-/// A world that was killed is interrupted only after `outage_s`, and would run on if it were started
-/// sooner. The founding cannot say otherwise, since its schedule must be one that was signed.
-fn await_interruption(world: &World, entry: &ClockEntry) {
-    let (unix_us, due_us) = (now().unix_us, entry.schedule.due_us(entry.reached.next()));
-    let Ok(down_us) = u64::try_from(unix_us.saturating_sub(due_us)) else { return };
-    let outage = Duration::from_secs(world.limits().outage_s.into()) + CLOCKS_APART;
-    let Some(left) = outage.checked_sub(Duration::from_micros(down_us)) else { return };
-    let seconds = left.as_secs() + 1;
-    if left > WAIT_MAX {
-        return remark(format!(
-            "warning: the world was not paused. If its servers start within {seconds} s, it plays the \
-             missed ticks and runs on"
-        ));
-    }
-    remark(format!(
-        "The world was not paused. Waiting {seconds} s, so that it comes back interrupted."
-    ));
-    thread::sleep(left);
 }
 
 impl Ours {

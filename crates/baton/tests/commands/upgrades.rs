@@ -15,18 +15,21 @@ fn upgraded_while_running(outage_s: u32) -> Shell {
 }
 
 #[test]
-#[should_panic(expected = "known issue R712")]
-fn a_world_that_bears_long_outages_comes_back_interrupted_too() {
-    let shell = upgraded_while_running(600);
-    let _up = shell.up(".");
-    let clock =
-        eventually(|| Some(shell.run("clock").out).filter(|it| it.contains("the world is")));
-    assert!(clock.contains("interrupted"), "known issue R712: it runs on");
-}
-
-#[test]
 fn a_world_that_is_upgraded_at_once_with_its_clock_running_comes_back_interrupted() {
-    let shell = upgraded_while_running(5);
-    let _up = shell.up(".");
-    eventually(|| shell.run("clock").out.contains("interrupted").then_some(()));
+    for (outage_s, change) in [(600, "resume"), (600, "catch-up"), (5, "pause")] {
+        let shell = upgraded_while_running(outage_s);
+        let _up = shell.up(".");
+        // Its own amendment shows that the council has made entries since the founding.
+        eventually(|| {
+            shell.run("amend status --json").out.contains("\"crews_edition\":1").then_some(())
+        });
+        let clock =
+            eventually(|| Some(shell.run("clock").out).filter(|it| it.contains("the world is")));
+        assert!(clock.contains("interrupted"), "{clock}");
+        let has_ended = |out: String| out.contains("the world is") && !out.contains("interrupted");
+        eventually(|| {
+            shell.run(&format!("clock {change}"));
+            has_ended(shell.run("clock").out).then_some(())
+        });
+    }
 }

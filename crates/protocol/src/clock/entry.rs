@@ -12,8 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Act, AgencyId, Amendment, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
-    EditionId, Frontier, Hash, Hashable, Height, Phase, Round, SPANS_MAX, Schedule, ScheduleError,
-    ServerId, Sightings, SignedMotion, Tick, Vote, VoteKind, World,
+    EditionId, Frontier, Hash, Hashable, Height, Lease, Phase, Round, SPANS_MAX, Schedule,
+    ScheduleError, ServerId, Sightings, SignedMotion, Tick, Vote, VoteKind, World,
 };
 
 /// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
@@ -46,7 +46,7 @@ pub struct ClockEntry {
     /// The last tick that a lease has allowed under an earlier schedule, and so the furthest that an
     /// honest region can be ahead. Renewals never raise it, or colluders could race the clock.
     pub level_max: Tick,
-    pub lease_s: u32,
+    pub lease: Lease,
     /// How many motions have been decided, and what became of the last.
     pub motions: u64,
     pub decision: Option<Decision>,
@@ -101,7 +101,7 @@ impl ClockEntry {
             reached: tick,
             leased,
             level_max: tick,
-            lease_s,
+            lease: Lease { seconds: lease_s, is_withheld: false },
             motions: 0,
             decision: None,
             enacted: EditionId::FIRST,
@@ -136,6 +136,7 @@ impl ClockEntry {
             height: self.height.next(),
             time_us,
             reached: self.reached_by(agenda.sightings.proof(world).0.min(time_us)),
+            lease: Lease { is_withheld: self.withholds_lease(world, time_us), ..self.lease },
             rejoins: agenda.rejoins.clone(),
             ..self.clone()
         };
@@ -255,7 +256,8 @@ impl ClockEntry {
         }
         // The old lease was for the old schedule's times.
         let (level_max, leased) = (self.level_max.max(self.leased), self.reached);
-        Ok(Self { schedule, catch_up_us: 0, level_max, leased, ..self.clone() })
+        let lease = Lease { is_withheld: false, ..self.lease };
+        Ok(Self { schedule, catch_up_us: 0, level_max, leased, lease, ..self.clone() })
     }
 
     /// K3: the tick at which the world is interrupted, if no region is known to be beyond `furthest`.
@@ -263,8 +265,21 @@ impl ClockEntry {
         let reached = self.reached.max(furthest);
         // A catch-up that is planned for later excuses nothing yet.
         let excused_us = if self.catch_up_us <= unix_us { self.catch_up_us } else { 0 };
-        let since_us = self.schedule.due_us(reached.next()).max(excused_us);
-        (unix_us.saturating_sub(since_us) > micros(world.limits().outage_s)).then_some(reached)
+        let since_us = self.schedule.due(reached.next())?.max(excused_us);
+        let is_long = unix_us.saturating_sub(since_us) > micros(world.limits().outage_s);
+        (is_long || self.withholds_lease(world, unix_us)).then_some(reached)
+    }
+
+    /// K3: whether the world was upgraded with ticks left to play, and the agencies have yet to let it go on.
+    /// A founding's own entry cannot be marked, since stored ones must keep their hash.
+    fn withholds_lease(&self, world: &World, unix_us: i64) -> bool {
+        let is_founding = self.height == Height(1) && world.is_older_than_its_council();
+        let was_killed = || {
+            self.schedule.phase_at(self.time_us).is_running()
+                || self.reached < self.schedule.tick_at(self.time_us)
+        };
+        let catches_up = self.time_us < self.catch_up_us && self.catch_up_us <= unix_us;
+        (self.lease.is_withheld || (is_founding && was_killed())) && !catches_up
     }
 
     /// The same, as the council saw it when it made this entry.
@@ -283,14 +298,15 @@ impl ClockEntry {
     /// K4. A split may begin just before a renewal, so the lease is longer by that, with time to spare.
     fn renew(&mut self, world: &World) {
         let spare_us = 2 * self.renewal_period(world).as_micros() as i64;
-        let leased = self.schedule.tick_at(self.time_us + micros(self.lease_s) + spare_us);
+        let leased = self.schedule.tick_at(self.time_us + micros(self.lease.seconds) + spare_us);
         // A region may hold an earlier entry that has a later time.
         self.leased = self.leased.max(leased);
     }
 
     /// How often the council makes an entry when it has no other business.
     pub fn renewal_period(&self, world: &World) -> Duration {
-        Duration::from_secs(world.limits().outage_s.min(self.lease_s).into()) / RENEWALS_PER_OUTAGE
+        Duration::from_secs(world.limits().outage_s.min(self.lease.seconds).into())
+            / RENEWALS_PER_OUTAGE
     }
 
     /// A vote on the entry after this one.
@@ -304,7 +320,7 @@ impl ClockEntry {
         let agencies = world.edition().agencies().len();
         self.schedule.check(world).is_ok()
             && [self.time_us, self.catch_up_us].into_iter().all(Schedule::is_time)
-            && self.lease_s >= crate::LEASE_S_LEAST
+            && self.lease.seconds >= crate::LEASE_S_LEAST
             && self.edition <= self.next_edition
             && self.signers.iter().all(|agency| agency.index() < agencies)
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Act, ClockEntry, Domain, Edition, EditionId, Hash, Hashable, Height, Schedule, ScheduleError,
-    SecretKey, Signatures, Tick, World, format8,
+    Act, ClockEntry, Domain, Edition, EditionId, Hash, Hashable, Height, Lease, Schedule,
+    ScheduleError, SecretKey, Signatures, Tick, World, format8,
 };
 
 /// Where the world stood when its servers stopped. An agency signs only one.
@@ -63,7 +63,7 @@ impl Founding {
             reached: self.reached,
             leased,
             level_max: leased,
-            lease_s: self.lease_s,
+            lease: Lease { seconds: self.lease_s, is_withheld: false },
             ..ClockEntry::clone(world.first_entry())
         }
     }
