@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use baton_protocol::{
-    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, EditionId, Moment, Seat, Tick,
+    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Moment, Seat, Tick,
 };
 use baton_region::InvalidBlock;
 
@@ -17,13 +17,6 @@ use crate::{
     turn::{Turn, Weight},
     watch::LeaderWatch,
 };
-
-/// The tick at which the next amendment was enacted, if it is the one that merges the regions' chains.
-fn merge_after(me: &Member, adopted: EditionId) -> Option<Tick> {
-    let next = me.world.edition_named(adopted.next())?;
-    let merges = next.has_crews() && !me.edition(adopted).has_crews();
-    next.enacted().filter(|_| merges).map(|it| it.tick(&me.world))
-}
 
 impl Patch {
     /// Executes the waiting inputs up to this tick, and returns the block that they make.
@@ -63,9 +56,10 @@ impl Patch {
         let mut steps = self.running().map(|it| it.mempool.amendments.to_propose(turn.now));
         let adopts = steps.all(|step| step.as_ref().is_some_and(is_adoption));
         drop(steps);
-        // A region that is late for a merge must leave the shared chain the ticks since then, or no block
-        // could bring its siblings to a pause.
-        let merge = merge_after(turn.me, self.replicas[0].edition()).filter(|_| adopts);
+        // A region that is late for a merge plays up to the tick at which that was enacted, and leaves the
+        // rest to the shared chain. Otherwise no block could bring it and its siblings to a pause.
+        let merge = turn.me.merge_after(self.replicas[0].edition()).filter(|_| adopts);
+        let adopts = adopts && merge <= Some(last);
         let last = merge.map_or(last, |enacted| last.min(enacted.max(first)));
         let (mut bases, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
         self.each(turn, |Running { chain, mempool, .. }, turn| {

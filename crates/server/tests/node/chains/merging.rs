@@ -1,6 +1,9 @@
 //! A world from format 8 puts its regions' chains together, though their heights and ticks differ.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use baton_group::{Message, Path};
 use baton_protocol::{EditionId, RegionId};
@@ -30,9 +33,22 @@ fn chains_of_unequal_heights_merge() {
     }
 }
 
+/// The late region's leader adopts in its first block, which it may, though an honest one would wait.
 #[test]
 fn regions_that_adopt_many_ticks_apart_come_level_and_depose_nobody() {
     let (mut town, late) = (Town::solo(ANCHOR, |_| {}), REGIONS[3]);
+    let adoption = Arc::new(OnceLock::new());
+    for node in town.testnet.machines.iter_mut().filter_map(|slot| slot.0.as_mut()) {
+        let adoption = adoption.clone();
+        node.build_blocks_with(Arc::new(move |region, seat, inputs| {
+            if let Some(step) = &inputs.amending {
+                adoption.get_or_init(|| step.clone());
+            } else if region.id() == late && region.base().edition == EditionId::FIRST {
+                inputs.amending = adoption.get().cloned();
+            }
+            region.stage(seat, inputs)
+        }));
+    }
     town.run_losing(6_000, |_, _, it| it.region == late);
     town.merge();
     town.run_losing(2_000, |_, _, it| it.region == late);

@@ -120,8 +120,27 @@ fn a_region_that_merges_within_a_block_of_a_pause_gets_there() {
 }
 
 #[test]
-#[should_panic(expected = "known issue L404")]
 fn a_region_that_merges_far_short_of_a_pause_gets_there() {
     let ticks = after_a_merge_in_a_pause(10_000);
-    assert_eq!(ticks.len(), 1, "known issue L404: the regions stood at {ticks:?}");
+    assert_eq!(ticks.len(), 1, "the regions stood at {ticks:?}");
+}
+
+/// One region's leader leaves the merge out, and the next pause comes before it is replaced.
+#[test]
+#[should_panic(expected = "known issue L404")]
+fn regions_that_have_merged_reach_a_pause_at_which_a_sibling_has_not() {
+    let mut town = Town::solo(ANCHOR, |_| {});
+    for node in town.testnet.machines.iter_mut().filter_map(|slot| slot.0.as_mut()) {
+        node.build_blocks_with(Arc::new(|region, seat, inputs| {
+            inputs.amending.take_if(|_| region.id() == REGIONS[3]);
+            region.stage(seat, inputs)
+        }));
+    }
+    town.change(Pause);
+    town.run(1_000);
+    town.merge();
+    town.run(1_000);
+    town.change(baton_protocol::ClockChange::Step(3));
+    town.run(10_000);
+    assert_eq!(town.ticks().len(), 1, "known issue L404: they stood at {:?}", town.ticks());
 }
