@@ -239,12 +239,7 @@ impl Clock {
             return false;
         }
         let now = machine.steady;
-        let of_group = |group: &Vec<ServerId>| {
-            let samples = group.iter().filter_map(|server| self.sources[server.index()].sample);
-            let fresh = samples.filter(|sample| sample.age(now) < SAMPLE_LIFETIME);
-            Bounds::of_group(fresh.map(|sample| sample.at(now)).collect(), self.world.f())
-                .filter(|bounds| bounds.width() <= UNCERTAINTY_MAX)
-        };
+        let of_group = |group: &Vec<ServerId>| self.bounds_of(now, group, self.world.f());
         let Some(bounds) = Bounds::median(self.groups.iter().filter_map(of_group).collect()) else {
             return false;
         };
@@ -253,6 +248,20 @@ impl Clock {
         let was_confirmed = mem::replace(&mut self.is_confirmed, true);
         self.warn(machine);
         !was_confirmed || moved_us > STEP_US
+    }
+
+    fn bounds_of(&self, now: Moment, servers: &[ServerId], faults: usize) -> Option<Bounds> {
+        let samples = servers.iter().filter_map(|it| self.sources.get(it.index())?.sample);
+        let fresh = samples.filter(|sample| sample.age(now) < SAMPLE_LIFETIME);
+        Bounds::of_group(fresh.map(|sample| sample.at(now)).collect(), faults)
+            .filter(|bounds| bounds.width() <= UNCERTAINTY_MAX)
+    }
+
+    /// The groups' time, or the council's if that is later.
+    pub fn council_us(&self, machine: Now) -> i64 {
+        let (now, council) = (self.correct(machine), self.agreement.entry().council(&self.world));
+        let bounds = self.bounds_of(now.steady, council.servers(), council.faults());
+        bounds.map_or(now.unix_us, |bounds| bounds.hold(now).unix_us.max(now.unix_us))
     }
 
     fn warn(&mut self, machine: Now) {
