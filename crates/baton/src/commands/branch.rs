@@ -121,6 +121,11 @@ impl Branch {
         charter.parent = Some(Parent { retired, expelled, ..Parent::new(parent.id(), tick) });
         charter.format = FORMAT;
         charter.start_unix_ms = None;
+        // An upgrade sets the lease outside the world file. A recording that ends before it cannot show that.
+        if parent.is_older_than_its_council() && members.has_crews() {
+            let founded = baton_audit::recorded_schedule(timeline.recording()).lease_s;
+            charter.limits.lease_s = founded.unwrap_or(charter.limits.lease_s);
+        }
         charter.name = self.name.unwrap_or(charter.name);
         let enrolled = parent_folder.enrolled()?;
         // Whoever has forged a parent can amend it with our card, so there only its id vouches for it.
