@@ -5,7 +5,10 @@ import os
 import re
 import shutil
 import signal
+import struct
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from conftest import need
 from stored_checks import check_going_on, check_standing, same, switch_on
@@ -202,3 +205,48 @@ def test_disks_that_a_signed_founding_does_not_cover_are_refused(tmp_path):
         said = refusal(world, world.folder, "--server", 4, "--data", tmp_path / "server-4")
         assert "has run on since" in said
         assert contents(tmp_path / "server-4") == before
+
+
+def test_a_founding_that_is_dated_before_its_last_ticks_is_not_signed(tmp_path):
+    with unpacked("format-8/paused", tmp_path) as world:
+        file = tmp_path / "founding.bin"
+        world.run("upgrade", world.folder, "--founding", file)
+        # It ends with the date, the lease and the count of signatures.
+        sound = file.read_bytes()
+        file.write_bytes(sound[:-16] + struct.pack("<q", 10**15) + sound[-8:])
+        assert "would get that time" in refusal(world, world.folder, "--founding", file, "--sign")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue K24")
+def test_three_agencies_can_upgrade_though_the_fourth_showed_them_different_drafts(tmp_path):
+    with unpacked("format-8/paused", tmp_path) as world:
+        *honest, _hostile = share_out(world)
+        first, second = (["--founding", tmp_path / name] for name in ("first", "second"))
+        for folder, file in itertools.product(honest, (first, second)):
+            world.run("upgrade", folder, *file)
+        for folder, file in zip(honest, (first, first, second), strict=True):
+            world.run("upgrade", folder, *file, "--sign")
+        if world.call("upgrade", honest[2], *first, "--sign").returncode:
+            pytest.fail("neither draft can get a quorum")
+
+
+def test_a_draft_for_the_clock_of_format_8_is_refused_by_name(tmp_path):
+    with unpacked("format-8/paused", tmp_path) as world:
+        world.run("upgrade", world.folder, "--lease-s", 77)
+        switch_on(world, world.expected)
+        # An unsigned schedule with no span.
+        draft = tmp_path / "night.schedule"
+        draft.write_text(struct.pack("<QIIIqq?II", 1, 20, 0, 0, 0, 0, False, 0, 0).hex())
+        assert "drafted in format 8" in world.call("clock", "sign", draft).stderr
+
+
+def test_a_branch_keeps_the_lease_that_the_upgrade_set(tmp_path):
+    with unpacked("format-8/paused", tmp_path) as world:
+        world.run("upgrade", world.folder, "--lease-s", 77)
+        switch_on(world, world.expected)
+        world.run("clock", "resume")
+        joined = {"crews_edition": world.expected["amendments"] + 1, "is_whole": True}
+        until(lambda: same("amendments", joined, world.json("amend", "status")))
+        world.run("record", world.recording, "--until", world.clock()["tick"] + 40)
+        world.branches_at()
+        assert "lease_s = 77" in (world.scratch / "again/world.toml").read_text()

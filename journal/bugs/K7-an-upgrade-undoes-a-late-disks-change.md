@@ -1,11 +1,21 @@
 # K7. An upgrade undoes a change that only late disks hold
 
-**State:** open
+**State:** the date is fixed. The late change is open
 
 **Found by.** Reading, and listed among [the older faults](../older-faults.md).
 
 **Cause.** The founding is signed once all but f disks of each group have been read, and its date is one agency's word.
 
-**Fix.** Not tried.
+**Fix of the date.** An agency signs no founding that is dated over two seconds before a tick which was reached, and is due by now. All such ticks would get that date as their time.
+If a region had really run ahead of a running clock, the agencies now need `--level`.
 
-**Test.** None.
+**Left.** A change that only late disks hold is undone, and `baton upgrade` warns of that when such a disk comes. Format 8 confirmed a change once f+1 agencies had it on disk.
+So a confirmed one is lost only if the world was killed at that moment, its holders were in different groups, and all of them are late. These were thought through:
+
+| option | why not |
+| --- | --- |
+| Wait for every disk | One agency could stop the upgrade. |
+| Take a change for which the disks that were read hold only pledges | It may never have been in force. |
+| Have the council take the change when the disk comes | The world may have gone on, so ticks that were due would change. |
+
+**Tests.** `test_a_founding_that_is_dated_before_its_last_ticks_is_not_signed` failed without the fix. `a_founding_that_may_be_signed_has_a_change_that_only_a_late_disk_holds` is expected to fail.

@@ -2,8 +2,8 @@
 
 use std::{fs, path::Path};
 
-use anyhow::{Context, Result};
-use baton_protocol::{SignedMotion, decode, encode};
+use anyhow::{Context, Result, ensure};
+use baton_protocol::{SignedMotion, decode, encode, format8};
 use baton_setup::{NewFile, Readers};
 
 fn written(path: &Path, signed: &SignedMotion) -> Result<NewFile> {
@@ -21,6 +21,11 @@ pub fn replace(path: &Path, signed: &SignedMotion) -> Result<()> {
 
 pub fn read(path: &Path) -> Result<SignedMotion> {
     let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
-    let signed = hex::decode(text.trim()).ok().and_then(|bytes| decode(&bytes).ok());
-    signed.with_context(|| format!("{} is not a change of the clock", path.display()))
+    let bytes = hex::decode(text.trim()).unwrap_or_default();
+    ensure!(
+        decode::<format8::SignedSchedule>(&bytes).is_err(),
+        "{} was drafted in format 8, and cannot be signed since the upgrade: draft the change again",
+        path.display()
+    );
+    decode(&bytes).ok().with_context(|| format!("{} is not a change of the clock", path.display()))
 }

@@ -12,6 +12,8 @@ use crate::{output::listed, view::utc};
 
 /// How far the clock of the machine that raised a founding may be ahead of ours.
 const SKEW_US_MAX: i64 = 60_000_000;
+/// How long before its last tick was due a founding may be dated. Blocks are agreed on a little early.
+const EARLY_US_MAX: i64 = 2_000_000;
 
 /// What the operator has chosen.
 #[derive(clap::Args)]
@@ -23,7 +25,7 @@ pub struct Terms {
     // With this a world can be upgraded in which a region has run far past a pause. It is off because
     // every other region then plays the same ticks, which may be a whole night's. Turn it on if that
     // is better than a branch from the pause. See journal/upgrade.md.
-    /// Let the other regions catch up with one that is over a lease ahead of the clock
+    /// Let the other regions catch up with one that is over a lease ahead of the clock, or ahead of the founding's date
     #[arg(long)]
     level: bool,
 }
@@ -58,7 +60,16 @@ pub fn check(world: &World, file: &FoundingFile, disks: &[OwnDisk], terms: &Term
         "the founding's lease is {lease_s} s: to agree, add --lease-s {lease_s}"
     );
     ensure!(founded_us <= now().unix_us + SKEW_US_MAX, "the founding is dated {}", utc(founded_us));
-    let due = file.founding().agreed(world).tick_at(founded_us);
+    let agreed = file.founding().agreed(world);
+    let due = agreed.tick_at(founded_us);
+    // The ticks that were not due at the founding's date all get that date as their time.
+    ensure!(
+        reached.min(agreed.tick_at(now().unix_us)) <= agreed.tick_at(founded_us + EARLY_US_MAX)
+            || terms.level,
+        "the founding is dated {}, when only tick {due} was due, so the ticks from there to {reached} would \
+         get that time. Add --level if a region had really run ahead, or else make the file anew",
+        utc(founded_us)
+    );
     let lead_s = reached.since(due) / world.tick_hz();
     ensure!(
         lead_s <= lease_s || terms.level,
