@@ -994,3 +994,5 @@ The ids are those of [the older faults](../older-faults.md).
 - [B900](B900-a-missed-resume-left-tracks-behind.md): A resume that a stalled bridge missed left its tracks behind
 - [B901](B901-a-rider-kept-its-own-altitude.md): A rider went out to DIS and TAK at its own old altitude
 - [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander
+- [M900](M900-a-branch-loses-the-foundings-lease.md): A branch of an upgraded world lost its lease
+- [M901](M901-an-old-draft-gets-an-unclear-refusal.md): A draft for the clock of format 8 got an unclear refusal

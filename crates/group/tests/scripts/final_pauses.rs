@@ -167,3 +167,16 @@ fn a_liar_and_one_fast_clock_do_not_make_a_running_clock_leap() {
     let agenda = Agenda { time_us, overrun, frontier: Some(frontier), ..Agenda::default() };
     assert_eq!(changed.next(&F1.world, &agenda).schedule, changed.schedule);
 }
+
+/// `D` backs the second tick before it hears of the pause after the first, as a server with a fast clock does.
+#[test]
+#[should_panic(expected = "known issue K30")]
+fn a_liar_and_one_early_vote_do_not_move_a_pause() {
+    let mut story = story_of(&[D]);
+    let block = story.branch(HOME).draft(A, idle_for(2));
+    story.send(A, D, Message::Vote(story.sign(A, proposal(0, &block)))).unwrap();
+    story.send(A, D, wire::proposed_block(&block)).unwrap();
+    story.run_until(|story| story[D].has_signed(prevote(0, &block)));
+    let pause = moved_to(&mut story, D, &block, Tick(1));
+    assert_eq!(pause, Some(Tick(1)), "known issue K30: the pause moves");
+}

@@ -41,3 +41,21 @@ fn a_council_whose_clocks_are_fast_carries_a_change() {
     assert_eq!(crews.entry(0).decision.unwrap().refusal, None);
     assert_eq!(crews.ticks(), [crews.entry(0).schedule.last_tick().unwrap().0]);
 }
+
+/// The council is cut off until its new log has outgrown the one that the group abroad holds.
+#[test]
+#[should_panic(expected = "known issue K18")]
+fn a_pause_that_another_group_holds_outlasts_a_rollback_of_the_whole_council() {
+    let mut crews = Crews::new();
+    let old = [0, 1, 2, 3].map(|server| crews.disk(server).files().clone());
+    crews.change(Pause);
+    crews.run_ms(1_000);
+    let paused = crews.last_ticks();
+    assert!(matches!(paused[..], [Some(_)]));
+    (0..4).for_each(|server| crews.switch_off(server));
+    (0..).zip(old).for_each(|(server, files)| *crews.disk(server).files() = files);
+    (0..4).for_each(|server| crews.switch_on(server));
+    crews.run_split(30_000, 0..4);
+    crews.run_ms(5_000);
+    assert!(!crews.last_ticks().contains(&None), "known issue K18: the pause is lost");
+}
