@@ -126,7 +126,7 @@ impl RecordCommand {
                 recording_client.end_for_good();
             }
         }
-        recording_client.take_leave()?;
+        recording_client.take_leave(&stopping)?;
         let recorded = Recorded {
             ticks: recording_client.ticks().map(|ticks| [ticks.start, ticks.end]),
             evidence: recording_client.evidence(),

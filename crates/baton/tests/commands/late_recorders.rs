@@ -11,12 +11,13 @@ use crate::{
     amendments::signed,
     exercise::await_recorded,
     gateways::{Gateway, answer},
+    servers::Servers,
     shell::{Background, PATIENCE, Shell, eventually, list},
     world::with_waiting_world,
 };
 
 fn owing_few_ticks(options: &str) -> Shell {
-    let shell = with_waiting_world(options);
+    let shell = with_waiting_world(&format!("{options} --outage 3600"));
     shell.edit("world.toml", "keep_ticks = 2400", "keep_ticks = 40");
     shell.edit("world.toml", "checkpoint_ticks = 1200", "checkpoint_ticks = 200");
     fs::remove_dir_all(shell.path("data")).unwrap();
@@ -190,4 +191,26 @@ fn a_recorder_that_stops_before_the_first_tick_is_warned_of() {
     assert_eq!(recorder.end("TERM").code(), Some(1));
     shell.ok("clock start --speed 10");
     eventually(|| shell.run("status").out.contains("agency-0's stops at tick 0").then_some(()));
+}
+
+#[test]
+fn the_end_of_a_recording_reaches_servers_that_were_down_and_outlasts_their_crash() {
+    let mut shell = owing_few_ticks("--grid 1x1");
+    shell.variables.push(("BATON_HISTORY_MIB", "0".into()));
+    let mut servers = Servers::start(&shell, 4);
+    let at_risk = || shell.run("status --json").json()["recorders_at_risk"] != json!([]);
+    let recorder = shell.start("record kept");
+    shell.ok("clock start");
+    await_recorded(&shell, "kept", 2);
+    assert!(recorder.end("TERM").success());
+    eventually(|| at_risk().then_some(()));
+
+    drop([0, 1, 2, 3].map(|server| servers.process(server)));
+    let ending = shell.start("record kept --until 1");
+    thread::sleep(Duration::from_secs(1));
+    (0..4).for_each(|server| servers.serve(server));
+    assert!(ending.wait().success());
+    drop(servers);
+    let _servers = Servers::start(&shell, 4);
+    assert!(!at_risk());
 }

@@ -2,14 +2,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use baton_audit::{Entry, Recorder, Span, Spans};
 use baton_client::{
-    Error, KeyFinder, News, Options, Session, Ticket, VerifiedBlock, VerifiedCheckpoint,
+    Error, Farewell, KeyFinder, News, Options, Session, Ticket, VerifiedBlock, VerifiedCheckpoint,
 };
 use baton_protocol::*;
 use baton_transport::{Endpoint, now};
@@ -203,17 +206,33 @@ impl RecordingClient {
     }
 
     /// Tells the servers where we stop, and asks once more for what they have proven.
-    pub fn take_leave(&mut self) -> Result<()> {
+    pub fn take_leave(&mut self, stopping: &AtomicBool) -> Result<()> {
         self.sync()?;
         self.next_sync = Moment::NEVER;
         if self.is_over {
-            self.session.tell_recorded(&RecorderPlace {
-                recording: self.place_file.id(),
-                ticks: BTreeMap::new(),
-            });
+            self.tell_of_the_end(stopping)?;
         }
         self.survey()?;
         while self.surveys_open > 0 {
+            self.turn()?;
+        }
+        Ok(())
+    }
+
+    fn tell_of_the_end(&mut self, stopping: &AtomicBool) -> Result<()> {
+        let (file, deadline) = (&self.place_file, now().steady + self.patience);
+        let mut farewell = Farewell::new([&file.former_ids[..], &[file.id()]].concat());
+        let mut unaware = Vec::from_iter(self.tracks.keys().copied());
+        while !unaware.is_empty() {
+            self.session.tell_ended(now(), &mut farewell);
+            if now().steady > deadline || stopping.load(Ordering::Relaxed) {
+                tracing::warn!(
+                    regions = listed(unaware),
+                    "the servers may not know that the recording is over: if `baton status` warns of it, run this again"
+                );
+                break;
+            }
+            unaware.retain(|region| !farewell.is_heard_in(self.session.world(), *region));
             self.turn()?;
         }
         Ok(())
