@@ -1,7 +1,7 @@
 //! What the world's clock is doing, and what it will do.
 
 use std::{
-    fmt,
+    fmt, iter,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -27,6 +27,8 @@ pub struct ClockView {
     /// or was due.
     last_tick: Option<Tick>,
     stops_at: Option<String>,
+    /// What is planned for after that pause.
+    later_runs: Vec<Run>,
     planned_speeds: Vec<PlannedSpeed>,
     /// The schedule's number. Number 0 is the world file's own, and has no signers.
     schedule: u64,
@@ -34,6 +36,37 @@ pub struct ClockView {
     /// No command can change the clock, so none is advised.
     #[serde(skip)]
     lacks_council: bool,
+}
+
+/// From a resume or step to the pause after it, if there is one.
+#[derive(Serialize)]
+struct Run {
+    runs_from: String,
+    speed: f64,
+    last_tick: Option<Tick>,
+    stops_at: Option<String>,
+}
+
+impl Run {
+    fn after(schedule: &Schedule, pause: Option<Tick>) -> Option<Self> {
+        let pause = pause?;
+        let span = schedule.spans().iter().find(|span| span.last > pause)?;
+        let last_tick = schedule.next_pause(pause);
+        Some(Self {
+            runs_from: utc(span.from_us),
+            speed: schedule.speed_at(pause.next()).as_f64(),
+            last_tick,
+            stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),
+        })
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "it runs again from {}, at {}x", self.runs_from, self.speed)?;
+        let Some((last, at)) = self.last_tick.zip(self.stops_at.as_ref()) else { return Ok(()) };
+        write!(f, "\nit pauses again at tick {last}, at {at}")
+    }
 }
 
 #[derive(Serialize)]
@@ -66,6 +99,7 @@ impl ClockView {
         let phase = stop.map_or(schedule.phase_at(unix_us), |_| Phase::Interrupted);
         let tick = schedule.tick_at(unix_us);
         let last_tick = schedule.next_pause(tick).or(schedule.last_tick());
+        let run_after = |pause| Run::after(&schedule, pause);
         let signers = entry.signers.iter().copied();
         Self {
             state: phase.name(),
@@ -76,6 +110,8 @@ impl ClockView {
             runs_from: entry.runs_from_us(phase, unix_us).map(utc),
             last_tick,
             stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),
+            later_runs: iter::successors(run_after(last_tick), |it| run_after(it.last_tick))
+                .collect(),
             planned_speeds: schedule.planned_speeds(unix_us).map(Into::into).collect(),
             schedule: schedule.number(),
             signers: signers.map(|agency| agency_name(world, agency)).collect(),
@@ -120,7 +156,8 @@ impl fmt::Display for ClockView {
                 write!(f, "\nit stands still at least until the council is back")
             }
             (_, Some((last, at))) if last > *tick => {
-                write!(f, "\nit pauses at tick {last}, at {at}")
+                write!(f, "\nit pauses at tick {last}, at {at}")?;
+                self.later_runs.iter().try_for_each(|run| write!(f, "\n{run}"))
             }
             (Phase::NotStarted { starts_us: None }, _) => {
                 write!(f, "\n`baton clock start` starts it")

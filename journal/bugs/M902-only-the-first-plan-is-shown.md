@@ -1,0 +1,15 @@
+# M902. `baton clock` showed nothing after the first planned pause
+
+**State:** fixed
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** A resume that was planned after a planned pause was not shown. The command that planned a second pause printed only the first one's tick.
+
+**Cause.** The view had room for one pause, and for a resume only if the clock stood still already.
+
+**Fix.** It lists each later resume and pause, as `later_runs` in JSON. The other fields are unchanged. A gateway still gives only the next pause.
+
+**Cost.** None.
+
+**Test.** `every_planned_pause_and_resume_is_shown`. Its commands gave only the first pause without the fix.
