@@ -7,6 +7,7 @@
 **Cause.** A motion is over ten seconds late by the council's time. That takes more than f wrong clocks. A change with `--at +1m` is not late.
 
 **Fix.** A client dates a change by the council's time if that is later than the median of all groups. It bounds that time as it does a group's, so no seats that may lie can move it.
+On real processes with the council 30 s fast, a start was refused before. A start and a pause are now carried.
 
 **Cost.** To the other groups, such a change comes as much later as the council is fast. The council's own group has played that far already.
 

@@ -996,3 +996,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander
 - [M900](M900-a-branch-loses-the-foundings-lease.md): A branch of an upgraded world lost its lease
 - [M901](M901-an-old-draft-gets-an-unclear-refusal.md): A draft for the clock of format 8 got an unclear refusal
+- [M902](M902-only-the-first-plan-is-shown.md): `baton clock` showed nothing after the first planned pause
