@@ -25,7 +25,8 @@ from .v1 import report_pb2 as wire
 
 NUMBERS = ("x_m", "y_m", "lon", "lat", "vx_mps", "vy_mps", "altitude_m", "heading_deg")
 TEXTS = ("name", "type", "tags")
-COLUMNS = ("key", "tick", *NUMBERS, "kind", "attributes", "priority", *TEXTS)
+OF_A_NEW_ENTITY = ("kind", "attributes", "priority", *TEXTS)
+COLUMNS = ("key", "tick", *NUMBERS, *OF_A_NEW_ENTITY)
 # Well inside the gateway's limits for one message, and small enough to be worked on side by side.
 PART_BYTES = 2 << 20
 # The most that a row takes, apart from its attributes and the text of its label.
@@ -67,13 +68,24 @@ def send(line: Line, call: Any, blank: Callable[[], Message], given: Mapping[str
         call(blank(), metadata=line.metadata)
     tally = Tally()
     unanswered: deque[tuple[int, Any]] = deque()
+
+    def await_parts(left: int) -> None:
+        while len(unanswered) > left:
+            _add(tally, keys, *unanswered.popleft())
+
+    # Parts race, and a key's first row makes its entity.
+    is_ordered = any(len(columns.get(name, ())) > 1 for name in OF_A_NEW_ENTITY)
+    under_way: set[str] = set()
     try:
         for first, message in parts:
+            if is_ordered:
+                if not under_way.isdisjoint(message.key):
+                    await_parts(0)
+                    under_way.clear()
+                under_way.update(message.key)
             unanswered.append((first, call.future(message, metadata=line.metadata)))
-            if len(unanswered) == PARTS_UNANSWERED_MAX:
-                _add(tally, keys, *unanswered.popleft())
-        while unanswered:
-            _add(tally, keys, *unanswered.popleft())
+            await_parts(PARTS_UNANSWERED_MAX - 1)
+        await_parts(0)
     except grpc.RpcError as error:
         # The refusal of one part says nothing of the others.
         if is_gateways_word(error) and len(parts) == 1:
