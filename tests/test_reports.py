@@ -4,11 +4,13 @@ import contextlib
 import json
 import threading
 import urllib.error
+from unittest.mock import Mock
 
 import baton
 import numpy as np
 import pandas as pd
 import pytest
+from baton import reports
 
 from conftest import eventually
 
@@ -157,3 +159,20 @@ def test_the_command_line_shows_what_was_reported(world, ours):
     expected = {"key": "shown", "report_tick": tick, "altitude_m": 310.5, "heading_deg": 90}
     for shown in (next(it for it in listed if it["id"] == entity), found):
         assert {part: shown.get(part) for part in expected} == expected
+
+
+def test_a_table_with_no_keys_is_invalid_unless_it_says_so(gateway):
+    for path, table in [("/v1/reports", {"x_m": 5, "y_m": 5}), ("/v1/removals", {"tick": 5})]:
+        with pytest.raises(urllib.error.HTTPError) as refusal:
+            gateway.json(path, table)
+        assert (refusal.value.code, b"key" in refusal.value.read()) == (400, True)
+        assert gateway.json(path, table | {"key": []})["failures"] == []
+
+
+def test_a_part_of_a_table_does_not_race_with_one_that_has_its_keys_first_row(monkeypatch):
+    monkeypatch.setattr(reports, "PART_BYTES", 1)
+    call = Mock(**{"future.return_value.result.return_value": reports.wire.Tally()})
+    table = {"key": ["a", "b", "a"], "name": ["Tanker", "Engine", None]}
+    reports.send(Mock(), call, reports.wire.Reports, table)
+    steps = [name.split(".")[-1] for name, _, _ in call.mock_calls[1:]]
+    assert steps == ["future", "future", "result", "result", "future", "result"]

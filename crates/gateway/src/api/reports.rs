@@ -23,68 +23,69 @@ const LABEL_BYTES_MAX: usize = 2 << 10;
 const ALTITUDE_M_MAX: f64 = 2e6;
 
 #[derive(Clone, PartialEq, prost::Message, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct Reports {
     #[prost(string, repeated, tag = "1")]
     #[serde(deserialize_with = "cells::plain")]
     key: Vec<String>,
     #[prost(uint32, repeated, tag = "2")]
-    #[serde(deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::plain")]
     tick: Vec<u32>,
     #[prost(double, repeated, tag = "3")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     x_m: Vec<f64>,
     #[prost(double, repeated, tag = "4")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     y_m: Vec<f64>,
     #[prost(double, repeated, tag = "5")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     lon: Vec<f64>,
     #[prost(double, repeated, tag = "6")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     lat: Vec<f64>,
     #[prost(double, repeated, tag = "7")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     vx_mps: Vec<f64>,
     #[prost(double, repeated, tag = "8")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     vy_mps: Vec<f64>,
     #[prost(double, repeated, tag = "9")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     altitude_m: Vec<f64>,
     #[prost(double, repeated, tag = "10")]
-    #[serde(deserialize_with = "cells::numbers")]
+    #[serde(default, deserialize_with = "cells::numbers")]
     heading_deg: Vec<f64>,
     #[prost(int32, repeated, tag = "11")]
-    #[serde(deserialize_with = "cells::words::<_, super::Kind>")]
+    #[serde(default, deserialize_with = "cells::words::<_, super::Kind>")]
     kind: Vec<i32>,
     #[prost(bytes = "vec", repeated, tag = "12")]
-    #[serde(deserialize_with = "cells::bytes")]
+    #[serde(default, deserialize_with = "cells::bytes")]
     attributes: Vec<Vec<u8>>,
     #[prost(double, tag = "13")]
+    #[serde(default)]
     tolerance_m: f64,
     #[prost(string, repeated, tag = "30")]
-    #[serde(deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::plain")]
     name: Vec<String>,
     #[prost(string, repeated, tag = "31")]
-    #[serde(deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::plain")]
     r#type: Vec<String>,
     #[prost(int32, repeated, tag = "32")]
-    #[serde(deserialize_with = "cells::words::<_, super::Priority>")]
+    #[serde(default, deserialize_with = "cells::words::<_, super::Priority>")]
     priority: Vec<i32>,
     #[prost(string, repeated, tag = "33")]
-    #[serde(deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::plain")]
     tags: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, prost::Message, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct Removals {
     #[prost(string, repeated, tag = "1")]
     #[serde(deserialize_with = "cells::plain")]
     key: Vec<String>,
     #[prost(uint32, repeated, tag = "2")]
-    #[serde(deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::plain")]
     tick: Vec<u32>,
 }
 
