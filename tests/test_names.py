@@ -43,6 +43,7 @@ def test_another_agency_cannot_make_a_name_ambiguous_for_its_bearers_commander(w
     assert send(world, 1, "offer", "E7", "agency-0") == theirs
     assert send(world, 0, "drive", "E7") == ours
     assert send(world, 0, "accept", "E7") == theirs
+    assert send(world, 0, "offer", "E7", "agency-2") == ours
     assert send(world, 0, "retire", "E7") == ours
 
     kept = send(world, 1, "spawn", "vehicle", "--at", "5,5", "--name", "E8")

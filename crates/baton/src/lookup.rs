@@ -25,6 +25,8 @@ pub enum Tie {
     /// It has borrowed the entity, or owns it and has not lent it.
     Keeper,
     Owner,
+    /// It owns the entity, and has not lent it.
+    OwnKeeper,
     Offeree,
     /// It is on either side of a loan or an offer.
     Loan,
@@ -64,6 +66,7 @@ impl Lookup<'_> {
             Tie::Any => self.has(Tie::Owner, entity) || self.has(Tie::Loan, entity),
             Tie::Keeper => is_us(entity.keeper()),
             Tie::Owner => is_us(entity.agency),
+            Tie::OwnKeeper => is_us(entity.agency) && is_us(entity.keeper()),
             Tie::Offeree => entity.offered_to().is_some_and(is_us),
             Tie::Loan => {
                 entity.extras.loan.is_some_and(|it| is_us(entity.agency) || is_us(it.to()))
