@@ -13,4 +13,4 @@ The outsider also allows `Busy` only for a rogue, though anyone gets it with `WA
 
 **Tests.** `a_command_that_waits_is_an_input_only_when_it_comes`.
 
-**Attacked.** By reading, the outsider now accepts too much. With 1,024 waiting it excuses `Busy` for any order, though only a copy that must wait deserves it.
+**Attacked.** By reading, the first fix excused `Busy` for any order. Now it is deserved only if the entity is not there, or the same client has a copy waiting for it.

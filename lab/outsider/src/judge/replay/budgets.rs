@@ -74,8 +74,16 @@ impl Spending {
         self.inputs_in_tick += 1;
     }
 
-    pub fn is_crowded(&self) -> bool {
+    /// Only a copy that must wait needs room: for its entity, or behind its client's others for that.
+    pub fn has_no_room_for(
+        &self,
+        id: CommandId,
+        is_live: bool,
+        is_for_target: impl Fn(&CommandId) -> bool,
+    ) -> bool {
+        let is_ahead = |it: &CommandId| it.client == id.client && is_for_target(it);
         self.waiting.len() >= WAITING_COMMANDS_MAX
+            && (!is_live || self.waiting.iter().any(is_ahead))
     }
 
     fn refill(&mut self, bytes: u32) {
@@ -162,7 +170,9 @@ mod tests {
                 let id = CommandId { agency: AgencyId(0), client: ClientId(0), number };
                 spending.count(id, Outcome::TryAgain(why));
             }
-            (spending.inputs_in_tick, spending.is_crowded())
+            let other = CommandId { agency: AgencyId(0), client: ClientId(1), number: 0 };
+            assert!(!spending.has_no_room_for(other, true, |_| true), "it need not wait");
+            (spending.inputs_in_tick, spending.has_no_room_for(other, false, |_| true))
         });
         assert_eq!(ticks, [(1_024, true), (0, false), (1_024, false)]);
     }
