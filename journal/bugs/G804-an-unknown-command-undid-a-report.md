@@ -8,8 +8,8 @@
 
 **Cause.** Only a later command of the same queue overtook an abandoned one. A report takes another way.
 
-**Fix.** A report gives up its entity's abandoned commands that would move or retire it. Its bulletin is dated after the last tick in which a copy of theirs can act, in any region.
+**Fix.** A report gives up its entity's abandoned commands that would move or retire it. It waits until no copy of theirs can act, in any region.
 
-**Cost.** Such a command ends as `expired`, with those before it, unless its copy has applied. With a timeout under six seconds, that bulletin may wait for the rest of them.
+**Cost.** Such a command ends as `expired`, unless its copy has applied. With a timeout under six seconds, that report may wait for the rest of them.
 
 **Tests.** `an_abandoned_command_does_not_undo_a_later_report`.

@@ -1,6 +1,6 @@
 # G810. A report ends an unknown label or offer too
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the gateway, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The fix of [G804](G804-an-unknown-command-undid-a-report.md) gives up all commands up to the last move. Without it, an old `retire` undid a confirmed report, which is worse.
 
-**To try.** Give up only the moves. No fix was built.
+**Fix.** Only the moves are given up.
 
-**Tests.** `a_report_ends_no_abandoned_command_but_a_move` is expected to fail.
+**Tests.** `a_report_ends_no_abandoned_command_but_a_move` fails without the fix.

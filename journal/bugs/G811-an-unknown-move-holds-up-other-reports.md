@@ -1,6 +1,6 @@
 # G811. One unknown move holds up a gateway's other reports for that region
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the gateway, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The fix of [G804](G804-an-unknown-command-undid-a-report.md) dates the whole bulletin up to 100 ticks ahead, and its lane is busy until then.
 
-**To try.** Let only that track wait. No fix was built.
+**Fix.** Only that key waits, outside any bulletin, and only until the copy has ended.
 
-**Tests.** `an_abandoned_move_holds_up_no_report_of_another_entity` is expected to fail.
+**Tests.** `an_abandoned_move_holds_up_no_report_of_another_entity` fails without the fix.

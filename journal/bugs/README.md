@@ -997,3 +997,11 @@ The ids are those of [the older faults](../older-faults.md).
 - [M900](M900-a-branch-loses-the-foundings-lease.md): A branch of an upgraded world lost its lease
 - [M901](M901-an-old-draft-gets-an-unclear-refusal.md): A draft for the clock of format 8 got an unclear refusal
 - [M902](M902-only-the-first-plan-is-shown.md): `baton clock` showed nothing after the first planned pause
+- [G900](G900-an-unknown-row-undid-a-command.md): A row that was unknown undid a later command
+- [G901](G901-an-unknown-retirement-swallowed-a-report.md): A retirement that was unknown swallowed a later report
+- [G902](G902-a-row-from-an-outage-undid-a-later-one.md): A row from an outage undid one from after the resume
+- [G903](G903-unknown-while-every-region-kept-up.md): A command was unknown while every region kept up
+- [G904](G904-a-call-to-stop-waiting-shut-a-window.md): A call to stop waiting could hold up all of a client's commands for a region
+- [G905](G905-parts-of-a-table-raced.md): Python's parts of one table raced, and entities lost their kinds and labels
+- [G906](G906-a-report-with-no-key-succeeded.md): A report with no key succeeded, and was dropped
+- [G907](G907-an-offer-counted-a-borrowed-namesake.md): An offer by name counted a borrowed namesake

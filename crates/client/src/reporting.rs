@@ -12,6 +12,7 @@ mod retirements;
 mod searches;
 mod shortages;
 mod statement;
+mod steps;
 mod stragglers;
 mod sweeps;
 mod tolerance;
@@ -162,7 +163,7 @@ impl Reporter {
             }
             let slot = tracks.of_key(agency, key);
             let wish = Wish::new(statement, row, terms);
-            tracks.change(slot, world, |it| it.hear(wish, batches));
+            tracks.change(slot, world, |it| it.hear(wish, batches, world));
         }
         Ok(())
     }
@@ -170,6 +171,17 @@ impl Reporter {
     /// The caller has issued a command to retire this entity.
     pub fn on_retirement(&mut self, command: CommandId, id: EntityId, now: Tick) {
         self.retirements.add(command, id, now);
+    }
+
+    /// The caller no longer waits for a command for this entity.
+    pub fn on_abandoned(&mut self, command: CommandId, id: EntityId) {
+        self.retirements.on_abandoned(command, id);
+    }
+
+    /// The bulletins that could still move or remove the entity, for rows that have ended as unknown.
+    pub fn unawaited_bulletins(&mut self, id: EntityId) -> Vec<CommandId> {
+        let track = self.tracks.of_id(id).and_then(|slot| self.tracks.get(slot));
+        track.map_or(Vec::new(), |it| it.unawaited_bulletins(&self.batches).collect())
     }
 
     /// By when handoffs should have taken the entity to where this client last reported it.
@@ -246,9 +258,7 @@ impl Reporter {
             }
             tracks.change(slot, world, |track| {
                 if track.agency == id.agency && errand.can_act() {
-                    track
-                        .wishes
-                        .on_ended(id.number, reply.is_some_and(|it| errand.is_voided_by(it)));
+                    track.on_ended(id, reply.is_some_and(|it| errand.is_voided_by(it)));
                 }
                 if (track.agency, track.activity) != (id.agency, Activity::Sent(id.number)) {
                     if let (Errand::Report(id, tick), None) = (errand, reply) {
@@ -310,7 +320,7 @@ impl Reporter {
                 .review((self.batches.oldest(), out.time.tick), |id| out.commander.progress(id));
             self.sweeps.review(out.now.steady, &self.tracks, fetches, &self.world);
             let served = self.review_flights(&mut out);
-            self.review_tracks(&served, &out);
+            self.review_tracks(&served, &mut out);
             let creating = self.flights.values().flat_map(|it| it.cargo.creations()).collect();
             self.stragglers.take_settled(creating).for_each(|news| out.updates.push(out.now, news));
         }
@@ -326,12 +336,11 @@ impl Reporter {
         let flights = self.flights.values().filter(|_| !self.stragglers.is_empty());
         let doomed = BTreeSet::from_iter(flights.flat_map(|it| it.cargo.removals()));
         for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
-            for draft in
-                drafting::draft(lane, &mut self.tracks, &doomed, out.time.tick, &self.world)
-            {
-                let reported = draft.reported().map(|id| out.commander.make_way_for_report(id));
-                let not_before = reported.fold(draft.not_before, Tick::max);
-                self.send(lane, (draft.bulletin, not_before), Cargo::Tracks(draft.rows), &mut out);
+            let Self { world, tracks, batches, .. } = self;
+            let rows = drafting::take_rows(lane, (tracks, batches), &doomed, &mut out, world);
+            for draft in drafting::draft(rows) {
+                let bulletin = (draft.bulletin, draft.not_before);
+                self.send(lane, bulletin, Cargo::Tracks(draft.rows), &mut out);
             }
         }
         while let Some(census) = &mut self.searches.census
@@ -392,7 +401,7 @@ impl Reporter {
         };
         if let Cargo::Tracks(rows) = &cargo {
             for SentRow { slot, errand, .. } in rows {
-                self.tracks.get(*slot).expect("it was queued").on_sent(id.number, errand.can_act());
+                self.tracks.get(*slot).expect("it was queued").on_sent(id, errand.can_act());
             }
         }
         out.updates.divert(id);
@@ -423,7 +432,7 @@ impl Reporter {
         for SentRow { slot, errand, .. } in rows {
             self.tracks.change(slot, &self.world, |track| {
                 if track.agency == id.agency && errand.can_act() {
-                    track.wishes.on_ended(id.number, is_void);
+                    track.on_ended(id, is_void);
                 }
                 if (track.agency, track.activity) == (id.agency, Activity::Sent(id.number)) {
                     refusal.iter().for_each(|why| track.on_refused(why, &mut self.batches));
@@ -461,7 +470,7 @@ impl Reporter {
         served
     }
 
-    fn review_tracks(&mut self, served: &BTreeSet<Lane>, out: &Dispatch) {
+    fn review_tracks(&mut self, served: &BTreeSet<Lane>, out: &mut Dispatch) {
         let shortages = std::mem::take(&mut self.shortages);
         let (now, Self { world, tracks, batches, searches, stalls, sweeps, .. }) =
             (out.time.tick, self);
@@ -469,18 +478,21 @@ impl Reporter {
         let is_due = |region| stalls.get(&region).is_some_and(|it| it % STALL_SEARCH_REVIEWS == 0);
         for slot in tracks.slots() {
             let Some(track) = tracks.get(slot) else { continue };
+            if out.time.is_confirmed() {
+                track.steps.review(now, out.commander);
+            }
             if track.activity == Activity::Idle {
                 track.idle_reviews += 1;
-                if track.idle_reviews > idle_max
-                    || (track.id().is_none() && track.removed_until <= now)
-                {
+                let is_stale = track.idle_reviews > idle_max
+                    || (track.id().is_none() && track.removed_until <= now);
+                if is_stale && track.steps.have_ended() {
                     tracks.forget(slot);
                 }
                 continue;
             }
             tracks.change(slot, world, |track| {
                 tracing::trace!(key = ?track.key, ?track.standing, ?track.activity, %now, "a key waits");
-                track.wishes.prune(statement::horizon(world, now), batches);
+                track.prune(now, batches, world);
                 if shortages.rule_out(track, world) {
                     track.on_rejection(Rejection::OverQuota, batches);
                 }
@@ -496,7 +508,9 @@ impl Reporter {
                 if !awaits_room {
                     track.wake();
                 }
-if region.is_some_and(|it| stalls.contains_key(&it)) { track.bypass_home(world); }
+                if region.is_some_and(|it| stalls.contains_key(&it)) {
+                    track.bypass_home(world);
+                }
                 // It may have left before the region stalled.
                 if region.is_some_and(is_due) {
                     searches.begin(track);

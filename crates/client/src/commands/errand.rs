@@ -1,6 +1,8 @@
 //! One queue of commands, with all that decides where and when it goes next.
 
-use baton_protocol::{RegionId, Tick};
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::{CommandId, RegionId, Tick};
 
 use super::{
     agenda,
@@ -17,11 +19,38 @@ pub(super) struct Errand {
     pub entry: agenda::Entry,
     /// Why its commands are to be sent no more. Each ends with this, unless its copy is answered.
     pub given_up: Option<(u64, Error)>,
+    /// The same for single commands, which would undo something later.
+    pub overtaken: BTreeSet<u64>,
+    /// The bulletins that would undo its commands, each with the last tick in which it may act.
+    pub behind: BTreeMap<CommandId, Tick>,
+    /// The pursuit's progress, and the tick that was due when we learnt of it.
+    progress: (Tick, Tick),
 }
 
 impl Errand {
     pub fn new(queue: Queue, pursuit: Pursuit) -> Self {
-        Self { queue, pursuit, entry: agenda::Entry::default(), given_up: None }
+        let (entry, given_up, overtaken, behind, progress) = Default::default();
+        Self { queue, pursuit, entry, given_up, overtaken, behind, progress }
+    }
+
+    /// When it last got somewhere. News that is read late counts from then, since we can act no sooner.
+    pub fn progress(&self) -> Tick {
+        self.progress.1.max(self.pursuit.progress)
+    }
+
+    /// A wait of our own choosing counts too, for as long as the entity is free and the regions play.
+    pub fn note_progress(&mut self, send: u64, present: Present, watches: &RegionWatches) {
+        let rests = self.pursuit.is_probing() && send <= self.pursuit.not_before;
+        let bides = self.queue.route().map_or(rests, |it| it.awaits.is_some());
+        if let Some(holder) = self.pursuit.holder().filter(|_| bides) {
+            let played = watches.played(holder).min(watches.played(self.region()));
+            self.pursuit.progress = self.pursuit.progress.max(played);
+        }
+        if self.pursuit.progress > self.progress.0 {
+            self.progress = (self.pursuit.progress, present.due);
+        }
+        // The clock may have been set back.
+        self.progress.1 = self.progress.1.min(present.due);
     }
 
     /// The region that it waits for.
@@ -75,7 +104,10 @@ impl Errand {
             _ => self.pursuit.route(send, played),
         }?;
         let number = self.queue.next(route, watches.read(route.region))?.number;
-        self.given_up.as_ref().is_none_or(|(last, _)| number > *last).then_some((route, number))
+        let is_wanted = self.given_up.as_ref().is_none_or(|(last, _)| number > *last)
+            && !self.overtaken.contains(&number);
+        let is_clear = self.behind.values().all(|last| *last <= watches.played(route.region));
+        (is_wanted && is_clear).then_some((route, number))
     }
 
     /// Puts as many commands in a list for this region as may go.

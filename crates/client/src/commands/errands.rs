@@ -126,16 +126,26 @@ impl Errands {
     /// Gives up the abandoned commands that would undo a report of the entity. Returns the first tick in
     /// which none of their copies can act.
     pub fn make_way_for_report(&mut self, entity: EntityId) -> Tick {
-        let mut clear = Tick(0);
-        for (key, errand) in self.errands.range_mut(keys_of(entity)) {
-            let Some((last, acts_until)) = errand.queue.abandoned_move() else { continue };
-            clear = clear.max(acts_until.next());
-            if errand.given_up.as_ref().is_none_or(|(known, _)| *known < last) {
-                errand.given_up = Some((last, Error::Overtaken(errand.region())));
-                self.agenda.stir(*key, &mut errand.entry);
-            }
+        let mut moves = Vec::new();
+        for (key, errand) in self.errands.range(keys_of(entity)) {
+            moves.extend(errand.queue.abandoned_moves().map(|number| self.id_of(*key, number)));
         }
-        clear
+        moves.into_iter().filter_map(|id| self.overtake(id)).max().map_or(Tick(0), Tick::next)
+    }
+
+    /// Makes no more copies of a command. Returns the last tick in which its outstanding one may act.
+    pub fn overtake(&mut self, id: CommandId) -> Option<Tick> {
+        let errand = self.stir(*self.queued.get(&id)?)?;
+        errand.overtaken.insert(id.number);
+        errand.queue.acts_until(id.number)
+    }
+
+    /// Has a command take effect only when this bulletin no longer can.
+    pub fn put_behind(&mut self, id: CommandId, bulletin: CommandId) {
+        if let Some(last) = self.overtake(bulletin) {
+            let errand = self.stir(self.queued[&id]).expect("a command has its queue");
+            errand.behind.insert(bulletin, last);
+        }
     }
 
     pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) {
@@ -324,6 +334,7 @@ impl Errands {
                 self.watches.keep(region, errand.pursuit.place.tick, present, feeds);
             }
             let (send, has_outstanding) = (self.agenda.send, errand.queue.route().is_some());
+            errand.note_progress(send, present, &self.watches);
             let next = errand.next(send, &self.watches);
             let head_is_named = errand.queue.head().is_some_and(|it| named_region(it).is_some());
             let is_ambush = errand.queue.route().is_some_and(|it| it.awaits.is_some());
@@ -337,7 +348,8 @@ impl Errands {
             }
             if next.is_none() || has_outstanding || head_is_named {
                 let soonest = Some(errand.pursuit.not_before).filter(|it| *it > send);
-                let latest = send + if is_ambush { 1 } else { REVIEW_SENDS };
+                let latest =
+                    send + if is_ambush || !errand.behind.is_empty() { 1 } else { REVIEW_SENDS };
                 self.agenda.remind(key, &mut errand.entry, soonest.unwrap_or(latest).min(latest));
             }
             let turn = next.map(|(route, number)| Turn {
@@ -354,7 +366,14 @@ impl Errands {
         let Some(errand) = self.errands.get_mut(&key) else { return };
         let (region, unread) = (errand.region(), errand.end_copies(&self.watches));
         self.end_unread(key, region, unread);
+        for number in self.errands[&key].overtaken.clone() {
+            let id = self.id_of(key, number);
+            self.withdraw(id, News::Unsent(id, Error::Overtaken(region)));
+        }
+        let any = self.id_of(key, 0);
         let errand = self.errands.get_mut(&key).expect("it was there");
+        errand.overtaken.retain(|&number| self.queued.contains_key(&CommandId { number, ..any }));
+        errand.behind.retain(|bulletin, _| self.queued.contains_key(bulletin));
         if let Some((last, why)) = errand.given_up.clone() {
             for number in Vec::from_iter(errand.queue.numbers().take_while(|it| *it <= last)) {
                 let id = self.id_of(key, number);
@@ -365,6 +384,7 @@ impl Errands {
                 errand.queue.split_front(),
                 Pursuit::new(Place::live(region, Tick(0)), true),
             );
+            front.overtaken = errand.overtaken.clone();
             let numbers = Vec::from_iter(front.queue.numbers());
             // Sent again, they might now take effect after a later command.
             if front.queue.head().is_some_and(|it| named_region(it).is_none()) {

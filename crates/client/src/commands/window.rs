@@ -44,6 +44,17 @@ struct Flight {
 }
 
 impl Flight {
+    /// A block takes a list whole, and no two lists in the window share a copy, so the answer to its first
+    /// copy stands for the list. A call to stop waiting gets no answer of its own, and the wait may
+    /// have ended before the list's tick.
+    fn is_answered_by(&self, number: u64, tick: Tick) -> bool {
+        let Commands { list, tick: first, .. } = &*self.signed.commands;
+        match list.iter().find(|it| !matches!(it.order, Order::StopWaiting(_))) {
+            Some(copy) => copy.number == number && *first <= tick,
+            None => list[0].number == number,
+        }
+    }
+
     /// The wait at which it leaves its window as it is, if that has shrunk to one part in `parts`.
     fn target_wait(&self, parts: usize) -> u32 {
         let parts = if self.was_throttled { 1 } else { parts as u32 };
@@ -126,16 +137,12 @@ impl Window {
         });
     }
 
-    /// Notes an answer to one of our commands. A block takes a list whole, and no two lists in the
-    /// window share a command, so the answer to a list's first command stands for the list.
+    /// Notes an answer to one of our commands.
     ///
     /// Returns the list's aim, if the answer shows whether it left in time for that. Leaving earlier
     /// would not help one that was lost or waited for room.
     pub fn on_answer(&mut self, number: u64, tick: Tick) -> Option<Tick> {
-        let begins = |flight: &Flight| {
-            flight.signed.commands.list[0].number == number && flight.signed.commands.tick <= tick
-        };
-        let index = self.flights.iter().position(begins)?;
+        let index = self.flights.iter().position(|it| it.is_answered_by(number, tick))?;
         self.flights[index].answered_at.get_or_insert(tick);
         self.flights[..index].iter_mut().for_each(|earlier| earlier.is_overtaken = true);
         (self.silences, self.one_at_a_time) = (0, self.one_at_a_time.saturating_sub(1));

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, World, encoded_len};
 
 use super::{
-    batches::RowId,
-    track::{Outgoing, Standing},
+    Dispatch,
+    batches::{Batches, RowId},
+    statement::Statement,
+    track::{Outgoing, Standing, Track},
     tracks::{Lane, Slot, Tracks},
     tuning::{BULLETIN_BYTES_FULL, SEND_BIRTH_BYTES_FULL, SEND_ROWS_MAX},
 };
@@ -70,44 +72,51 @@ pub(super) struct Draft {
     bytes: usize,
 }
 
-impl Draft {
-    /// The entities of its reports, even of those that are left out.
-    pub fn reported(&self) -> impl Iterator<Item = EntityId> {
-        let renewed =
-            |step: &KeyStep| if let KeyStep::Renew(it) = step { Some(it.id) } else { None };
-        self.bulletin
-            .steps
-            .iter()
-            .filter_map(renewed)
-            .chain(self.bulletin.reports.iter().map(|(id, _)| *id))
+/// A row, the first tick that may take it, its track, and the caller's row that it is for.
+type Taken = ((Outgoing, Tick), (Slot, Option<RowId>));
+
+/// Bulletins keep no order, with each other or with commands. So a spawn rests while its entity is among
+/// those that are `doomed`, and a report waits while an abandoned command could undo it.
+pub(super) fn take_rows(
+    lane: Lane,
+    (tracks, batches): (&mut Tracks, &mut Batches),
+    doomed: &BTreeSet<EntityId>,
+    out: &mut Dispatch,
+    world: &World,
+) -> Vec<Taken> {
+    let (now, mut begun, mut rows, mut waiting) = (out.time.tick, 0, Vec::new(), Vec::new());
+    while begun < SEND_BIRTH_BYTES_FULL
+        && rows.len() < SEND_ROWS_MAX
+        && let Some((slot, track)) = tracks.pop(lane)
+    {
+        if !track.wishes.rows().all(|row| batches.is_open(row)) {
+            track.prune(now, batches, world);
+        }
+        let first = track.wishes.first();
+        let spawns = first.is_some_and(|it| it.rank().is_none());
+        let reported = track.id().filter(|_| first.and_then(Statement::report).is_some());
+        let clear = reported.map_or(Tick(0), |id| out.commander.make_way_for_report(id));
+        match track.standing {
+            _ if track.destination(world) != Some(lane.1) || clear > now.next() => {
+                waiting.push(slot);
+                continue;
+            }
+            Standing::At(id, _) | Standing::Unborn(id) if spawns && doomed.contains(&id) => {
+                continue;
+            }
+            Standing::Free => {
+                begun += track.wishes.birth().map_or(0, |(spawn, _)| encoded_len(&spawn));
+            }
+            _ => {}
+        }
+        let (row, not_before) = track.take_row(now, world);
+        rows.push(((row, not_before.max(clear)), (slot, track.wishes.lead().map(|it| it.row))));
     }
+    waiting.into_iter().for_each(|slot| tracks.change(slot, world, Track::wake));
+    rows
 }
 
-/// A spawn rests while its entity is among those that are `doomed`, since bulletins keep no order.
-pub(super) fn draft(
-    lane: Lane,
-    tracks: &mut Tracks,
-    doomed: &BTreeSet<EntityId>,
-    now: Tick,
-    world: &World,
-) -> Vec<Draft> {
-    let mut begun = 0;
-    let next = || {
-        let slot = loop {
-            let (slot, track) = (begun < SEND_BIRTH_BYTES_FULL).then(|| tracks.pop(lane))??;
-            let spawns = track.wishes.first().is_some_and(|it| it.rank().is_none());
-            match track.standing {
-                Standing::At(id, _) | Standing::Unborn(id) if spawns && doomed.contains(&id) => {}
-                _ => break slot,
-            }
-        };
-        let track = tracks.get(slot)?;
-        if track.standing == Standing::Free {
-            begun += track.wishes.birth().map_or(0, |(spawn, _)| encoded_len(&spawn));
-        }
-        Some((track.take_row(now, world), (slot, track.wishes.lead().map(|it| it.row))))
-    };
-    let mut rows = Vec::from_iter(std::iter::from_fn(next).take(SEND_ROWS_MAX));
+pub(super) fn draft(mut rows: Vec<Taken>) -> Vec<Draft> {
     // Steps must come first, and ids pack best in rising order.
     rows.sort_by_key(|((row, _), _)| match row {
         Outgoing::Step(KeyStep::Renew(it)) => (0, Some(it.id)),

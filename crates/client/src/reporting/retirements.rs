@@ -4,7 +4,7 @@
 //! held back. A spawn that came later does not take that entity for an answer. One that came earlier
 //! is answered by the retirement's block, which shows that the entity had its key until then.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use baton_protocol::{AgencyId, ClientId, CommandId, EntityId, KeyDigest, Tick};
 
@@ -15,6 +15,9 @@ pub(super) struct Retirement {
     command: CommandId,
     /// The last batch that came before it.
     pub after: Ticket,
+    issued: Tick,
+    /// The last batch that came while its caller still waited for it, if that has stopped.
+    abandoned: Option<Ticket>,
     /// Its [progress](crate::Session::progress), and whether it had made any at the last review.
     progress: Tick,
     pub gets_on: bool,
@@ -48,11 +51,18 @@ impl Retirements {
         let retirement = Retirement {
             command,
             after: self.last_batch,
+            issued: now,
+            abandoned: None,
             progress: Tick(0),
             gets_on: true,
             applied: None,
         };
         self.by_entity.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(retirement);
+    }
+
+    pub fn on_abandoned(&mut self, command: CommandId, id: EntityId) {
+        let all = self.by_entity.get_mut(&id).into_iter().flatten();
+        all.filter(|it| it.command == command).for_each(|it| it.abandoned = Some(self.last_batch));
     }
 
     /// Takes any command that has applied to an entity, and says whether it is one of these.
@@ -88,8 +98,27 @@ impl Retirements {
         agency: AgencyId,
         key: KeyDigest,
     ) -> impl Iterator<Item = (Ticket, &KeyHolder)> {
+        self.takers(agency, key).map(|(it, holder)| (it.after, holder))
+    }
+
+    /// Each abandoned one that has taken an entity of the key: the last batch before it was abandoned,
+    /// and the ticks in which it was under way.
+    pub fn abandoned(
+        &self,
+        agency: AgencyId,
+        key: KeyDigest,
+    ) -> impl Iterator<Item = (Ticket, Range<Tick>)> {
+        let takers = self.takers(agency, key);
+        takers.filter_map(|(it, holder)| Some((it.abandoned?, it.issued..holder.tick.next())))
+    }
+
+    fn takers(
+        &self,
+        agency: AgencyId,
+        key: KeyDigest,
+    ) -> impl Iterator<Item = (&Retirement, &KeyHolder)> {
         let ids = self.by_key.range((agency, key, Tick(0))..=(agency, key, Tick::NEVER));
-        ids.filter_map(|(_, id)| self.taker(*id)).map(|(it, holder)| (it.after, holder))
+        ids.filter_map(|(_, id)| self.taker(*id))
     }
 
     /// One of the agency's that came after this batch, and may have applied before this tick.
@@ -123,6 +152,7 @@ impl Retirements {
             all.retain_mut(|it| match it.applied {
                 Some((_, last)) => oldest.is_some_and(|oldest| oldest <= last),
                 None => progress(it.command).is_some_and(|progress| {
+                    it.issued = now.min(it.issued);
                     it.gets_on = std::mem::replace(&mut it.progress, progress) < progress;
                     true
                 }),

@@ -63,6 +63,17 @@ impl Statement {
         if let Self::Position { report, .. } = *self { Some(report) } else { None }
     }
 
+    /// Says the same as of this tick, if that is later. An entity goes on at its velocity meanwhile.
+    pub(super) fn postpone(&mut self, to: Tick, world: &World) {
+        match self {
+            Self::Position { report, .. } if report.fix.tick < to => {
+                (report.at, report.fix.tick) = (report.motion_from(to, world).from, to);
+            }
+            Self::Removal(tick) => *tick = to.max(*tick),
+            Self::Position { .. } | Self::Spawn(_) => {}
+        }
+    }
+
     /// Where a key with no entity would get one.
     pub(super) fn birthplace(&self) -> Option<Point> {
         match self {

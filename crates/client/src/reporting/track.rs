@@ -6,14 +6,15 @@
 //! ```
 
 use baton_protocol::{
-    AgencyId, Course, Creation, EntityId, EntityKey, KeyDigest, KeyStep, PositionReport,
+    AgencyId, CommandId, Course, Creation, EntityId, EntityKey, KeyDigest, KeyStep, PositionReport,
     REPORT_AHEAD_SECONDS, RegionId, Rejection, Renewal, RowReply, Tick, World,
 };
 
 use super::{
     batches::{Batches, Ending, RowId},
     retirements::{Retirement, Retirements},
-    statement::{KeyHolder, Rank, RowFailure, Statement},
+    statement::{KeyHolder, Rank, RowFailure, Statement, horizon},
+    steps::Steps,
     sweeps::Sweeps,
     tolerance::foretells,
     tuning::{ARRIVAL_TRIES, JOURNEY_TICKS},
@@ -104,6 +105,7 @@ pub(super) struct Track {
     pub standing: Standing,
     pub activity: Activity,
     pub wishes: Wishes,
+    pub steps: Steps,
     pub idle_reviews: u16,
     /// Whether the last search has brought only a rumour.
     pub heard_rumour: bool,
@@ -138,6 +140,7 @@ impl Track {
             standing: Standing::Unknown,
             activity: Activity::Idle,
             wishes: Wishes::default(),
+            steps: Steps::default(),
             idle_reviews: 0,
             heard_rumour: false,
             has_got_on: None,
@@ -158,8 +161,11 @@ impl Track {
         if let Standing::At(id, _) = self.standing { Some(id) } else { None }
     }
 
-    pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches) {
+    pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches, world: &World) {
         self.idle_reviews = 0;
+        if wish.is_undated {
+            wish.statement.postpone(self.steps.dates_from, world);
+        }
         if let Statement::Removal(tick) = wish.statement {
             self.removed_until = self.removed_until.max(tick.next());
         }
@@ -168,6 +174,15 @@ impl Track {
             return batches.end(wish.row, Ending::Superseded);
         }
         self.wishes.add(wish);
+    }
+
+    /// See [`Wishes::prune`].
+    pub fn prune(&mut self, now: Tick, batches: &mut Batches, world: &World) {
+        self.wishes.prune(horizon(world, now).max(self.steps.dates_from), batches);
+    }
+
+    pub fn unawaited_bulletins(&self, batches: &Batches) -> impl Iterator<Item = CommandId> {
+        self.steps.unawaited(self.reached, batches)
     }
 
     pub fn home(&self, world: &World) -> RegionId {
@@ -216,8 +231,8 @@ impl Track {
     }
 
     /// The row that was just taken has left in this bulletin.
-    pub fn on_sent(&mut self, bulletin: u64, can_act: bool) {
-        let first = self.wishes.first();
+    pub fn on_sent(&mut self, id: CommandId, can_act: bool) {
+        let (bulletin, first) = (id.number, self.wishes.first());
         self.sent = Sent {
             bulletin,
             lead: self.wishes.lead().map(|it| it.row),
@@ -227,6 +242,13 @@ impl Track {
         };
         self.activity = Activity::Sent(bulletin);
         self.wishes.on_sent(bulletin, can_act);
+        self.wishes.lead().filter(|_| can_act).inspect(|wish| self.steps.on_sent(id, wish));
+    }
+
+    /// The step in this bulletin could have acted, and no longer can.
+    pub fn on_ended(&mut self, bulletin: CommandId, is_void: bool) {
+        self.wishes.on_ended(bulletin.number, is_void);
+        self.steps.on_ended(bulletin, is_void);
     }
 
     pub fn last_left_for(&self, row: RowId) -> bool {
@@ -311,6 +333,10 @@ impl Track {
     pub fn on_reply(&mut self, reply: RowReply, on: &mut Occasion) -> Next {
         tracing::trace!(key = ?self.key, standing = ?self.standing, ?reply, tick = %on.tick);
         self.after = self.after.max(on.tick);
+        for (after, ticks) in on.retirements.abandoned(self.agency, self.digest) {
+            let ticks = self.removed_until.max(ticks.start)..ticks.end;
+            self.wishes.pass_retirement(after, ticks, on.world);
+        }
         if let RowReply::Bound { revives_from, .. } | RowReply::Free { revives_from } = reply
             && let Some(wait) = self.yield_to_retirements(revives_from, on)
         {

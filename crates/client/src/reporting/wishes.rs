@@ -6,7 +6,9 @@
 //!
 //! A row is refused only if no step that left in its turn has acted, or still can.
 
-use baton_protocol::{PositionReport, Spawn, Tick};
+use std::ops::Range;
+
+use baton_protocol::{PositionReport, Spawn, Tick, World};
 use smallvec::SmallVec;
 
 use super::{
@@ -32,7 +34,7 @@ pub(super) struct Wish {
     pub tolerance: u32,
     claim: Claim,
     /// Its caller gave it no tick.
-    is_undated: bool,
+    pub is_undated: bool,
     /// The number of the first bulletin that left for its turn after it came.
     asked_in: Option<u64>,
     /// How many steps for it can still act, and whether one that has ended may have.
@@ -159,6 +161,18 @@ impl Wishes {
             .iter_mut()
             .filter(|it| it.left_with(bulletin))
             .for_each(|it| it.claim = Claim::Spent);
+    }
+
+    /// A retirement was under way in these ticks, and had been abandoned before the batches after `last`.
+    /// It counts as a removal from when it applied, so their newest report is dated after that.
+    pub fn pass_retirement(&mut self, last: Ticket, ticks: Range<Tick>, world: &World) {
+        let Some(lead) = self.all.get_mut(self.lead).filter(|it| it.row.batch > last) else {
+            return;
+        };
+        if lead.statement.report().is_some_and(|it| ticks.contains(&it.fix.tick)) {
+            lead.statement.postpone(ticks.end, world);
+            lead.is_undated = false;
+        }
     }
 
     /// The world has a statement of this rank, and the row `applied` has taken effect. `proof` is the

@@ -282,3 +282,58 @@ fn an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_i
         assert!(is_answered, "every try has found it frozen or gone");
     }
 }
+
+/// The truck zigzags, stays in the middle for so long, and returns to the west. Another is parked there.
+fn chased_until_it_rests(rest_ticks: i32, uplink_ms: u64) -> Bench {
+    let zigzag = (0..8).map(|n| beside_border(if n % 2 == 0 { 1_000 } else { -1_000 }));
+    let route = Vec::from_iter(zigzag.chain([beside_border(250 * rest_ticks), at(90)]));
+    let both = vec![vehicle(99, 10, Plan::Route(route.into())), vehicle(50, 0, Plan::Stop)];
+    let mut bench = Bench::new(row(2, both, |_| {}));
+    bench.uplink_ms = uplink_ms;
+    bench
+}
+
+/// A gateway calls a command unknown when it has made no progress for its timeout.
+#[test]
+fn a_copy_that_waits_for_an_entity_which_has_come_to_rest_elsewhere_is_not_stuck() {
+    let mut bench = chased_until_it_rests(300, 250);
+    let mut ids = bench.pester(1, 40);
+    let mut calls = 0;
+    while !ids.is_empty() && bench.tick() < Tick(200) {
+        bench.run_ticks(1);
+        ids.retain(|id| {
+            let Some(progress) = bench.ask(|session, _| session.progress(*id)) else {
+                return false;
+            };
+            assert!(bench.tick().since(progress) < 15, "no progress since tick {progress}");
+            true
+        });
+        let sent = lists(&bench).into_iter().flat_map(|it| &it.list);
+        calls = sent.filter(|it| matches!(it.order, Order::StopWaiting(_))).count();
+    }
+    assert!(ids.is_empty() && calls > 0, "no wait was called off");
+}
+
+/// Such a list gets no answer. Were it taken for lost, it could shut its region's window for 100 ticks.
+#[test]
+fn a_call_to_stop_a_wait_that_has_just_ended_is_not_taken_for_lost() {
+    let mut called = 0;
+    for (rest_ticks, start) in (16..40).flat_map(|it| [(it, 0), (it, 4)]) {
+        let mut bench = chased_until_it_rests(rest_ticks, 1);
+        bench.servers.iter_mut().for_each(|server| server.conduct = Conduct::Slow(160));
+        bench.run_ticks(start);
+        let ids = bench.pester(1, 140);
+        bench.finish();
+        bench.assert_applied(&ids);
+        let is_call =
+            |it: &&SignedCommands| matches!(it.commands.list[0].order, Order::StopWaiting(_));
+        let frames = bench.requests.iter().filter_map(|it| match it {
+            (ServerId(0), Request::Commands(lists)) => Some(lists),
+            _ => None,
+        });
+        let calls = Vec::from_iter(frames.flatten().filter(is_call).map(|it| it.commands.tick));
+        assert!(calls.is_sorted_by(|a, b| a < b), "it was sent again: {calls:?}");
+        called += calls.len();
+    }
+    assert!(called > 0, "no wait was called off");
+}

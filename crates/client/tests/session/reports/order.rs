@@ -1,6 +1,6 @@
 //! What is confirmed has happened, in its client's order.
 
-use baton_protocol::ServerId;
+use baton_protocol::{ClockChange, ClockState, Reported, ServerId};
 
 use super::*;
 use crate::{
@@ -272,7 +272,6 @@ fn a_spawn_after_its_clients_own_removal_waits_for_no_other_entitys_retirement()
 }
 
 #[test]
-#[should_panic(expected = "known issue G810")]
 fn a_report_ends_no_abandoned_command_but_a_move() {
     let mut bench = bench();
     bench.report([parked("a", 10, bench.tick())]);
@@ -285,11 +284,11 @@ fn a_report_ends_no_abandoned_command_but_a_move() {
     bench.run_ticks(150);
     bench.group(WEST).drops_commands = false;
     bench.finish();
-    assert!(bench.answers().any(|it| it.id == ids[0] && it.result.is_ok()), "known issue G810");
+    assert!(bench.answers().any(|it| it.id == ids[0] && it.result.is_ok()));
+    assert!(bench.answers().all(|it| it.id != ids[1]));
 }
 
 #[test]
-#[should_panic(expected = "known issue G811")]
 fn an_abandoned_move_holds_up_no_report_of_another_entity() {
     let mut bench = bench();
     bench.report([parked("a", 10, bench.tick())]);
@@ -303,5 +302,102 @@ fn an_abandoned_move_holds_up_no_report_of_another_entity() {
     bench.run_ticks(2);
     let began = bench.tick();
     bench.report([parked("b", 40, began)]);
-    assert!(bench.tick().since(began) < 20, "known issue G811");
+    assert!(bench.tick().since(began) < 20);
+}
+
+/// Hands in a row that soon ends as unknown.
+fn give_up_row(bench: &mut Bench, row: KeyRow) {
+    let timeout = Duration::from_millis(200);
+    let ticket = bench.ask(|session, now| session.report(now, US, vec![row], 0, timeout)).unwrap();
+    assert_eq!(bench.tally(ticket).failures, [(0, RowFailure::Unknown)]);
+}
+
+/// The row's bulletin is with the leader, or has yet to be signed, or has yet to be made.
+#[test]
+fn a_row_that_is_unknown_does_not_undo_a_later_command() {
+    for (stage, removes) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = bench();
+        bench.report([parked("a", 10, bench.tick())]);
+        bench.report([parked("b", 30, bench.tick())]);
+        bench.group(WEST).holds_lists_ms = 2_000;
+        if stage > 0 {
+            bench.group(WEST).is_hidden = true;
+            bench.run_ticks(30);
+        }
+        if stage > 1 {
+            bench.begin_report(US, vec![parked("b", 40, bench.tick())], 0);
+            bench.run_ticks(2);
+        }
+        let tick = bench.tick();
+        give_up_row(&mut bench, if removes { removal("a", tick) } else { parked("a", 20, tick) });
+        (bench.group(WEST).holds_lists_ms, bench.group(WEST).is_hidden) = (0, false);
+        let drive = Action::Drive { speed: 1_000, plan: Plan::Goto(at(90)) };
+        bench.send(Order::Entity(FIRST, drive));
+        bench.run_ticks(60);
+        let answer = bench.answers().next().expect("it waits only for that bulletin");
+        let acts = |it: &(_, Event)| {
+            matches!(
+                it.1,
+                Event::Reported(Reported { id: FIRST, .. }) | Event::Changed(_) | Event::Retired(_)
+            )
+        };
+        let last = bench.groups[WEST.index()].events().filter(acts).last().unwrap().1;
+        match answer.result {
+            Ok(_) => assert!(matches!(last, Event::Changed(_)), "stage {stage}: {last:?}"),
+            Err(why) => assert_eq!((why, removes), (Rejection::Retired, true)),
+        }
+    }
+}
+
+#[test]
+fn an_abandoned_retirement_that_applies_late_does_not_swallow_a_later_report() {
+    for restarts in [false, true] {
+        let mut bench = bench();
+        bench.report([parked("a", 10, bench.tick())]);
+        restarts.then(|| bench.restart());
+        bench.group(WEST).holds_lists_ms = 500;
+        let id = bench.send(Order::Entity(FIRST, Action::Retire)).id;
+        bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+        bench.ask(|session, _| session.abandon(id));
+        assert_eq!(counts(bench.report([parked("a", 150, bench.tick())])), [1, 0, 0]);
+        assert_eq!((bench.answer_to(id), bench.owners()), (Ok(Some(FIRST)), vec![MIDDLE]));
+    }
+}
+
+fn report_undated(bench: &mut Bench, row: impl FnOnce(Tick) -> KeyRow) -> Tally {
+    let (called, timeout) = (bench.tick(), Duration::from_secs(8));
+    let terms = baton_client::Terms { tolerance_mm: 0, timeout, called, are_undated: true };
+    let ticket = bench.ask(|it, now| it.report_on(now, US, vec![row(called)], terms)).unwrap();
+    bench.tally(ticket)
+}
+
+#[test]
+fn an_undated_row_from_an_outage_does_not_undo_one_from_after_the_resume() {
+    for (after_ms, removes) in
+        [300, 900, 4_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut bench = bench();
+        bench.report([parked("a", 10, bench.tick())]);
+        bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
+        let stopped = bench.group(WEST).region.tip().tick;
+        bench.run_ms(after_ms);
+        report_undated(
+            &mut bench,
+            |now| if removes { removal("a", now) } else { parked("a", 20, now) },
+        );
+        let interrupted = ClockState { certified: None, interrupted_at: Some(stopped) };
+        say(&mut bench, 0..4, &interrupted);
+        bench.run_ms(2_000);
+        let resumed =
+            bench.fixture.clock_after(&interrupted, ClockChange::Resume(None), bench.now().unix_us);
+        bench.go_back_to(stopped);
+        say(&mut bench, 0..4, &resumed);
+        bench.groups.iter_mut().for_each(|group| group.is_stalled = false);
+        for x_m in [30, 150] {
+            bench.run_ticks(1);
+            assert_eq!(counts(report_undated(&mut bench, |now| parked("a", x_m, now))), [1, 0, 0]);
+        }
+        bench.run_ticks(200);
+        assert_eq!(bench.owners(), [MIDDLE]);
+    }
 }
