@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+from itertools import count
 
 import baton
 import pytest
@@ -10,6 +11,7 @@ from playwright.sync_api import expect
 
 from conftest import BATON, MAP, PATIENCE_S, eventually, free_ports
 from test_map import status_of
+from test_operating import scrape
 
 
 def close_region_0(world, gateway):
@@ -107,6 +109,38 @@ def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world, 
         return [at for at in range(last - 7, last) if {it["tick"] for it in regions(at)} != {at}]
 
     eventually(lambda: not inexact_viewers(), "exact counts for seven viewers at once")
+
+
+def test_a_replay_that_plays_shows_a_closure_that_lasts_to_the_next_checkpoint(make_world):
+    world = make_world("--grid", "17x16", "--tick-hz", 5)
+    live = world.gateway()
+    close_region_0(world, live)
+    closed = live.json("/v1/time")["tick_due"]
+    world.run("clock", "speed", 10)
+    paused = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("clock", "step", max(1_400 - paused, 1))
+    for tick in range(100, 1_400, 100):
+        eventually(lambda it=tick: live.json("/v1/time")["tick_due"] > it, "the step")
+    world.run("record", "kept", "--until", 1_400)
+    # That one does not wait for the checkpoints along the way.
+    line = [BATON, "record", "first", "--regions", "0", "--metrics", "127.0.0.1:0"]
+    recorder = subprocess.Popen(line, cwd=world.folder, stderr=subprocess.PIPE, text=True)
+    world.cleanup.callback(recorder.kill)
+    url = recorder.stderr.readline().split()[-1]
+    eventually(lambda: re.search(r"checkpoints_total [1-9]", scrape(url)), "the checkpoint")
+    recorder.terminate()
+    recorder.communicate(timeout=PATIENCE_S)
+    for process in [live, *world.servers.values()]:
+        process.kill()
+    replay = world.gateway("--replay", world.folder / "kept", "--with", world.folder / "first")
+    ticks = count(closed)
+
+    def is_exact():
+        told = replay.json(f"/v1/status?at={(tick := next(ticks))}")["regions"][0]
+        return told["closed"] and told["tick"] == tick
+
+    # Of two ticks in a row, at most one has a checkpoint.
+    eventually(lambda: is_exact() and is_exact(), "the closure")
 
 
 def test_a_vehicle_at_a_dead_regions_border_is_not_said_to_stand(make_world, page):

@@ -20,6 +20,10 @@ The kernel also refuses a list of more than 1,360 members, or about half as many
 **The service's firewall.** The service now loads `deploy/firewall.nft` as root before it starts, which lets each address finish 100 handshakes a second. SYNs are not counted, since they can be forged in a member's name.
 `test_the_services_firewall_keeps_a_strangers_flood_from_filling_the_queue` shows the queue full without it, on a bare socket. A flood from eight addresses, or from one that members share, still needs the kernel's filter. It was not run under systemd.
 
+**Tried, for a flood from many addresses.** Two more rules: an address is known for a day once the server has sent it 16 KiB on one connection, and all others share 100 handshakes a second.
+On a bare socket, 32 addresses opened 6,000 connections. With the shipped rules the queue filled, and none of 20 attempts of a known member got in. With these all 20 did, but only 1 of 20 from a new address.
+They are not shipped. The firewall comes before the kernel's filter and cannot check a knock, so wherever that filter works they would shut out new clients that now get in.
+
 **Cost.** Format: a server's two knocks have one tag. The knock and the TLS hello go in one packet. The flood's half-open connections need SYN cookies, which Linux has on by default.
 
 **Tests.** `a_flood_from_an_address_that_members_share_does_not_keep_them_out` was the expected failure. Its flood and limits are as they were, but it had to be fitted to the new filter, and the honest server must now

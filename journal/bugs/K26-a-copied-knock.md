@@ -8,4 +8,6 @@
 
 **Weighed.** A knock that changes each minute needs clocks that agree, and a client learns the time only once it is let in. One that is used once needs a counter that all of an agency's clients share. To leave out the knock only from the flood's addresses fails when those are many. None was built, and this is no proof.
 
+**Tried.** A firewall that prefers addresses which have had a link keeps the queue from filling, so no knock would be left out. But it shuts out every member at a new address: see [A23](A23-a-flood-that-cannot-be-filtered.md).
+
 **Tests.** `a_flood_with_a_knock_that_was_copied_from_the_wire_does_not_keep_its_maker_out`, which is expected to fail.

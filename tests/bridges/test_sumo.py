@@ -367,6 +367,10 @@ def test_a_scenario_that_ends_leaves_nothing(make_world, scenario):
     world.run("clock", "pause")
     # A bridge says that the world is paused only if its gateway knows that when it starts.
     eventually(lambda: phase(gateway) == "paused", "the pause")
+    clearing = start(world, gateway.address, "--clear")
+    said(world, "the world is paused")
+    clearing.kill()
+    (world.folder.parent / "sumo.log").write_text("")
     end = ["--", "--end", str(BEGIN_S + now(gateway) // TICK_HZ + 3)]
     bridge = start(world, gateway.address, scenario, *end)
     said(world, "the world is paused")

@@ -35,8 +35,8 @@ const COUNT_TIME: Duration = Duration::from_secs(1);
 /// A region keeps so many counts, even if nobody has wanted them for `IDLE`.
 const IDLE_MAX: usize = 4;
 const IDLE: Duration = Duration::from_secs(20);
-/// A viewer who rests needs two of each region, at six bytes for each entity.
-const COUNTS_MAX: usize = 64;
+/// A viewer who rests needs three of each region, at six bytes for each entity.
+const COUNTS_MAX: usize = 96;
 /// Viewers who play ask for a new tick each time, and must not push out those who rest.
 const ASKED_MAX: usize = 4_096;
 static COUNTERS: Semaphore = Semaphore::const_new(8);
@@ -143,6 +143,25 @@ impl Replay {
         heavy(count).await
     }
 
+    /// Some regions whose counts are from before `tick`, and whose next checkpoints have other closures.
+    /// It does not wait for those to be counted.
+    async fn changing_closures(
+        self: &Arc<Self>,
+        counts: BTreeMap<RegionId, Arc<Count>>,
+        tick: Tick,
+    ) -> Vec<RegionId> {
+        let replay = self.clone();
+        // A checkpoint follows the block that holds its tick, so they are not evenly spaced.
+        let reach = self.world().limits().checkpoint_ticks.saturating_mul(3) / 2;
+        let changing = move |(region, count): (RegionId, Arc<Count>)| {
+            let end = replay.archive.run(region, tick).filter(|_| count.tick < tick)?.end;
+            let at = replay.archive.state_tick(region, count.tick.plus(reach).min(end)).ok()?;
+            let next = replay.counting(region, at).now_or_never()?.ok()?;
+            (next.closed != count.closed).then_some(region)
+        };
+        blocking(move || counts.into_iter().filter_map(changing).take(LOADED_MAX).collect()).await
+    }
+
     /// What is known without reading any region.
     pub(crate) fn bare_status(&self, tick: Tick) -> api::Status {
         let region = |region: RegionId| {
@@ -168,9 +187,14 @@ impl Replay {
         let regions = Vec::from_iter(self.world().region_ids());
         let recorded = self.recorded(&regions, tick).unwrap_or_default();
         let survey = self.survey(mirror, (&recorded, tick), patience).await?;
+        let changing = self.changing_closures(survey.counts.clone(), tick).await;
+        let loaded = timeout(COUNT_TIME, Picture::of_past(mirror, &changing, tick, patience)).await;
+        let loaded = loaded.ok().and_then(Result::ok);
+        let loaded = loaded.map(|picture| Survey { picture, counts: BTreeMap::new() });
         let mut status = self.bare_status(tick);
         for (region, told) in regions.into_iter().zip(&mut status.regions) {
-            let Some((tick, entities, closed)) = counted(&survey, region) else { continue };
+            let newest = loaded.iter().chain([&survey]).find_map(|it| counted(it, region));
+            let Some((tick, entities, closed)) = newest else { continue };
             (told.tick, told.entities) = (Some(tick.0), Some(entities as u64));
             told.closed = closed.iter().map(|kind| api::Kind::from(kind).into()).collect();
         }
