@@ -32,9 +32,9 @@ Two limits have no such proof. The marker comes back if no bridge has run for 11
 **Checks.** Of 2,000 fires on taky, 200 were deleted. Without the fix a restart brought all back. With it none showed, and the others kept their ids, through four restarts: one of them in a pause, and one 13,000 ticks later.
 For the second fix, a stand-in for taky had 6,000 fires, of which 5,000 were deleted. The bridge was restarted four times, once just before a pause and once in a halt. With the first fix 1,587 to 3,271 came back, and with the second none. No live one was lost.
 
-**Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, which was seen to fail without either fix. In `tracks/tests.rs`, the six from `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale` on.
+**Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, which was seen to fail without the second fix. In `tracks/tests.rs`, the six from `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale` on.
 `test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so` is expected to fail.
 
 **Attacked.** No live marker of 4,502 was lost in three restarts. A second reader found the first fix's test less strict than the one that it replaced: a marker could come back, if it went again. The test now looks at every tick.
 That fix had five gaps, which a second has closed. A marker came back if its last move was `late`, if its `time` was still ahead, if a newer event that was stale had removed it, or if its tombstone had failed once.
-And it was shown if the answer took over a second, for good if a pause overtook the question.
+And it was shown if the answer took over a second, for good if a pause or a long halt overtook the question. A tester of the clients found the two cases with halts too, and those scripts now pass.

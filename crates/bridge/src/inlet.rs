@@ -52,7 +52,7 @@ impl Inlet {
             prefix,
             metrics,
             tracks,
-            stopwatch: Mutex::default(),
+            stopwatch: Mutex::new(Stopwatch::stopped()),
         });
         tokio::spawn(inlet.clone().keep_reporting());
         tokio::spawn(inlet.clone().adopt_leftovers(grace));
@@ -109,18 +109,16 @@ impl Inlet {
         loop {
             sleep(GLANCE).await;
             let time = self.confirmed_time().await;
-            let (mut tracks, was_running) =
-                (lock(&self.tracks), lock(&self.stopwatch).is_running());
-            lock(&self.stopwatch).set_running(time.phase.is_running());
-            // While we were stalled or cut off, the stopwatch has missed any pause or resume.
+            let mut tracks = lock(&self.tracks);
+            // While we were stalled or cut off, the stopwatch has missed any resume or pause.
+            if let Some(stopped) = lock(&self.stopwatch).set_running(time.phase.is_running()) {
+                tracks.catch_up(stopped, |since| self.run_since(since));
+            }
             let (now, looked) = (self.now(), Instant::now());
             let (before, then) = mem::replace(&mut last_glance, (now, looked));
             if let Some(deaf) = (looked - then).checked_sub(STALL) {
                 let stood = (now - before).saturating_sub(self.run_since(then));
                 tracks.prolong(stood, deaf, now);
-                if !was_running {
-                    tracks.catch_up(then, |since| self.run_since(since));
-                }
             }
             let beat =
                 Beat::at(&client.schedule(), client.world().tick_hz(), client.time().unix_us);

@@ -2,24 +2,30 @@
 
 use std::time::{Duration, Instant};
 
-#[derive(Default)]
 pub struct Stopwatch {
     before: Duration,
-    started: Option<Instant>,
+    /// When it was last started or stopped.
+    since: Instant,
+    is_running: bool,
 }
 
 impl Stopwatch {
+    pub fn stopped() -> Self {
+        Self { before: Duration::ZERO, since: Instant::now(), is_running: false }
+    }
+
     pub fn read(&self) -> Duration {
-        self.before + self.started.map_or(Duration::ZERO, |started| started.elapsed())
+        self.before + if self.is_running { self.since.elapsed() } else { Duration::ZERO }
     }
 
     pub fn is_running(&self) -> bool {
-        self.started.is_some()
+        self.is_running
     }
 
-    pub fn set_running(&mut self, is_running: bool) {
-        if is_running != self.is_running() {
-            *self = Self { before: self.read(), started: is_running.then(Instant::now) };
-        }
+    /// If that starts it, says when it was stopped.
+    pub fn set_running(&mut self, is_running: bool) -> Option<Instant> {
+        let since = (is_running != self.is_running).then_some(self.since)?;
+        *self = Self { before: self.read(), since: Instant::now(), is_running };
+        is_running.then_some(since)
     }
 }
