@@ -14,6 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use baton_region::StandardRules;
 use baton_server::{Config, CounterFolders, FileCounter, Node, SEGMENT_BYTES, ServerError};
+use baton_setup::{FileError, WorldFolder};
 use baton_transport::{Endpoint, now};
 use signal_hook::consts::SIGXFSZ;
 
@@ -91,6 +92,7 @@ impl Serve {
             volatile: self.run_folder,
             is_second_store: self.second_store,
         };
+        keep_amendments_off_the_disk(&server, &counter_folders.lasting);
         let (world, name) = (&server.world, server.name());
         let public = &world.edition().server(server.id).address;
         let address = self.listen.unwrap_or_else(|| local_side(public));
@@ -142,6 +144,20 @@ impl Serve {
         tracing::info!("{name} has stopped");
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// With its disk a server would lose its mates' present keys and addresses, and its world's folder may be
+/// read-only. So it keeps a copy of the amendments beside its counter.
+fn keep_amendments_off_the_disk(OwnServer { world, id, .. }: &OwnServer, lasting: &Path) {
+    let folder = WorldFolder::new(lasting.join(format!("world-{:.16}-server-{id}", world.id())));
+    let warn = |error: FileError| {
+        tracing::warn!(%error, "with no copy of the amendments, a new disk may not find its mates");
+    };
+    folder
+        .read_amendments(world)
+        .and_then(|()| folder.write_amendments(world))
+        .unwrap_or_else(warn);
+    folder.keep_amendments(world, warn);
 }
 
 /// A server that began on an empty folder has no mark, so `baton init-disks` would replace its disk.
