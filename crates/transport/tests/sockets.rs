@@ -223,6 +223,18 @@ fn a_busy_server_keeps_its_links_and_what_was_queued_on_them() {
 }
 
 #[test]
+#[should_panic(expected = "known issue K54")]
+fn a_busy_server_takes_a_new_link() {
+    let (stage, busy) = Stage::listening(1);
+    let mut client = stage.member(&stage.fixture.agency_keys[0]);
+    client.endpoint.keep_connected(ServerId(1));
+    let end = now().steady + Duration::from_secs(2);
+    KeptAlive::during(busy.endpoint, |_| until(&mut [&mut client], |_| now().steady > end))
+        .unwrap();
+    assert!(client.saw(&Up(S1)), "known issue K54: a handshake needs the main thread");
+}
+
+#[test]
 fn a_client_does_not_keep_hanging_up_on_a_server_that_seldom_gets_the_processor() {
     let (stage, mut server) = Stage::listening(1);
     let (mut client, _) = stage.client_of(&mut server, 0);
