@@ -704,3 +704,42 @@ fn too_many_trusted_disks_do_not_outvote_a_survivors_lock() {
     assert!(group.status(A).height > open);
     assert!([C, D].iter().all(|it| precommitted(&group, *it) == certified));
 }
+
+/// Only `A` saw the lost vote, and is cut off until the new one has reached it.
+#[test]
+fn a_doubtful_vote_that_contradicts_a_lost_one_convicts_nobody() {
+    let mut group = Group::new();
+    let old = group.copy_disk(D);
+    group.cut_off = vec![B, C];
+    group.run_ms(100, |_, _| false);
+    *group.disks[D.index()].files() = old;
+    group.lose_power(&[D]);
+    group.cut_off = vec![A];
+    group.run_ms(5_000, |_, _| false);
+    assert_ne!(group.double_votes(), [].into());
+    let doubtful = group.signed.iter().filter(|(_, seal)| seal.is_doubtful());
+    let envelopes = doubtful.map(|((_, vote), seal)| {
+        let signed = SignedVote { vote: *vote, seat: Seat(3), seal: seal.clone() };
+        Envelope { region: RegionId(0), message: Message::Vote(signed) }
+    });
+    let frame = PeerFrame { heartbeat: None, envelopes: envelopes.collect() };
+    group.testnet.deliver(A, LinkEvent::Frame(Link::Server(D), encode(&frame).into()));
+    group.run_ms(100, |_, _| false);
+    assert_eq!(group.testnet.machines[A.index()].status().evidence, []);
+}
+
+#[test]
+#[should_panic(expected = "known issue R713")]
+fn rot_in_the_newest_segment_of_two_logs_needs_no_operator() {
+    let mut group = Group::new();
+    group.run_ms(30_000, |_, _| false);
+    for server in [C, D] {
+        let mut files = group.copy_disk(server);
+        let mut segments = files.iter_mut().filter(|(name, _)| name.starts_with("log-"));
+        segments.rfind(|(_, bytes)| bytes.iter().any(|it| *it != 0)).unwrap().1[0] ^= 1;
+        group.restart_on_snapshot(server, files);
+    }
+    let tick = group.status(A).tick;
+    group.run_ms(10_000, |_, _| false);
+    assert!(group.status(A).tick > tick.plus(50), "known issue R713: both wait to rejoin");
+}
