@@ -18,8 +18,10 @@
 
 A survivor that has the entry itself no longer votes at that height, so it leads nobody there.
 
-**Cost.** Only councils of 6, 9 or 12 seats, and so on, follow one seat more. No case that was promised halts: a quorum is at least 2f+1 of a council that bears f, so 2f lost disks leave enough.
+**Cost.** Only a council whose seats are a multiple of three follows one seat more, and at f = 1 the smallest has twelve. No case that was promised halts: a quorum is at least 2f+1 of a council that bears f, so 2f lost disks leave enough.
 Eight lost of twelve now halt the council until operators say `--accept-loss`. A seat for which they have said that, also with a region, counts as a survivor.
+
+**Attacked.** A second reader played 24 such losses in made-up time, with restarts, a muted seat and lost messages. No rival entry got a precommit.
 
 **Left.** What [K100](K100-trusted-disks-lose-blocks.md) leaves: the argument does not cover round r or earlier ones, if more disks are trusted than the council bears.
 

@@ -16,5 +16,7 @@ A mate answers by the same rule as before, and one that has rejoined casts no vo
 
 **Cost.** The nonce may be in two blocks, which changes nothing. In a pause between the two, the request is repeated.
 
+**Attacked.** A second reader played 16 orders of steps, a restart and a dead server in made-up time. None halted, and no leader was blamed for the repeated request.
+
 **Tests.** `a_trusted_disk_follows_a_mate_that_rejoins_before_it` was seen to fail without the fix.
 In the model's `a_trusted_disk_loses_no_block_however_many_disks_are_lost`, two seats may now rejoin, below the height or above it. With all four it is sound too, in 4.1 million states.

@@ -1,6 +1,6 @@
 # C804. After the procedure for lost disks, status keeps exiting with 3
 
-**State:** fixed, by withdrawing the fix of M831
+**State:** fixed, by withdrawing the first fix of M831
 
 **Found by.** A tester of lost disks, on real processes.
 

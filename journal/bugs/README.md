@@ -1005,3 +1005,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [G905](G905-parts-of-a-table-raced.md): Python's parts of one table raced, and entities lost their kinds and labels
 - [G906](G906-a-report-with-no-key-succeeded.md): A report with no key succeeded, and was dropped
 - [G907](G907-an-offer-counted-a-borrowed-namesake.md): An offer by name counted a borrowed namesake
+- [C900](C900-a-new-disk-cannot-find-its-mates.md): A new disk did not rejoin once all its mates had been replaced or moved
+- [C901](C901-a-doubtful-vote-convicted-its-server.md): A doubtful vote convicted an honest server
+- [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
+- [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute

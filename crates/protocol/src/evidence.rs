@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
 
+/// A run numbers its flushes in turn, from its start's time in microseconds. No two starts are this close.
+const ONE_RUN: u64 = 10_000;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
     /// One seat signed two different votes for the same step of the same round.
@@ -33,6 +36,12 @@ impl Evidence {
         }
     }
 
+    /// Whether it is two votes from different runs of their server, as a trusted disk leaves though it
+    /// never lies. A liar can imitate that.
+    pub fn may_be_forgetting(&self) -> bool {
+        matches!(self, Self::Equivocation(pair) if pair[0].seal.sequence.abs_diff(pair[1].seal.sequence) > ONE_RUN)
+    }
+
     /// Whether a proof that was verified at this time has since lost its worth. A server that was away during
     /// an amendment may have taken an accusation by a key that was already retired. So a false block stays
     /// proven only if more than f of its accusers still had their seats then.
@@ -51,9 +60,9 @@ impl Evidence {
 
     /// Checks the proof, and names the servers that it convicts.
     ///
-    /// A false block or a fork counts only until its region's seats are changed, and is then
-    /// [`ProofError::Retired`]. One retired key and f liars could otherwise frame an honest proposer,
-    /// or forge a rival to an old header and so freeze the region's borders.
+    /// A fork counts only until its region's seats are changed, and a false block while more than f accusers
+    /// keep theirs. Each is then [`ProofError::Retired`]. One retired key and f liars could otherwise frame an
+    /// honest proposer, or forge a rival to an old header and so freeze the region's borders.
     pub fn verify(&self, verifier: &mut Verifier) -> Result<Vec<ServerId>, ProofError> {
         let holds = |condition: bool| condition.then_some(()).ok_or(ProofError::WrongContent);
         let (vote, seats) = match self {
@@ -66,9 +75,11 @@ impl Evidence {
             Self::FalseBlock { proposal, accusers } => {
                 holds(matches!(proposal.vote.kind, VoteKind::Proposal { .. }))?;
                 verifier.vote(proposal)?;
-                verifier.require_newest(proposal.vote.region, proposal.vote.edition)?;
                 let accusation = Vote { kind: VoteKind::Accusation, ..proposal.vote };
                 verifier.seals(&accusation, accusers, verifier.world().f() + 1)?;
+                if self.has_lapsed(verifier.world(), i64::MAX) {
+                    return Err(ProofError::Retired);
+                }
                 (proposal.vote, vec![proposal.seat])
             }
             Self::Fork([a, b]) => {

@@ -41,19 +41,25 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
     }
 }
 
+/// All vote, and the first holds this proof against server 2.
+fn exit_code_with(proof: fn(&Fixture, Seat) -> Evidence) -> ExitCode {
+    let evidence = proof(&Fixture::grid(1, 1, 1), Seat(2));
+    let convictions = vec![Conviction { evidence, servers: vec![ServerId(2)] }];
+    let first = committing().map(|report| Report { convictions, ..report });
+    survey(1, &[first, committing(), committing()], &committing(), 0).exit_code()
+}
+
+#[test]
+fn a_world_is_degraded_while_a_proven_liar_has_a_seat_but_not_by_a_trusted_disks_second_vote() {
+    assert_eq!(exit_code_with(Fixture::equivocation), DEGRADED.into());
+    assert_eq!(exit_code_with(Fixture::forgetting), ExitCode::SUCCESS);
+}
+
+/// A fix needs reports that say whether the group had lost more than f disks. Here it had not.
 #[test]
 #[should_panic(expected = "known issue M831")]
-fn a_world_is_degraded_while_a_proven_liar_has_a_seat() {
-    let fixture = Fixture::grid(1, 1, 1);
-    let (world, evidence) = (&fixture.world, fixture.equivocation(Seat(2)));
-    let exit_code = |convictions| {
-        let said = Some(Report { convictions, ..report(Standing::Voting, 100, 0) });
-        let reports = Vec::from_iter(world.edition().server_ids().map(|it| (it, said.clone())));
-        Survey::new(world, world.edition().council(), Tick(100), &reports).exit_code()
-    };
-    assert_eq!(exit_code(Vec::new()), ExitCode::SUCCESS);
-    let conviction = Conviction { evidence, servers: vec![ServerId(2)] };
-    assert_eq!(exit_code(vec![conviction]), DEGRADED.into(), "known issue M831");
+fn a_world_is_degraded_by_a_liar_that_feigns_a_lost_disk() {
+    assert_eq!(exit_code_with(Fixture::forgetting), DEGRADED.into(), "known issue M831");
 }
 
 /// The row of region 0, when its four servers say this.

@@ -123,6 +123,15 @@ fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
 }
 
 #[test]
+fn a_lie_is_kept_beside_a_vote_that_its_server_may_have_forgotten() {
+    let mut rig = Rig::new();
+    let [forgetting, lie] = [rig.fixture.forgetting(Seat(1)), rig.fixture.equivocation(Seat(1))];
+    let proofs = [forgetting.clone(), lie.clone(), forgetting, lie];
+    let are_new = proofs.map(|proof| rig.store.add_evidence(proof, vec![ServerId(1)], 0));
+    assert_eq!(are_new, [true, true, false, false]);
+}
+
+#[test]
 fn a_tick_is_said_to_be_gone_only_if_no_mate_owes_it() {
     let mut rig = Rig::new();
     (35..=40).for_each(|height| rig.add_past(height));
