@@ -10,6 +10,8 @@
 
 **Fix.** When a client gets a new schedule, each waiting command is dated by that one, at the wall time that its old date stood for.
 
-**Cost.** One pass over the waiting commands for each change of the clock. A copy that is signed cannot be taken back, so its command keeps its dates. That part has no test.
+**Cost.** One pass over the waiting commands for each change of the clock. A copy that is signed cannot be taken back, so its command keeps its dates.
 
-**Test.** `a_command_that_was_dated_in_a_missed_pause_lives_from_the_tick_of_that_pause`.
+**To try.** End such a command with its copy, or at its new last tick if that is later. That was not built.
+
+**Test.** `a_command_that_was_dated_in_a_missed_pause_lives_from_the_tick_of_that_pause`. `a_command_that_was_sent_in_a_missed_pause_lives_from_the_tick_of_that_pause` is expected to fail.

@@ -93,3 +93,26 @@ fn a_command_that_was_dated_in_a_missed_pause_lives_from_the_tick_of_that_pause(
     }
     assert_eq!(Some(last.valid_from), pause.last_tick().map(Tick::next));
 }
+
+/// The west has missed the pause too, and plays on.
+#[test]
+#[should_panic(expected = "known issue M802")]
+fn a_command_that_was_sent_in_a_missed_pause_lives_from_the_tick_of_that_pause() {
+    let mut bench = bench();
+    let pause = paused(&bench, 0).agreed(&bench.fixture.world).clone();
+    bench.group(WEST).drops_commands = true;
+    bench.run_ms(10_000);
+    let first = bench.send(Order::Close { region: WEST, kinds: Default::default() }).command;
+    bench.run_until(|it| !crate::one_copy::lists(it).is_empty());
+    let resume = pause.changed(ClockChange::Resume(None), bench.now().unix_us + 1_000_000).unwrap();
+    let resumed = bench.fixture.clock(resume);
+    crate::schedules::say(&mut bench, 0..4, &resumed);
+    bench.run_ms(3_000);
+    assert!(bench.ask(|session, now| session.time(now).tick) < first.valid_from, "it has no news");
+    let redated = bench.updates.iter().rev().find_map(|update| match &update.news {
+        News::Redated(issued) => Some(&issued.command),
+        _ => None,
+    });
+    let end = pause.last_tick().unwrap().next().plus(first.valid_until.since(first.valid_from));
+    assert!(redated.unwrap_or(&first).valid_until <= end, "known issue M802: it keeps its dates");
+}
