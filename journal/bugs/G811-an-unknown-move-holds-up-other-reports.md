@@ -11,3 +11,5 @@
 **Fix.** Only that key waits, outside any bulletin, and only until the copy has ended.
 
 **Tests.** `an_abandoned_move_holds_up_no_report_of_another_entity` fails without the fix.
+
+**Attacked.** In a pause that key waited until it was `unknown`. It is now refused, as other rows are: `a_report_behind_an_abandoned_move_is_refused_in_a_pause` fails without that.

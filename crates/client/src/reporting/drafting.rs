@@ -96,8 +96,10 @@ pub(super) fn take_rows(
         let spawns = first.is_some_and(|it| it.rank().is_none());
         let reported = track.id().filter(|_| first.and_then(Statement::report).is_some());
         let clear = reported.map_or(Tick(0), |id| out.commander.make_way_for_report(id));
+        // While the clock stands still, its bulletin is refused.
+        let must_wait = out.is_running && clear > now.next();
         match track.standing {
-            _ if track.destination(world) != Some(lane.1) || clear > now.next() => {
+            _ if track.destination(world) != Some(lane.1) || must_wait => {
                 waiting.push(slot);
                 continue;
             }

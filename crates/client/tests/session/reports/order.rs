@@ -401,3 +401,22 @@ fn an_undated_row_from_an_outage_does_not_undo_one_from_after_the_resume() {
         assert_eq!(bench.owners(), [MIDDLE]);
     }
 }
+
+#[test]
+fn a_report_behind_an_abandoned_move_is_refused_in_a_pause() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, bench.tick())]);
+    bench.group(WEST).drops_commands = true;
+    let id = bench.send(Order::Entity(FIRST, Action::Retire)).id;
+    bench.run_ticks(5);
+    let pause = paused(&bench, 0);
+    bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
+    say(&mut bench, 0..4, &pause);
+    bench.run_ms(500);
+    let now = bench.ask(|session, now| {
+        session.abandon(id);
+        session.time(now).tick
+    });
+    let failures = bench.report([parked("a", 20, now)]).failures;
+    assert!(matches!(failures[..], [(0, RowFailure::Unsent(_))]), "{failures:?}");
+}
