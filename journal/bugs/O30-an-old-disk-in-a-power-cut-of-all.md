@@ -9,6 +9,9 @@ Nothing was lost. Promise 30 says that no operator is needed, and only one serve
 
 **Cause.** Doubtful votes count only among 2f+2, and a server that rejoins has no vote. That is [the chosen rule](../old-disks.md), and `operating.md` states it. But the limits named only a mate that is dead.
 
+**In the simulator.** Seeds 10000002000930000576 and 10000002000930000623 meet it at `cf6b6b27`. A server that had run as twins comes back on one twin's disk, which lacks what the other signed, and a mate exposes it within 0.1 s.
+At the end it waits to rejoin in each of its regions, and its three mates, whose disks are whole, are doubtful. Seed 10000002000930000650 got there through [a mistake of the lab's liar](S900-a-lying-newcomer-silences-itself.md).
+
 **What changed.** The limits now name this case, and the list of promises names both. The product is the same: `baton status` names the right servers, though its first advice is to bring back one that is missing.
 The witness's round [complains](K86-the-witness-passed-a-halt.md), and then vouches for the other disks, only at f = 1 and only if the old one has been exposed. Otherwise it still demands that the world recovers unaided. [A second reader](../outside-runs.md#a-second-readers-verdicts-on-the-tests-of-counters) found that weaker for promise 30, and as strict otherwise.
 Since `421108f7`, a clean reboot of all halts the group in the same way, unless the counters are on another volume than the data.

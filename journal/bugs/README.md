@@ -1009,3 +1009,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [C901](C901-a-doubtful-vote-convicted-its-server.md): A doubtful vote convicted an honest server
 - [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
 - [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute
+- [S900](S900-a-lying-newcomer-silences-itself.md): The lab's liar took another's votes for its own, and so stopped voting

@@ -39,8 +39,11 @@ impl LiarSigner {
         self.world.edition().group(region).iter().copied().filter(|server| *server != self.me)
     }
 
-    pub fn is_ours(&self, signed: &SignedVote) -> bool {
-        self.seat_in(signed.vote.region) == Some(signed.seat)
+    /// A vote from our seat in an earlier edition may be that of the server whose seat we took.
+    pub fn is_ours(&self, SignedVote { vote, seat, .. }: &SignedVote) -> bool {
+        let seats_us = |edition: &Edition| edition.seat_of(vote.region, self.me) == Some(*seat);
+        seats_us(self.world.edition())
+            && self.world.edition_named(vote.edition).is_some_and(seats_us)
     }
 
     pub fn note_sequence(&mut self, sent: &Envelope) {
@@ -172,4 +175,34 @@ pub(super) fn command(
     let command =
         Command { number, after: None, valid_from: tick, valid_until: tick.plus(20), order };
     Commands { region, agency, client: ClientId(u64::MAX), tick, list: vec![command] }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_lying_newcomer_does_not_sign_with_the_sequence_numbers_of_the_seats_last_holder() {
+        let (mut fixture, region, seat) = (Fixture::grid(1, 1, 1), RegionId(0), Seat(3));
+        let amendment = fixture.replacement(fixture.world.edition().group(region)[3], 99);
+        let enacted = fixture.enact(fixture.bill(amendment, &[0, 1, 2, 3]));
+        Verifier::new(fixture.world.clone()).learn(enacted).unwrap();
+        let mut signer = LiarSigner::new(Kit {
+            world: fixture.world,
+            server_key: fixture.server_keys.pop().unwrap(),
+            agency_key: fixture.agency_keys.pop().unwrap(),
+            flood_per_s: 0,
+            junk_bytes: 0,
+        });
+        let [relayed, own] =
+            [0, 1].map(|it| Hashed::new(Fixture::header(EditionId(it), region, 1)));
+        for (header, sequence) in [(relayed, 900), (own, 7)] {
+            let mut signed = signer.sign_at(seat, header.vote(Round(0), VoteKind::Prevote));
+            signed.seal.sequence = sequence;
+            signer.note_sequence(&Envelope { region, message: Message::Vote(signed) });
+        }
+        assert_eq!(signer.sequence, 7);
+    }
 }
