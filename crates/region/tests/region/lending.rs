@@ -203,3 +203,16 @@ fn regions_that_have_come_to_have_the_same_servers_share_one_allowance() {
     let lent: u32 = lent(&land).iter().sum();
     assert!(lent <= PER_TICK, "known issue K33: {lent} bytes are lent in a tick");
 }
+
+/// Each region lets it spend its savings at `motion_bytes_per_tick`, whatever it is lent.
+#[test]
+#[should_panic(expected = "known issue K27")]
+fn stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates() {
+    let quotas = Quotas::DEFAULT;
+    let mut land = Land::with(&fidgets([15_000; 4]), |it| it.agencies[0].quotas = quotas);
+    land.run(HZ);
+    let turns = |region| land.seen(region, |it| matches!(it, Event::Moved { .. }).then_some(()));
+    let spent = [A, B, C, D].into_iter().flat_map(turns).count() as i64 * WAKE_COST;
+    let burst = i64::from(4 * quotas.motion_bytes_per_s + quotas.patch_bytes_per_s) * BURST_SECONDS;
+    assert!(spent <= burst, "known issue K27: it spent {spent} in a second, against {burst}");
+}

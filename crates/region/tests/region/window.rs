@@ -196,3 +196,17 @@ fn a_world_of_format_8_keeps_its_rule() {
     crossing.run(90, 1_000, QUEUE_TICKS / 2 + 1);
     assert_eq!(crossing.allowance_in_people(), grown_once);
 }
+
+/// Servers that are short of CPU settle late, by so many ticks in each half second. The link has room for all.
+#[test]
+#[should_panic(expected = "known issue L900")]
+fn a_border_whose_delay_swings_carries_as_many_as_one_that_is_always_that_late() {
+    let arrived = |lateness: [u32; 4]| {
+        let mut crossing = Crossing::new(&stampede(20_000, 2));
+        crossing.run(10, 1_000, 0);
+        lateness.repeat(15).into_iter().for_each(|late| crossing.run(10, 1_000, late));
+        crossing.arrived()
+    };
+    let [steady, swinging] = [[16; 4], [16, 16, 16, 4]].map(arrived);
+    assert!(swinging >= steady, "known issue L900: {swinging} have crossed, against {steady}");
+}

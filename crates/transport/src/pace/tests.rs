@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::delay::Delay;
 
 const MS: Duration = Duration::from_millis(1);
 /// 100 Mbit/s.
@@ -166,4 +167,34 @@ fn a_flow_that_waits_for_the_processor_and_not_for_the_link_makes_up_for_some_of
     after_a_second(1, true);
     assert!((250_000..1_000_000).contains(&after_a_second(2, false)));
     assert!(after_a_second(3, false) < 50_000, "an idle flow has nothing to make up for");
+}
+
+/// The longest that bulk of 1 MB/s waits, on an idle link whose route grows by so much after a second.
+fn longest_wait_ms_on_a_longer_route(extra_ms: u32) -> u64 {
+    let (mut sender, mut receiver) = (Delay::default(), Delay::default());
+    let (mut pace, mut waiting, mut longest) = (Pace::new(crate::bounds::PATH), 0, 0);
+    for ms in 1_000..31_000 {
+        let now = Now { steady: Moment(1_000 * ms), unix_us: 1_000 * ms as i64 };
+        if let Some(stamp) = sender.stamp(now.steady, true, false) {
+            let arrived = now.steady + (15 + if ms < 2_000 { 0 } else { extra_ms }) * MS;
+            receiver.on_stamp(arrived, stamp, Some(arrived));
+        }
+        pace.update(now, receiver.inward().unwrap());
+        waiting += 1_000;
+        while waiting > 0 && pace.allowance() > 0 {
+            let bytes = pace.piece().min(waiting);
+            pace.spend(bytes);
+            waiting -= bytes;
+        }
+        longest = longest.max(waiting as u64 / 1_000);
+    }
+    longest
+}
+
+#[test]
+#[should_panic(expected = "known issue K67")]
+fn a_route_that_grows_a_little_holds_bulk_up_no_longer_than_one_that_grows_much() {
+    let [same, little, much] = [0, 40, 60].map(longest_wait_ms_on_a_longer_route);
+    assert!(same == 0 && much < 3_000, "{same} and {much} ms");
+    assert!(little < 3_000, "known issue K67: bulk waited for {little} ms");
 }
