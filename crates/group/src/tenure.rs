@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use baton_protocol::{Commit, Height, Moment, Round, Seat, Tick};
+use baton_protocol::{Commit, Height, Moment, RegionId, Round, Seat, Tick};
 
 use crate::{
     accounts::Accounts,
@@ -86,21 +86,32 @@ impl Tenure {
         }
     }
 
-    /// The seat that our block for round 0 names to lead the next height.
-    pub fn next_leader(&self, turn: &Turn) -> Seat {
-        let me = turn.me;
-        if self.leader != me.seat || self.complaints.seats(turn.now).count() <= me.world.f() {
+    /// The seat that our block for round 0 names to lead the next height, of the chain of these `regions`.
+    ///
+    /// We hand over unasked, to a sound mate, if we are to give up our seat in only some of them. The lead would
+    /// go with the seat, to a newcomer that can follow no votes of this chain, and so is late with its first block.
+    pub fn next_leader(&self, turn: &Turn, regions: &[RegionId]) -> Seat {
+        let (me, newest) = (turn.me, turn.me.world.edition());
+        let splits = |seat| {
+            let kept = regions.iter().filter_map(|it| newest.seat_of(*it, me.server_at(seat)));
+            (1..regions.len()).contains(&kept.count())
+        };
+        let is_unasked = self.complaints.seats(turn.now).count() <= me.world.f();
+        if self.leader != me.seat || (is_unasked && !splits(me.seat)) {
             return me.seat;
         }
         let others = (1..me.world.group_size() as u32).map(|it| me.proposer(me.seat, Round(it)));
-        let is_clean = |seat: &Seat| !turn.peers.is_convicted(me.server_at(*seat));
-        let heirs = others.filter(|seat| self.predecessors.may_name(*seat));
-        heirs.min_by_key(|seat| (!is_clean(seat), self.drawbacks(turn, *seat))).unwrap_or(me.seat)
+        let is_sound = |seat| self.drawbacks(turn, seat).0 == [false; 3];
+        let will_do = |seat| {
+            !is_unasked || (is_sound(seat) && !splits(seat) && !self.predecessors.contains(seat))
+        };
+        let heirs = others.filter(|seat| self.predecessors.may_name(*seat) && will_do(*seat));
+        heirs.min_by_key(|seat| self.drawbacks(turn, *seat)).unwrap_or(me.seat)
     }
 
-    /// What speaks against this heir, the gravest first. A liar can be prompt and near, so that counts for
-    /// nothing once it has cost far more than we have.
-    fn drawbacks(&self, turn: &Turn, seat: Seat) -> impl Ord + use<> {
+    /// What speaks against this heir, the gravest first. One that has none of the first three is sound. A liar
+    /// can be prompt and near, so that counts for nothing once it has cost far more than we have.
+    fn drawbacks(&self, turn: &Turn, seat: Seat) -> ([bool; 3], impl Ord + use<>) {
         let server = turn.me.server_at(seat);
         let attendance = self.attendance.get(seat.index()).copied();
         let is_unfit =
@@ -108,7 +119,8 @@ impl Tenure {
         let total = self.accounts.total(seat);
         let is_dear = total > 2 * self.accounts.total(self.leader) + FAILED_ROUND_COSTS / 2;
         let is_distant = distances::is_beyond_nearest(turn, server);
-        (is_unfit, is_dear, attendance, is_distant, total + turn.peers.held_up(server))
+        let grave = [turn.peers.is_convicted(server), is_unfit, is_dear];
+        (grave, (attendance, is_distant, total + turn.peers.held_up(server)))
     }
 
     /// How much longer than usual the leader's block is waited for. A distant heir has not sought the lead,

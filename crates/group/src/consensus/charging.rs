@@ -74,7 +74,7 @@ impl Consensus {
     pub(super) fn next_leader(&self, turn: &Turn, parts: &Parts, round: Round, last: Tick) -> Seat {
         let has_lied = turn.peers.is_convicted(turn.me.server_at(self.leader()));
         match round {
-            Round(0) => parts.watch.tenure.next_leader(turn),
+            Round(0) => parts.watch.tenure.next_leader(turn, &parts.patch.siblings),
             Round(1) if self.is_cut_off(turn) && turn.timetable.pauses_after(last) && !has_lied => {
                 self.leader()
             }
