@@ -1010,3 +1010,15 @@ The ids are those of [the older faults](../older-faults.md).
 - [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
 - [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute
 - [S900](S900-a-lying-newcomer-silences-itself.md): The lab's liar took another's votes for its own, and so stopped voting
+- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
+- [K42](K42-groups-stood-in-storms-at-f-2.md): In the storms after sieges at f = 2, groups stood for 25 s
+- [K49](K49-short-of-cpu.md): Short of CPU, a crew stalls for longer than its bound
+- [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds
+- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
+- [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds
+- [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
+- [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
+- [K90](K90-causes-that-are-only-inferred.md): Failures of the outside checks whose causes are only inferred
+- [K91](K91-failures-never-explained.md): Older failures that were never explained
+- [K95](K95-checks-never-run.md): Some checks have never been run
+- [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle

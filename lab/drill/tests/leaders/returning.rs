@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_group::{Message, Path};
-use baton_protocol::{RegionId, Round, VoteKind, testing::Fixture};
+use baton_protocol::{RegionId, Round, Seat, SignedVote, VoteKind, testing::Fixture};
 
 use crate::{
     meddler::{AT_ONCE, Filter, link, meddle, open},
@@ -87,4 +87,58 @@ fn two_liars_that_make_their_heirs_fail_get_one_term_each() {
 fn two_liars_that_follow_each_other_get_one_term_each() {
     let led = ticks_led(&[(0, 5), (6, 6)], 0);
     assert!(led <= 2 * 124, "they led for {led} ticks");
+}
+
+/// The heir lacks the block that names it, and the liar withholds its precommit, so that only a later round
+/// commits that block. The heir's own proposals are then lost, and the liar is next.
+#[test]
+fn a_liar_whose_heir_is_named_in_a_later_round_gets_no_second_term() {
+    let (liar, heir) = (0, 3);
+    let mut net = Net::new(Fixture::with(1, 1, 1, |_, _| Vec::new(), default_quotas), 30);
+    net.run(40 * TICK);
+    net.bequeath(liar, heir);
+    let mut will = None;
+    let says: Filter = Box::new(move |_, to, envelope| match &envelope.message {
+        Message::Outline(it) if it.header().leader == Seat(3) => {
+            will = will.or(Some(it.header().height));
+            AT_ONCE.filter(|_| to.0 != heir)
+        }
+        Message::Outline(_) if will.is_none() => Some(Duration::from_millis(35)),
+        Message::Vote(SignedVote { vote, .. }) => {
+            let slot = (Some(vote.height), vote.round, vote.kind);
+            AT_ONCE.filter(|_| slot != (will, Round(0), VoteKind::Precommit))
+        }
+        Message::Outline(_) | Message::Echo(_) => AT_ONCE,
+        _ => None,
+    });
+    // It would otherwise commit that block by itself, and take no part in the later round.
+    let hears: Filter = Box::new(|_, from, envelope| match &envelope.message {
+        Message::Vote(it) if (it.vote.round, it.vote.kind) == (Round(0), VoteKind::Precommit) => {
+            AT_ONCE.filter(|_| from.0 != WITNESS || it.vote.value.is_none())
+        }
+        _ => AT_ONCE,
+    });
+    meddle(&mut net, liar, hears, says);
+    let mut round = Round(0);
+    let hears: Filter = Box::new(move |_, _, envelope| match &envelope.message {
+        Message::Vote(it) => {
+            round = round.max(it.vote.round);
+            AT_ONCE
+        }
+        Message::Outline(it) if round == Round(0) && it.header().leader == Seat(3) => None,
+        Message::Block { .. } if round == Round(0) => None,
+        _ => AT_ONCE,
+    });
+    let says: Filter = Box::new(|_, _, envelope| match &envelope.message {
+        Message::Vote(it) if matches!(it.vote.kind, VoteKind::Proposal { .. }) => None,
+        _ => AT_ONCE,
+    });
+    meddle(&mut net, heir, hears, says);
+    let mut leaders = Vec::from_iter((0..1_000).map(|_| {
+        net.run(TICK / 10);
+        net.node(WITNESS).status().replicas[0].leader.0
+    }));
+    leaders.dedup();
+    assert_eq!(net.took(WITNESS, Path::HandedOver), 0, "round 0 named the heir");
+    assert_eq!(leaders, [0, 3, 1]);
 }
