@@ -1,11 +1,11 @@
 # K64. A liar might get the lead back from an heir that a later round had named
 
-**State:** fixed, by [L561](L561-two-liars-take-turns-to-lead.md)
+**State:** fixed, by [L561](L561-two-liars-take-turns-to-lead.md), as far as reading shows
 
 **Found by.** [A second reader](../changed-tests-accounts.md) of L530's fix, by reading.
 
-**How it showed.** It had never been played. It now has been, in made-up time: the liar's last block is committed in a later round, and its heir fails. The liar is next, and is passed over.
+**How it showed.** It had never been played. It now has been, in made-up time: the liar's last block is committed in a later round, and its heir fails. The liar is next, and does not get the lead.
 
 **Cause.** L530's rule passed over only a seat that had handed over in round 0. L561's rule reads only the headers, and so covers every change of leader.
 
-**Tests.** `a_liar_whose_heir_is_named_in_a_later_round_gets_no_second_term`.
+**Tests.** `a_liar_whose_heir_is_named_in_a_later_round_gets_no_second_term` passes. It also passes with the old condition put back, so it does not show that this rule is what stops the liar.
