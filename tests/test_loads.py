@@ -4,6 +4,7 @@ import collections
 import random
 import subprocess
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import baton
@@ -95,3 +96,21 @@ def test_a_name_that_parquet_holds_as_bytes_is_loaded_as_its_text(tmp_path):
     assert "row 1: name: must be text" in load_parquet(tmp_path, "from_hex('ff') as name", "zstd")
     assert load_parquet(tmp_path, "encode('Zoë Smith') as name") == ""
     assert "Zoë Smith".encode() in (tmp_path / "snappy" / "agency-0.load").read_bytes()
+
+
+def test_an_interval_and_a_list_in_parquet_load_as_their_texts_do(tmp_path):
+    def loaded(name, depart, tags):
+        file = tmp_path / f"{name}.parquet"
+        rows = f"""select 'person' as kind, 10 as x_m, 10 as y_m, {{'a': 1, 'b': 2}} as other,
+            'coast' as plan, 0 as heading_deg, 1 as speed_mps,
+            if(range % 3 > 0, {depart}, null) as depart_s, if(range % 2 > 0, {tags}, null) as tags
+            from range(5000)"""
+        duckdb.sql(f"copy ({rows}) to '{file}' (row_group_size 2048)")
+        subprocess.run([BATON, "init", tmp_path / name, "--load", f"agency-0={file}"], check=True)
+        return tomllib.loads((tmp_path / name / "world.toml").read_text())["region"]
+
+    plain = loaded("plain", 87_600, "'night,medic'")
+    assert loaded("typed", "interval '1 day 20 minutes'", "['night', 'medic']") == plain
+    assert loaded("pandas", "'1 days 00:20:00'", "['night', null, 'medic']") == plain
+    assert loaded("untagged", 87_600, "[]::varchar[]") != plain
+    assert "an interval of months" in load_parquet(tmp_path, "interval 1 month as depart_s")

@@ -52,10 +52,15 @@ impl FromStr for ExerciseTime {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let read = || {
+            // pandas writes `0 days 00:20:00`, and Python `1 day, 0:20:00`.
+            let (days, text) = match Vec::from_iter(text.split(' '))[..] {
+                [days, "day" | "days" | "day," | "days,", time] => (days.parse::<u8>().ok()?, time),
+                _ => (0, text),
+            };
             let [hours, minutes, seconds] = Vec::from_iter(text.split(':'))[..] else {
                 return None;
             };
-            let hours = u64::from(hours.parse::<u16>().ok()?);
+            let hours = 24 * u64::from(days) + u64::from(hours.parse::<u16>().ok()?);
             let minutes = minutes.parse().ok().filter(|minutes: &u64| *minutes < 60)?;
             let seconds =
                 seconds.parse().ok().filter(|seconds: &f64| (0.0..60.0).contains(seconds))?;
@@ -94,7 +99,11 @@ mod tests {
             assert_eq!(shown.parse::<ExerciseTime>().unwrap().tick_in(&world), Some(tick));
         }
         assert_eq!(ExerciseTime::of(&world, Tick(2_862_001)).to_string(), "26:30:00.033");
-        for wrong in ["01:30", "1:60:00", "0:0:60", "-1:00:00", "0:0:NaN", ""] {
+        for written in ["1 days 02:20:00", "1 day, 2:20:00"] {
+            assert_eq!(written.parse::<ExerciseTime>().unwrap().to_string(), "26:20:00.000");
+        }
+        for wrong in ["-1 days +23:40:00", "01:30", "1:60:00", "0:0:60", "-1:00:00", "0:0:NaN", ""]
+        {
             assert!(wrong.parse::<ExerciseTime>().is_err(), "{wrong}");
         }
     }

@@ -38,9 +38,17 @@ pub fn check(crs: &Value) -> Result<(), String> {
 
 /// Takes such as `EPSG:4326`, a URN, a URL or well-known text. Each of them ends with its code.
 pub fn check_text(crs: &str) -> Result<(), String> {
-    let code = crs.rsplit(|c: char| !c.is_ascii_alphanumeric()).find(|word| !word.is_empty());
+    let code =
+        horizontal(crs).rsplit(|c: char| !c.is_ascii_alphanumeric()).find(|word| !word.is_empty());
     let is_known = |code: &str| AS_WGS_84.iter().any(|known| code.eq_ignore_ascii_case(known));
     if code.is_none_or(is_known) { Ok(()) } else { Err(foreign(crs)) }
+}
+
+/// The first of two systems, in `EPSG:4326+5773` or `urn:ogc:def:crs,crs:EPSG::4326,crs:EPSG::5773`.
+fn horizontal(crs: &str) -> &str {
+    let in_urn = crs.strip_prefix("urn:ogc:def:crs,").and_then(|it| it.split_once(','));
+    let parts = in_urn.or(crs.split_once('+'));
+    parts.map(|it| it.0).filter(|it| it.ends_with(|c: char| c.is_ascii_digit())).unwrap_or(crs)
 }
 
 fn foreign(name: &str) -> String {

@@ -103,6 +103,14 @@ impl<'a> Csv<'a> {
         record.check_quotes()?;
         let (cells, columns) = (&record.cells, header.names.len());
         let overflows = cells.iter().skip(columns).any(|it| !it.trim().is_empty());
+        if cells.len() < *widths.start() {
+            return Err(format!(
+                "CSV error: the row has {} cells, and not {columns}, so any of them may be the one \
+                 that is missing. An empty cell needs its {:?} too",
+                cells.len(),
+                char::from(self.separator)
+            ));
+        }
         if overflows || !widths.contains(&cells.len()) {
             return Err(format!(
                 "CSV error: the row has {} cells, and not {columns}. A cell with {:?} in it needs \

@@ -88,6 +88,8 @@ fn a_system_with_a_height_or_in_the_old_form_is_judged_by_its_datum() {
         let horizontal = json!({"id": {"authority": "EPSG", "code": code}});
         for crs in [
             json!({"type": "EPSG", "properties": {"code": code}}),
+            json!(format!("EPSG:{code}+5773")),
+            json!(format!("urn:ogc:def:crs,crs:EPSG::{code},crs:EPSG::5711")),
             json!({"type": "CompoundCRS", "components": [horizontal, {"name": "AHD height"}]}),
         ] {
             layer["crs"] = crs;

@@ -80,6 +80,10 @@ fn nobody_is_lost_or_doubled_by_how_a_sheet_was_edited() {
     for (text, cause) in [
         ("1,1,1200\nx_m,y_m,people\n2,2,35", "p.csv:1: this row is above the columns' names"),
         ("x_m,y_m,people,note\n1,1,35,\n2,2,1,200,", "p.csv:3: CSV error: the row has 5 cells"),
+        (
+            "x_m,y_m,people,note\n1,1,35",
+            "p.csv:2: CSV error: the row has 3 cells, and not 4, so any",
+        ),
         ("x_m;y_m;people\n1.5;1;1.200", "people: 1.200 has another decimal mark"),
     ] {
         assert_says(read(text).unwrap_err(), cause);

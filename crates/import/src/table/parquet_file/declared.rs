@@ -28,6 +28,8 @@ pub enum Meaning {
     Duration {
         per_second: f64,
     },
+    /// Months, days and milliseconds, as DuckDB writes a duration.
+    Interval,
     /// A geometry in GeoArrow's encoding, by its name in GeoJSON.
     Shape(&'static str),
     /// No column takes it. This is what to call it.
@@ -91,8 +93,26 @@ fn shape_of(encoding: &str, column: &Type) -> Meaning {
     shape.filter(|_| is_of_doubles(column)).map_or(Meaning::Unread("another shape"), Meaning::Shape)
 }
 
+/// In the standard three levels. If all of a column's lists are empty, their items have no type.
+fn is_list_of_texts(column: &Type) -> bool {
+    fn only_field(group: &Type) -> Option<&Type> {
+        (group.is_group() && group.get_fields().len() == 1).then(|| &*group.get_fields()[0])
+    }
+    let repeats = |it: &Type| it.get_basic_info().repetition() == Repetition::REPEATED;
+    let is_text = |item: &Type| {
+        let info = item.get_basic_info();
+        info.converted_type() == ConvertedType::UTF8
+            || info.logical_type_ref() == Some(&LogicalType::Unknown)
+    };
+    let item = only_field(column).filter(|it| repeats(it)).and_then(only_field);
+    column.get_basic_info().converted_type() == ConvertedType::LIST && item.is_some_and(is_text)
+}
+
 fn meaning_of(column: &Type) -> Meaning {
     let info = column.get_basic_info();
+    if is_list_of_texts(column) {
+        return Meaning::Plain;
+    }
     if !column.is_primitive() || info.repetition() == Repetition::REPEATED {
         return Meaning::Unread("a list or a group");
     }
@@ -100,7 +120,7 @@ fn meaning_of(column: &Type) -> Meaning {
         (Some(LogicalType::Time(it)), _) if it.unit == TimeUnit::NANOS => {
             Meaning::Duration { per_second: 1e9 }
         }
-        (_, ConvertedType::INTERVAL) => Meaning::Unread("an interval"),
+        (_, ConvertedType::INTERVAL) => Meaning::Interval,
         (_, ConvertedType::TIMESTAMP_MILLIS | ConvertedType::TIMESTAMP_MICROS)
         | (Some(LogicalType::Timestamp(_)), _)
         | (_, ConvertedType::DATE) => Meaning::Unread("a date"),
