@@ -130,13 +130,15 @@ def test_a_second_try_gives_back_no_key_that_the_first_has_changed(world):
     parent = world.folder.parent / "parent"
     shutil.copytree(world.folder, parent, ignore=shutil.ignore_patterns("data", "keys"))
     (parent / "keys").symlink_to(world.folder / "keys")
+
+    def branch(out, name):
+        line = [BATON, "branch", world.folder / "kept", out, "--name", name]
+        subprocess.run(line, cwd=parent, check=True, timeout=PATIENCE_S)
+        return tomllib.loads((parent / out / "world.toml").read_text())
+
+    first = branch("first", "first")
     enact(world, "leak", "rekey", "agency-2")
-    branch = [BATON, "branch", world.folder / "kept", "second"]
-    said = subprocess.run(branch, cwd=parent, capture_output=True, check=True, timeout=PATIENCE_S)
-    first, second = (
-        tomllib.loads((it / "world.toml").read_text()) for it in [parent, parent / "second"]
-    )
-    if second["agency"][2]["key"] == first["agency"][2]["key"]:
-        assert b"agency-2 gets a key that it has changed" in said.stderr
-        pytest.xfail("known issue R801")
-    pytest.fail("R801 is fixed, so make this a plain test")
+    key = branch("second", "second")["agency"][2]["key"]
+    assert key != first["agency"][2]["key"]
+    assert key in (world.folder / "leak.toml").read_text()
+    assert branch("first-again", "first") == first

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::{PermissionsExt, symlink},
     path::PathBuf,
     process::ExitCode,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -114,6 +115,10 @@ impl Branch {
         }
         let retired = members.server_ids().filter(|it| members.is_retired(*it)).collect();
         let mut charter = parent.charter_with(members);
+        // The id leaves addresses out, so the newest can be taken whatever the others know.
+        for (server, newest) in charter.servers.iter_mut().zip(parent.edition().servers()) {
+            server.address.clone_from(&newest.address);
+        }
         for (region, heir) in members.heirs_to_seatless_stewards() {
             charter.regions[region.index()].steward = heir;
         }
@@ -138,14 +143,7 @@ impl Branch {
             has_new_keys |= gives_us_keys.with_context(|| path.display().to_string())?;
         }
         charter.parent.iter_mut().for_each(|it| it.retired_keys.extend(&retired_keys));
-        for Agency { name, .. } in
-            charter.agencies.iter().filter(|it| parent_folder.has_seen_changed(&it.key))
-        {
-            tracing::warn!(
-                "{name} gets a key that it has changed in another branch. If that has leaked, change it again before the start"
-            );
-        }
-        let world = with_genesis(charter, &genesis)?;
+        let world = with_newest_keys(charter, &genesis, &parent_folder)?;
 
         make_private_folder(&self.out)?;
         // It may have been there already, empty and open to all. Genesis holds every entity.
@@ -181,6 +179,35 @@ fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
             && edition.members().all(|it| !parent.edition().has_changed_key(it, edition.id()))
     });
     sound.next().with_context(|| format!("amendment {then} is neither recorded nor beside --world"))
+}
+
+/// A key that another branch has changed may have leaked, so it gives way to its successor. But a branch
+/// that has been made here before keeps its id, or it could never be made again.
+fn with_newest_keys(
+    mut charter: Charter,
+    genesis: &[Checkpoint],
+    folder: &WorldFolder,
+) -> Result<Arc<World>> {
+    loop {
+        let world = with_genesis(charter.clone(), genesis)?;
+        if folder.has_made_branch(&world)? {
+            return Ok(world);
+        }
+        let retired = &mut charter.parent.as_mut().expect("it is a branch").retired_keys;
+        for Agency { name, key, .. } in &mut charter.agencies {
+            if let Some(next) = folder.successor_of(key)?.filter(|it| !retired.contains(it)) {
+                remark(format!(
+                    "{name} has changed its key in another branch, and gets the new one. An agency \
+                     that does not know of that gets another id, until it has a copy of {}.",
+                    folder.changed_mark(key).display()
+                ));
+                retired.extend([std::mem::replace(key, next)]);
+            }
+        }
+        if charter.agencies == world.edition().agencies() {
+            return Ok(world);
+        }
+    }
 }
 
 /// The keys that a world or its forebears once had, and that count no longer.

@@ -97,3 +97,16 @@ fn an_agency_is_expelled_while_its_region_waits_for_a_newcomer() {
     assert!(!ran.errors.contains("in its present seats"), "known issue C621");
     assert_eq!(ran.code, Some(0), "{}", ran.errors);
 }
+
+#[test]
+fn a_branch_from_before_a_server_moved_finds_it_at_its_new_address() {
+    let shell = with_world("--grid 1x1");
+    let _servers = Servers::start(&shell, 4);
+    shell.ok("record kept --until 2");
+    let before = shell.json("branch kept before --at 1");
+    let moved = address(&shell, 5).to_string();
+    let file = signed(&shell, &format!("address 3 {moved}"), &[3, 0]);
+    shell.ok(&format!("amend submit {file} --no-wait"));
+    assert_eq!(shell.json("branch kept after --at 1")["id"], before["id"]);
+    assert!(std::fs::read_to_string(shell.path("after/world.toml")).unwrap().contains(&moved));
+}

@@ -79,14 +79,19 @@ impl WorldFolder {
         let editions = (0..=u16::MAX).map_while(|id| world.edition_named(EditionId(id)));
         let pairs = editions.flat_map(|it| it.agencies().iter().zip(world.edition().agencies()));
         let mut changed = pairs.filter(|(then, now)| then.key != now.key);
-        changed.try_for_each(|(then, _)| file::replace(&self.changed_mark(&then.key), &[]))
+        changed.try_for_each(|(then, now)| {
+            file::replace(&self.changed_mark(&then.key), now.key.to_string().as_bytes())
+        })
     }
 
-    pub fn has_seen_changed(&self, key: &PublicKey) -> bool {
-        self.changed_mark(key).exists()
+    /// The key that has replaced this one in some world that shares these keys.
+    pub fn successor_of(&self, key: &PublicKey) -> Result<Option<PublicKey>, FileError> {
+        let path = self.changed_mark(key);
+        let parse = |text: Vec<u8>| String::from_utf8_lossy(&text).trim().parse();
+        read_if_there(&path)?.map(parse).transpose().map_err(|why| FileError::new(&path, why))
     }
 
-    fn changed_mark(&self, key: &PublicKey) -> PathBuf {
+    pub fn changed_mark(&self, key: &PublicKey) -> PathBuf {
         self.keys_folder().join(format!("changed-{key}"))
     }
 
