@@ -120,6 +120,8 @@ fn an_agency_joins_with_a_server_and_inherits_from_one_that_is_expelled() {
 
     let last = shell.json("send -w parks spawn person --at 5,5");
     assert_eq!(audit(&shell, recorder, &last)["commands"]["applied"], 3);
+    let custody = shell.ok(&format!("custody {patrol} kept -w fire"));
+    assert!(custody.contains("of police, commanded by parks"), "{custody}");
     let branch = shell.json("branch kept again --at 1 -w fire");
     assert_eq!(
         (&branch["agencies"][2]["heir"], &branch["agencies"][2]["seats"]),
