@@ -90,7 +90,8 @@ impl Cues {
         Ok(File::open(&self.folder)?.sync_all()?)
     }
 
-    /// Withdraws these rows' stale cues, and ties each old one to its command.
+    /// Withdraws these rows' stale cues, and ties each old one to its command. If its row is not
+    /// among them, that is none.
     pub fn settle(&self, rows: &[Inject]) -> Result<()> {
         for row in rows.iter().filter(|row| self.found.contains_key(&row.number)) {
             match self.read(&row.number) {
@@ -98,6 +99,9 @@ impl Cues {
                 Some(Cue { at, command: None, .. }) => self.give(row, at)?,
                 _ => {}
             }
+        }
+        for (number, cue) in self.all().filter(|(_, cue)| cue.command.is_none()) {
+            self.keep(number, Cue { command: Some(String::new()), ..cue })?;
         }
         Ok(())
     }
@@ -144,6 +148,15 @@ mod tests {
         let (number, command, description) = (number.into(), command.into(), String::new());
         let verb = Verb::Open { region: RegionId(0) };
         Inject { line: None, number, due: None, on_cue: true, description, command, verb }
+    }
+
+    #[test]
+    fn an_old_cue_whose_row_has_left_the_list_sets_off_no_later_row() {
+        let (world, folder) = (Fixture::grid(1, 1, 1).world.id(), tempfile::tempdir().unwrap());
+        fs::write(folder.path().join("cue-2"), "2000000000000000\n").unwrap();
+        let cues = Cues::open(world, folder.path()).unwrap();
+        cues.settle(&[row("1", "open 0")]).unwrap();
+        assert!(cues.is_stale(&row("2", "open 1")));
     }
 
     #[test]
