@@ -36,7 +36,7 @@ Zstandard alone would have missed the aim of half, once checkpoints were added: 
 over those blocks as they were. The machine was overloaded, so blocks were fewer and longer than they should be. Higher levels of Zstandard were not tried.
 
 **Checkpoints come from the servers,** with their proofs, so a reader can begin from one without trusting the recorder. One is fetched once the blocks since the
-last outweigh it, which in `field.toml` is each minute. They cost about 1 MB/s of disk and of link. The recorder cannot make them itself,
+last outweigh it, and at least each minute. They cost about 1 MB/s of disk and of link. The recorder cannot make them itself,
 since a checkpoint holds what events do not show.
 
 **The audit still goes through time in order,** with the regions side by side and the next window unpacked and verified meanwhile. Auditing each minute by itself

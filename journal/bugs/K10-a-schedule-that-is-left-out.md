@@ -14,3 +14,6 @@ A header that names a schedule would need a voting rule, since a group's servers
 **Tests.** `a_recording_that_lacks_the_newest_schedule_gives_no_wrong_time`, which is expected to fail.
 
 **Attacked.** This is no proof. A recorder could keep the council's newest entry, and wait for one more at a clean stop. An export could then mark only the times beyond that. It is not built.
+
+**Built.** [R900](R900-parts-without-their-notes.md) puts the schedules among the blocks, so no file can be left out to that effect. It now takes a forger who rewrites parts, or a recording of format 9.
+Against a forger, a stopping recorder would have to wait for the council's next entry, which is a sixth of `outage_s` away, or leave that much of each honest recording undated.

@@ -1022,3 +1022,11 @@ The ids are those of [the older faults](../older-faults.md).
 - [K91](K91-failures-never-explained.md): Older failures that were never explained
 - [K95](K95-checks-never-run.md): Some checks have never been run
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
+- [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
+- [R901](R901-a-quiet-region-had-few-checkpoints.md): A large, quiet region had a checkpoint only every 16 minutes
+- [R902](R902-a-moved-recording-was-called-at-risk.md): A recording that had been moved was called at risk
+- [R903](R903-custody-named-an-expelled-commander.md): Custody named an expelled agency as commander
+- [R904](R904-a-branch-got-an-old-address.md): A branch gave a server the address that it had left
+- [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
+- [T900](T900-an-old-cue-with-no-row.md): An old cue whose row had left the list set off a later one
+- [T901](T901-more-ordinary-files.md): More ordinary files were refused

@@ -39,6 +39,11 @@ enum Index {
 }
 
 impl Part {
+    /// The notes of any other part are copies.
+    pub fn is_for_notes(&self) -> bool {
+        self.contents.blocks.is_empty() || self.path.ends_with(super::format8::FILE_NAME)
+    }
+
     pub fn open(world: &World, path: &Path) -> Result<Self, RecordingError> {
         at(path, || {
             let file = File::open(path)?;

@@ -96,6 +96,7 @@ impl Recorder {
             preamble: Preamble::new(world.id(), coverage),
             part_ticks: PART_SECONDS.saturating_mul(world.tick_hz()),
             signer: None,
+            context: Vec::new(),
         };
         // The notes have an open part until all else is finished, which shows that more may come.
         let (mut notes, crews) = (Series::named(NOTES.into()), Crews::of(world));
@@ -149,6 +150,10 @@ impl Recorder {
             }
             Entry::Gap { region, .. } => {
                 self.leave_gap(region)?;
+                (None, self.newest, Subject::Notes)
+            }
+            Entry::Amendment(_) | Entry::Clock(_) => {
+                self.terms.context.push(entry.clone());
                 (None, self.newest, Subject::Notes)
             }
             _ => (None, self.newest, Subject::Notes),

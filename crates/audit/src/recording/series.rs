@@ -22,6 +22,9 @@ pub struct Terms {
     /// A part ends at each multiple of this.
     pub part_ticks: u32,
     pub signer: Option<(AgencyId, SecretKey)>,
+    /// The amendments and schedules so far. A block would be misread without them, and the notes may be
+    /// lost or left behind, so each part with blocks has a copy.
+    pub context: Vec<Entry>,
 }
 
 pub struct Series {
@@ -30,11 +33,13 @@ pub struct Series {
     unwritten: BTreeMap<Subject, Vec<(Tick, Entry)>>,
     /// With the tick at which it was begun.
     open: Option<(Tick, PartWriter)>,
+    /// How much of the context the open part has.
+    copied: usize,
 }
 
 impl Series {
     pub fn named(name: String) -> Self {
-        Self { name, unwritten: BTreeMap::new(), open: None }
+        Self { name, unwritten: BTreeMap::new(), open: None, copied: 0 }
     }
 
     pub fn add(&mut self, subject: Subject, tick: Tick, entry: Entry) {
@@ -52,8 +57,26 @@ impl Series {
         let chunks: Vec<_> = chunks.map(|(subject, it)| make_chunk(terms, subject, it)).collect();
         chunks.into_iter().try_for_each(|chunk| {
             let (tick, label, packed) = chunk?;
+            if !label.blocks.is_empty() {
+                self.copy_context(terms, tick)?;
+            }
             self.part_for(terms, tick)?.append(&label, &packed)
         })
+    }
+
+    fn copy_context(&mut self, terms: &Terms, tick: Tick) -> Result<(), RecordingError> {
+        self.part_for(terms, tick)?;
+        let lacking = &terms.context[mem::replace(&mut self.copied, terms.context.len())..];
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        // A schedule has the spans of those before it.
+        let (schedules, mut copy): (Vec<_>, Vec<_>) =
+            lacking.iter().partition(|it| matches!(it, Entry::Clock(_)));
+        copy.extend(schedules.last());
+        let filed = copy.into_iter().map(|it| (tick, it.clone())).collect();
+        let (_, label, packed) = make_chunk(terms, Subject::Notes, filed)?;
+        self.part_for(terms, tick)?.append(&label, &packed)
     }
 
     /// The open part, or a new one if that is of an earlier period than this tick.
@@ -66,6 +89,7 @@ impl Series {
         if self.open.as_ref().is_none_or(|(begun, _)| period(*begun) < period(tick)) {
             let path = terms.dir.join(part_name(&self.name, tick));
             let last = self.open.replace((tick, PartWriter::create(path, terms.preamble)?));
+            self.copied = 0;
             last.map_or(Ok(()), |(_, part)| part.finish())?;
         }
         Ok(&mut self.open.as_mut().expect("one has just been opened").1)

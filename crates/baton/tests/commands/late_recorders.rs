@@ -186,8 +186,9 @@ fn a_recorder_goes_on_though_a_region_has_moved_to_other_servers_meanwhile() {
 fn a_recorder_that_stops_before_the_first_tick_is_warned_of() {
     let (shell, _up) = forgetful_world(Some(0));
     let recorder = shell.start("record kept");
-    // With no region in it, the file has three hashes, two ids and two counts.
-    eventually(|| fs::read(shell.path("kept/recorder.place")).ok().filter(|it| it.len() > 120));
+    // Before its checksum, the file ends with a count of one, region 0 and tick 0.
+    let has_place = |it: &Vec<u8>| it[..it.len() - 32].ends_with(&[1, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    eventually(|| fs::read(shell.path("kept/recorder.place")).ok().filter(has_place));
     assert_eq!(recorder.end("TERM").code(), Some(1));
     shell.ok("clock start --speed 10");
     eventually(|| shell.run("status").out.contains("agency-0's stops at tick 0").then_some(()));

@@ -3,9 +3,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ffi::OsStr,
     fs,
     io::ErrorKind,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result};
@@ -15,34 +18,39 @@ use baton_setup::{NewFile, Readers};
 const FILE_NAME: &str = "recorder.place";
 const FORMER_IDS_MAX: usize = 4;
 
-/// The hashes of the folder's path and of the regions, the former ids, and the place.
-type Contents = ([Hash; 2], Vec<u64>, RecorderPlace);
+/// The folder, the hash of the regions, the former ids, and the place.
+type Contents = (Home, Hash, Vec<u64>, RecorderPlace);
+/// A folder's path, and the [`identity`] of it and of the one above it.
+type Home = (Vec<u8>, [Option<Hash>; 2]);
 
 pub struct PlaceFile {
     path: PathBuf,
     /// A copy with another path or other regions may run beside its original, so it draws a new id.
-    task: [Hash; 2],
+    home: Home,
+    regions: Hash,
     place: RecorderPlace,
-    /// Those that it has had at this path, newest first. A server that was down may yet have any.
+    /// Those that it has had, newest first. A server that was down may yet have any.
     pub former_ids: Vec<u64>,
 }
 
 impl PlaceFile {
     pub fn open(folder: &Path, regions: &BTreeSet<RegionId>) -> Result<Self> {
         let (path, folder) = (folder.join(FILE_NAME), folder.canonicalize()?);
-        let home = Hash::of_bytes(Domain::Recording, folder.as_os_str().as_encoded_bytes());
-        let task = [home, Hash::of(Domain::Recording, regions)];
+        let identities = [identity(&folder), folder.parent().and_then(identity)];
+        let home = (folder.into_os_string().into_encoded_bytes(), identities);
+        let regions = Hash::of(Domain::Recording, regions);
         // Before there were such files, the servers knew a recording by its path.
-        let recording = u64::from_le_bytes(*home.0.first_chunk().expect("a hash has 32 bytes"));
+        let hash = Hash::of_bytes(Domain::Recording, &home.0);
+        let recording = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
         let by_path = RecorderPlace { recording, ticks: BTreeMap::new() };
-        let (last_task, mut former_ids, mut place) =
-            read(&path)?.unwrap_or(([home, Hash::ZERO], Vec::new(), by_path));
-        if last_task != task {
+        let (last_home, last_regions, mut former_ids, mut place) =
+            read(&path)?.unwrap_or((home.clone(), Hash::ZERO, Vec::new(), by_path));
+        if (&last_home.0, last_regions) != (&home.0, regions) {
             former_ids.insert(0, std::mem::replace(&mut place.recording, rand::random()));
         }
-        // The ids of another path may still be the original's.
-        former_ids.truncate(if last_task[0] == home { FORMER_IDS_MAX } else { 0 });
-        Ok(Self { path, task, place, former_ids })
+        // The ids that came with a copy may still be the original's.
+        former_ids.truncate(if may_be_copy(&home, &last_home) { 0 } else { FORMER_IDS_MAX });
+        Ok(Self { path, home, regions, place, former_ids })
     }
 
     pub fn id(&self) -> u64 {
@@ -57,10 +65,26 @@ impl PlaceFile {
     /// These ticks must have been synced.
     pub fn save(&mut self, ticks: &BTreeMap<RegionId, Tick>) -> Result<()> {
         self.place.ticks.extend(ticks);
-        let contents = (self.task, &self.former_ids, &self.place);
+        let contents = (&self.home, self.regions, &self.former_ids, &self.place);
         let bytes = encode(&(contents, Hash::of(Domain::Recording, &contents)));
         Ok(NewFile::holding(&self.path, Readers::Owner, &bytes)?.replace()?)
     }
+}
+
+/// It outlasts a rename, and no copy has it, even on another machine.
+fn identity(folder: &Path) -> Option<Hash> {
+    let metadata = folder.metadata().ok()?;
+    let born = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(Hash::of(Domain::Recording, &(metadata.ino(), born.as_nanos())))
+}
+
+/// A folder is none if it is where it was, has been renamed, or is seen to have left its last place.
+fn may_be_copy((path, [own, _]): &Home, (last_path, [last, above]): &Home) -> bool {
+    let left = Path::new(OsStr::from_bytes(last_path));
+    let is_in_sight = above.is_some() && left.parent().and_then(identity) == *above;
+    let is_renamed = own.is_some() && own == last;
+    // A snapshot of a volume keeps identities, so the last place is looked at in either case.
+    path != last_path && (identity(left) == *last || !(is_renamed || is_in_sight))
 }
 
 /// Damage is only warned of, since a recorder that does not start loses ticks.
@@ -83,6 +107,27 @@ fn read(path: &Path) -> Result<Option<Contents>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_recording_that_has_moved_ends_its_former_place() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, renamed, moved] =
+            ["first", "renamed", "moved"].map(|it| folder.path().join(it));
+        let open = |folder| {
+            let mut file = PlaceFile::open(folder, &[RegionId(0)].into()).unwrap();
+            file.save(&BTreeMap::new()).unwrap();
+            file
+        };
+        fs::create_dir(&first).unwrap();
+        let id = open(&first).id();
+        fs::rename(&first, &renamed).unwrap();
+        assert!(open(&renamed).former_ids.contains(&id));
+        // As between two disks.
+        fs::create_dir(&moved).unwrap();
+        fs::copy(renamed.join(FILE_NAME), moved.join(FILE_NAME)).unwrap();
+        fs::remove_dir_all(&renamed).unwrap();
+        assert!(open(&moved).former_ids.contains(&id));
+    }
 
     #[test]
     fn a_recording_keeps_its_id_only_for_the_same_task_and_its_ticks_unless_they_are_damaged() {

@@ -310,7 +310,8 @@ impl RecordingClient {
             }
             self.recorder.append(&entry)?;
         }
-        if self.track(region).wants(checkpoint) {
+        let minute_ticks = 60 * self.session.world().tick_hz();
+        if self.track(region).wants(checkpoint, minute_ticks) {
             self.checkpoints.push(region, checkpoint.tick);
         }
         Ok(())

@@ -90,11 +90,13 @@ impl Track {
     }
 
     /// Takes the checkpoint that a block names. It is kept if reading it is quicker than replaying the
-    /// blocks since the last, so checkpoints never take more room than blocks do.
-    pub fn wants(&mut self, checkpoint: CheckpointId) -> bool {
-        let is_new = self.named.is_some_and(|named| named < checkpoint.tick);
+    /// blocks since the last, or if it is a minute's first. Blocks whose state is in a lost part cannot be read.
+    pub fn wants(&mut self, checkpoint: CheckpointId, minute_ticks: u32) -> bool {
+        let is_first_of =
+            |ticks| self.named.is_some_and(|it| it.0 / ticks < checkpoint.tick.0 / ticks);
+        let is_wanted =
+            is_first_of(if checkpoint.size <= self.replay_bytes { 1 } else { minute_ticks });
         self.named = self.named.max(Some(checkpoint.tick));
-        let is_wanted = is_new && checkpoint.size <= self.replay_bytes;
         if is_wanted {
             self.replay_bytes = 0;
         }
@@ -115,15 +117,19 @@ mod tests {
         let commit = Fixture::grid(1, 1, 1).certify(Header::default()).into();
         let block = CertifiedBlock { commit, changes: Default::default() };
         // Every tenth block names a new checkpoint, which is as long as so many blocks.
-        let kept = |blocks: u64| {
+        let kept = |blocks: u64, minute_ticks| {
             let mut track = Track::new(Some(Span::default()), None, Tick(0), Moment(0));
             let size = blocks * encoded_len(&block) as u64;
             Vec::from_iter((1..=50).filter(|tick| {
                 track.on_block(block.clone(), Moment(0));
-                track.wants(CheckpointId { tick: Tick(tick / 10 * 10), size, ..Default::default() })
+                track.wants(
+                    CheckpointId { tick: Tick(tick / 10 * 10), size, ..Default::default() },
+                    minute_ticks,
+                )
             }))
         };
-        assert_eq!(kept(10), [10, 20, 30, 40, 50]);
-        assert_eq!(kept(25), [10, 40]);
+        assert_eq!(kept(10, 99), [10, 20, 30, 40, 50]);
+        assert_eq!(kept(25, 99), [10, 40]);
+        assert_eq!(kept(99, 25), [10, 30, 50], "each minute has one");
     }
 }
