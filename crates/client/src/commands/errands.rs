@@ -205,8 +205,8 @@ impl Errands {
         }
     }
 
-    pub fn on_lead(&mut self, id: EntityId, lead: Lead, locator: &mut Locator) {
-        if let Lead::Live(region, tick) = lead {
+    pub fn on_lead(&mut self, id: EntityId, lead: (Reach, Lead), locator: &mut Locator) {
+        if let (_, Lead::Live(region, tick)) = lead {
             self.watches.on_sighting(region, tick);
         }
         let mut place = None;

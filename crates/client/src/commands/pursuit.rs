@@ -20,7 +20,7 @@ pub(super) struct Pursuit {
     /// Whether a copy may go to the place without a search.
     is_located: bool,
     /// The search that is under way.
-    search: Option<Search>,
+    search: Option<(Reach, Search)>,
     /// The tries and searches in a row that have led nowhere.
     misses: u32,
     /// The number of the first send in which to try or search again.
@@ -151,20 +151,27 @@ impl Pursuit {
 
     fn search_near(&mut self, is_rationed: bool) -> Option<Reach> {
         let region = self.place.region;
+        let reach = Reach::Among([self.place.source().unwrap_or(region), region]);
         let is_new = self.search.is_none();
-        self.search.get_or_insert(Search::Near { is_rationed });
-        is_new.then_some(Reach::Among([self.place.source().unwrap_or(region), region]))
+        self.search.get_or_insert((reach, Search::Near { is_rationed }));
+        is_new.then_some(reach)
     }
 
     fn search_everywhere(&mut self) -> Option<Reach> {
-        self.search = Some(Search::Everywhere);
+        self.search = Some((Reach::Everywhere, Search::Everywhere));
         Some(Reach::Everywhere)
     }
 
     /// Takes the result of a search, and says how to search on. `is_followed` says that the place's
     /// region has been read ever since the place's tick.
-    pub fn on_lead(&mut self, lead: Lead, send: u64, is_followed: bool) -> Option<Reach> {
-        let search = self.search.take()?;
+    pub fn on_lead(
+        &mut self,
+        (reach, lead): (Reach, Lead),
+        send: u64,
+        is_followed: bool,
+    ) -> Option<Reach> {
+        // The entity's other queues may be searching elsewhere.
+        let (_, search) = self.search.take_if(|(asked, _)| *asked == reach)?;
         let is_near = search != Search::Everywhere;
         let is_frozen = is_followed && matches!(self.place.basis, Basis::Released { .. });
         match lead {
@@ -382,6 +389,16 @@ mod tests {
         assert_eq!(cross(&mut pursuit, A, B, 32), Some(FROM_A));
     }
 
+    #[test]
+    fn another_queues_search_does_not_end_this_ones() {
+        let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), false);
+        let near = pursuit.search(0).unwrap();
+        let everywhere = pursuit.on_lead((near, Lead::Nothing), 0, true).unwrap();
+        pursuit.on_lead((Reach::Among([B, B]), Lead::Nothing), 0, true);
+        pursuit.on_lead((everywhere, Lead::Live(C, Tick(9))), 0, true);
+        assert_eq!(pursuit.holder(), Some(C));
+    }
+
     /// Its vehicle is back in A every other tick, so each copy is pinned to before the last arrival.
     #[test]
     fn a_rider_whose_releases_only_answers_show_is_awaited() {
@@ -398,8 +415,8 @@ mod tests {
     fn ahead_of_the_blocks() -> Pursuit {
         let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), true);
         pursuit.on_news(pursuit.place.after_release(A, B, Tick(10)).unwrap(), 0);
-        assert!(pursuit.search(10).is_some());
-        pursuit.on_lead(Lead::Released { source: B, to: C, tick: Tick(20) }, 10, true);
+        let reach = pursuit.search(10).unwrap();
+        pursuit.on_lead((reach, Lead::Released { source: B, to: C, tick: Tick(20) }), 10, true);
         pursuit
     }
 
