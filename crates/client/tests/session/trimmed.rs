@@ -120,6 +120,27 @@ fn a_command_that_had_no_copy_outstanding_outlasts_any_gaps() {
     }
 }
 
+/// The commands' reader has lost its place, and the servers trim four times a second.
+fn is_answered_while_trimming_goes_on(faulty: ServerId, conduct: Conduct) -> bool {
+    let (mut bench, _) = after_a_gap(parked(), &[set(TRUCK)], true, 200);
+    bench.set(faulty, conduct);
+    let later = bench.send(set(TRUCK)).id;
+    for _ in 0..40 {
+        bench.trim_to(WEST, bench.tick().minus(40));
+        bench.run_ticks(5);
+    }
+    bench.answers().any(|it| it.id == later)
+}
+
+#[test]
+fn a_silent_replica_does_not_keep_a_reader_behind_the_oldest_block() {
+    for conduct in [Conduct::Silent, Conduct::Puppet] {
+        let answered =
+            [0, 1, 2, 3].map(|it| is_answered_while_trimming_goes_on(ServerId(it), conduct));
+        assert_eq!(answered, [true; 4], "{conduct:?}");
+    }
+}
+
 /// The truck crosses to and fro, while regions halt, hide their blocks, lose lists and delete history.
 #[test]
 fn under_random_faults_and_gaps_each_command_gets_one_true_last_word() {
