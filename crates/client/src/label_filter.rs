@@ -44,10 +44,11 @@ impl LabelFilter {
 }
 
 /// The same for texts that differ only in letter case, in how an accent is encoded, or in whether an
-/// apostrophe is curly.
+/// apostrophe is curly. In Turkish `I` is the capital of `ı`, and `İ` that of `i`, so all four are one.
 pub fn folded(text: &str) -> String {
     let plain = String::from_iter(text.nfd()).replace(['‘', '’'], "'");
-    UniCase::new(plain).to_folded_case().nfc().collect()
+    let lower = UniCase::new(plain).to_folded_case();
+    lower.replace('ı', "i").replace("i\u{307}", "i").nfc().collect()
 }
 
 fn is_same(one: &str, other: &str) -> bool {
@@ -94,6 +95,18 @@ mod tests {
             for (text, due) in [(asked, true), ("Zoe O'Hill", false)] {
                 assert_eq!(admits(&medic, |f| f.names = vec![text.parse().unwrap()]), due);
                 assert_eq!(admits(&medic, |f| f.search = text.parse().ok()), due);
+            }
+        }
+    }
+
+    #[test]
+    fn a_turkish_name_matches_its_capitals() {
+        for pair in [["Işık", "IŞIK"], ["itfaiye", "İTFAİYE"], ["Kır", "KIR"]] {
+            for (given, asked) in pair.into_iter().zip(pair.into_iter().rev()) {
+                let still = Entity::still(Kind::Person, AgencyId(0), Point::default());
+                let medic = Entity { attributes: given.as_bytes().into(), ..still };
+                assert!(admits(&medic, |f| f.names = vec![asked.parse().unwrap()]), "{asked}");
+                assert!(admits(&medic, |f| f.search = asked.parse().ok()), "{asked}");
             }
         }
     }
