@@ -51,6 +51,39 @@ def test_a_data_frame_becomes_entities_and_comes_back_as_it_was_sent(ours):
     assert (tanker.key, tanker.altitude_m, tanker.heading_deg) == ("frame é", 310.5, None)
 
 
+def test_a_frames_index_gives_the_columns_that_it_names(ours):
+    tick = ours.clock.wait(10).tick - 7
+    for n, index in enumerate(["tick", ["tick", "key"]]):
+        frame = pd.DataFrame({"key": [f"indexed {n}"], "tick": tick, "x_m": 5, "y_m": 5})
+        ours.report(frame.set_index(index))
+    assert list(keyed(ours, "indexed").report_tick) == [tick, tick]
+
+
+def test_a_masked_cell_is_empty(ours):
+    columns = [("key", "U9"), ("x_m", "f8"), ("altitude_m", "i4"), ("name", "U9")]
+    rows = [("masked a", 5, -1, "N/A"), ("masked b", 0, 7, "Bus")]
+    tally = ours.report(
+        np.ma.array(rows, columns, mask=[(0, 0, 1, 1), (0, 1, 0, 0)]), y_m=5, check=False
+    )
+    assert [it.key for it in tally.failures] == ["masked b"]
+    (seen,) = map(ours.find, keyed(ours, "masked").id)
+    assert (seen.altitude_m, seen.name) == (None, None)
+
+
+def test_null_is_an_empty_cell_of_a_json_table(gateway, ours):
+    cells = {"name": "Bus", "type": "bus", "tags": "a", "priority": "high", "kind": "person"}
+    table = {name: [cell, None] for name, cell in (cells | {"attributes": "00"}).items()}
+    table |= {"key": ["null a", "null b"], "x_m": 5, "y_m": 5, "tick": None, "vx_mps": None}
+    assert gateway.json("/v1/reports", table)["applied"] == 2
+    seen = [(it.kind, it.name, it.priority) for it in map(ours.find, keyed(ours, "null").id)]
+    assert seen == [("person", "Bus", "high"), ("vehicle", None, "normal")]
+    # To date such a row now would let it supersede the rows that have a date.
+    for name, column in [("tick", [1, None]), ("key", None)]:
+        with pytest.raises(urllib.error.HTTPError) as refusal:
+            gateway.json("/v1/reports", table | {name: column})
+        assert f"{name}: invalid type: null" in refusal.value.read().decode()
+
+
 def test_the_newest_report_wins_and_is_extrapolated_over_borders(ours):
     tick = ours.clock.wait(10).tick
     ours.report(key="mover", tick=tick - 9, x_m=10, y_m=10)

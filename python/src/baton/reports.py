@@ -43,8 +43,9 @@ def gather(table: Any, given: Mapping[str, Any]) -> dict[str, Any]:
         raise InvalidError(f"{min(unknown)} is not a column: there are {', '.join(COLUMNS)}")
     if table is None:
         table = {}
-    elif getattr(getattr(table, "index", None), "name", None) == "key" and "key" not in table:
-        table = table.reset_index()
+    levels = getattr(getattr(table, "index", None), "names", ())
+    if indexed := [name for name in levels if name in COLUMNS and name not in table]:
+        table = table.reset_index(indexed)
     names = (table.dtype.names or ()) if isinstance(table, np.ndarray) else table
     columns = {name: table[name] for name in COLUMNS if name in names} | dict(given)
     return {name: values for name, values in columns.items() if values is not None}
@@ -136,6 +137,9 @@ def _column(name: str, values: Any) -> list[Any] | NDArray[np.float64]:
 def _flat(name: str, values: Any, dtype: Any) -> NDArray[Any]:
     if isinstance(values, Set | ValuesView | Iterator):
         values = list(values)
+    if np.ma.isMaskedArray(values):
+        # Otherwise what lies under the mask would be sent.
+        values = np.where(np.ma.getmaskarray(values), np.nan, values.data.astype(object))
     array = np.atleast_1d(np.asarray(values, dtype))
     if array.ndim != 1:
         raise InvalidError(f"{name}: give one column, not an array of shape {array.shape}")

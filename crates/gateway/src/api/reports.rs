@@ -29,7 +29,7 @@ pub struct Reports {
     #[serde(deserialize_with = "cells::plain")]
     key: Vec<String>,
     #[prost(uint32, repeated, tag = "2")]
-    #[serde(default, deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::optional")]
     tick: Vec<u32>,
     #[prost(double, repeated, tag = "3")]
     #[serde(default, deserialize_with = "cells::numbers")]
@@ -56,7 +56,7 @@ pub struct Reports {
     #[serde(default, deserialize_with = "cells::numbers")]
     heading_deg: Vec<f64>,
     #[prost(int32, repeated, tag = "11")]
-    #[serde(default, deserialize_with = "cells::words::<_, super::Kind>")]
+    #[serde(default, deserialize_with = "cells::kinds")]
     kind: Vec<i32>,
     #[prost(bytes = "vec", repeated, tag = "12")]
     #[serde(default, deserialize_with = "cells::bytes")]
@@ -65,16 +65,16 @@ pub struct Reports {
     #[serde(default)]
     tolerance_m: f64,
     #[prost(string, repeated, tag = "30")]
-    #[serde(default, deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::texts")]
     name: Vec<String>,
     #[prost(string, repeated, tag = "31")]
-    #[serde(default, deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::texts")]
     r#type: Vec<String>,
     #[prost(int32, repeated, tag = "32")]
-    #[serde(default, deserialize_with = "cells::words::<_, super::Priority>")]
+    #[serde(default, deserialize_with = "cells::priorities")]
     priority: Vec<i32>,
     #[prost(string, repeated, tag = "33")]
-    #[serde(default, deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::texts")]
     tags: Vec<String>,
 }
 
@@ -85,7 +85,7 @@ pub struct Removals {
     #[serde(deserialize_with = "cells::plain")]
     key: Vec<String>,
     #[prost(uint32, repeated, tag = "2")]
-    #[serde(default, deserialize_with = "cells::plain")]
+    #[serde(default, deserialize_with = "cells::optional")]
     tick: Vec<u32>,
 }
 
