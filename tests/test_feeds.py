@@ -1,5 +1,6 @@
 """Streams and feeds say what they lack, and last through silence, a proxy and a want of threads."""
 
+import contextlib
 import json
 import re
 import resource
@@ -383,4 +384,6 @@ def test_a_gateway_outlives_a_loaded_region_that_outgrows_its_limit(
             list(pool.map(lambda it: it.json("/v1/commands", {"commands": [heavy] * 250}), others))
             assert gateway.child.poll() is None, "it has aborted"
         assert any(json.loads(watch.readline()).get("stale") for _ in range(20 * PATIENCE_S))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        gateway.child.wait(PATIENCE_S)
     assert gateway.child.poll() is None, "it has aborted"

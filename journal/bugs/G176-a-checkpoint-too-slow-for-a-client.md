@@ -19,6 +19,6 @@ A gateway allows 30 s for a region of its live picture (`gateway/src/live/pump.r
 
 **Cost.** Any agency can make a server keep a region's blocks as long as a lying mate could, and f+2 of the checkpoints of that time. A slow fetch holds up that region's others for longer.
 
-**Tests.** `a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`, now against real servers. Before, the test itself deleted its made-up servers' checkpoints.
+**Tests.** `a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept`, in which a real client fetches from real servers, in made-up time. It was seen to fail without the claims. `a_checkpoint_and_the_blocks_after_it_are_kept_while_a_client_asks_for_its_chunks` checks one server alone.
 
 **Attacked.** Eight downloads from a group that was cut off kept every place for that hour. They no longer count. Only a tester's script has checked that.

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use baton_client::{News, Options, Session};
 use baton_group::{Envelope, Message};
 use baton_protocol::{
     testing::{Fixture, chunk_of, noise},
@@ -777,7 +778,7 @@ fn a_new_disk_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept() {
 
 /// It takes 14 s over the chunks, and servers keep a checkpoint for three.
 #[test]
-fn a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept() {
+fn a_checkpoint_and_the_blocks_after_it_are_kept_while_a_client_asks_for_its_chunks() {
     let mut group = Group::with_regions(1, |bounds| laden(bounds, 4 << 20), 20, 40);
     group.run(5 * SECOND);
     let question = Request::FindCheckpoint { region: REGION, at_most: Tick::NEVER };
@@ -792,6 +793,46 @@ fn a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept() {
         group.run(14 * SECOND / offsets.len() as u32);
     }
     assert_eq!(group.ask(WATCHED, tick.next()), Ok(height.next()));
+}
+
+/// A real client's download takes 14 s on its link, and a checkpoint is kept for three.
+#[test]
+fn a_client_gets_a_region_that_takes_longer_than_a_checkpoint_is_kept() {
+    const BYTES: u32 = 4 << 20;
+    let mut group = Group::with_regions(1, |bounds| laden(bounds, BYTES as usize), 20, 40);
+    group.run(5 * SECOND);
+    let (world, net) = (group.fixture.world.clone(), &mut group.testnet);
+    let mut session = Session::new(world.clone(), &[], Options::new(ClientId(1))).unwrap();
+    session.checkpoint(testing::at(&world, net.now), REGION, Tick::NEVER, 90 * SECOND).unwrap();
+    let mut link = VecDeque::<(Moment, LinkEvent)>::new();
+    let last_word = loop {
+        let (now, mut sent) = (testing::at(&world, net.now), testing::Sent::default());
+        while let Some(server) = session.next_link() {
+            net.deliver(server, LinkEvent::Up(CLIENT));
+            session.handle(now, LinkEvent::Up(Link::Server(server)), &mut sent);
+        }
+        while let Some((_, event)) = link.pop_front_if(|(at, _)| *at <= now.steady) {
+            session.handle(now, event, &mut sent);
+        }
+        session.step(now, &mut sent);
+        let mut news = std::iter::from_fn(|| session.next_update()).map(|it| it.news);
+        if let Some(word) = news.find(|it| matches!(it, News::Checkpoint(..) | News::Failed(..))) {
+            break word;
+        }
+        for (to, frame) in sent.0 {
+            let Link::Server(server) = to else { unreachable!() };
+            net.deliver(server, LinkEvent::Frame(CLIENT, frame));
+        }
+        net.run_for(SECOND / 200, |from, to, frame| {
+            let free = link.back().map_or(now.steady, |(at, _)| *at);
+            let at = free + 14 * SECOND * frame.len() as u32 / BYTES;
+            let event = || (at, LinkEvent::Frame(Link::Server(from), frame.clone()));
+            link.extend((to == CLIENT).then(event));
+        });
+    };
+    if let News::Failed(_, why) = last_word {
+        panic!("it has had none in 90 s: {why}");
+    }
 }
 
 /// On 8 Mbit/s the first chunks are late, and there is a newer checkpoint every second. In the second
