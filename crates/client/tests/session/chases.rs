@@ -269,17 +269,27 @@ fn the_tries_in_a_fast_world_do_not_fall_in_step_with_the_crossings() {
 /// Handoffs take seconds, as under overload, and the entity leaves again two ticks after each arrival.
 #[test]
 fn an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_in_time() {
+    command_between_handoffs_of(50, "every try has found it frozen or gone");
+}
+
+#[test]
+#[should_panic(expected = "known issue G163")]
+fn an_entity_whose_handoffs_outlast_a_copys_wait_is_commanded_in_time() {
+    command_between_handoffs_of(90, "known issue G163: every wait has ended before it came");
+}
+
+fn command_between_handoffs_of(ticks: u32, failure: &str) {
     const TIMEOUT_TICKS: u64 = 200;
     for start in 100..120 {
         let patrol = Plan::Patrol(beside_border(-500), beside_border(500));
         let mut bench = Bench::new(row(2, vec![vehicle(99, 10, patrol)], |_| {}));
-        bench.groups.iter_mut().for_each(|group| group.border_ticks = 50);
+        bench.groups.iter_mut().for_each(|group| group.border_ticks = ticks);
         bench.servers_run_every_ms = 900;
         bench.run_ticks(start);
         let id = bench.send(set(TRUCK)).id;
         bench.run_ticks(TIMEOUT_TICKS);
         let is_answered = bench.answers().any(|answer| answer.id == id);
-        assert!(is_answered, "every try has found it frozen or gone");
+        assert!(is_answered, "{failure}");
     }
 }
 
