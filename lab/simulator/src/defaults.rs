@@ -23,20 +23,23 @@ pub(crate) fn vouch_for_whole_disks(
     servers: &mut [Server],
     network: &mut Network,
 ) -> Result<(), Failure> {
+    let stands = |it: &Server, standing| {
+        it.honest_node().map(|node| node.status()).is_some_and(|status| {
+            let mut standings = status.replicas.iter().map(|it| it.standing).chain(status.council);
+            standings.any(|it| it == standing)
+        })
+    };
     let is_sound = |it: &Server| {
+        // Its disk lacks what its twin signed.
+        let is_old = it.repute.has_lied && stands(it, Standing::Rejoining);
         matches!(it.role, Role::Honest)
             && it.repute.memory == Memory::Intact
             && it.resumes != Moment::NEVER
-    };
-    let is_doubtful = |it: &Server| {
-        it.honest_node().map(|node| node.status()).is_some_and(|status| {
-            let mut standings = status.replicas.iter().map(|it| it.standing).chain(status.council);
-            standings.any(|it| it == Standing::Doubtful)
-        })
+            && !is_old
     };
     if servers.iter().all(is_sound) {
         return Ok(());
     }
-    let mut whole = servers.iter_mut().filter(|it| is_sound(it) && is_doubtful(it));
+    let mut whole = servers.iter_mut().filter(|it| is_sound(it) && stands(it, Standing::Doubtful));
     whole.try_for_each(|it| it.vouch_for_disk(now, network))
 }

@@ -1,7 +1,8 @@
 //! How long each agency has, after the healing, to get its commands answered.
 //!
 //! The most time is fixed at the healing, from what is unanswered then. So budget that a client wastes
-//! afterwards cannot raise it, and one agency's small budget excuses no other agency.
+//! afterwards cannot raise it, and one agency's small budget excuses no other agency. An amendment that
+//! cuts an agency's quotas afterwards counts as if it had come before.
 
 use std::time::Duration;
 
@@ -14,9 +15,10 @@ pub const RECOVERY_MAX: Duration = Duration::from_secs(15);
 const TICKS_FOR_ONE_LIST: u32 = 2;
 
 /// The time that one agency has for its backlog.
-#[derive(Clone, Copy)]
 pub struct Allowance {
     pub agency: AgencyId,
+    backlog: Vec<Command>,
+    edition: EditionId,
     /// If its quota of commands never holds it back, and if that does all the time.
     least: Duration,
     most: Duration,
@@ -25,7 +27,15 @@ pub struct Allowance {
 impl Allowance {
     pub fn new(world: &World, agency: AgencyId, backlog: &[Command]) -> Self {
         let least = RECOVERY_MAX + time_to_send(world, agency, backlog);
-        Self { agency, least, most: time_allowed(world, agency, backlog) }
+        let (most, edition) = (time_allowed(world, agency, backlog), world.edition().id());
+        Self { agency, backlog: backlog.to_vec(), edition, least, most }
+    }
+
+    pub fn follow_amendments(&mut self, world: &World) {
+        if self.edition != world.edition().id() {
+            let new = Self::new(world, self.agency, &self.backlog);
+            *self = Self { least: self.least.max(new.least), most: self.most.max(new.most), ..new };
+        }
     }
 
     /// The quota is each region's own, and entities move. So it earns time only for the `full_ticks`

@@ -1,0 +1,15 @@
+# G956. The simulator's operators missed the old disk of a former twin
+
+**State:** fixed
+
+**Found by.** The simulator, in seeds 10000002000930000576, 10000002000930000623 and 10000002000930000650.
+
+**How it showed.** After a power cut, a group with the default settings stayed halted. Three servers were in doubt, and the fourth waited to rejoin.
+
+**Cause.** The halt is O30, which operators end with `baton trust-disk`. The simulator's did not, since they knew of no fault beside the power cut. But the fourth server had been a twin, and its disk lacked what the other twin had signed.
+
+**Fix.** A former liar that waits to rejoin counts as another fault.
+
+**Cost.** None. With no such server, the world must still recover by itself.
+
+**Tests.** Seed 10000002000930000623, which was seen to fail without the fix.
