@@ -77,7 +77,10 @@ impl Gateway {
         role: Role,
         message: Bytes,
     ) -> Result<Batch> {
-        let commands = blocking(|| split_grpc_batch(message)).await?;
+        let commands = match message.len() {
+            ..=COMMAND_BYTES_MAX => split_grpc_batch(message)?,
+            _ => blocking(|| split_grpc_batch(message)).await?,
+        };
         let bytes = commands.iter().map(|command| command.len()).sum();
         let memory = self.memory_for_batch(bytes, Some(commands.len())).await?;
         let decode = |bytes: &[u8]| api::Command::decode(bytes).map_err(Error::invalid);
