@@ -1030,3 +1030,10 @@ The ids are those of [the older faults](../older-faults.md).
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [T900](T900-an-old-cue-with-no-row.md): An old cue whose row had left the list set off a later one
 - [T901](T901-more-ordinary-files.md): More ordinary files were refused
+- [G950](G950-a-reader-chases-the-oldest-block.md): Beside a silent replica, a reader that has lost its place keeps losing it
+- [G951](G951-one-queues-search-ends-anothers.md): Two queues for one entity keep each other from finding it
+- [G952](G952-the-judge-missed-a-cut-in-quotas.md): The simulator's judge missed an amendment that cut a budget after the healing
+- [G953](G953-null-refuses-a-table.md): One `null` among the names refuses a whole JSON table
+- [G954](G954-python-drops-an-index-and-a-mask.md): Python's `report` ignores an index of ticks, and NumPy's masks
+- [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK`
+- [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
