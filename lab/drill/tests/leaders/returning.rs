@@ -141,4 +141,5 @@ fn a_liar_whose_heir_is_named_in_a_later_round_gets_no_second_term() {
     leaders.dedup();
     assert_eq!(net.took(WITNESS, Path::HandedOver), 0, "round 0 named the heir");
     assert_eq!(leaders, [0, 3, 1]);
+    assert_eq!(net.took(WITNESS, Path::LiarPassedOver), 1, "the liar was given its round");
 }
