@@ -1,6 +1,6 @@
 # M713. A change of speed that the council finishes late takes effect in the past
 
-**State:** fixed if a quorum of the seats that answer has not locked on the change. The rest is open, and no fix can keep all the promises
+**State:** fixed if a quorum of the seats that answer has not locked on the change. The rest is open. Where a certificate may exist, no fix can keep all the promises
 
 **Found by.** A tester with liars, though it takes none.
 
@@ -35,3 +35,6 @@ More phases only move that last message. So one of three promises must yield: th
 
 **Tests.** In `crates/server/tests/node/late_changes.rs`, `an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it` and `a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it` failed without the fix.
 The proof's two runs are `a_change_that_one_seat_had_in_force_in_time_is_not_moved_by_the_rest`, and `an_overdue_change_on_which_every_seat_has_locked_leaves_the_past_alone`, which is expected to fail.
+
+**Attacked.** A second reader upheld the proof where a certificate may exist. It does not cover the runs in which all four answer, at most one is locked, and the seats give way only because rounds have failed.
+To try: give way only while a certificate is still possible. For a start, resume or step, the run cannot be told from a short outage just after a confirmed one.

@@ -1037,3 +1037,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [G954](G954-python-drops-an-index-and-a-mask.md): Python's `report` ignores an index of ticks, and NumPy's masks
 - [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK`
 - [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
+- [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once

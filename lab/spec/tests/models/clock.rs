@@ -102,7 +102,9 @@ fn each_rule_of_order_is_needed() {
 
 #[test]
 fn each_rule_of_a_lapse_is_needed() {
-    assert_breaks(Flaw::NoLapse, Clock { steps: 9, motions: 0, ..COLLUDERS }, OUTAGE);
+    let long = Clock { steps: 9, motions: 0, ..COLLUDERS };
+    search::assert_sound(&long.checker().spawn_dfs().join(), &[OUTAGE], &[INTERRUPTED]);
+    assert_breaks(Flaw::NoLapse, long, OUTAGE);
     assert_breaks(Flaw::ServersIgnoreLapse, PLAIN, OUTAGE);
     assert_breaks(Flaw::ServersIgnoreFrontiers, PLAIN, PLAYS);
     assert_breaks(Flaw::InterruptionStored, PLAIN, KEPT);
