@@ -121,9 +121,10 @@ impl RecordCommand {
             metrics.clone(),
         )?;
         while !stopping.load(Ordering::Relaxed) && !recording_client.is_over() {
-            recording_client.turn()?;
             if recording_client.ticks().is_some_and(|ticks| ticks.end >= until) {
                 recording_client.end_for_good();
+            } else {
+                recording_client.turn()?;
             }
         }
         recording_client.take_leave(&stopping)?;

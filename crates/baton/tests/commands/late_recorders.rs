@@ -195,6 +195,16 @@ fn a_recorder_that_stops_before_the_first_tick_is_warned_of() {
 }
 
 #[test]
+fn ending_a_stopped_recording_adds_no_ticks_to_it() {
+    let (shell, _up) = without_its_recorder(None, None);
+    let checked = || shell.json("audit kept")["ticks_checked"].as_u64().unwrap();
+    let before = checked();
+    eventually(|| (shell.json("clock")["tick"].as_u64()? > before + 200).then_some(()));
+    shell.ok("record kept --until 20");
+    assert_eq!(checked(), before);
+}
+
+#[test]
 fn the_end_of_a_recording_reaches_servers_that_were_down_and_outlasts_their_crash() {
     let mut shell = owing_few_ticks("--grid 1x1");
     shell.variables.push(("BATON_HISTORY_MIB", "0".into()));

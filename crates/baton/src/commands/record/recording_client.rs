@@ -246,6 +246,7 @@ impl RecordingClient {
 
     fn on_news(&mut self, news: News) -> Result<()> {
         match news {
+            News::Checkpoint(..) | News::Block(..) | News::Failed(..) if self.is_over => Ok(()),
             News::Checkpoint(ticket, checkpoint) => self.on_checkpoint(ticket, &checkpoint),
             News::Block(_, block) => self.on_block(&block),
             News::Failed(ticket, error) => self.on_failure(ticket, error),
