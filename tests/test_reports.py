@@ -70,6 +70,13 @@ def test_a_masked_cell_is_empty(ours):
     assert (seen.altitude_m, seen.name) == (None, None)
 
 
+def test_a_masked_kind_or_attributes_is_the_default(ours):
+    hidden = np.ma.array(["person"], mask=[1])
+    ours.report(key=["hidden"], x_m=5, y_m=5, kind=hidden, attributes=hidden)
+    (seen,) = map(ours.find, keyed(ours, "hidden").id)
+    assert (seen.kind, seen.attributes) == ("vehicle", b"")
+
+
 def test_null_is_an_empty_cell_of_a_json_table(gateway, ours):
     cells = {"name": "Bus", "type": "bus", "tags": "a", "priority": "high", "kind": "person"}
     table = {name: [cell, None] for name, cell in (cells | {"attributes": "00"}).items()}

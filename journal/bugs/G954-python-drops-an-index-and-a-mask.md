@@ -10,6 +10,8 @@
 
 **Fix.** Each level of an index counts as the column that it names. A masked cell is empty, as NaN is.
 
-**Cost.** None.
+**Cost.** An index of numbers that is named `name` is now refused, as such a column is.
+
+**Attacked.** A tester found that a masked kind or attributes, and an index with a level twice, refused the table. Both are mended.
 
 **Tests.** `test_a_frames_index_gives_the_columns_that_it_names` and `test_a_masked_cell_is_empty`, which were seen to fail without the fix.

@@ -43,8 +43,8 @@ def gather(table: Any, given: Mapping[str, Any]) -> dict[str, Any]:
         raise InvalidError(f"{min(unknown)} is not a column: there are {', '.join(COLUMNS)}")
     if table is None:
         table = {}
-    levels = getattr(getattr(table, "index", None), "names", ())
-    if indexed := [name for name in levels if name in COLUMNS and name not in table]:
+    levels = list(getattr(getattr(table, "index", None), "names", ()))
+    if indexed := [levels.index(name) for name in COLUMNS if name in levels and name not in table]:
         table = table.reset_index(indexed)
     names = (table.dtype.names or ()) if isinstance(table, np.ndarray) else table
     columns = {name: table[name] for name in COLUMNS if name in names} | dict(given)
@@ -121,7 +121,9 @@ def _column(name: str, values: Any) -> list[Any] | NDArray[np.float64]:
         if name == "key":
             return [cell if isinstance(cell, str) else _whole_number(cell) for cell in cells]
         if name == "kind":
-            kinds = {cell: encode_kind(cell) for cell in set(cells)}
+            kinds = {
+                cell: encode_kind("vehicle" if _is_empty(cell) else cell) for cell in set(cells)
+            }
             return [kinds[cell] for cell in cells]
         if name == "priority":
             words: list[Any] = [_text(name, cell) or None for cell in cells]
@@ -129,6 +131,7 @@ def _column(name: str, values: Any) -> list[Any] | NDArray[np.float64]:
             return [priorities[word] for word in words]
         if name in TEXTS:
             return [cell if isinstance(cell, str) else _text(name, cell) for cell in cells]
+        cells = [b"" if _is_empty(cell) else cell for cell in cells]
         return [
             cell.encode() if isinstance(cell, str) else bytes(memoryview(cell)) for cell in cells
         ]
@@ -146,11 +149,15 @@ def _flat(name: str, values: Any, dtype: Any) -> NDArray[Any]:
     return array
 
 
+def _is_empty(cell: object) -> bool:
+    # These are how pandas leaves a cell empty.
+    return not isinstance(cell, str | bytes) and str(cell) in ("None", "nan", "<NA>")
+
+
 def _text(name: str, cell: object) -> str:
     if isinstance(cell, str):
         return cell
-    # These are how pandas leaves a cell empty.
-    if str(cell) in ("None", "nan", "<NA>"):
+    if _is_empty(cell):
         return ""
     raise InvalidError(f"{name}: give text, not {cell!r}")
 
