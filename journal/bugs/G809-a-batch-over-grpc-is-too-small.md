@@ -1,15 +1,15 @@
 # G809. A batch over gRPC may take 4 MiB, where its definition says 32
 
-**State:** fixed
+**State:** open
 
 **Found by.** A reader of the documents.
 
-**How it showed.** A batch of 6 MB was refused over gRPC, with no effect. `docs/gateway.md` said so, but `command.proto` promises 32 MiB.
+**How it showed.** A batch of 6 MB is refused over gRPC, with no effect. `docs/gateway.md` says so, but `command.proto` promises 32 MiB.
 
-**Cause.** Up to 256 calls each held a whole message before it had a share of memory. And 32 MiB of empty commands take 512 MB before they are counted.
+**Cause.** Up to 256 calls each hold a whole message before it has a share of memory. And 32 MiB of empty commands take 512 MB before they are counted.
 
-**Fix.** The gateway reads the stream's messages itself. Each takes its share of the intake while it comes, as over HTTP. Commands beyond the 10,000th are only counted.
+**What a fix needs.** The stream's messages must come through the intake, and be counted before they are decoded.
 
-**Cost.** A batch must come within two minutes, as over HTTP. One that is too large ends its call as `INVALID_ARGUMENT`, where it was `OUT_OF_RANGE`.
+**Tried, and withdrawn.** `0942944b` did that. A tester found that batches which used to pass were then refused as slow: 5 to 16 of 60 calls on one channel, by [G990](G990-calls-on-one-channel-jam.md)'s cause, and some on slow links.
 
-**Tests.** `test_a_batch_over_grpc_may_be_as_large_as_one_of_json`, which was seen to fail without the fix, and `batches_are_answered_however_they_are_cut_up_until_one_is_malformed`.
+**Tests.** `test_a_batch_over_grpc_may_be_as_large_as_one_of_json` is expected to fail.

@@ -1,6 +1,6 @@
 # G955. `Işık` does not match `IŞIK`
 
-**State:** fixed
+**State:** open
 
 **Found by.** A tester of the clients.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Unicode's default folding keeps `ı` apart from `I`, and `İ` from `i`.
 
-**Fix.** All four fold to `i`.
+**Tried, and withdrawn.** `06e4264b` folded all four to `i`. A tester found that `retire Kir` then retired `Kır`, and that `Sıla` could not be found beside `Sila`.
 
-**Cost.** `Kır` and `Kir` match each other too, since `KIR` is the capitals of both.
+**To try.** Let only a capital match both. That is no equivalence, so it cannot be a folding.
 
-**Tests.** `a_turkish_name_matches_its_capitals`, which was seen to fail without the fix.
+**Tests.** `a_turkish_name_matches_its_capitals` is expected to fail.

@@ -1038,3 +1038,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK`
 - [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
 - [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once
+- [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use baton_client::{KeyRow, Statement};
 use baton_protocol::Order;
-use prost::{Message, bytes::Bytes, encoding::decode_key};
+use prost::Message;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
@@ -22,7 +22,6 @@ use crate::{
 };
 
 pub const COMMANDS_MAX: usize = 10_000;
-pub const BATCH_BYTES_MAX: usize = 32 << 20;
 /// The most that one command may take. The longest route takes far less, however it is written.
 pub const COMMAND_BYTES_MAX: usize = 256 << 10;
 /// About what a command and then its answer take in memory, apart from its attributes and its route.
@@ -75,12 +74,9 @@ impl Gateway {
     pub(crate) async fn read_grpc_batch(
         self: Arc<Self>,
         role: Role,
-        message: Bytes,
+        api::Commands { commands }: api::Commands,
     ) -> Result<Batch> {
-        let commands = match message.len() {
-            ..=COMMAND_BYTES_MAX => split_grpc_batch(message)?,
-            _ => blocking(|| split_grpc_batch(message)).await?,
-        };
+        check_count(commands.len())?;
         let bytes = commands.iter().map(|command| command.len()).sum();
         let memory = self.memory_for_batch(bytes, Some(commands.len())).await?;
         let decode = |bytes: &[u8]| api::Command::decode(bytes).map_err(Error::invalid);
@@ -121,18 +117,6 @@ impl Gateway {
             (order, _) => Instruction::Order(order),
         })
     }
-}
-
-/// As `decode`, but the commands that are too many are only counted.
-fn split_grpc_batch(mut message: Bytes) -> Result<Vec<Bytes>> {
-    let (mut batch, mut excess) = (api::Commands::default(), 0);
-    while !message.is_empty() {
-        let (tag, form) = decode_key(&mut message).map_err(Error::invalid)?;
-        batch.merge_field(tag, form, &mut message, Default::default()).map_err(Error::invalid)?;
-        excess += usize::from(batch.commands.len() > COMMANDS_MAX);
-        batch.commands.truncate(COMMANDS_MAX);
-    }
-    check_count(batch.commands.len() + excess).map(|()| batch.commands)
 }
 
 fn check_count(count: usize) -> Result<()> {

@@ -57,7 +57,7 @@ impl Intake {
         self.receive(parts).await
     }
 
-    pub async fn receive(&self, parts: impl Stream<Item = Result<Bytes>>) -> Result<Arrival> {
+    async fn receive(&self, parts: impl Stream<Item = Result<Bytes>>) -> Result<Arrival> {
         let (mut parts, mut arrival) = (pin!(parts), Arrival::default());
         // Time spent waiting for memory is not the caller's fault.
         let mut waited_for_caller = Duration::ZERO;

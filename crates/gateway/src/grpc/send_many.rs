@@ -3,11 +3,10 @@
 //! A call holds a place among the calls, and memory for each batch until its answers are read. A caller
 //! that sends or reads nothing may keep them for as long as nobody else needs them, and no longer.
 
-use std::{mem, pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc};
 
-use axum::body::Body;
 use futures_util::{
-    Stream, StreamExt,
+    Stream, StreamExt, TryStreamExt,
     stream::{self, try_unfold},
 };
 use tokio::{
@@ -16,7 +15,7 @@ use tokio::{
 };
 use tonic::Status;
 
-use super::{Replies, messages::Messages};
+use super::Replies;
 use crate::{
     Gateway, Role, api,
     batch::{CALLER_GRACE, TURN_TIME},
@@ -33,7 +32,7 @@ type Ask = oneshot::Sender<Option<Result<api::Answers, Status>>>;
 pub async fn begin(
     gateway: Arc<Gateway>,
     role: Role,
-    batches: Body,
+    batches: impl Stream<Item = Result<api::Commands, Status>> + Send + 'static,
 ) -> Result<Replies<api::Answers>> {
     let place = gateway.batch_streams.take(1, TURN_TIME).await?;
     let (asks, asked) = mpsc::channel(1);
@@ -53,27 +52,33 @@ pub async fn begin(
 fn send_each(
     gateway: Arc<Gateway>,
     role: Role,
-    batches: Body,
+    batches: impl Stream<Item = Result<api::Commands, Status>> + Send + 'static,
 ) -> impl Stream<Item = Result<Sent, Status>> {
-    try_unfold(Messages::new(gateway.clone(), batches), move |batches| {
-        // It waits its turn in a task, since one who is given a turn and is not polled holds up all
-        // behind it. Dropping the set ends the task.
-        let mut task = JoinSet::new();
-        task.spawn(send_next(gateway.clone(), role, batches));
-        async { task.join_all().await.remove(0).map_err(Error::in_mid_stream) }
+    let batches = batches.take_until(gateway.stopping.clone().cancelled_owned()).boxed();
+    try_unfold((batches, gateway), move |(mut batches, gateway)| async move {
+        let batch = tokio::select! {
+            biased;
+            batch = batches.try_next() => batch?,
+            () = gateway.batch_streams.needed_after(CALLER_GRACE) => {
+                let problem = "no batch has come, and other calls are waiting: call again";
+                return Err(Code::Exhausted.because(problem).in_mid_stream());
+            }
+        };
+        let Some(batch) = batch else { return Ok(None) };
+        let sent = send(gateway.clone(), role, batch).await.map_err(Error::in_mid_stream)?;
+        Ok(Some((sent, (batches, gateway))))
     })
 }
 
-async fn send_next(
-    gateway: Arc<Gateway>,
-    role: Role,
-    mut batches: Messages,
-) -> Result<Option<(Sent, Messages)>> {
-    let next = gateway.stopping.run_until_cancelled(batches.next()).await;
-    let Some(mut arrival) = next.transpose()?.flatten() else { return Ok(None) };
-    let batch = gateway.clone().read_grpc_batch(role, mem::take(&mut arrival.body).into()).await?;
-    drop(arrival);
-    Ok(Some((gateway.send_many(batch).await?, batches)))
+/// It waits its turn in a task, since one who is given a turn and is not polled holds up all behind it.
+async fn send(gateway: Arc<Gateway>, role: Role, batch: api::Commands) -> Result<Sent> {
+    // Dropping the set ends the task.
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        let batch = gateway.clone().read_grpc_batch(role, batch).await?;
+        gateway.send_many(batch).await
+    });
+    task.join_all().await.remove(0)
 }
 
 /// Gives one message for each ask. An error stays in order, so each batch before it is answered first.

@@ -9,7 +9,7 @@ use axum::{
 };
 use tonic::Status;
 
-use super::{Reply, messages::PREFIX_BYTES};
+use super::Reply;
 use crate::{
     Gateway,
     api::{
@@ -18,6 +18,9 @@ use crate::{
     },
     intake::Arrival,
 };
+
+/// What gRPC puts before a message.
+const PREFIX_BYTES: usize = 5;
 
 pub async fn receive(
     State(gateway): State<Arc<Gateway>>,

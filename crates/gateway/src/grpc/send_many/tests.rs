@@ -1,6 +1,5 @@
 use std::time::Duration;
 
-use prost::Message;
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -10,14 +9,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Sends these batches of commands that are rejected at once, and then nothing.
 async fn call(gateway: &Arc<Gateway>, sizes: &[usize]) -> Replies<api::Answers> {
-    let batches = Vec::from_iter(sizes.iter().map(|size| Ok::<_, Status>(batch(*size))));
-    let body = Body::from_stream(stream::iter(batches).chain(stream::pending()));
-    begin(gateway.clone(), Role::Command, body).await.unwrap()
-}
-
-fn batch(size: usize) -> Vec<u8> {
-    let message = api::Commands { commands: vec![Default::default(); size] }.encode_to_vec();
-    [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat()
+    let batch = |size: &usize| Ok(api::Commands { commands: vec![Default::default(); *size] });
+    let batches = stream::iter(Vec::from_iter(sizes.iter().map(batch))).chain(stream::pending());
+    begin(gateway.clone(), Role::Command, batches).await.unwrap()
 }
 
 async fn next(replies: &mut Replies<api::Answers>) -> Result<usize, tonic::Code> {
@@ -50,22 +44,4 @@ async fn a_call_that_sends_nothing_gives_its_place_to_one_that_is_waiting() {
     let ended = async move { next(&mut idle).await };
     let other = async { next(&mut call(&gateway, &[2]).await).await };
     assert_eq!(tokio::join!(ended, other), (Err(tonic::Code::ResourceExhausted), Ok(2)));
-}
-
-#[tokio::test]
-async fn batches_are_answered_however_they_are_cut_up_until_one_is_malformed() {
-    let gateway = Gateway::new(client(), PATIENCE);
-    let (compressed, too_long) = ([1, 0, 0, 0, 0], [0, 2, 0, 0, 1]);
-    for bad in [&batch(3)[..2], &batch(3)[..9], &compressed, &too_long, &[0, 0, 0, 0, 1, 10]] {
-        for part_bytes in [1, 7, 100] {
-            let whole = [batch(2), batch(0), batch(1), bad.to_vec()].concat();
-            let parts =
-                Vec::from_iter(whole.chunks(part_bytes).map(|it| Ok::<_, Status>(it.to_vec())));
-            let body = Body::from_stream(stream::iter(parts));
-            let mut replies = begin(gateway.clone(), Role::Command, body).await.unwrap();
-            for due in [Ok(2), Ok(0), Ok(1), Err(tonic::Code::InvalidArgument)] {
-                assert_eq!(next(&mut replies).await, due);
-            }
-        }
-    }
 }
