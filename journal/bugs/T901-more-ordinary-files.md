@@ -19,3 +19,5 @@
 | Hidden rows are read | A filter hides rows too, so leaving them out would drop events in silence. The same sheet saved as CSV has them. |
 
 **Tests.** `test_an_interval_and_a_list_in_parquet_load_as_their_texts_do`, `a_system_with_a_height_or_in_the_old_form_is_judged_by_its_datum`.
+
+**Attacked.** A tester found that the same list in pandas' CSV gave the tags `['a'` and `'b']`. It is now read as a list. Items without quotation marks keep their brackets, and a bare `0 days` is refused.

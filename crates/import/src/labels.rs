@@ -16,10 +16,19 @@ pub fn label_of(row: &Row) -> Result<Label, String> {
     };
     let tags = match row.cell("tags") {
         Cell::List(tags) => parse("tags", &tags.join(","))?,
-        _ => part(row, "tags")?.unwrap_or_default(),
+        _ => match printed_list(&row.text("tags")?) {
+            Some(tags) => parse("tags", &tags.join(","))?,
+            None => part(row, "tags")?.unwrap_or_default(),
+        },
     };
     let (r#type, priority) = (part(row, "type")?, part(row, "priority")?.unwrap_or_default());
     Ok(LabelParts { name, r#type, priority, tags }.into())
+}
+
+/// The items of `['a', 'b']`, which is how pandas writes a list into CSV.
+fn printed_list(text: &str) -> Option<Vec<&str>> {
+    let items = text.strip_prefix('[')?.strip_suffix(']')?.split_terminator(',');
+    items.map(|it| it.trim().strip_prefix(['\'', '"'])?.strip_suffix(['\'', '"'])).collect()
 }
 
 fn part<T: FromStr<Err = LabelError>>(row: &Row, column: &str) -> Result<Option<T>, String> {

@@ -276,7 +276,8 @@ fn a_label_is_read_apart_from_the_attributes() {
     let geojson = r#"{"type": "FeatureCollection", "features": [{"type": "Feature", "geometry": null,
         "properties": {"kind": "vehicle", "x_m": 1, "y_m": 2, "name": "Engine 7", "attributes": "00ff",
         "type": "fire engine", "priority": "high", "tags": ["north", "reserve"]}}]}"#;
-    for (file, text) in [("a.csv", csv), ("a.geojson", geojson)] {
+    let pandas = csv.replace("reserve; north", "\"['north', 'reserve']\"");
+    for (file, text) in [("a.csv", csv), ("a.geojson", geojson), ("pandas.csv", &pandas)] {
         let spawn = load_text(file, text).unwrap().remove(0).spawn;
         assert_eq!((&*spawn.label, &*spawn.attributes), (&label, &[0, 255][..]), "{file}");
     }
