@@ -48,7 +48,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | refused_approval_is_enacted | M706 | fixed |
 | pause_drops_planned_speed | M707 | fixed |
 | stopped_relocation_is_forgotten | M708 | fixed |
-| late_speed_change_leaps | M713 | **open** |
+| late_speed_change_leaps | M713 | fixed unless some seats had seen its quorum in time. That part is **open** |
 | liar_backdates_change | M714 | fixed, but for 0.1 s for each round |
 | silent_leaders_stall_busy_group, wiped_leaders_stall_busy_group | O83 | fixed for wiped seats. Silent ones cost 5 to 8 s, and were 18. **Open** |
 | dead_recorder_with_same_path_unwarned | R700 | fixed |
@@ -62,7 +62,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | custody_wrong_after_gap | R709 | fixed |
 | late_upgrade_calls_founding_forged | R710 | fixed |
 | export_denies_admitted_agency | R711 | fixed |
-| killed_world_runs_after_upgrade | R712 | fixed, but for a world with over two minutes of `outage_s` left, which gets only a warning. That part is **open**, with no test |
+| killed_world_runs_after_upgrade | R712 | fixed |
 | old_rot_halts_group | R713 | fixed, but for the newest segment |
 | renamed_folder_halts_group | R714 | **open** |
 | late_init_disks_never_starts | R715 | fixed |
@@ -92,9 +92,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | cot_stale_at_resume | B711 | fixed |
 | the map's ten faults, and six smaller ones | B712 to B722 | fixed, but for B743 |
 | three smaller faults of the map: "standing" at a dead border, a vehicle drawn inside a region that refused it, and a gap with `--with` | B802 to B804 | fixed, but for a refusal by quota |
-| ordinary files that were refused or misread | T709, T717 | fixed. Still refused: DuckDB's interval, `0 days 00:20:00`, tags as a list in Parquet, a short row of CSV, compound codes in GeoJSON |
+| ordinary files that were refused or misread | T709, T717, T901 | fixed. A short row of CSV is refused, with the cause |
 | a run of CI that hung, and nginx | B700, T711 | fixed |
-| a stampede at f = 2 that did not drain | | **not traced** |
+| a stampede at f = 2 that did not drain | L900 | **open**. That this is its cause is inferred |
 | three seeds that aborted a server | S700 | fixed |
 | seeds 909101113, 10909100412 and 909101356, and those with unanswered commands while agencies change | R30, O31, M501, G709 | traced in K83. The first two are R30, which is **open** |
 
@@ -104,34 +104,38 @@ The ids are those of [the older faults](../older-faults.md).
 
 | state | ids |
 | --- | --- |
-| fixed | G176, L561, M501, O31, O70, O71, K2, K3, K6, K8, K9, K11, K12 (M715), K14, K19, K20 (M536), K31, K32, K41, K47, K70's export, K80 (B700, T711), K81 (S701), K84, K86, K100 |
-| fixed in part | A21, A23, L404, R70, K1, K5 (not if every disk has rotted), K17, K22, K28 (not run under systemd), K30, K55 (T710), K66 (for 77 promises), K89 (not the witness), K94 |
+| fixed | G176, L561, M501, O31, O70, O71, K2, K3, K6, K8, K9, K11, K12 (M715), K14, K19, K20 (M536), K29, K31, K41, K47, K64, K70's export, K80 (B700, T711), K81 (S701), K84, K86, K100 |
+| fixed in part | A21, A23, G163, L404, R70, K1, K5 (not if every disk has rotted), K7, K10, K17, K22, K28 (not run under systemd), K30, K32, K53, K55 (T710), K63, K89 (not the witness) |
+| fixed in the documents | K66 |
 | not a bug | K13, K16 |
 | open, with a proof that a second reader upheld | K34, K40 with a dead mate, K68 |
 | open, with an argument that nobody has checked | K4, K21, K23, K51 |
-| open, with a way to a fix in its file | O30, R714, K10, K15, M832 |
-| open, with a file and no fix built | G303, L531, R30, K7, K18, K24 to K26, K29, K33, K35, K43 to K46, K48, K50, K53, K83, K85, K87, K88, K92, K93 |
-| open, not tried, and with no file or test | G163, K27, K42, K49, K52, K54, K60, K61, K63, K64, K67, K82, K90, K91, K95 |
-| left, since they need speed or features | K62, K65, K69, the rest of K70 |
+| open, with a way to a fix in its file | O30, R714, K15 |
+| open, with a file and no fix built | G303, L531, R30, K18, K24 to K27, K33, K35, K43 to K46, K48, K50, K52, K54, K61, K67, K83, K85, K87, K88, K92, K93, K95 |
+| not reproduced | K42, K82 (perhaps G903). K90 and K91 were only read |
+| left, since they need speed or features | K49, K60, K62, K65, K69, the rest of K70 |
 
 ### Still to do
 
-- **Seeds that fail, untraced:** 1100002000909100441 and 20003000000000033 each left a command unanswered on one build, and pass at `ea9a44fc`. The format steers a seed, so that alone shows no regression.
-- **`make planted`** has not run whole, and four tests [still miss their bug](../planted.md). No large run of seeds, the witness or the outsider has been made.
+- **Lost data and wrong answers with a fix left to try:** K4, K15, M802, K7, K18, K30, K87, B803, the rest of M713, M831, M832, K10, A21, K1 and R902, and B732's two limits.
+- **Halts with no fix built:** O30, R714, M717, C621, R725, R713's newest segment, K44, K45, K48, K51.
+- **G980** is a halt that can also fail `two_clients_read_on_past_one_tick_that_is_sent_in_pieces`, in about 6% of runs on one core. Its file names two fixes to try.
+- **G990** is a regression from format 9. The fixes of G809 and G955 were withdrawn.
+- **Seeds.** Of about 14,800 new ones, nine failed: G950, G952, S900, two of R30 and four that pass since G956. 1100002000909100441 once left a command unanswered, and is not traced.
+- **`make planted`** has not run whole, and four tests [still miss their bug](../planted.md). The witness has not run twenty new seeds.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
-- **Under a load of over 400,** `a_row_that_falls_due_in_an_outage_is_played_after_the_resume` and `a_dead_recorder_is_warned_of_beside_one_with_its_path…` each gave up once. That is not traced.
-- **The documents.** The list of promises has 77 of 272. `promises.md` says that colluders cannot set a neighbour's servers against each other, and `limits.md` that they can cost it its leaders.
-  A second reader found these to promise less: `limits.md` on evidence that can no longer be checked, and on rot at a start; `members.md` on forged convictions; and `joining.md` on editing addresses.
-- **Tests that nobody has seen fail without their fix,** though most of their scripts did: A800, B714, B727, B730, B731, B733, B735, B736, B741, B801, B809, G176, G730, G740, G743, G744, G800, G802, G803, G806, G808, K11, K14, K30, K31, K70, M536, M801, M802, M830, M831, O82, O83,
-  R709, R710, R716, R717, R719, R723, R802, T804, T805, and most second fixes. B830, the second fix of R702, the council's half of K100, and three second fixes of the gateway have no test.
-- **Leads, from reading:**
-  - An `unknown` report that is still in a bulletin could undo the same client's later `drive`.
-  - Trusting more than f disks is unchecked, and can lose a block. Evidence convicts an honest server whose doubtful vote contradicts a lost one.
-  - A branch from before an `address` amendment gets the old address. A branch of an upgraded world may lose the founding's lease.
-  - An old cue whose row is not in the list stays tied to no command. A `type` of `NA` is dropped, and a workbook's hidden rows are read.
-  - A rider goes out to DIS and TAK with its own altitude. A stalled bridge that misses a resume leaves its tracks behind until their next events.
-  - A draft for the clock of format 8 is refused with an unclear message.
-- **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch.
+- **Under a load of several hundred,** three tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
+- **Tests that nobody has seen fail without their fix,** though most of their scripts did: A800, B714, B727, B730, B731, B733, B735, B736, B741, B801, B809, G730, G740, G743, G744, G800, G802, G803, G806, G808, K11, K14, K30, K31, K70, M536, M801, M802, M830, O82, O83,
+  R709, R710, R716, R717, R719, R723, R802, R900 to R902, T804, T805, T900, and most second fixes. The second fix of R702, and three second fixes of the gateway, have no test.
+  K53's tests do not cover its caller. No test shows that an honest leader who puts off a merge keeps its place (L404).
+- **Files of unreleased builds.** A `recorder.place`, an empty `keys/changed-…` and TAK's tombstones that `cf6b6b27` wrote are not understood any more. No release wrote them.
+- **Leads:**
+  - Trusting more than f disks is unchecked, and can lose a block. After a kill, K29's fix may count an outage as 20 s longer than it was.
+  - `amend address` takes another live server's address. With one server dead, a mistyped address cannot be amended back.
+  - A gateway shows only the next planned pause. An `unknown` removal once took its entity after a later `drive`, before G900's fix.
+  - Twenty calls failed 7 to 16 s after a cut, at four ticks a second. A liar that always claims the very next tick may hold a reader (G950).
+  - A bridge that misses a pause may have B900's race. After a restart, a TAK marker takes a move that came late. A rider that alights gets its old altitude back.
+- **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch. T901 has three more.
 
 ## Consensus and old disks
 
@@ -1039,3 +1043,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
 - [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once
 - [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
+- [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
