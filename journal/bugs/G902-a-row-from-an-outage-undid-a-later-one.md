@@ -1,6 +1,6 @@
 # G902. A row from an outage undid one from after the resume
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of the clients, on real processes.
 
@@ -13,3 +13,5 @@
 **Cost.** For up to three seconds after such a resume, that key's `report_tick` is ahead of the clock. Its place is right, since it is moved on at its velocity.
 
 **Tests.** `an_undated_row_from_an_outage_does_not_undo_one_from_after_the_resume` fails without the fix.
+
+**Left.** A tester found that the row which outbids the old one is dated ahead of the clock. For up to a second it then supersedes later rows from other gateways, and dated ones from its own. That has no test.

@@ -10,3 +10,5 @@
 | `a_dead_recorder_is_warned_of_beside_one_with_its_path_and_marks_its_gap_without_its_parts` | In 1 of 2, no segment was filled | It asked for 3,840 flushes in 300 s | None yet. The limit should be in blocks, which `baton status` does not give |
 
 The worlds of `late_recorders.rs` also allow an outage of an hour, as most do, so that a restart does not interrupt them.
+
+A second reader found the first test wrong, and both changes as strict as before.

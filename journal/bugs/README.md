@@ -117,7 +117,7 @@ The ids are those of [the older faults](../older-faults.md).
 
 ### Still to do
 
-- **Lost data and wrong answers with a fix left to try:** K4, K15, M802, K7, K18, K30, K87, B803, the rest of M713, M831, M832, K10, A21, K1 and R902, and B732's two limits.
+- **Lost data and wrong answers with a fix left to try:** K4, K15, M802, K7, K18, K30, K87, B803, the rest of G902, M713, M831, M832, K10, A21, K1 and R902, and B732's two limits.
 - **Halts with no fix built:** O30, R714, M717, C621, R725, R713's newest segment, K44, K45, K48, K51.
 - **G980** is a halt that can also fail `two_clients_read_on_past_one_tick_that_is_sent_in_pieces`, in about 6% of runs on one core. Its file names two fixes to try.
 - **G990** is a regression from format 9. The fixes of G809 and G955 were withdrawn.
@@ -132,6 +132,7 @@ The ids are those of [the older faults](../older-faults.md).
 - **Leads:**
   - Trusting more than f disks is unchecked, and can lose a block. After a kill, K29's fix may count an outage as 20 s longer than it was.
   - `amend address` takes another live server's address. With one server dead, a mistyped address cannot be amended back.
+  - A damaged amendment beside the counter is never rewritten (C900). Once in 13 runs, the status was not well 15 s after a change of address.
   - A gateway shows only the next planned pause. An `unknown` removal once took its entity after a later `drive`, before G900's fix.
   - Twenty calls failed 7 to 16 s after a cut, at four ticks a second. A liar that always claims the very next tick may hold a reader (G950).
   - A bridge that misses a pause may have B900's race. After a restart, a TAK marker takes a move that came late. A rider that alights gets its old altitude back.

@@ -16,3 +16,5 @@ A mate showed it such a stamp, and the node rightly took its disk for old. The s
 **Left.** A liar goes by the newest edition for its other choices. So once an amendment has given its seat away, it alters none of the votes that it still casts there.
 
 **Test.** `a_lying_newcomer_does_not_sign_with_the_sequence_numbers_of_the_seats_last_holder`, which was seen to fail without the fix.
+
+A second reader agreed that the liar was wrong, and that no judge or limit has changed.

@@ -11,3 +11,4 @@ Stalling the servers did not repeat it in 100 runs. Delaying each rename by 2 s 
 
 **Fix.** The test waits until each server has written a later checkpoint. Its assertions are the same.
 It passes with renames of 1 and 1.5 s. With 2 s that wait runs out.
+A second reader found it as strict as before.
