@@ -8,8 +8,8 @@
 
 **Cause.** The fault was the judge's. It fixed the time for the backlog by the quotas at the healing. An amendment cut the agency's budget to 1,500 bytes a second 1.7 s later.
 
-**Fix.** The same backlog is timed again under each later edition, and the longest time counts. That is what the agency would have had if the amendment had come before the healing.
+**Fix.** Under each later edition, what is still open of that backlog is timed again, and the longest time counts, from the healing. The first fix timed answered commands again too, which a second reader found too wide.
 
-**Cost.** That seed is allowed 108 s. Nothing changes without such a cut.
+**Cost.** An agency whose quotas are cut has longer for its open commands. Nothing changes without such a cut.
 
 **Tests.** The seed, which was seen to fail without the fix.

@@ -2,7 +2,7 @@
 //!
 //! The most time is fixed at the healing, from what is unanswered then. So budget that a client wastes
 //! afterwards cannot raise it, and one agency's small budget excuses no other agency. An amendment that
-//! cuts an agency's quotas afterwards counts as if it had come before.
+//! cuts an agency's quotas afterwards earns time only for what is still open of that backlog.
 
 use std::time::Duration;
 
@@ -31,8 +31,15 @@ impl Allowance {
         Self { agency, backlog: backlog.to_vec(), edition, least, most }
     }
 
-    pub fn follow_amendments(&mut self, world: &World) {
+    /// Under a new edition, times again those of the backlog's commands that are still `open`.
+    pub fn follow_amendments<'a>(
+        &mut self,
+        world: &World,
+        open: impl Iterator<Item = &'a Command>,
+    ) {
         if self.edition != world.edition().id() {
+            let open = Vec::from_iter(open);
+            self.backlog.retain(|command| open.contains(&command));
             let new = Self::new(world, self.agency, &self.backlog);
             *self = Self { least: self.least.max(new.least), most: self.most.max(new.most), ..new };
         }
