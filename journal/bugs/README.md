@@ -121,7 +121,7 @@ The ids are those of [the older faults](../older-faults.md).
 - **Halts with no fix built:** O30, R714, M717, C621, R725, R713's newest segment, K44, K45, K48, K51.
 - **G980** is a halt that can also fail `two_clients_read_on_past_one_tick_that_is_sent_in_pieces`, in about 6% of runs on one core. Its file names two fixes to try.
 - **G990** is a regression from format 9. The fixes of G809 and G955 were withdrawn.
-- **Seeds.** Of about 14,800 new ones, nine failed: G950, G952, S900, two of R30 and four that pass since G956. 1100002000909100441 once left a command unanswered, and is not traced.
+- **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
 - **`make planted`** has not run whole, and four tests [still miss their bug](../planted.md). The witness has not run twenty new seeds.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
 - **Under a load of several hundred,** three tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
