@@ -145,6 +145,7 @@ impl Reporter {
         (batch, rows): (Ticket, Vec<KeyRow>),
         (agency, terms): (AgencyId, Terms),
         (steady, now): (Moment, Tick),
+        commander: &mut Commander,
     ) -> Result<(), Error> {
         let Self { world, tracks, batches, .. } = self;
         if batches.open_rows() + rows.len() > ROWS_MAX {
@@ -163,7 +164,16 @@ impl Reporter {
             }
             let slot = tracks.of_key(agency, key);
             let wish = Wish::new(statement, row, terms);
-            tracks.change(slot, world, |it| it.hear(wish, batches, world));
+            tracks.change(slot, world, |track| {
+                // The clock may have been set back since the last review.
+                if wish.is_undated {
+                    track.steps.review(now, commander);
+                    if track.wishes.not_before() > now.max(track.steps.dates_from) {
+                        track.prune(now, batches, world);
+                    }
+                }
+                track.hear(wish, batches, world)
+            });
         }
         Ok(())
     }
@@ -502,7 +512,8 @@ impl Reporter {
                 let waits_its_turn = region.is_some_and(|it| served.contains(&(track.agency, it)));
                 let awaits_room = matches!(track.standing, Standing::Reserved(_))
                     && sweeps.is_on((track.agency, track.home(world)));
-                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room {
+                let awaits_tick = out.is_running && track.wishes.not_before() > now;
+                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room || awaits_tick {
                     track.wishes.rows().for_each(|row| batches.on_progress(row, out.now.steady));
                 }
                 if !awaits_room {

@@ -76,7 +76,8 @@ pub(super) struct Draft {
 type Taken = ((Outgoing, Tick), (Slot, Option<RowId>));
 
 /// Bulletins keep no order, with each other or with commands. So a spawn rests while its entity is among
-/// those that are `doomed`, and a report waits while an abandoned command could undo it.
+/// those that are `doomed`, and a report waits while an abandoned command could undo it. A row with no tick
+/// waits for the one that it was given.
 pub(super) fn take_rows(
     lane: Lane,
     (tracks, batches): (&mut Tracks, &mut Batches),
@@ -96,6 +97,7 @@ pub(super) fn take_rows(
         let spawns = first.is_some_and(|it| it.rank().is_none());
         let reported = track.id().filter(|_| first.and_then(Statement::report).is_some());
         let clear = reported.map_or(Tick(0), |id| out.commander.make_way_for_report(id));
+        let clear = clear.max(track.wishes.not_before());
         // While the clock stands still, its bulletin is refused.
         let must_wait = out.is_running && clear > now.next();
         match track.standing {

@@ -23,7 +23,8 @@ pub(super) struct Steps {
     open: Vec<Step>,
     /// The newest tick that an undated row was given, if that row may have acted or cannot be stopped.
     dated: Tick,
-    /// No undated row gets an earlier tick. It is ahead only when the clock has been set back.
+    /// No undated row gets an earlier tick. It is ahead only when the clock has been set back, and such
+    /// a row then waits for it.
     pub dates_from: Tick,
 }
 

@@ -164,6 +164,7 @@ impl Track {
     pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches, world: &World) {
         self.idle_reviews = 0;
         if wish.is_undated {
+            self.steps.dates_from = self.wishes.date_for(&wish, self.steps.dates_from);
             wish.statement.postpone(self.steps.dates_from, world);
         }
         if let Statement::Removal(tick) = wish.statement {

@@ -35,6 +35,8 @@ pub(super) struct Wish {
     claim: Claim,
     /// Its caller gave it no tick.
     pub is_undated: bool,
+    /// The tick that it came with. Of two that were put off to the same tick, this tells the newer.
+    given: Tick,
     /// The number of the first bulletin that left for its turn after it came.
     asked_in: Option<u64>,
     /// How many steps for it can still act, and whether one that has ended may have.
@@ -51,6 +53,7 @@ impl Wish {
             _ => Claim::Spent,
         };
         Self {
+            given: statement.rank().map_or(Tick(0), |it| it.tick),
             statement,
             row,
             tolerance,
@@ -119,6 +122,21 @@ impl Wishes {
 
     pub fn turn(&self) -> &[Wish] {
         &self.all[..self.turn]
+    }
+
+    /// The first tick that may take a step for the first turn. A row with no tick is never ahead of its
+    /// region, where it would supersede later ones.
+    pub fn not_before(&self) -> Tick {
+        self.lead().filter(|it| it.is_undated).and_then(Wish::rank).map_or(Tick(0), |it| it.tick)
+    }
+
+    /// The tick to which a wish is put off, if none may be from before `first`. A report must beat the
+    /// older removals that wait for that tick.
+    pub fn date_for(&self, wish: &Wish, first: Tick) -> Tick {
+        let removal = Some(Rank { tick: first, is_removal: true });
+        let beats = |it: &Wish| it.rank() == removal && it.given < wish.given;
+        let slips = wish.given <= first && !wish.is_removal() && self.all.iter().any(beats);
+        if slips { first.next() } else { first }
     }
 
     pub fn rows(&self) -> impl DoubleEndedIterator<Item = RowId> {
@@ -309,7 +327,8 @@ impl Wishes {
         while let Some(next) = self.all.get(self.turn)
             && next.rank().is_some() == self.all[0].rank().is_some()
         {
-            if next.rank() > self.all[self.lead].rank() {
+            let lead = &self.all[self.lead];
+            if (next.rank(), next.given) > (lead.rank(), lead.given) {
                 self.lead = self.turn;
             }
             self.turn += 1;

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod order;
+mod outages;
 mod refusals;
 mod tolerances;
 
