@@ -96,7 +96,6 @@ fn a_command_that_was_dated_in_a_missed_pause_lives_from_the_tick_of_that_pause(
 
 /// The west has missed the pause too, and plays on.
 #[test]
-#[should_panic(expected = "known issue M802")]
 fn a_command_that_was_sent_in_a_missed_pause_lives_from_the_tick_of_that_pause() {
     let mut bench = bench();
     let pause = paused(&bench, 0).agreed(&bench.fixture.world).clone();
@@ -114,5 +113,29 @@ fn a_command_that_was_sent_in_a_missed_pause_lives_from_the_tick_of_that_pause()
         _ => None,
     });
     let end = pause.last_tick().unwrap().next().plus(first.valid_until.since(first.valid_from));
-    assert!(redated.unwrap_or(&first).valid_until <= end, "known issue M802: it keeps its dates");
+    assert!(redated.unwrap_or(&first).valid_until <= end);
+}
+
+/// The pause that the west has missed is longer than the command's life.
+#[test]
+fn a_command_that_is_dated_again_lives_as_long_as_its_copy_and_no_longer() {
+    for is_lost in [false, true] {
+        let mut bench = Bench::with(bench().fixture, |it| it.validity_ticks = 300);
+        bench.run_ticks(20);
+        let pause = paused(&bench, 0).agreed(&bench.fixture.world).clone();
+        bench.run_ms(20_000);
+        (bench.group(WEST).drops_commands, bench.group(WEST).holds_lists_ms) = (is_lost, 2_000);
+        let Issued { id, command } =
+            bench.send(Order::Close { region: WEST, kinds: Default::default() });
+        bench.run_until(|it| !crate::one_copy::lists(it).is_empty());
+        let resume = pause.changed(ClockChange::Resume(None), bench.now().unix_us + 1_000_000);
+        let resumed = bench.fixture.clock(resume.unwrap());
+        crate::schedules::say(&mut bench, 0..4, &resumed);
+        let signed_until = crate::one_copy::lists(&bench)[0].list[0].valid_until;
+        assert!(signed_until < command.valid_until);
+        bench.run_until(|it| it.answers().count() > 0 || it.tick() > signed_until);
+        bench.group(WEST).drops_commands = false;
+        let told = if is_lost { Err(Rejection::Expired) } else { Ok(None) };
+        assert_eq!(bench.answer_to(id), told);
+    }
 }
