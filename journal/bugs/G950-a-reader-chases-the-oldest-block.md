@@ -15,4 +15,4 @@ In made-up time, with a replica that stays silent, a new command had no answer i
 
 **Tests.** `a_silent_replica_does_not_keep_a_reader_behind_the_oldest_block`, and the seed. Both were seen to fail without the fix. It was not run on real processes.
 
-**Not tried.** A liar among the first 2f+1 to be asked could say each time that it has the very next tick. By the code, the reader would then gain one tick in each round.
+**Attacked.** A liar could then hold the reader: [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md).

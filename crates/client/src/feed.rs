@@ -11,6 +11,7 @@
 //!
 //! A region's summaries are read in place of its blocks, for as long as no reader needs more.
 
+mod cuts;
 mod doubts;
 mod hedge_budget;
 mod inquiry;

@@ -141,6 +141,22 @@ fn a_silent_replica_does_not_keep_a_reader_behind_the_oldest_block() {
     }
 }
 
+#[test]
+fn a_liar_that_always_has_the_very_next_tick_does_not_keep_a_reader_behind() {
+    for (liar, distance_ms) in (0..4).map(ServerId).flat_map(|it| [(it, 20), (it, 100)]) {
+        let mut bench = parked();
+        bench.servers.iter_mut().for_each(|server| server.distance_ms = distance_ms);
+        bench.set(liar, Conduct::Lure);
+        let (mut bench, _) = after_a_gap(bench, &[set(TRUCK)], true, 200);
+        let later = bench.send(set(TRUCK)).id;
+        for _ in 0..8 {
+            bench.trim_to(WEST, bench.tick().minus(40));
+            bench.run_ticks(20);
+        }
+        assert!(bench.answers().any(|it| it.id == later), "{liar:?} at {distance_ms} ms");
+    }
+}
+
 /// The truck crosses to and fro, while regions halt, hide their blocks, lose lists and delete history.
 #[test]
 fn under_random_faults_and_gaps_each_command_gets_one_true_last_word() {
