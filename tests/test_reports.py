@@ -53,10 +53,10 @@ def test_a_data_frame_becomes_entities_and_comes_back_as_it_was_sent(ours):
 
 def test_a_frames_index_gives_the_columns_that_it_names(ours):
     tick = ours.clock.wait(10).tick - 7
-    for n, index in enumerate(["tick", ["tick", "key"]]):
+    for n, index in enumerate(["tick", ["tick", "key"], ["tick", "tick"]]):
         frame = pd.DataFrame({"key": [f"indexed {n}"], "tick": tick, "x_m": 5, "y_m": 5})
         ours.report(frame.set_index(index))
-    assert list(keyed(ours, "indexed").report_tick) == [tick, tick]
+    assert list(keyed(ours, "indexed").report_tick) == [tick] * 3
 
 
 def test_a_masked_cell_is_empty(ours):

@@ -60,3 +60,6 @@ If that region then cannot be read, the client may also conclude that the copy h
 
 A sighting says since when its entity has been live. So a search can show that two regions had the id at one tick. A command that has yet to choose between them is then refused, and both are named:
 `a_command_by_a_bare_id_is_refused_if_its_search_sees_two_entities`. A client no longer sends a second copy while a region cannot be read ([K1](K1-one-command-for-two-entities.md)). The rest stands.
+
+The two ways past the last claim were read again, and neither can be closed by a client alone. A region gives a copy that is `Awaiting` to any entity that is live with that id, so to bind it to one border takes a new kind of copy.
+A summary's notice of an arrival names no border. Whole blocks do, but then every client with a command under way would read all of a region's events. Both fixes change the protocol.

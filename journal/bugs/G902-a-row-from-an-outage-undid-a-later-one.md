@@ -20,3 +20,9 @@ It also broke the promise that the default tick is now. And it noticed a clock t
 
 **Tests.** `an_undated_row_from_an_outage_does_not_undo_one_from_after_the_resume` fails without either fix. `the_first_row_after_an_outage_supersedes_no_later_one` and `of_the_rows_that_wait_after_an_outage_the_newest_wins` were seen to fail with only the first.
 On real processes, with two gateways and 24 keys, 4 runs of 10 had a later row superseded before, and none of 8 after.
+
+## A second reader on `reports/order.rs`
+
+**As strict as before.** The file is newer than `066d6f8d`, and took no test from elsewhere: `reports.rs` has lost only lines of imports. Its own history changes four tests, those of G752, G753, G810 and G811.
+Each lost its mark as a known issue, and kept its faults, timing and assertion. That of G810 gained an assertion, and that of G753 finds the same key through a shared function.
+One gap was in this bug's first test. It sent only rows with no tick through one client, so it could not see that they were dated ahead. The two newer tests close that.

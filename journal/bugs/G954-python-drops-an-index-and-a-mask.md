@@ -15,3 +15,4 @@
 **Attacked.** A tester found that a masked kind or attributes, and an index with a level twice, refused the table. Both are mended.
 
 **Tests.** `test_a_frames_index_gives_the_columns_that_it_names` and `test_a_masked_cell_is_empty`, which were seen to fail without the fix.
+A second reader saw `test_a_masked_kind_or_attributes_is_the_default` fail without the second fix, and without only its line for attributes. A level that comes twice had no test, and is now a case of the first.

@@ -11,4 +11,6 @@
 
 **Why no fix closes the second.** Format 8 signed a command for several regions at once. Two such copies can be in blocks that were locked before the upgrade, and those must execute as they did. Sending it again adds one more copy.
 
+**A second reader's verdict.** That stands. The copy that is sent again could be spared by a recall, as a retirement's is. But regions recall only retirements, and the two old copies would remain.
+
 **Tests.** `one_command_does_not_retire_a_forgery_in_one_region_and_the_real_entity_in_another`. `a_command_of_format_8_that_is_sent_again_changes_only_one_of_two_entities` is expected to fail.

@@ -8,7 +8,8 @@
 
 **Cause.** The view had room for one pause, and for a resume only if the clock stood still already.
 
-**Fix.** It lists each later resume and pause, as `later_runs` in JSON. The other fields are unchanged. A gateway still gives only the next pause.
+**Fix.** It lists each later resume and pause, as `later_runs` in JSON. The other fields are unchanged. A gateway gives only the next pause.
+A second reader found no wrong answer in that: `pauses_at_unix_ms` is the next pause, and names the one after it once the clock runs again. A list would be a new field.
 
 **Cost.** None.
 
