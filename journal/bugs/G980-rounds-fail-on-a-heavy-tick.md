@@ -1,6 +1,6 @@
 # G980. Short of CPU, a group fails round after round on one heavy tick
 
-**State:** open
+**State:** fixed
 
 **Found by.** CI, at a load of 130: `two_clients_read_on_past_one_tick_that_is_sent_in_pieces` got no block for 60 s.
 
@@ -13,13 +13,29 @@ So the region halts with no server faulty. No loss or wrong answer was seen.
 
 **Ruled out.** The reading of pieces. In each stall the client that was being read had every block that was committed.
 
-**Cause.** This is read from the code, and not proven. A later round's proposer builds a block of its own unless one has a polka or was seconded,
-and its server answers nothing while it executes that. Its mates are idle, so their measure of load need not show it.
-Their wait for a proposal then grows by at most 125 ms a round.
-A block that does come in time must be executed by the mates, whose wait for prevotes grows by only 25 ms a round.
-Which of the two waits fails the rounds was not measured. [K49](K49-short-of-cpu.md) limits the ticks in a block, which cannot help when one tick is too slow.
+**Cause.** A server sends nothing while it builds a block, not even heartbeats. Its mates gave up at once on a proposer that they had not heard for 0.8 s, in every round, so the growth of their timeouts never came into play.
+They are idle meanwhile, so no measure of load lengthened that silence. Any tick that took longer to execute could halt a region for good.
+A group of four often escaped, because a silence counts only while a quorum is heard, and two of its servers were often busy at once. With one liar, or among seven, it did not.
 
-**Fix.** None has been tried. Two are worth trying: add a replica's own last execution time at this height to both waits,
-or keep a tick's result from one round to the next. The first must keep what `grown` relies on, that all replicas' waits grow alike.
+The first guess was that the waits for a proposal and for prevotes grew too slowly. The first does matter once the silence is allowed for. The second does not, since it begins only after a quorum has prevoted.
 
-**Tests.** The test above shows it only by chance, and is unchanged. There is none yet that is expected to fail.
+**Fix.** A server times the block that it builds itself (`consensus/own_build.rs`). If that took over 0.3 s and the height goes on, each later proposer may be silent, and late, for twice as long.
+It may have been stopped as it built, so that time is also held to 2 s in round 1, and twice as much in each round after.
+
+A liar cannot bring this about or lengthen it. Executing another's block does not count, nor does anything at an earlier height. So an honest proposer's own round must have failed first.
+Each replica's waits change by a bounded amount, which the [argument for progress](../../docs/liveness.md) allows.
+
+**Not built.** Keeping a block from one round to the next would spare its builder the work. But that block may be a lap old, and reach past a pause that has come since.
+
+**Cost.** A heavy height still loses a round or more, until a quorum has learnt what it costs. After that, a silent proposer at that height is waited for as long as a slow one.
+Where servers differ, the group may wait for a slow one instead of passing on to a fast one. These are in made-up time, until the tick is committed:
+
+| the tick takes each server | before | after |
+| --- | --- | --- |
+| 2 s, among four | 6 s | 6 s |
+| the same, with a leader that withholds its proposals | never | 8 s |
+| 2 s, among seven | never | 12 s |
+| 1, 4, 2 and 3 s | 11 s | 20 s |
+
+**Tests.** In `crates/server/tests/node/heavy_ticks.rs`, `an_honest_group_gets_past_a_tick_that_keeps_each_proposer_silent_for_seconds` and `a_liar_cannot_keep_a_group_from_getting_past_a_heavy_tick` were seen to fail without the fix.
+`a_heavy_block_of_one_liars_gains_the_next_no_time` passes with and without it. The test that first showed it is unchanged.
