@@ -1,6 +1,6 @@
 # M713. A change of speed that the council finishes late takes effect in the past
 
-**State:** fixed if a quorum of the seats that answer has not locked on the change. The rest is open. Where a certificate may exist, no fix can keep all the promises
+**State:** fixed if a quorum of the seats is not locked on the change, and votes for a fresh one. The rest is open. Where a certificate may exist, no fix can keep all the promises
 
 **Found by.** A tester with liars, though it takes none.
 
@@ -8,16 +8,18 @@
 
 **Cause.** An entry dates its change, and one that had a polka was committed however old it was.
 
-**Fix.** A seat overlooks the first polka that it sees for an entry whose start, resume, step or speed began over a second ago. It precommits nothing, and proposes afresh in its turn.
-If a quorum does so, a fresh entry wins, and that dates the change anew or refuses it as late. If none has won once that quorum must have had a proposer, the seats give way.
+**Fix.** A seat overlooks the polkas of an entry whose start, resume, step or speed began over a second ago, unless it is locked on that entry. It drops one that it had in time, as a restart would. It precommits nothing, and proposes afresh in its turn.
+If a quorum does so, a fresh entry wins, and that dates the change anew or refuses it as late.
+A seat gives way once that quorum must have had a proposer, and a fresh entry has failed a fair try (`council/overdue.rs`). That is a round in which it prevoted the entry, and nobody refused it but seats that hold a polka and as many as may lie.
+Rounds that are short of time or of a proposer show nothing, so up to eight more of those may pass.
 
 To Tendermint an overlooked polka is a lost message. So no lock, quorum or stored entry changes, and a certified entry never moves.
 
-**Cost.** An overdue entry that cannot be replaced takes up to three more rounds among four seats, and six among twelve.
+**Cost.** An overdue entry that cannot be replaced takes three or four more rounds among four seats, and about six among twelve. If none of them is a fair try, it takes eight more, which is up to half a minute among four.
 
 On real processes the tester's script showed no leap in 21 halts. Before, it showed one in two.
 
-**Left.** The change keeps its time if two seats of four had locked when the council halted, or one had and another stays silent. So it may if a seat had the polka in time without locking, or if the rounds fail for another reason until the seats give way.
+**Left.** The change keeps its time if two seats of four had locked when the council halted, or one had and another stays silent or refuses every entry. So it does if one had, and eleven rounds in a row fail for another reason.
 
 **Why no protocol removes all of that.** Take the first moment at which any honest server or client has a change in force, for time T. Delay every message between it, the council and another group from then until long after T.
 That group plays on by the old schedule, as its lease promises. Afterwards the change either keeps T, which is in that group's past, or moves, though it was confirmed.
@@ -34,7 +36,11 @@ More phases only move that last message. So one of three promises must yield: th
 | A first entry ends every lease at T | A council that halts then stops every region, and the ticks since T are still played at once. |
 
 **Tests.** In `crates/server/tests/node/late_changes.rs`, `an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it` and `a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it` failed without the fix.
+`an_overdue_change_whose_polka_came_in_time_is_dated_afresh_if_nobody_locked_on_it` and `seats_do_not_give_way_to_an_overdue_change_because_rounds_have_failed_for_another_reason` were seen to fail with its first form, which kept a timely polka and gave way after any three rounds.
 The proof's two runs are `a_change_that_one_seat_had_in_force_in_time_is_not_moved_by_the_rest`, and `an_overdue_change_on_which_every_seat_has_locked_leaves_the_past_alone`, which is expected to fail.
 
-**Attacked.** A second reader upheld the proof where a certificate may exist. It does not cover the runs in which all four answer, at most one is locked, and the seats give way only because rounds have failed.
-To try: give way only while a certificate is still possible. For a start, resume or step, the run cannot be told from a short outage just after a confirmed one.
+**Attacked.** A second reader upheld the proof where a certificate may exist. For a start, resume or step, the run cannot be told from a short outage just after a confirmed one.
+
+The reader proposed to give way only while a certificate is still possible. That would halt the council for good: with one seat locked, a liar can show that there is no certificate, and then refuse every fresh entry.
+The quorum then needs the locked seat. To free it, a quorum's precommits for nothing would have to be shown for its round and every one before, and a seat logs only its last round. That is a new message, a new record, and a new rule for locks.
+The fair try gets as near as can be without those, and changes no lock.

@@ -63,6 +63,13 @@ impl Ballots {
         self.votes.iter().filter(move |(held, _)| held.seat == seat)
     }
 
+    /// What each seat that we have heard has prevoted in this round.
+    pub fn prevotes(&self, round: Round) -> BTreeMap<Seat, Option<Hash>> {
+        let held = self.votes.iter().map(|(held, _)| held);
+        let cast = held.filter(|it| (it.vote.round, it.vote.kind) == (round, VoteKind::Prevote));
+        cast.map(|it| (it.seat, it.vote.value)).collect()
+    }
+
     pub fn keep_entry(&mut self, round: Round, entry: Hashed<ClockEntry>) {
         self.entries.push((round, entry));
     }

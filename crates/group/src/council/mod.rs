@@ -8,6 +8,7 @@ mod ballots;
 mod bills;
 mod docket;
 mod message;
+mod overdue;
 mod sitting;
 
 use std::{
@@ -216,7 +217,7 @@ impl Councillor {
                 return sitting.on_vote(chamber, signed, agenda);
             }
             (CouncilMessage::Polka(polka), Some(sitting)) => {
-                return sitting.on_polka(chamber, polka);
+                return sitting.on_polka(chamber, seat, polka);
             }
             (CouncilMessage::Vote(..) | CouncilMessage::Polka(_), _) => {}
             (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),

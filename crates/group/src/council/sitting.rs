@@ -12,14 +12,13 @@ use baton_protocol::{
 
 use super::{
     Chamber, CouncilEffect, CouncilMessage, CouncilVotes, Polka, ballots::Ballots, docket::Docket,
+    overdue::Overdue,
 };
 use crate::{
     agreement::{Driver, Poll, is_proposal},
     tuning::{
         ROUND_MAX,
-        council::{
-            GROWING_ROUNDS, OVERDUE_US, PROPOSAL_WAIT, REPEAT_EVERY, ROUNDS_PER_DRIVER, STEP_WAIT,
-        },
+        council::{GROWING_ROUNDS, PROPOSAL_WAIT, REPEAT_EVERY, ROUNDS_PER_DRIVER, STEP_WAIT},
     },
 };
 
@@ -74,8 +73,7 @@ pub(super) struct Sitting {
     /// The step that a quorum has taken and we wait out, and since when.
     waiting: Option<((Round, VoteKind), Moment)>,
     next_repeat: Moment,
-    /// The round from which we take the polka of an overdue entry after all.
-    gives_way_in: Option<Round>,
+    overdue: Overdue,
 }
 
 impl Sitting {
@@ -94,7 +92,7 @@ impl Sitting {
             opened: None,
             waiting: None,
             next_repeat: Moment(0),
-            gives_way_in: None,
+            overdue: Overdue::default(),
         }
     }
 
@@ -128,8 +126,16 @@ impl Sitting {
         Ok(())
     }
 
-    pub fn on_polka(&mut self, chamber: &mut Chamber, polka: Polka) -> Result<(), ProofError> {
+    pub fn on_polka(
+        &mut self,
+        chamber: &mut Chamber,
+        from: Option<Seat>,
+        polka: Polka,
+    ) -> Result<(), ProofError> {
         let (round, next) = (polka.certificate.round, chamber.next_rank());
+        if let Some(seat) = from.filter(|_| polka.entry.rank() == next) {
+            self.overdue.note_holder(seat);
+        }
         if polka.entry.rank() == next
             && round <= ROUND_MAX
             && !self.ballots.polkas.contains_key(&round)
@@ -167,8 +173,11 @@ impl Sitting {
         if chamber.now >= due {
             self.opened.get_or_insert(chamber.now);
         }
+        self.log_votes(chamber, logged);
+        self.drop_overdue_polkas(chamber, logged);
         let deadline = loop {
             let round = self.driver.round;
+            self.overdue.review(chamber.council(), &self.ballots, (self.seat, round.minus(1)));
             self.follow_others(chamber);
             self.propose(chamber, docket);
             if guides.is_none_or(|guides| self.is_prevoted_by(chamber, guides)) {
@@ -193,16 +202,20 @@ impl Sitting {
         self.driver.skip_to(&NextEntry::of(chamber, &self.ballots), reached);
     }
 
-    /// Whether to act as if this polka had been lost, because its change would take effect in the past. If a
-    /// quorum does, a fresh entry wins. If none has won once such a quorum must have had a proposer, some
-    /// seat may have committed this one.
     fn overlooks(&mut self, chamber: &Chamber, Polka { entry, certificate }: &Polka) -> bool {
-        let (council, round) = (chamber.council(), self.driver.round.max(certificate.round));
-        let spare_seats = (council.servers().len() - council.quorum()) as u32;
-        let begins_us = entry.schedule.first_new_run_us(&chamber.entry.schedule);
-        begins_us.is_some_and(|at_us| at_us < chamber.unix_us - OVERDUE_US)
-            && self.ballots.polkas.values().all(|held| held.entry != *entry)
-            && round < *self.gives_way_in.get_or_insert(round.plus(spare_seats + 2))
+        let [locked, _] = self.driver.needed_values();
+        locked != Some(entry.hash())
+            && self.overdue.overlooks(chamber, entry, self.driver.round.max(certificate.round))
+    }
+
+    /// Those that came in time, but that we did not lock on. A restart would forget them too.
+    fn drop_overdue_polkas(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
+        let mut polkas = self.ballots.polkas.clone();
+        polkas.retain(|_, polka| !self.overlooks(chamber, polka));
+        if polkas.len() < self.ballots.polkas.len() {
+            self.ballots.polkas = polkas;
+            self.renew_driver(chamber, logged);
+        }
     }
 
     fn keep_polka(&mut self, chamber: &Chamber, polka: Polka) {
@@ -312,14 +325,19 @@ impl Sitting {
     fn forget_old_rounds(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
         let round = self.driver.round;
         if round.since(self.driver_since) >= ROUNDS_PER_DRIVER {
-            let poll = NextEntry::of(chamber, &self.ballots);
-            (self.driver, self.driver_since) = (Self::driver(&poll, self.seat, logged), round);
-            self.driver.skip_to(&poll, round);
-            for Polka { entry, certificate } in self.ballots.polkas.values() {
-                self.driver.show_polka(&poll, entry.hash(), certificate);
-            }
+            self.renew_driver(chamber, logged);
         }
         self.ballots.forget_before(round);
+    }
+
+    /// Brings a new driver to our lock, round and step, as after a restart. Every vote must be logged.
+    fn renew_driver(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
+        let (poll, round) = (NextEntry::of(chamber, &self.ballots), self.driver.round);
+        (self.driver, self.driver_since) = (Self::driver(&poll, self.seat, logged), round);
+        self.driver.skip_to(&poll, round);
+        for Polka { entry, certificate } in self.ballots.polkas.values() {
+            self.driver.show_polka(&poll, entry.hash(), certificate);
+        }
     }
 
     /// Any message may be lost, so our last votes are sent again until the height ends.

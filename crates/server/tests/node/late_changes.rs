@@ -56,6 +56,57 @@ fn a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it() {
     }
 }
 
+/// Each seat hears too few prevotes for the change, and precommits nothing. The last comes just afterwards.
+#[test]
+fn an_overdue_change_whose_polka_came_in_time_is_dated_afresh_if_nobody_locked_on_it() {
+    let mut crews = Crews::new();
+    let late = (crews.entry(0).height.0 as u16 + 2) % 4;
+    crews.submit(&Request::Motion(crews.agreed(FASTER, 1_000_000)));
+    let mut kept_back = Vec::new();
+    crews.run_screening(1_000, |from, to, it| {
+        let is_kept = is_vote(it, VoteKind::Prevote) && from != late && from == (to + 1) % 4;
+        kept_back.extend(is_kept.then(|| (from, to, it.clone())));
+        let is_proposal = is_vote(it, VoteKind::Proposal { polka: None });
+        !(is_kept || is_vote(it, VoteKind::Precommit) || (is_proposal && to == late))
+    });
+    kept_back.into_iter().for_each(|(from, to, vote)| crews.tell(from, to, HOME, vote));
+    crews.run_screening(3_000, |_, _, it| !is_vote(it, VoteKind::Precommit));
+    assert!(!changes_the_past(&mut crews));
+}
+
+/// No proposal gets through for the first rounds after the halt, though every seat answers.
+#[test]
+fn seats_do_not_give_way_to_an_overdue_change_because_rounds_have_failed_for_another_reason() {
+    for locked in 0..4 {
+        let mut crews = Crews::new();
+        let motion = halt_with_locks(&mut crews, FASTER, &[locked], 3_000);
+        crews.run_screening(6_000, |_, _, it| match it {
+            Message::Council(CouncilMessage::Vote(it, _)) => {
+                !matches!(it.vote.kind, VoteKind::Proposal { .. })
+            }
+            _ => true,
+        });
+        crews.submit(&motion);
+        assert!(!changes_the_past(&mut crews), "seat {locked} was locked");
+    }
+}
+
+/// It hears no proposal, and so prevotes nothing in every round but its own.
+#[test]
+fn a_seat_that_refuses_every_entry_does_not_keep_the_others_from_giving_way() {
+    for (locked, deaf) in [(0, 1), (0, 2), (1, 0), (2, 3), (3, 1)] {
+        let mut crews = Crews::new();
+        halt_with_locks(&mut crews, FASTER, &[locked], 3_000);
+        crews.run_screening(10_000, |from, to, it| match it {
+            Message::Council(CouncilMessage::Vote(it, _)) => {
+                !(matches!(it.vote.kind, VoteKind::Proposal { .. }) && [from, to].contains(&deaf))
+            }
+            _ => true,
+        });
+        assert_eq!(crews.entry(4).motions, 1, "{locked} was locked, and {deaf} refused");
+    }
+}
+
 /// The quorum needs a seat that is locked, so the others must give way.
 #[test]
 fn an_overdue_change_that_cannot_be_replaced_does_not_halt_the_council() {
