@@ -44,7 +44,11 @@ impl Schedule {
     /// The speed for a change at this time that names none.
     pub(super) fn speed_for(&self, unix_us: i64) -> Speed {
         let tick = self.tick_at(unix_us).plus(self.phase_at(unix_us).is_running().into());
-        self.last_naming(unix_us).and_then(|plan| plan.speed).unwrap_or(self.speed_at(tick))
+        // In a leap, it is the speed before. The span after it may be a resume that is only planned.
+        let has_begun = |index: &usize| !self.spans[*index].is_leap() && self.before(*index) < tick;
+        let ran_at = (0..self.spans.len()).rfind(has_begun).map(|index| self.spans[index].speed);
+        let named = self.last_naming(unix_us).and_then(|plan| plan.speed);
+        named.or(ran_at).unwrap_or(self.speed_at(tick))
     }
 
     /// The speed of the next tick. If no resume is planned, it is that of one at this time which names none.

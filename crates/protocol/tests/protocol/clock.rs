@@ -341,6 +341,22 @@ fn a_speed_that_fell_in_a_pause_is_shown_and_outlasts_a_leap() {
 }
 
 #[test]
+fn a_resume_that_is_called_off_does_not_leave_its_speed_to_a_pause_that_has_leapt() {
+    let [slow, fast] = [2.0, 5.0].map(|it| Speed::times(it).unwrap());
+    for change in [Step(20), Resume(None), Pause] {
+        let mut log = Log::running();
+        log.decide(1, ClockChange::Speed(slow), 2);
+        log.decide(8, Pause, 10);
+        log.renew(15, Some(log.tick_at(10) + 100));
+        assert_eq!(log.decide(16, Resume(Some(fast)), 3_600), None);
+        assert_eq!(log.decide(18, change, 20), None);
+        assert_eq!(log.entry.schedule.next_speed(DAWN + 20 * S), slow, "{change:?}");
+        log.decide(28, Resume(None), 30);
+        assert_eq!(log.tick_at(32) - log.tick_at(31), 40, "{change:?}");
+    }
+}
+
+#[test]
 fn a_planned_speed_keeps_its_time_when_a_running_clock_leaps() {
     let mut log = Log::running();
     log.decide(1, ClockChange::Speed(Speed::times(2.0).unwrap()), 50);
