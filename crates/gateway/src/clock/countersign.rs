@@ -81,7 +81,8 @@ impl Countersigner {
     }
 
     fn sign(&self, mut draft: SignedMotion) -> Result<SignedMotion, Refusal> {
-        judge(self.client.world(), self.director, &draft, self.client.time().unix_us)?;
+        let times_us = [self.client.time().unix_us, self.client.council_time_us()];
+        judge(self.client.world(), self.director, &draft, times_us)?;
         self.client.preview(&draft.motion)?;
         self.client.sign(&mut draft)?;
         Ok(draft)
@@ -119,17 +120,18 @@ fn is_sound(world: &World, signed: &SignedMotion) -> bool {
     matches!(signed.check(world), Ok(()) | Err(ScheduleError::Unsigned { .. }))
 }
 
-/// What we ask beyond what any signer must check.
+/// What we ask beyond what any signer must check. "Now" is by the groups' clocks, or by the council's.
 fn judge(
     world: &World,
     director: AgencyId,
     draft: &SignedMotion,
-    now_us: i64,
+    times_us: [i64; 2],
 ) -> Result<(), Refusal> {
     let ClockMotion { change, at_us, .. } = draft.motion;
+    let is_now = times_us.iter().any(|now_us| at_us.abs_diff(*now_us) <= CATCH_UP_WITHIN_US);
     if !is_sound(world, draft) || !draft.signatures.signers().any(|signer| signer == director) {
         Err(Refusal::NotTheDirectors)
-    } else if change == ClockChange::CatchUp && at_us.abs_diff(now_us) > CATCH_UP_WITHIN_US {
+    } else if change == ClockChange::CatchUp && !is_now {
         Err(Refusal::CatchUpNotNow)
     } else {
         Ok(())
@@ -143,6 +145,7 @@ mod tests {
     use super::*;
 
     const NOW_US: i64 = 2_000_000_000;
+    const COUNCILS_US: i64 = NOW_US + 30_000_000;
     const SOON_US: i64 = NOW_US + 2_000_000;
     const LATER_US: i64 = NOW_US + 3_600_000_000;
 
@@ -155,7 +158,7 @@ mod tests {
             SignedMotion::unsigned(ClockMotion { number: 1, change, at_us, follows_outage: false });
         draft.sign(&world, &agency_keys[0]).unwrap();
         spoil(&mut draft);
-        judge(&world, AgencyId(0), &draft, NOW_US)
+        judge(&world, AgencyId(0), &draft, [NOW_US, COUNCILS_US])
     }
 
     #[test]
@@ -165,6 +168,15 @@ mod tests {
             assert_eq!(verdict(change, |_| {}), Ok(()));
         }
         assert_eq!(verdict((CatchUp, LATER_US), |_| {}), Err(Refusal::CatchUpNotNow));
+    }
+
+    #[test]
+    fn a_catch_up_is_signed_if_it_is_dated_by_a_council_whose_clocks_are_fast() {
+        assert_eq!(verdict((CatchUp, COUNCILS_US + 2_000_000), |_| {}), Ok(()));
+        assert_eq!(
+            verdict((CatchUp, COUNCILS_US + 11_000_000), |_| {}),
+            Err(Refusal::CatchUpNotNow)
+        );
     }
 
     #[test]
