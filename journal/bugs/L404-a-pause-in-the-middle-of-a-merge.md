@@ -21,3 +21,5 @@ A world merges once, after its upgrade, and the next step or resume ends the wai
 **Tests.** In `crates/server/tests/node/chains`, `a_pause_in_the_middle_of_a_merge_stops_every_region_at_the_same_tick`, `a_region_that_merges_within_a_block_of_a_pause_gets_there` and `a_region_that_merges_far_short_of_a_pause_gets_there`. The last failed without the fix.
 `regions_that_have_merged_reach_a_pause_at_which_a_sibling_has_not` is expected to fail.
 `regions_that_adopt_many_ticks_apart_come_level_and_depose_nobody` keeps its assertions, but now needs a lying leader to open the gap.
+`an_honest_leader_that_puts_off_a_merge_is_not_taken_for_a_censor` was seen to fail once the leader's excuse was taken out.
+It does not demand that the lead stays. A region that is 40 s behind changes leaders three times as it catches up, for lateness, with or without that excuse.

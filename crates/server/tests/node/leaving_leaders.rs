@@ -1,4 +1,4 @@
-//! A leader whose seat passes to a newcomer.
+//! When the lead moves from an honest server: its seat passes to a newcomer, or it is held up.
 
 use std::{sync::Arc, time::Duration};
 
@@ -42,4 +42,33 @@ fn the_lead_moves_only_once_for_a_newcomer_that_never_comes() {
     let mut crews = leaving(HOME);
     crews.run_ms(30_000);
     assert_eq!(handovers_and_failed_rounds(&crews), [1, 0]);
+}
+
+/// The leader gets no processor for 80 ms, from one of five moments of a tick. No frame is lost.
+#[test]
+#[should_panic(expected = "known issue K63")]
+fn a_leader_that_is_held_up_once_for_a_moment_keeps_the_lead() {
+    for phase_ms in (0..50).step_by(10) {
+        let mut crews = Crews::new();
+        let one_way = Duration::from_millis(15);
+        crews.testnet.one_way = one_way;
+        crews.run_ms(5_000 + phase_ms);
+        assert_eq!(handovers_and_failed_rounds(&crews), [0, 0]);
+        // What is sent to it from one way before it stops, until as long before it goes on, lies unread.
+        let mut unread = Vec::new();
+        let mut keep = |crews: &mut Crews, time| {
+            crews.testnet.run_for(time, |from, to, frame| {
+                let event = LinkEvent::Frame(Link::Server(from), frame.clone());
+                unread.extend((to == Link::Server(ServerId(0))).then_some(event));
+            });
+        };
+        keep(&mut crews, one_way);
+        let leader = crews.testnet.machines[0].0.take();
+        keep(&mut crews, Duration::from_millis(80) - one_way);
+        crews.testnet.run_for(one_way, |_, _, _| {});
+        crews.testnet.machines[0].0 = leader;
+        unread.into_iter().for_each(|event| crews.testnet.deliver(ServerId(0), event));
+        crews.run_ms(2_000);
+        assert_eq!(handovers_and_failed_rounds(&crews), [0, 0], "known issue K63: the lead moves");
+    }
 }

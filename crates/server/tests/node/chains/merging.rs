@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use baton_group::{Message, Path};
@@ -134,4 +135,21 @@ fn chains_that_have_yet_to_merge_need_not_ask_for_their_batches() {
     assert_eq!(town.replica(0, REGIONS[3]).edition, EditionId::FIRST);
     assert!(batches > 0);
     assert_eq!(town.took(0, Path::StreamResent), resent);
+}
+
+/// The late region takes many blocks to reach the tick of the merge, and each leaves the amendment out. Its
+/// leaders are charged for that lateness as ever, but none as a censor.
+#[test]
+fn an_honest_leader_that_puts_off_a_merge_is_not_taken_for_a_censor() {
+    let (mut town, late) = (Town::solo(ANCHOR, |_| {}), REGIONS[3]);
+    town.testnet.one_way = Duration::from_millis(15);
+    town.run_losing(40_000, |_, _, it| it.region == late);
+    town.merge();
+    town.run_losing(1_000, |_, _, it| it.region == late);
+    let blamed = |town: &Town| [0, 1, 2, 3].map(|it| town.took(it, Path::LeaderCensored));
+    let (halted, before) = (town.replica(1, late), blamed(&town));
+    town.run_until(|town| town.witness.adoption(late).is_some(), |_, _, _| false);
+    let blocks = town.witness.adoption(late).unwrap().height.since(halted.height);
+    assert!(blocks > 15, "it was put off for only {blocks} blocks");
+    assert_eq!(blamed(&town), before);
 }
