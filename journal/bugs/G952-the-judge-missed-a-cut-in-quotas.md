@@ -13,3 +13,6 @@
 **Cost.** An agency whose quotas are cut has longer for its open commands. Nothing changes without such a cut.
 
 **Tests.** The seed, which was seen to fail without the fix.
+
+**Read again.** A third reader, of the narrowed fix, found it right. The backlog only shrinks, so no command that is sent after the healing earns time. With the same quotas a smaller backlog needs no longer, so an amendment that cuts nothing earns none.
+The time counts from the healing and not from the cut, which errs on the strict side.

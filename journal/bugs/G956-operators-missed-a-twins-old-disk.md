@@ -15,3 +15,9 @@
 **Left.** Only the simulator's operators changed. The halt itself, [O30](O30-an-old-disk-in-a-power-cut-of-all.md), remains.
 
 **Tests.** Seed 10000002000930000623, which was seen to fail without the fix.
+
+**Read again.** A third reader, of the narrowed fix, found it right. Only a server that has been a twin, and is waiting to rejoin at that moment, calls the operators, and they vouch only for whole disks. Its disk does lack votes that its key has signed.
+The excuse holds in any group of that world, as it does for every other fault that calls them.
+
+The same reader went through the changes to `lab/simulator/tests/seeds.rs` since `066d6f8d`, and found none weaker. No seed, take or symptom is gone. O31's test has the same seeds and takes, and must now pass.
+G303's plays the same four seeds in another order. `plot.Stalls` is not demanded of the first 350 seeds because they cannot draw it, and has 24 of its own. The rest are additions.

@@ -13,4 +13,10 @@
 | Rank entries by their count of motions first | The seats would go back to heights at which they have voted. And if they have confirmed another change meanwhile, one of the two is lost anyway. |
 | After a start, seats wait to hear every group | They cannot tell a rollback from a restart, so one dead group would halt the council, and after the lease the world. |
 
+**Why no rule can keep the pause.** With every disk and counter rolled back, the seats hold just what they would if no pause had ever been asked for. Cut them off, and they hear the same too.
+In that second run they must renew the lease, since one group that is cut off must not stop the rest. So they do in the first, and their own regions commit ticks beyond the pause, which cannot be undone.
+It takes something that is not rolled back, which is what `--counter` on another volume is for.
+
+Once the cut heals, the most that is left to do is to pause later. An entry holds only the hash of its motion, so the council could not check the agencies' signatures and carry it again. That takes a new item in the agenda.
+
 **Test.** `a_pause_that_another_group_holds_outlasts_a_rollback_of_the_whole_council` is expected to fail.

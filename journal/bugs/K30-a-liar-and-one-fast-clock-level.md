@@ -15,4 +15,17 @@
 The council cannot ignore such a block. Where one vote commits, the same two signatures may be the only trace of a block that a client has seen committed.
 Ignoring it would leave that region beyond the pause, or give up a confirmed tick after a power cut.
 
+**Why the rest needs a new protocol.** Take two runs, in each of which the council is shown a leader's proposal beyond the pause, and one mate's prevote.
+
+- In the first, the leader lies, and the mate's clock is fast. Nobody else has seen the block. The pause should stay.
+- In the second, both are honest and run with `--one-vote`, so the mate has precommitted. The leader has died, and the two others have missed the pause by a moment or have yet to answer. Readers wait for that block, so the pause must move.
+
+The signatures are the same, and the council must not wait for one server. So it needs something more to go by, and each of these changes a format:
+
+| option | what it takes |
+| --- | --- |
+| Heed such a block only if `--one-vote` is in use | Each server chooses that for itself, and no signature shows it. It would have to be in the world file. That would end the bug for default worlds, and is the cheapest. |
+| Demand the mate's precommit too | A new form of frontier. A liar could still be that mate. |
+| Heed it only from f+1 of its group | Frontiers are relayed and put in agendas with no sender, so each would need a signed word. |
+
 **Tests.** `a_liar_and_one_fast_clock_do_not_make_a_running_clock_leap`. `a_liar_and_one_early_vote_do_not_move_a_pause` is expected to fail.

@@ -18,4 +18,9 @@ So a confirmed one is lost only if the world was killed at that moment, its hold
 | Take a change for which the disks that were read hold only pledges | It may never have been in force. |
 | Have the council take the change when the disk comes | The world may have gone on, so ticks that were due would change. |
 
+**Why pledges cannot settle it in this format.** A change was in force once 2f+1 of one group had pledged it. If f of those are late and f lie, one disk that is read has the pledge. So a fix must take a change on a single pledge.
+But a server that died just after pledging has the same disk, though the change was given up and the world played on for hours. To take that one would put a pause far in the past, which is [M60](M60-a-group-that-stood-still.md) again.
+Only another agency's disk can show that, and it may be read later. So the founding file would have to carry each pledged change beside the one in force, and choose when it is signed. That is a new format of that file, and was not built.
+Even then, two rivals of one number may each have one pledge on the disks that are read, and either may be the one that the late disks hold.
+
 **Tests.** `test_a_founding_that_is_dated_before_its_last_ticks_is_not_signed` failed without the fix. `a_founding_that_may_be_signed_has_a_change_that_only_a_late_disk_holds` is expected to fail.

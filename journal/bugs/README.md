@@ -1046,3 +1046,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
 - [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
 - [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good
+- [C1000](C1000-a-called-off-speed-takes-effect.md): After a pause had moved up, the world took a speed that was called off
