@@ -1,6 +1,6 @@
 # K10. A recording that lacks the newest schedule gives wrong wall times
 
-**State:** open
+**State:** open, but no longer silent
 
 **Found by.** A reader of the journal.
 
@@ -17,3 +17,15 @@ A header that names a schedule would need a voting rule, since a group's servers
 
 **Built.** [R900](R900-parts-without-their-notes.md) puts the schedules among the blocks, so no file can be left out to that effect. It now takes a forger who rewrites parts, or a recording of format 9.
 Against a forger, a stopping recorder would have to wait for the council's next entry, which is a sixth of `outage_s` away, or leave that much of each honest recording undated.
+
+**Lost notes.** Each run of a recorder begins a part of notes. So a crew's part that goes on from another within one hour shows that there was such a part, and without it the later ticks get no times.
+An amendment that the auditor lacks is now something that cannot be checked, and no breach, unless the chain never adopted it. Both were run on a recording that the release of format 9 made.
+
+**Proven times.** An entry of the council settles the time of each tick that was both due and reached when it was made. A recorder keeps the newest once a minute and at a stop, and readers say after which tick the times are not proven.
+That costs one entry a minute in the notes and in each crew's part.
+
+**What is left.** The later times are still given. A forger's recording, and one of format 9 that has lost the notes of a later hour of one run, are byte for byte honest ones in which the clock was not changed.
+To leave those times out would take them from every honest recording of format 9, back to its last change.
+
+**Tests of these.** `a_run_of_format_9_that_has_lost_its_notes_is_not_dated_by_those_of_the_run_before`, `an_auditor_who_lacks_an_amendment_says_so_and_finds_no_breach` and
+`times_count_as_proven_only_as_far_as_an_entry_was_made_after_them`.

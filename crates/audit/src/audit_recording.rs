@@ -24,9 +24,7 @@ pub fn audit_recording<'a>(
     let digests = if recording.has_clients() { Digests::Whole } else { Digests::IdsOnly };
     let replayed = Regions::new(world.clone(), regions.clone(), digests);
     let mut auditor = Auditor::of_regions(world.clone(), recording.coverage(), replayed);
-    if recording.lacks_notes() {
-        auditor.schedules.doubt_charter();
-    }
+    auditor.schedules.noted_until = recording.noted_until();
     recording.notes().iter().for_each(|note| auditor.feed(note.clone()));
     compare_overlaps(&recording, &mut auditor)?;
 

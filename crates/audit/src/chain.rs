@@ -84,8 +84,13 @@ impl Chain {
         let (header, head) = (&commit.header, self.head());
         let site = Site::at(header.region, header.first_tick);
         if let Err(error) = proof {
-            report_unproven(commit, error, log);
-            if header.height == head.height.next() {
+            let is_next = header.height == head.height.next();
+            if is_next && header.edition != head.next_edition {
+                report_false(commit, error, log);
+            } else {
+                report_unproven(commit, error, log);
+            }
+            if is_next {
                 self.broken = true;
                 self.links.push_back(Link::unsigned(header));
             }
@@ -170,6 +175,15 @@ fn misfit(world: &World, header: &Header, head: &Link) -> Option<Breach> {
 }
 
 pub fn report_unproven(commit: &Commit, error: ProofError, log: &mut Log) {
+    match error {
+        ProofError::UnknownEdition(edition) => {
+            log.lack_edition(edition, Site::at(commit.header.region, commit.header.first_tick));
+        }
+        _ => report_false(commit, error, log),
+    }
+}
+
+fn report_false(commit: &Commit, error: ProofError, log: &mut Log) {
     let kind = match error {
         ProofError::TooFewSigners { got: 0, .. } => Breach::MissingCertificate,
         ProofError::TooFewSigners { .. } | ProofError::RepeatedSigner => Breach::ShortCertificate,

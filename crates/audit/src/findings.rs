@@ -75,6 +75,8 @@ pub struct ClockFindings {
     /// When the first and the last were due. `None` for a tick that the schedule does not reach.
     pub start_unix_ms: Option<i64>,
     pub end_unix_ms: Option<i64>,
+    /// The wall times of later ticks are wrong if the entries lack a change of the clock.
+    pub proven_until: Tick,
 }
 
 /// A vehicle with its riders counts once.

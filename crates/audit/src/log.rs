@@ -1,8 +1,11 @@
 //! Collects violations. One forgery can cause millions, so only the first few of a kind are kept.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+};
 
-use baton_protocol::{CommandId, EntityId, RegionId, Tick};
+use baton_protocol::{CommandId, EditionId, EntityId, RegionId, Tick};
 
 use crate::{Breach, Violation};
 
@@ -30,6 +33,7 @@ impl Site {
 pub struct Log {
     kept: Vec<Violation>,
     counts: BTreeMap<Breach, u64>,
+    lacked_editions: BTreeSet<EditionId>,
 }
 
 impl Log {
@@ -39,6 +43,17 @@ impl Log {
             let Site { entity, region, tick } = site;
             let (promise, message) = (kind.promise(), message.to_string());
             self.kept.push(Violation { kind, promise, entity, region, tick, message });
+        }
+    }
+
+    /// For a proof by an edition that the reader does not know. The notes with it may have been lost.
+    pub fn lack_edition(&mut self, edition: EditionId, site: Site) {
+        if self.lacked_editions.insert(edition) {
+            let message = format_args!(
+                "amendment {edition} is neither in the recording's notes nor beside the world file, \
+                 so what needs it cannot be checked"
+            );
+            self.report(Breach::Uncheckable, site, message);
         }
     }
 

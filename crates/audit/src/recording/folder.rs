@@ -25,6 +25,11 @@ pub fn part_name(series: &str, first_tick: Tick) -> String {
     format!("{series}.{first_tick:010}.{:08x}.{EXTENSION}", rand::random::<u32>())
 }
 
+/// The tick in a name that [`part_name`] has made.
+pub fn named_tick(path: &Path) -> Option<Tick> {
+    path.file_name()?.to_str()?.split('.').nth(1)?.parse().ok()
+}
+
 /// Whether this is a folder with a recording in it.
 pub fn is_recording(dir: &Path) -> bool {
     files(dir).is_ok_and(|files| !files.is_empty())

@@ -14,13 +14,11 @@ use super::{
     format8::{self, Depth},
     frames::Preamble,
     part_writer::PartWriter,
-    series::{Series, Terms},
+    series::{Series, Terms, part_ticks},
     stretches::gaps,
 };
 use crate::{Coverage, Crews, Entry, Span, Spans};
 
-/// Exercise time.
-const PART_SECONDS: u32 = 3_600;
 /// Entries wait for the next sync, or until they take this much.
 const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
@@ -94,7 +92,7 @@ impl Recorder {
         let terms = Terms {
             dir: dir.into(),
             preamble: Preamble::new(world.id(), coverage),
-            part_ticks: PART_SECONDS.saturating_mul(world.tick_hz()),
+            part_ticks: part_ticks(world),
             signer: None,
             context: Vec::new(),
         };

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, path::PathBuf};
 
-use baton_protocol::{AgencyId, RegionId, SecretKey, Tick};
+use baton_protocol::{AgencyId, RegionId, SecretKey, Tick, World};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::{
@@ -14,6 +14,11 @@ use super::{
     part_writer::PartWriter,
 };
 use crate::{Attestation, Entry, Span, Spans};
+
+/// An hour of exercise time.
+pub fn part_ticks(world: &World) -> u32 {
+    world.tick_hz().saturating_mul(3_600)
+}
 
 /// What all the series of a recorder have in common.
 pub struct Terms {

@@ -66,6 +66,23 @@ fn followed_on(story: &Story, mut entries: Vec<Entry>, checkpoint: CheckpointId)
 }
 
 #[test]
+fn an_auditor_who_lacks_an_amendment_says_so_and_finds_no_breach() {
+    let story = retiring(20, 2);
+    let (world, unamended) = (&story.fixture.world, retiring(20, 0).fixture.world.detached());
+    let blocks = followed_on(&story, story.entries(), CheckpointId::default());
+    let amendments = Vec::from_iter(world.amendments_after(EditionId::FIRST));
+    let (edition, first) = (EditionId(1), ClockEntry::clone(world.first_entry()));
+    let entry = story.fixture.certify_entry(ClockEntry { edition, next_edition: edition, ..first });
+    // With no notes, and with only the later ones.
+    for notes in [vec![], vec![Entry::Amendment(amendments[1].clone()), Entry::Clock(entry)]] {
+        let dir = story.record(&[notes, blocks.clone()].concat());
+        let findings = audit_recording(unamended.detached(), dir.path()).unwrap();
+        let says_so = findings.violations.iter().any(|it| it.message.contains("amendment 1 is"));
+        assert!(says_so && !findings.shows_a_breach(), "{:#?}", findings.violations);
+    }
+}
+
+#[test]
 fn terms_that_skip_an_edition_go_back_or_fall_behind_the_seats_are_a_breach() {
     let story = retiring(20, 2);
     let first = story.fixture.world.edition_named(EditionId(1)).map(Edition::hash);

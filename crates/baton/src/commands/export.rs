@@ -71,6 +71,10 @@ struct Exported {
     first_tick: Tick,
     last_tick: Tick,
     rows: u64,
+    /// The wall times of later ticks rest on the recording's having every change of the clock.
+    times_proven_until: Tick,
+    #[serde(skip)]
+    doubt_of_times: Option<String>,
     /// With the gaps that lie among the ticks that were asked for.
     #[serde(flatten)]
     omissions: Omissions,
@@ -105,7 +109,10 @@ impl Export {
 
         let new = NewFile::begin(&self.file, Readers::Owner)?;
         let sink = open(world, new.file().try_clone()?, columns(self.events.is_some()))?;
-        let maker = Rows::new(world, recorded_schedule(&recording));
+        let schedules = recorded_schedule(&recording);
+        let (times_proven_until, doubt_of_times) =
+            (schedules.proven_until(), schedules.doubt(ticks.end));
+        let maker = Rows::new(world, schedules);
         let mut exporter = Exporter::new(&filter, &maker, sink);
         let written = self.write(&mut timeline, ticks, &mut exporter, &opened.line.of("writing"));
         let (last_tick, rows) =
@@ -116,7 +123,14 @@ impl Export {
         gaps.retain(|gap| start < gap.until && to.is_none_or(|to| gap.after < to));
         let omissions = Omissions::of(&recording, gaps);
         opened.line.erase();
-        self.output.show(&Exported { first_tick: ticks.start, last_tick, rows, omissions })?;
+        self.output.show(&Exported {
+            first_tick: ticks.start,
+            last_tick,
+            rows,
+            times_proven_until,
+            doubt_of_times,
+            omissions,
+        })?;
         Ok(ExitCode::SUCCESS)
     }
 
@@ -165,8 +179,9 @@ fn advise(why: anyhow::Error, first: Tick) -> anyhow::Error {
 
 impl fmt::Display for Exported {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first_tick, last_tick, rows, omissions } = self;
+        let Self { first_tick, last_tick, rows, doubt_of_times, omissions, .. } = self;
         writeln!(f, "{rows} rows, for ticks {first_tick} to {last_tick}")?;
+        doubt_of_times.iter().try_for_each(|doubt| writeln!(f, "TIMES: {doubt}"))?;
         omissions.fmt(f)
     }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use baton_audit::Recording;
+use baton_audit::{Recording, recorded_schedule};
 use baton_gateway::{
     Gateway, Replay, Role, Routes,
     axum::{Json, routing::get},
@@ -56,6 +56,7 @@ impl ReplayOptions {
         let mut remarks =
             vec![format!("it replays {}, from {first} to {last}", path.folder.display())];
         remarks.extend(replay.gaps().iter().map(ToString::to_string));
+        remarks.extend(recorded_schedule(&recording).doubt(replay.ticks().end));
         let unrecorded = Some(recording.unrecorded_regions()).filter(|it| !it.is_empty());
         remarks
             .extend(unrecorded.map(|it| format!("these regions are not recorded: {}", listed(it))));

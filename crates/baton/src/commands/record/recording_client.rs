@@ -65,6 +65,8 @@ pub struct RecordingClient {
     /// The offences that are recorded. Every server repeats its evidence, and one proof of each is
     /// enough.
     offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
+    /// The tick that the newest renewal in the recording counts as reached.
+    dated: Tick,
     is_over: bool,
     /// Why it cannot go on.
     failure: Option<Error>,
@@ -109,6 +111,7 @@ impl RecordingClient {
             requests: BTreeMap::new(),
             checkpoints: CheckpointQueue::default(),
             offences: BTreeSet::new(),
+            dated: world.first_tick(),
             is_over: false,
             failure: None,
             key_held: start,
@@ -171,6 +174,9 @@ impl RecordingClient {
 
     /// Saves what has come, and tells the servers how far that goes.
     fn sync(&mut self) -> Result<()> {
+        if now().steady >= self.next_save {
+            self.note_renewal()?;
+        }
         self.recorder.sync()?;
         self.note_place()?;
 
@@ -180,6 +186,16 @@ impl RecordingClient {
         self.metrics.tick.set(saved.0.into());
         self.metrics.lag_seconds.set(f64::from(due.since(saved)) / f64::from(world.tick_hz()));
         self.metrics.syncs.inc();
+        Ok(())
+    }
+
+    /// The council's newest entry proves to a reader that no earlier change of the clock was left out.
+    fn note_renewal(&mut self) -> Result<()> {
+        let newest = self.session.clock().certified.clone();
+        if let Some(certified) = newest.filter(|it| it.entry.reached > self.dated) {
+            self.dated = certified.entry.reached;
+            self.recorder.append(&Entry::Clock(certified))?;
+        }
         Ok(())
     }
 
@@ -216,7 +232,7 @@ impl RecordingClient {
         while self.surveys_open > 0 {
             self.turn()?;
         }
-        Ok(())
+        self.note_renewal()
     }
 
     fn tell_of_the_end(&mut self, stopping: &AtomicBool) -> Result<()> {
