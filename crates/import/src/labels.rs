@@ -3,11 +3,12 @@
 use std::str::FromStr;
 
 use baton_protocol::{Label, LabelError, LabelParts, Name};
+use unicode_normalization::UnicodeNormalization;
 
-use crate::{Cell, Row};
+use crate::{Cell, Row, printed_list::printed_list};
 
 pub fn label_of(row: &Row) -> Result<Label, String> {
-    let name = row.text("name")?;
+    let name = composed_if_long(row.text("name")?.into());
     let shortened = || Name::in_bytes(name.as_bytes());
     let name = match (Name::unless_blank(&name), row.cell("attributes")) {
         // Its attributes will have the whole of it, so a long one loses nothing by being shortened.
@@ -17,7 +18,7 @@ pub fn label_of(row: &Row) -> Result<Label, String> {
     let tags = match row.cell("tags") {
         Cell::List(tags) => parse("tags", &tags.join(","))?,
         _ => match printed_list(&row.text("tags")?) {
-            Some(tags) => parse("tags", &tags.join(","))?,
+            Some(tags) => parse("tags", &tags.map_err(|why| format!("tags: {why}"))?.join(","))?,
             None => part(row, "tags")?.unwrap_or_default(),
         },
     };
@@ -25,10 +26,13 @@ pub fn label_of(row: &Row) -> Result<Label, String> {
     Ok(LabelParts { name, r#type, priority, tags }.into())
 }
 
-/// The items of `['a', 'b']`, which is how pandas writes a list into CSV.
-fn printed_list(text: &str) -> Option<Vec<&str>> {
-    let items = text.strip_prefix('[')?.strip_suffix(']')?.split_terminator(',');
-    items.map(|it| it.trim().strip_prefix(['\'', '"'])?.strip_suffix(['\'', '"'])).collect()
+/// Some programs save each accent as a character of its own, which must not make a name too long. Other
+/// names are left as they are, since composing also replaces the rarer forms of some Chinese characters.
+fn composed_if_long(name: String) -> String {
+    match name.parse::<Name>() {
+        Err(LabelError::Length { .. }) => name.nfc().collect(),
+        _ => name,
+    }
 }
 
 fn part<T: FromStr<Err = LabelError>>(row: &Row, column: &str) -> Result<Option<T>, String> {

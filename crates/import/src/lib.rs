@@ -6,6 +6,7 @@ mod exported;
 mod labels;
 mod places;
 mod population;
+mod printed_list;
 mod table;
 
 pub use entities::Importer;

@@ -313,3 +313,37 @@ fn an_export_says_what_it_loses_and_gives_no_entity_twice() {
     let no_export = "entity,entity,kind,x_m,y_m\nfire,a,vehicle,5,5\nfire,b,vehicle,6,6";
     assert_eq!(load_text("fleet.csv", no_export).unwrap().len(), 2);
 }
+
+#[test]
+fn a_list_of_tags_is_read_as_each_program_prints_it() {
+    let tags = |cell: &str| {
+        let csv = format!("kind,x_m,y_m,tags\nvehicle,1,2,\"{}\"", cell.replace('"', "\"\""));
+        load_text("a.csv", csv).map(|it| it[0].spawn.label.tags.clone())
+    };
+    for (cell, plain) in [
+        ("['north side' 'reserve']", "north side,reserve"),
+        ("[north side, reserve (2)]", "north side,reserve (2)"),
+        ("(2:north,reserve)", "north,reserve"),
+        ("(1:north)", "north"),
+        ("('north',)", "north"),
+        ("{'north', \"it's\"}", "north,it's"),
+        ("{north,\"a \\\"b\\\"\"}", "north,a \"b\""),
+        ("c(\"north\", \"reserve\")", "north,reserve"),
+        ("[\"s\\u00fcd\"]", "süd"),
+        ("(old)", "(old)"),
+        ("[a], [b]", "[a],[b]"),
+    ] {
+        assert_eq!(tags(cell).unwrap(), plain.parse().unwrap(), "{cell}");
+    }
+    for cell in ["[]", "{}", "()", "(0:)", "set()"] {
+        assert!(tags(cell).unwrap().is_empty(), "{cell}");
+    }
+    assert_says(tags("['north, 'reserve']").unwrap_err(), ":2: tags: it is in brackets");
+}
+
+#[test]
+fn a_name_is_not_shortened_for_how_its_accents_were_saved() {
+    let csv = format!("kind,x_m,y_m,name\nvehicle,1,2,{}", "e\u{302}\u{301}".repeat(30));
+    let spawn = load_text("a.csv", csv).unwrap().remove(0).spawn;
+    assert_eq!(spawn.label.name.as_deref(), Some(&*"\u{1ebf}".repeat(30)));
+}
