@@ -29,10 +29,11 @@ use baton_protocol::*;
 pub(crate) use position::Owner;
 use region::Feed;
 
-use crate::{present::RollCall, servers::Servers};
+use crate::{Options, present::RollCall, servers::Servers};
 
 pub(crate) struct Feeds {
     whole_receipts: bool,
+    tries_every_server: bool,
     feeds: BTreeMap<RegionId, Feed>,
     /// What has come of the long block that each server is sending.
     partial: BTreeMap<ServerId, PartialBlock>,
@@ -41,8 +42,9 @@ pub(crate) struct Feeds {
 }
 
 impl Feeds {
-    pub fn new(whole_receipts: bool) -> Self {
-        Self { whole_receipts, feeds: BTreeMap::new(), partial: BTreeMap::new(), peer_changes: 0 }
+    pub fn new(&Options { whole_receipts, tries_every_server, .. }: &Options) -> Self {
+        let (feeds, partial) = Default::default();
+        Self { whole_receipts, tries_every_server, feeds, partial, peer_changes: 0 }
     }
 
     pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
@@ -51,7 +53,8 @@ impl Feeds {
             Owner::Commands => self.whole_receipts,
             Owner::Tracker => false,
         };
-        self.feeds.entry(region).or_insert_with(|| Feed::new(region)).add(owner, needs_whole, from);
+        let new = || Feed::new(region, self.tries_every_server);
+        self.feeds.entry(region).or_insert_with(new).add(owner, needs_whole, from);
     }
 
     pub fn remove(&mut self, region: RegionId, owner: Owner) {

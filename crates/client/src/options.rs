@@ -44,6 +44,11 @@ pub struct Options {
     /// Whether each copy of a command waits until the caller has
     /// [written it down](crate::Session::unwritten).
     pub writes_ahead: bool,
+    // A stream can then be had from a single server that keeps more history than its mates. It is off
+    // because a silent server delays the word that ticks are gone by five seconds. Turn it on if they
+    // cannot be done without, as by a recorder. See journal/bugs/K4-a-recorder-outlasts-the-history.md.
+    /// Whether a stream goes on though a quorum has dropped its ticks, for as long as it catches up.
+    pub tries_every_server: bool,
 }
 
 impl Options {
@@ -59,6 +64,7 @@ impl Options {
             prefer: Vec::new(),
             whole_receipts: false,
             writes_ahead: false,
+            tries_every_server: false,
         }
     }
 

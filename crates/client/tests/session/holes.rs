@@ -62,3 +62,40 @@ fn readers_in_two_holes_are_each_told_where_their_own_ends() {
         assert!(matches!(bench.wait_for(ticket), News::Failed(_, error) if *error == gone));
     }
 }
+
+/// All servers but the keeper have dropped the first 500 ticks. The client is a recorder at tick 10.
+fn kept_by(f: u8, keeper: u16, conduct: Conduct) -> (Bench, Ticket) {
+    let fixture = if f == 1 { row(1, Vec::new(), |_| {}) } else { testing::Fixture::grid(1, 1, f) };
+    let mut bench = Bench::with(fixture, |options| options.tries_every_server = true);
+    bench.run_ticks(600);
+    let others = bench.servers.iter_mut().filter(|server| server.id != ServerId(keeper));
+    others.for_each(|server| server.oldest = Tick(500));
+    bench.set(ServerId(keeper), conduct);
+    let ticket = bench.subscribe(WEST, 10);
+    (bench, ticket)
+}
+
+#[test]
+fn a_recorder_gets_the_ticks_that_only_one_server_keeps() {
+    for (f, keeper) in (1..=2).flat_map(|f| (0..=3 * u16::from(f)).map(move |it| (f, it))) {
+        for conduct in [Conduct::Honest, Conduct::Slow(300)] {
+            let (mut bench, ticket) = kept_by(f, keeper, conduct);
+            bench.run_ms(30_000);
+            let last = bench.blocks(ticket).last().map(|(block, _)| block.header().last_tick);
+            assert!(last > Some(Tick(600)), "server {keeper} at f = {f}, {conduct:?}: {last:?}");
+        }
+    }
+}
+
+#[test]
+fn a_server_that_keeps_a_recorder_behind_delays_the_word_that_its_ticks_are_gone_by_seconds() {
+    let conducts = [Conduct::Down, Conduct::Silent, Conduct::Withhold, Conduct::Skip];
+    for (keeper, conduct) in (0..4).flat_map(|keeper| conducts.map(|it| (keeper, it))) {
+        let (mut bench, ticket) = kept_by(1, keeper, conduct);
+        bench.run_ms(12_000);
+        let gone = Error::Trimmed { region: WEST, oldest: Tick(500) };
+        let last = bench.last_word(ticket);
+        let is_told = matches!(last, Some(News::Failed(_, error)) if *error == gone);
+        assert!(is_told, "server {keeper}, {conduct:?}: {last:?}");
+    }
+}
