@@ -1,6 +1,6 @@
 # R902. A recording that had been moved was called at risk
 
-**State:** fixed
+**State:** fixed on one machine, and open between two
 
 **Found by.** A tester of the operator's tools, on real processes.
 
@@ -13,3 +13,7 @@
 **Weighed.** A move to another machine, or on a file system with no times of birth, still counts as a copy. To end an original's place would silence a true warning.
 
 **Tests.** `a_recording_that_has_moved_ends_its_former_place`.
+
+**Tried again.** On the new machine a move and a copy are the same files. A server cannot tell either, since an original that has died and one that has moved are both silent.
+Ending the old place only at `--until` would still silence a dead original whose copy was merely brought up to date. A false warning ends by itself once the old ticks are gone, and a missing one loses ticks, so it stays.
+`a_recording_that_has_moved_to_another_machine_ends_its_former_place` is expected to fail.

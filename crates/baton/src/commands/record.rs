@@ -72,6 +72,8 @@ pub struct RecordCommand {
 struct Recorded {
     /// The first and the last tick that every region has.
     ticks: Option<[Tick; 2]>,
+    /// Whether the ticks up to `--until` are in parts that have left the folder.
+    archived: bool,
     evidence: usize,
     /// Those that this run has left or found, counted by region.
     gaps: u64,
@@ -111,6 +113,7 @@ impl RecordCommand {
             regions,
             spans,
             from: self.from,
+            until,
             patience: self.connection.timeout,
         };
         let mut recording_client = RecordingClient::new(
@@ -121,7 +124,7 @@ impl RecordCommand {
             metrics.clone(),
         )?;
         while !stopping.load(Ordering::Relaxed) && !recording_client.is_over() {
-            if recording_client.ticks().is_some_and(|ticks| ticks.end >= until) {
+            if recording_client.has_reached_its_end() {
                 recording_client.end_for_good();
             } else {
                 recording_client.turn()?;
@@ -130,6 +133,7 @@ impl RecordCommand {
         recording_client.take_leave(&stopping)?;
         let recorded = Recorded {
             ticks: recording_client.ticks().map(|ticks| [ticks.start, ticks.end]),
+            archived: recording_client.is_end_archived(),
             evidence: recording_client.evidence(),
             gaps: earlier_gaps + metrics.gaps.get(),
         };
@@ -139,13 +143,14 @@ impl RecordCommand {
             recorded.gaps == 0,
             OutcomeUnknown("it has left gaps, which `baton audit` lists".into())
         );
-        Ok(exit_code(recorded.ticks.is_some()))
+        Ok(exit_code(recorded.ticks.is_some() || recorded.archived))
     }
 }
 
 impl fmt::Display for Recorded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.ticks {
+            _ if self.archived => write!(f, "its last ticks are in parts that have been moved")?,
             Some([first, last]) => write!(f, "ticks {first} to {last} are recorded")?,
             None => write!(f, "no tick is recorded in every region")?,
         }

@@ -1,10 +1,8 @@
 //! A recorder that is down while the exercise goes on.
 
-use std::{
-    fs, thread,
-    time::{Duration, Instant},
-};
+use std::{fs, thread, time::Duration};
 
+use baton_server::SEGMENT_BYTES;
 use serde_json::json;
 
 use crate::{
@@ -12,7 +10,7 @@ use crate::{
     exercise::await_recorded,
     gateways::{Gateway, answer},
     servers::Servers,
-    shell::{Background, PATIENCE, Shell, eventually, list},
+    shell::{Background, Shell, eventually, list},
     world::with_waiting_world,
 };
 
@@ -47,18 +45,28 @@ fn without_its_recorder(
     (shell, beside.into_iter().chain([up]).collect())
 }
 
-/// A server trims when a segment is full. That takes 3,840 flushes of this small world, and a busy machine
-/// makes fewer in a second. The third segment is prepared once the first has been left.
+/// A server trims when a segment is full. That takes 3,840 flushes of this small world, however long a busy
+/// machine needs for them. So the region must go on committing, and each server must move on before a
+/// segment is twice its size. The third segment is prepared once the first has been left.
 fn await_full_segments(shell: &Shell) {
     let has_moved_on = |server| {
         let files = fs::read_dir(shell.path(&format!("data/server-{server}"))).unwrap();
-        let mut names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
-        names.any(|name| name.strip_prefix("log-").and_then(|it| it.parse().ok()) >= Some(3))
+        files.map(Result::unwrap).any(|file| {
+            let name = file.file_name().into_string().unwrap();
+            let number = name.strip_prefix("log-").and_then(|it| it.parse::<u32>().ok());
+            let bytes = number.and(file.metadata().ok()).map_or(0, |it| it.len());
+            assert!(bytes <= 2 * SEGMENT_BYTES, "server {server} stays in a full segment");
+            number >= Some(3)
+        })
     };
-    let deadline = Instant::now() + 5 * PATIENCE;
+    let slowest_tick = || {
+        let status = shell.run("status --json").json();
+        list(&status["regions"][0]["replicas"]).iter().map(|it| it["tick"].as_u64()).min()?
+    };
+    let mut reached = 0;
     while !(0..4).all(has_moved_on) {
-        assert!(Instant::now() < deadline, "the servers never filled a segment");
-        thread::sleep(Duration::from_millis(200));
+        thread::sleep(Duration::from_secs(1));
+        reached = eventually(|| slowest_tick().filter(|tick| *tick > reached));
     }
 }
 
@@ -224,4 +232,19 @@ fn the_end_of_a_recording_reaches_servers_that_were_down_and_outlasts_their_cras
     drop(servers);
     let _servers = Servers::start(&shell, 4);
     assert!(!at_risk());
+}
+
+#[test]
+fn ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap() {
+    let (shell, _up) = without_its_recorder(Some(0), None);
+    fs::create_dir(shell.path("archive")).unwrap();
+    for file in fs::read_dir(shell.path("kept")).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("crew") {
+            fs::rename(file.path(), shell.path("archive").join(file.file_name())).unwrap();
+        }
+    }
+    await_full_segments(&shell);
+    eventually(|| shell.run("status").out.contains("RECORDING LOST").then_some(()));
+    shell.ok("record kept --until 20");
+    assert_eq!(shell.json("audit archive --with kept")["gaps"], json!([]));
 }

@@ -14,12 +14,21 @@ pub struct CheckpointQueue {
 }
 
 impl CheckpointQueue {
-    /// It takes the place of any that the region is still waiting to ask for.
-    pub fn push(&mut self, region: RegionId, tick: Tick) {
-        match self.waiting.iter_mut().find(|(other, _)| *other == region) {
+    /// It takes the place of any of the same minute that the region is still waiting to ask for.
+    pub fn push(&mut self, region: RegionId, tick: Tick, minute_ticks: u32) {
+        let last = self.waiting.iter_mut().rfind(|(other, _)| *other == region);
+        match last.filter(|(_, last)| last.0 / minute_ticks == tick.0 / minute_ticks) {
             Some(earlier) => *earlier = (region, tick),
             None => self.waiting.push_back((region, tick)),
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.under_way == 0
+    }
+
+    pub fn drop_waiting(&mut self) {
+        self.waiting.clear();
     }
 
     /// The next to ask for. They go one at a time while some region needs a checkpoint to begin from.
@@ -40,7 +49,7 @@ impl CheckpointQueue {
 fn regions_take_turns_and_leave_the_link_to_those_that_have_not_begun() {
     let mut queue = CheckpointQueue::default();
     for (region, tick) in [(9, 1), (8, 1), (7, 1), (8, 2), (6, 1), (0, 1)] {
-        queue.push(RegionId(region), Tick(tick));
+        queue.push(RegionId(region), Tick(tick), 1_200);
     }
     let asked = |queue: &mut CheckpointQueue, is_any_seeking| {
         Vec::from_iter(std::iter::from_fn(|| queue.pop(is_any_seeking)).map(|it| (it.0.0, it.1.0)))
@@ -49,4 +58,14 @@ fn regions_take_turns_and_leave_the_link_to_those_that_have_not_begun() {
     assert_eq!(asked(&mut queue, false), [(8, 2), (7, 1), (6, 1)]);
     queue.on_done();
     assert_eq!(asked(&mut queue, false), [(0, 1)]);
+}
+
+#[test]
+fn a_region_that_catches_up_faster_than_its_checkpoints_come_gets_one_of_each_minute() {
+    let mut queue = CheckpointQueue::default();
+    for tick in [1_200, 1_800, 2_400, 3_600] {
+        queue.push(RegionId(0), Tick(tick), 1_200);
+    }
+    let asked = std::iter::from_fn(|| queue.pop(false)).map(|(_, tick)| tick.0);
+    assert_eq!(Vec::from_iter(asked), [1_800, 2_400, 3_600]);
 }

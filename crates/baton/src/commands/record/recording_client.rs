@@ -46,6 +46,7 @@ pub struct Task {
     pub spans: Spans,
     /// Where the other regions begin.
     pub from: Tick,
+    pub until: Tick,
     /// How long a region may be silent before it is warned of.
     pub patience: Duration,
 }
@@ -76,6 +77,7 @@ pub struct RecordingClient {
     next_survey: Moment,
     next_sync: Moment,
     next_save: Moment,
+    until: Tick,
     patience: Duration,
 }
 
@@ -84,7 +86,7 @@ impl RecordingClient {
         world: Arc<World>,
         (key, key_finder): (&SecretKey, KeyFinder),
         mut recorder: Recorder,
-        Task { mut place_file, regions, spans, from, patience }: Task,
+        Task { mut place_file, regions, spans, from, until, patience }: Task,
         metrics: Metrics,
     ) -> Result<Self> {
         let (start, from) = (now().steady, from.max(world.first_tick()));
@@ -100,8 +102,10 @@ impl RecordingClient {
         place_file.save(&places(&tracks))?;
         recorder.sign_as(agency_with(&world, key)?, key.clone());
         metrics.regions.set(regions.len() as f64);
+        let options =
+            Options { tries_every_server: true, ..Options::new(ClientId(rand::random())) };
         let mut recording_client = Self {
-            session: Session::new(world.clone(), &[], Options::new(ClientId(rand::random())))?,
+            session: Session::new(world.clone(), &[], options)?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
             key_finder: key_finder.clone(),
             recorder,
@@ -119,6 +123,7 @@ impl RecordingClient {
             next_survey: start,
             next_sync: start,
             next_save: start + SAVE_PLACE_EVERY,
+            until,
             patience,
         };
         recording_client.session.find_new_keys_with(key_finder);
@@ -130,6 +135,18 @@ impl RecordingClient {
     pub fn ticks(&self) -> Option<Span> {
         let share = |shared: Span, track: &Track| Some(shared.shared_with(track.ticks?));
         self.tracks.values().try_fold(Span::ALL, share).filter(|shared| shared.ticks() > 0)
+    }
+
+    pub fn has_reached_its_end(&self) -> bool {
+        let has_it = |track: &Track| track.ticks.is_some_and(|it| it.end >= self.until);
+        match self.is_end_archived() {
+            true => self.tracks.values().all(|it| has_it(it) || it.is_archived()),
+            false => self.ticks().is_some_and(|ticks| ticks.end >= self.until),
+        }
+    }
+
+    pub fn is_end_archived(&self) -> bool {
+        self.tracks.values().any(Track::is_archived)
     }
 
     pub fn evidence(&self) -> usize {
@@ -227,6 +244,7 @@ impl RecordingClient {
         self.next_sync = Moment::NEVER;
         if self.is_over {
             self.tell_of_the_end(stopping)?;
+            self.await_checkpoints(stopping)?;
         }
         self.survey()?;
         while self.surveys_open > 0 {
@@ -254,6 +272,15 @@ impl RecordingClient {
         Ok(())
     }
 
+    /// Blocks come faster than checkpoints to a recorder that catches up.
+    fn await_checkpoints(&mut self, stopping: &AtomicBool) -> Result<()> {
+        self.requests.keys().for_each(|ticket| self.session.unsubscribe(*ticket));
+        while !self.checkpoints.is_empty() && !stopping.load(Ordering::Relaxed) {
+            self.turn()?;
+        }
+        Ok(())
+    }
+
     pub fn finish(mut self) -> Result<()> {
         self.recorder.finish()?;
         self.place_file.save(&places(&self.tracks))?;
@@ -262,7 +289,11 @@ impl RecordingClient {
 
     fn on_news(&mut self, news: News) -> Result<()> {
         match news {
-            News::Checkpoint(..) | News::Block(..) | News::Failed(..) if self.is_over => Ok(()),
+            News::Checkpoint(ticket, _) | News::Block(ticket, _) | News::Failed(ticket, _)
+                if self.is_over && self.requests.contains_key(&ticket) =>
+            {
+                Ok(())
+            }
             News::Checkpoint(ticket, checkpoint) => self.on_checkpoint(ticket, &checkpoint),
             News::Block(_, block) => self.on_block(&block),
             News::Failed(ticket, error) => self.on_failure(ticket, error),
@@ -294,6 +325,7 @@ impl RecordingClient {
             Stage::Seeking => {
                 self.session.checkpoint(now(), region, track.at_most, CHECKPOINT_TIME)
             }
+            Stage::Archived => return Ok(()),
             _ => self.session.subscribe(region, track.reached().map(Tick::next)),
         };
         self.requests.insert(ticket?, region);
@@ -312,7 +344,8 @@ impl RecordingClient {
             self.metrics.checkpoints.inc();
             return Ok(self.recorder.append(&entry)?);
         }
-        self.track(region).on_checkpoint(tick, entry);
+        let until = self.until;
+        self.track(region).on_checkpoint(tick, entry, until);
         self.request(region)
     }
 
@@ -329,7 +362,7 @@ impl RecordingClient {
         }
         let minute_ticks = 60 * self.session.world().tick_hz();
         if self.track(region).wants(checkpoint, minute_ticks) {
-            self.checkpoints.push(region, checkpoint.tick);
+            self.checkpoints.push(region, checkpoint.tick, minute_ticks);
         }
         Ok(())
     }
@@ -337,6 +370,10 @@ impl RecordingClient {
     fn on_failure(&mut self, ticket: Ticket, error: Error) -> Result<()> {
         let Some(region) = self.requests.remove(&ticket) else {
             self.checkpoints.on_done();
+            // The servers may be down, and the end must not wait as long for each of the others.
+            if self.is_over && matches!(error, Error::TimedOut(_)) {
+                self.checkpoints.drop_waiting();
+            }
             tracing::info!(%error, "a checkpoint is left out");
             return Ok(());
         };
@@ -371,7 +408,7 @@ impl RecordingClient {
         let (mut silent, due) = (Vec::new(), self.session.time(now()).tick);
         for (region, track) in &mut self.tracks {
             // A region that has every tick that is due is paused, and not silent.
-            if track.reached() >= Some(due) {
+            if track.reached() >= Some(due) || track.is_archived() {
                 track.noted = moment;
             }
             if moment - track.noted >= self.patience {

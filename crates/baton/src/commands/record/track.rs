@@ -29,6 +29,8 @@ pub enum Stage {
     /// that block first, we must begin from a later one.
     Holding(Tick, Box<Entry>),
     Following,
+    /// Its last ticks were recorded in parts that have left the folder, and the servers have only later ones.
+    Archived,
 }
 
 impl Track {
@@ -66,9 +68,18 @@ impl Track {
     }
 
     /// Takes the one that it sought. One that is older than our last tick is of no use.
-    pub fn on_checkpoint(&mut self, tick: Tick, entry: Entry) {
-        let is_later = self.ticks.is_none_or(|ticks| ticks.end < tick);
-        self.stage = if is_later { Stage::Holding(tick, entry.into()) } else { Stage::Following };
+    pub fn on_checkpoint(&mut self, tick: Tick, entry: Entry, until: Tick) {
+        self.stage = if self.ticks.is_some_and(|ticks| tick <= ticks.end) {
+            Stage::Following
+        } else if until <= tick && Some(until) <= self.archived {
+            Stage::Archived
+        } else {
+            Stage::Holding(tick, entry.into())
+        };
+    }
+
+    pub fn is_archived(&self) -> bool {
+        matches!(self.stage, Stage::Archived)
     }
 
     /// Returns what is to be written for this block.

@@ -1,0 +1,17 @@
+# R1000. A copy at the same path hid its original's death
+
+**State:** fixed
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A recorder's folder was copied to the same path on a second machine, which recorded another share. The first was killed and lost thousands of ticks, and `baton status` said nothing.
+
+**Cause.** A folder with the stored path was never taken for a copy, so it kept its original's id, or ended it each second.
+
+**Fix.** It is a copy unless it, or the folder above it, has the stored inode and time of birth.
+
+**Cost.** A recording that is restored to its path on a new disk leaves its old place, as in [R902](R902-a-moved-recording-was-called-at-risk.md).
+
+**What is left.** A clone of a whole volume keeps those, and a file system with no times of birth has none. Such a copy should be given another path.
+
+**Tests.** `a_copy_at_the_same_path_on_another_machine_leaves_its_original_its_place`.
