@@ -7,6 +7,7 @@ import subprocess
 import tomllib
 
 import baton
+import pytest
 
 from conftest import BATON, PATIENCE_S, ROOT, Gateway, eventually, free_ports
 
@@ -141,3 +142,37 @@ def test_a_second_try_gives_back_no_key_that_the_first_has_changed(world):
     assert key != first["agency"][2]["key"]
     assert key in (world.folder / "leak.toml").read_text()
     assert branch("first-again", "first") == first
+
+
+def second_try(world, *changes):
+    """The branch that a folder makes which shares the keys, and has not heard of these changes."""
+    world.run("record", "kept", "--until", 2)
+    parent = world.folder.parent / "parent"
+    shutil.copytree(world.folder, parent, ignore=shutil.ignore_patterns("data", "keys"))
+    (parent / "keys").symlink_to(world.folder / "keys")
+    for change in changes[:-1]:
+        enact(world, change[0], *change)
+    enact(world, "leak", *changes[-1], waits=False)
+
+    def is_enacted():
+        subprocess.run([BATON, "amend", "status"], cwd=world.folder, check=False, timeout=PATIENCE_S)
+        return any((world.folder / "keys").glob("changed-*"))
+
+    eventually(is_enacted, "the amendment")
+    for line in [["branch", world.folder / "kept", "second"], ["init-disks", "second"]]:
+        subprocess.run([BATON, *line], cwd=parent, check=True, timeout=PATIENCE_S)
+    return tomllib.loads((parent / "second" / "world.toml").read_text())
+
+
+def test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced(world):
+    second = second_try(world, ["replace", 0, "--address", f"127.0.0.1:{free_ports()}"])
+    assert second["parent"]["retired"] == [0]
+    assert second["server"][-1]["key"] in (world.folder / "leak.toml").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue R801")
+def test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit(world):
+    # The heir is then its agency's third server, and the branch lacks the second.
+    spare = ["add-server", "agency-0", "--address", f"127.0.0.1:{free_ports()}"]
+    heir = ["replace", 0, "--address", f"127.0.0.1:{free_ports()}"]
+    assert 0 in second_try(world, spare, heir)["parent"].get("retired", [])

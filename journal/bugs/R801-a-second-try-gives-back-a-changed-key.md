@@ -1,6 +1,6 @@
 # R801. A second branch gave back a key that the first had changed
 
-**State:** fixed
+**State:** fixed, but for a server with no heir in its own agency
 
 **Found by.** A tester of the operator's tools, on real processes.
 
@@ -11,6 +11,9 @@
 **Fix.** The mark among the shared keys names the new key, and `baton branch` puts that in. It stops at a branch that has been made with these keys before, so a lost folder can be made again with its id.
 
 **Cost.** An agency that has not heard of the change gets another id, as it does when it lacks one of the parent's amendments. The command names the file that it needs a copy of.
-Only agencies' keys are marked. A server that one branch has replaced must be replaced in the next too.
 
-**Tests.** `test_a_second_try_gives_back_no_key_that_the_first_has_changed`.
+**Servers.** A retired server's mark names the server of its own agency that took its seats. The next branch lists that one, gives it the seats and retires the leaver.
+Seats that went to another agency may not fit this branch's groups, and an heir that is not its agency's next server would not find its key's file. Then the leaver stays, with a warning.
+
+**Tests.** `test_a_second_try_gives_back_no_key_that_the_first_has_changed` and `test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced`.
+`test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit` is expected to fail.

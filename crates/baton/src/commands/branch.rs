@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::{Span, Timeline, require_unrivalled};
 use baton_protocol::*;
-use baton_setup::{Card, WorldFolder, make_private_folder};
+use baton_setup::{Card, Heir, WorldFolder, make_private_folder};
 use rayon::{
     iter::{IntoParallelRefIterator, ParallelIterator},
     slice::ParallelSliceMut,
@@ -204,10 +204,59 @@ fn with_newest_keys(
                 retired.extend([std::mem::replace(key, next)]);
             }
         }
-        if charter.agencies == world.edition().agencies() {
+        if charter.agencies == world.edition().agencies() && !seat_an_heir(&mut charter, folder)? {
+            warn_of_leavers(&world, folder)?;
             return Ok(world);
         }
     }
+}
+
+/// Gives the seats of one server that another branch has retired to its heir there, if there is any.
+fn seat_an_heir(charter: &mut Charter, folder: &WorldFolder) -> Result<bool> {
+    let Charter { parent, servers, regions, .. } = charter;
+    let parent = parent.as_mut().expect("it is a branch");
+    for leaver in BTreeSet::from_iter(regions.iter().flat_map(|it| it.servers.clone())) {
+        let Server { agency, key: former, .. } = servers[leaver.index()];
+        let Some(Heir { key, place, address }) = folder.heir_of(&former)?.flatten() else {
+            continue;
+        };
+        let listed = servers.iter().position(|it| (it.agency, it.key) == (agency, key));
+        let is_next = servers.iter().filter(|it| it.agency == agency).count() == place;
+        let heir = ServerId(listed.unwrap_or(servers.len()).try_into()?);
+        if parent.retired_keys.contains(&key) || !(listed.is_some() || is_next) {
+            continue;
+        }
+        servers.extend(listed.is_none().then_some(Server { agency, key, address }));
+        for plan in regions.iter_mut().filter(|it| it.servers.contains(&leaver)) {
+            let seated = |server| if server == leaver { heir } else { server };
+            let leader = seated(plan.servers[plan.first_leader.index()]);
+            plan.servers = Vec::from_iter(plan.servers.iter().copied().map(seated));
+            plan.servers.sort();
+            plan.first_leader = Seat(plan.servers.partition_point(|it| *it < leader).try_into()?);
+        }
+        parent.retired.push(leaver);
+        parent.retired.sort();
+        parent.retired_keys.push(former);
+        remark(format!(
+            "Server {leaver} has been replaced in another branch, so server {heir} gets its seats. An \
+             agency that does not know of that gets another id, until it has a copy of {}.",
+            folder.changed_mark(&former).display()
+        ));
+        return Ok(true);
+    }
+    Ok(false)
+}
+
+fn warn_of_leavers(branch: &World, folder: &WorldFolder) -> Result<()> {
+    for server in branch.edition().active_servers() {
+        if folder.heir_of(&branch.edition().server(server).key)?.is_some() {
+            tracing::warn!(
+                "server {server} has been retired in another branch, and no heir of it fits this \
+                 one: if its key may have leaked, replace it here too"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// The keys that a world or its forebears once had, and that count no longer.

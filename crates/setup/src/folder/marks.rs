@@ -16,6 +16,25 @@ use crate::{
 
 const ENROLLED_SUFFIX: &str = ".enrolled";
 
+/// The server of a leaver's own agency that has taken its seats.
+pub struct Heir {
+    pub key: PublicKey,
+    /// Among that agency's servers. Its key's file is named by this.
+    pub place: usize,
+    pub address: String,
+}
+
+impl Heir {
+    fn of(leaver: ServerId, then: &Edition, next: &Edition, world: &World) -> Option<Self> {
+        let is_kin = |it: &ServerId| next.agency_of(*it) == then.agency_of(leaver);
+        let heir =
+            then.hosted_by(leaver).find_map(|it| next.group(it).iter().copied().find(is_kin))?;
+        let Server { key, address, .. } = world.edition().server(heir).clone();
+        let place = next.server_ids().take(heir.index()).filter(is_kin).count();
+        Some(Self { key, place, address })
+    }
+}
+
 impl WorldFolder {
     pub(crate) fn mark_enrolled(&self, card: &Card) -> Result<(), FileError> {
         let path = self.keys_folder().join(format!("{}{ENROLLED_SUFFIX}", card.name));
@@ -74,17 +93,43 @@ impl WorldFolder {
         self.keys_folder().join(format!("branch-made-{}", branch.id()))
     }
 
-    /// Notes the agencies' keys that a world has changed, for the others that share these keys.
+    /// Notes the keys that a world has changed, for the others that share these keys.
     pub(super) fn mark_changed_keys(&self, world: &World) -> Result<(), FileError> {
         let editions = (0..=u16::MAX).map_while(|id| world.edition_named(EditionId(id)));
         let pairs = editions.flat_map(|it| it.agencies().iter().zip(world.edition().agencies()));
         let mut changed = pairs.filter(|(then, now)| then.key != now.key);
         changed.try_for_each(|(then, now)| {
             file::replace(&self.changed_mark(&then.key), now.key.to_string().as_bytes())
-        })
+        })?;
+        let editions = (0..=u16::MAX).map_while(|id| world.edition_named(EditionId(id)));
+        for (then, next) in editions.clone().zip(editions.skip(1)) {
+            for leaver in then.active_servers().filter(|it| next.is_retired(*it)) {
+                let heir = Heir::of(leaver, then, next, world);
+                let text = heir.map(|it| format!("{} {} {}", it.key, it.place, it.address));
+                let path = self.changed_mark(&then.server(leaver).key);
+                file::replace(&path, text.unwrap_or_default().as_bytes())?;
+            }
+        }
+        Ok(())
     }
 
-    /// The key that has replaced this one in some world that shares these keys.
+    /// `Some` if a world that shares these keys has retired the server with this one.
+    pub fn heir_of(&self, key: &PublicKey) -> Result<Option<Option<Heir>>, FileError> {
+        let heir = |text: Vec<u8>| {
+            let text = String::from_utf8(text).ok()?;
+            let [key, place, address] = Vec::from_iter(text.split_whitespace())[..] else {
+                return None;
+            };
+            Some(Heir {
+                key: key.parse().ok()?,
+                place: place.parse().ok()?,
+                address: address.into(),
+            })
+        };
+        Ok(read_if_there(&self.changed_mark(key))?.map(heir))
+    }
+
+    /// The agency's key that has replaced this one in some world that shares these keys.
     pub fn successor_of(&self, key: &PublicKey) -> Result<Option<PublicKey>, FileError> {
         let path = self.changed_mark(key);
         let parse = |text: Vec<u8>| String::from_utf8_lossy(&text).trim().parse();
