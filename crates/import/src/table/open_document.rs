@@ -31,6 +31,8 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
     let mut looks = Looks::default();
     // The present element stands for `rows` equal rows.
     let (mut row, mut rows, mut column) = (0_u32, 0, 0_u32);
+    // The merged cells that reach this row.
+    let mut open = Vec::<Dimensions>::new();
     loop {
         let tag = match reader.read_event()? {
             Event::Start(tag) => tag,
@@ -44,6 +46,7 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
             "table:table-row" => {
                 (row, column) = (row.saturating_add(rows), 0);
                 rows = count(&tag, "table:number-rows-repeated")?;
+                open.retain(|merged| merged.end.0 >= row);
             }
             "table:table-cell" | "table:covered-table-cell" => {
                 let columns = count(&tag, "table:number-columns-repeated")?;
@@ -53,8 +56,22 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
                 };
                 let down = count(&tag, "table:number-rows-spanned")?;
                 let across = count(&tag, "table:number-columns-spanned")?;
-                looks.merged.extend((down.max(across) > 1).then(|| area(down, across)));
                 let shown = shown_text(&mut reader)?;
+                // pandas writes merges that are too long, and programs disagree on what those show.
+                let has_value = tag.name().as_ref() == "table:table-cell"
+                    && (shown.as_ref().is_some_and(|text| !text.trim().is_empty())
+                        || attribute(&tag, "office:value")?.is_some());
+                if has_value && open.iter().any(|merged| merged.contains(row, column)) {
+                    return Err(format!(
+                        "row {} has a value of its own where a merged cell lies over it. Save it \
+                         without merged cells, which in pandas is merge_cells=False",
+                        row.saturating_add(1)
+                    )
+                    .into());
+                }
+                let merged = (down.max(across) > 1).then(|| area(down, across));
+                looks.merged.extend(merged);
+                open.extend(merged);
                 let is_bare = shown.is_none() && attribute(&tag, "office:value-type")?.is_none();
                 if is_bare && attribute(&tag, "table:formula")?.is_some() {
                     looks.bare_formulas.push((row, column));

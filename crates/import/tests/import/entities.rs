@@ -118,6 +118,21 @@ fn what_a_merged_cell_hides_is_not_read() {
 }
 
 #[test]
+fn a_merge_that_reaches_over_a_cell_which_is_not_covered_is_refused() {
+    use std::io::{Cursor, Write, read_to_string};
+    let sound = std::fs::File::open(sample("covered-cell.ods")).unwrap();
+    let mut sound = zip::ZipArchive::new(sound).unwrap();
+    let mut faulty = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for name in ["mimetype", "META-INF/manifest.xml", "content.xml"] {
+        let text = read_to_string(sound.by_name(name).unwrap()).unwrap();
+        faulty.start_file(name, zip::write::SimpleFileOptions::default()).unwrap();
+        faulty.write_all(text.replace("covered-table-cell", "table-cell").as_bytes()).unwrap();
+    }
+    let error = load_text("a.ods", faulty.finish().unwrap().into_inner()).unwrap_err();
+    assert_says(error, "where a merged cell lies over it");
+}
+
+#[test]
 fn a_header_of_two_rows_loses_no_column() {
     assert_eq!(load(&sample("merged-header.xlsx")).map(|it| it.0), Ok(buses()));
     let (_, rows) = BUSES.split_once('\n').unwrap();
