@@ -20,6 +20,7 @@ pub fn audit_recording<'a>(
 ) -> Result<Findings, RecordingError> {
     let recording = Recording::open(&world, source)?;
     recording.require_undamaged()?;
+    recording.require_sound_copies()?;
     let (regions, passes) = (recording.regions(), recording.passes()?);
     let digests = if recording.has_clients() { Digests::Whole } else { Digests::IdsOnly };
     let replayed = Regions::new(world.clone(), regions.clone(), digests);
