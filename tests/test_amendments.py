@@ -155,7 +155,9 @@ def second_try(world, *changes):
     enact(world, "leak", *changes[-1], waits=False)
 
     def is_enacted():
-        subprocess.run([BATON, "amend", "status"], cwd=world.folder, check=False, timeout=PATIENCE_S)
+        subprocess.run(
+            [BATON, "amend", "status"], cwd=world.folder, check=False, timeout=PATIENCE_S
+        )
         return any((world.folder / "keys").glob("changed-*"))
 
     eventually(is_enacted, "the amendment")
@@ -164,15 +166,17 @@ def second_try(world, *changes):
     return tomllib.loads((parent / "second" / "world.toml").read_text())
 
 
-def test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced(world):
+def test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced(make_world):
+    world = make_world("--grid", "1x1")
     second = second_try(world, ["replace", 0, "--address", f"127.0.0.1:{free_ports()}"])
     assert second["parent"]["retired"] == [0]
     assert second["server"][-1]["key"] in (world.folder / "leak.toml").read_text()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue R801")
-def test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit(world):
+def test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit(make_world):
+    world = make_world("--grid", "1x1")
     # The heir is then its agency's third server, and the branch lacks the second.
-    spare = ["add-server", "agency-0", "--address", f"127.0.0.1:{free_ports()}"]
+    spare = ["add-server", "agency-0", f"127.0.0.1:{free_ports()}"]
     heir = ["replace", 0, "--address", f"127.0.0.1:{free_ports()}"]
     assert 0 in second_try(world, spare, heir)["parent"].get("retired", [])

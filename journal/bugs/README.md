@@ -1047,3 +1047,10 @@ The ids are those of [the older faults](../older-faults.md).
 - [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
 - [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good
 - [C1000](C1000-a-called-off-speed-takes-effect.md): After a pause had moved up, the world took a speed that was called off
+- [R1000](R1000-a-copy-at-the-same-path.md): A copy at the same path hid its original's death
+- [R1001](R1001-ending-an-archived-recording.md): Ending a recording whose parts were archived put a gap in it
+- [R1002](R1002-a-late-recorder-kept-few-checkpoints.md): A recorder that caught up kept almost no checkpoints
+- [R1003](R1003-rot-in-a-copy-of-the-notes.md): The audit passed a part whose copy of the notes had rotted
+- [T1000](T1000-printed-lists-of-tags.md): Other programs' lists of tags were garbled
+- [T1001](T1001-decomposed-accents-shortened-a-name.md): Accents that were saved apart shortened a name
+- [T1003](T1003-merges-that-overlap-values.md): pandas' merged cells in .ods overwrote other rows
