@@ -18,7 +18,7 @@ With fewer, the group stays halted and says so. A trusted disk gives no such ans
 - A disk that had been put back, and was only doubtful, answered that it remembered. Now only a sure disk answers, once its mates have had their chance to expose it.
 - A server that had been counted as lost came back, with the only lock on the block. Its answer freed two trusted disks, which outvoted it. Now a trusted disk prevotes a block only after f+1 of those that answered have, in that round.
 
-**Left.** Precommits do not wait so, since a split among the survivors would then halt the round. So if more than f are trusted, against the procedure, they could still complete a certificate in a round before the lock's, on a polka that it had. The model has no rounds.
+Its precommits did not wait so, which was [M1000](M1000-trusted-disks-complete-an-old-round.md).
 
 **Rejected.** Having the command ask the servers: a server's machine has no client's key. Having the server log what it heard before it was stopped: that races with the operator.
 

@@ -78,7 +78,7 @@ impl Admission {
         self.caught_up && !self.must_rejoin()
     }
 
-    /// If the disk is only trusted, the mates whose prevotes it follows.
+    /// If the disk is only trusted, the mates whose votes it follows.
     pub fn guides(&self) -> Option<&BTreeSet<Seat>> {
         matches!(self.fence, Fence::Trusted(_)).then_some(&self.survivors)
     }

@@ -18,5 +18,6 @@ pub mod rejoin;
 pub mod reseat;
 pub mod rot;
 pub mod trust;
+pub mod trust_rounds;
 mod vote;
 pub mod waiting;

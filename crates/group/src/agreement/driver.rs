@@ -34,6 +34,18 @@ pub(crate) struct Driver {
     pub timeouts: Vec<(Timeout, Moment)>,
     /// What the driver has asked us to sign, and we have yet to log.
     pub asked: Vec<Vote>,
+    /// A trusted disk's precommit, which waits for those of its guides.
+    held: Option<Vote>,
+}
+
+/// What a trusted disk's guides have done in the step of one of its votes.
+pub(crate) struct Guidance {
+    /// Every quorum has one of any so many.
+    pub needed: usize,
+    /// Those that have cast the same vote, and were sure of their disks.
+    pub agreeing: usize,
+    /// Those that have cast any vote in that step, or gone beyond it.
+    pub done: usize,
 }
 
 impl Driver {
@@ -52,6 +64,7 @@ impl Driver {
             judged: false,
             timeouts: Vec::new(),
             asked: Vec::new(),
+            held: None,
         };
         driver.enter(poll, Round(0));
         driver
@@ -81,6 +94,25 @@ impl Driver {
             }
         }
         self.asked.clear();
+    }
+
+    /// Lets a trusted disk precommit a value only after its guides have. It could otherwise complete a round
+    /// that it had left before it forgot, and rival what a later one certified. If they split, it precommits
+    /// nothing, which the round needs in order to end. Call this before taking what is `asked`.
+    pub fn follow_guides(&mut self, guidance: impl Fn(&Vote) -> Guidance) {
+        self.asked.splice(..0, self.held.take());
+        self.asked.retain_mut(|vote| {
+            if vote.kind == VoteKind::Precommit && vote.value.is_some() {
+                let Guidance { needed, agreeing, done } = guidance(vote);
+                if vote.round < self.round || (agreeing < needed && done >= needed) {
+                    vote.value = None;
+                } else if agreeing < needed {
+                    self.held = Some(*vote);
+                    return false;
+                }
+            }
+            true
+        });
     }
 
     /// The value that the driver is locked on, and the one that it would propose again.

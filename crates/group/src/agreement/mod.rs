@@ -9,7 +9,7 @@ mod malachite;
 mod vote_set;
 mod voter;
 
-pub(crate) use driver::{Driver, Poll};
+pub(crate) use driver::{Driver, Guidance, Poll};
 pub(crate) use early::Early;
 pub use logged_votes::LoggedVotes;
 pub use lone_lock::LoneLock;

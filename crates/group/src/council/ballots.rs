@@ -98,6 +98,10 @@ impl Ballots {
         alike.into_iter().filter_map(whole).collect()
     }
 
+    pub fn has_taken(&self, seat: Seat, step: Step) -> bool {
+        self.progress.get(&seat).is_some_and(|(last, _)| *last >= step)
+    }
+
     /// Whether a quorum has taken this step. A seat that has gone further counts, so nobody need keep
     /// or pass on the votes of a round that is over.
     pub fn has_quorum_at(&self, council: &Council, step: Step) -> bool {

@@ -15,7 +15,7 @@ use super::{
     overdue::Overdue,
 };
 use crate::{
-    agreement::{Driver, Poll, is_proposal},
+    agreement::{Driver, Guidance, Poll, is_proposal},
     tuning::{
         ROUND_MAX,
         council::{GROWING_ROUNDS, PROPOSAL_WAIT, REPEAT_EVERY, ROUNDS_PER_DRIVER, STEP_WAIT},
@@ -157,7 +157,7 @@ impl Sitting {
     }
 
     /// Votes as far as it can now, and returns when to call again. The next entry is `due` then.
-    /// A trusted disk has `guides`, and prevotes an entry only after enough of them.
+    /// A trusted disk has `guides`, and votes for an entry only after enough of them.
     pub fn advance(
         &mut self,
         chamber: &mut Chamber,
@@ -184,6 +184,9 @@ impl Sitting {
                 self.examine(chamber, docket);
             }
             let deadline = self.run_timeouts(chamber);
+            if let Some(guides) = guides {
+                self.driver.follow_guides(|ours| guidance(chamber, &self.ballots, guides, ours));
+            }
             if !self.log_votes(chamber, logged) && self.driver.round == round {
                 break deadline;
             }
@@ -245,11 +248,9 @@ impl Sitting {
     /// Whether so many of these have prevoted this round's proposal that every quorum has one of them.
     fn is_prevoted_by(&self, chamber: &Chamber, servers: &BTreeSet<ServerId>) -> bool {
         let Some((proposal, _)) = self.ballots.proposal(self.driver.round) else { return false };
-        let (council, prevote) = (chamber.council(), Vote { kind: VoteKind::Prevote, ..proposal });
-        let seats = servers.iter().filter_map(|it| council.seat_of(*it));
-        let cast = seats.flat_map(|seat| self.ballots.cast_by(seat));
-        cast.filter(|(it, _)| it.vote == prevote && !it.seal.is_doubtful()).count()
-            >= council.witnesses()
+        let prevote = Vote { kind: VoteKind::Prevote, ..proposal };
+        let Guidance { needed, agreeing, .. } = guidance(chamber, &self.ballots, servers, &prevote);
+        agreeing >= needed
     }
 
     /// Tells the driver whether this round's proposal is valid, once we can say.
@@ -361,5 +362,21 @@ impl Sitting {
         if let Some(polka) = last.filter(|_| self.driver.round > Round(0)) {
             chamber.tell_council(CouncilMessage::Polka(polka.clone()));
         }
+    }
+}
+
+fn guidance(
+    chamber: &Chamber,
+    ballots: &Ballots,
+    guides: &BTreeSet<ServerId>,
+    ours: &Vote,
+) -> Guidance {
+    let council = chamber.council();
+    let seats = guides.iter().filter_map(|it| council.seat_of(*it));
+    let cast = seats.clone().flat_map(|seat| ballots.cast_by(seat));
+    Guidance {
+        needed: council.witnesses(),
+        agreeing: cast.filter(|(it, _)| it.vote == *ours && !it.seal.is_doubtful()).count(),
+        done: seats.filter(|seat| ballots.has_taken(*seat, (ours.round, ours.kind))).count(),
     }
 }

@@ -62,6 +62,43 @@ fn trusted_seats_of_a_wide_council_do_not_outvote_the_one_survivor_that_has_a_lo
     assert_eq!(crews.entry(0).motions, 1);
 }
 
+/// Only its proposer saw the polka of round 0. The others certify another entry in round 1.
+#[test]
+fn too_many_trusted_seats_do_not_complete_a_round_before_a_survivors_lock() {
+    let (mut crews, mut signers) = (Crews::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    let last = crews.entry(0).height;
+    let [first, _, third, fourth] = [0, 1, 2, 3].map(|round| (last.0 as u16 + round) % 4);
+    let mut run = |crews: &mut Crews, ms, passes: &dyn Fn(u16, u16, &Vote) -> bool| {
+        crews.run_screening(ms, |from, to, message| {
+            let Some((vote, _)) = vote_in(message).filter(|it| it.0.height == last.next()) else {
+                return !matches!(message, Message::Council(CouncilMessage::Polka(_)));
+            };
+            if let (VoteKind::Precommit, Some(entry)) = (vote.kind, vote.value) {
+                signers.entry((vote.round, entry)).or_default().insert(from);
+            }
+            passes(from, to, vote)
+        });
+        let certified = signers.iter().filter(|(_, signers)| signers.len() >= 3);
+        BTreeSet::from_iter(certified.map(|((_, entry), _)| *entry)).len()
+    };
+    crews.change(Pause);
+    let splits = |from, to, vote: &Vote| match (vote.round, vote.kind) {
+        (Round(0), VoteKind::Proposal { .. }) => to != fourth,
+        (Round(0), VoteKind::Prevote) => from != first,
+        (_, VoteKind::Precommit) if vote.value.is_some() => false,
+        _ => from != first && to != first,
+    };
+    assert!((0..100).any(|_| run(&mut crews, 100, &splits) == 1));
+    for lost in [third, fourth] {
+        crews.wipe(lost);
+        crews.trust(lost, &[]).unwrap();
+    }
+    let is_early = |_, _, vote: &Vote| vote.round == Round(0) && vote.value.is_some();
+    assert_eq!(run(&mut crews, 5_000, &is_early), 1, "two entries are certified");
+    crews.run_ms(20_000);
+    assert!(crews.entry(first).height > last);
+}
+
 #[test]
 fn a_trusted_disk_follows_a_mate_that_rejoins_before_it() {
     let mut crews = Crews::new();

@@ -705,6 +705,38 @@ fn too_many_trusted_disks_do_not_outvote_a_survivors_lock() {
     assert!([C, D].iter().all(|it| precommitted(&group, *it) == certified));
 }
 
+/// Only `B` saw the polka of round 1. The others certify another block in round 2, and two lose their disks.
+#[test]
+fn too_many_trusted_disks_do_not_complete_a_round_before_a_survivors_lock() {
+    let mut group = Group::new();
+    let open = group.status(A).height.next();
+    let vote_in = |message: &Message| match message {
+        Message::Vote(signed) => Some(signed.vote),
+        _ => None,
+    };
+    group.run_losing(3_000, |from, to, it| match vote_in(it) {
+        Some(Vote { round: Round(0), value, .. }) => value.is_some(),
+        Some(Vote { round: Round(1), kind: VoteKind::Proposal { .. }, .. }) => to == D,
+        Some(Vote { round: Round(1), kind: VoteKind::Prevote, .. }) => is_by(B, it),
+        Some(Vote { kind: VoteKind::Precommit, value: Some(_), .. }) => true,
+        Some(_) => to == B || from == B,
+        None => from == B && matches!(it, Message::Polka { .. }),
+    });
+    assert_eq!(group.certified_at(open), 1);
+    [C, D].into_iter().for_each(|lost| group.restart_on_snapshot(lost, Files::new()));
+    let is_late = |it: &Message| {
+        let is_of_round_1 = |vote: Vote| vote.round == Round(1) && vote.value.is_some();
+        matches!(it, Message::Polka { .. }) || !vote_in(it).is_none_or(is_of_round_1)
+    };
+    group.run_ms(2_000, |_, it| is_late(it));
+    [C, D].into_iter().for_each(|server| group.trust(server, Trust::WithoutLoss));
+    group.run_ms(3_000, |_, it| is_late(it));
+    assert_eq!(group.certified_at(open), 1, "two blocks are certified");
+    group.run_ms(10_000, |_, _| false);
+    assert!(group.status(A).height > open);
+    assert_eq!(group.certified_at(open), 1);
+}
+
 /// Only `A` saw the lost vote, and is cut off until the new one has reached it.
 #[test]
 fn a_doubtful_vote_that_contradicts_a_lost_one_convicts_nobody() {

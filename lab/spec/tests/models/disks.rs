@@ -6,6 +6,7 @@ use baton_spec::{
     late_init::{self, LateInit},
     rot::{self, Rot},
     trust::{self, Trust},
+    trust_rounds::{self, TrustRounds},
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -27,6 +28,16 @@ fn a_trusted_seat_of_a_wide_council_must_follow_a_part_of_every_quorum() {
     assert_sound(&checker, &[trust::AGREEMENT], &[trust::REVIVED]);
     let flaw = Some(trust::Flaw::TwoSurvivorsAreEnough);
     counter_example(Trust { seats: 6, flaw }, trust::AGREEMENT);
+}
+
+#[test]
+fn trusted_seats_must_follow_their_guides_in_both_votes_of_a_round() {
+    use trust_rounds::{AGREEMENT, Flaw::*, REVIVED};
+    let checker = TrustRounds { flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[AGREEMENT], &[REVIVED]);
+    for flaw in [PrevotesAlone, PrecommitsAlone] {
+        counter_example(TrustRounds { flaw: Some(flaw) }, AGREEMENT);
+    }
 }
 
 #[test]
