@@ -3,6 +3,7 @@
 //! A [`Change`] is drafted as one or more amendments, each agency [reviews](review) and signs those, and a
 //! [`Submitter`] has the council enact them.
 
+mod addresses;
 mod change;
 mod conditions;
 mod petitions;
@@ -12,6 +13,7 @@ mod review;
 mod seating;
 mod submitter;
 
+pub use addresses::check_addresses;
 use baton_client::Report;
 use baton_protocol::ServerId;
 pub use change::{Change, NewServer};

@@ -14,7 +14,7 @@ use baton_protocol::{
 };
 use baton_setup::{Draft, WorldFolder};
 
-use crate::{Progress, progress::check_quorums};
+use crate::{Progress, check_addresses, progress::check_quorums};
 
 pub const REFUSED: &str = "the amendment is refused";
 
@@ -136,13 +136,14 @@ impl Submitter<'_> {
     }
 
     fn send(&self, step: &Draft) -> Result<()> {
-        let (world, reports) = (self.client.world(), self.survey_for(&step.amendment)?);
+        let (world, reports) = (self.client.world(), self.survey_for(step)?);
         if self.taker_of(&step.amendment).is_none() {
             let amendment = &step.amendment;
             amendment
                 .check_signers(world, &step.seals.keys().copied().collect())
                 .context(REFUSED)?;
             check_quorums(world, amendment, &reports, |it| self.edition_of(it)).context(REFUSED)?;
+            check_addresses(world, step, &reports).context(REFUSED)?;
             let bill = self.bill(step).context(REFUSED)?;
             Verifier::new(world.clone()).bill(&bill).context(REFUSED)?;
             self.folder.iter().try_for_each(|folder| folder.mark_submitted(amendment))?;
@@ -152,14 +153,15 @@ impl Submitter<'_> {
     }
 
     /// A survey that does not wait for a few silent servers, if the amendment can do without them.
-    fn survey_for(&self, amendment: &Amendment) -> Result<Vec<(ServerId, Option<Report>)>> {
+    fn survey_for(&self, step: &Draft) -> Result<Vec<(ServerId, Option<Report>)>> {
         let (world, mut patience) = (self.client.world(), BRIEF_SURVEY / 4);
         while 2 * patience < self.timeout {
             let reports = self.client.survey(patience)?;
             let is_silent =
                 |id: &&ServerId| reports.iter().any(|(it, report)| it == *id && report.is_none());
             if world.edition().groups().all(|it| it.iter().filter(is_silent).count() <= world.f())
-                && check_quorums(world, amendment, &reports, |_| None).is_ok()
+                && check_quorums(world, &step.amendment, &reports, |_| None).is_ok()
+                && check_addresses(world, step, &reports).is_ok()
             {
                 return Ok(reports);
             }

@@ -13,7 +13,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_amend::{Conditions, Progress, REFUSED, Submitter, open_petitions, review};
+use baton_amend::{
+    Conditions, Progress, REFUSED, Submitter, check_addresses, open_petitions, review,
+};
 use baton_client::{Client, Report};
 use baton_console::OutcomeUnknown;
 use baton_protocol::*;
@@ -187,8 +189,10 @@ impl Amend {
 
     fn draft(&self, client: &Client, what: &Drafting) -> Result<Draft> {
         let (world, reports) = (client.world(), self.survey(client)?);
-        what.change(world, &self.connection.folder()?)?
-            .draft(world, &Conditions::new(world, &reports))
+        let change = what.change(world, &self.connection.folder()?)?;
+        let draft = change.draft(world, &Conditions::new(world, &reports))?;
+        check_addresses(world, &draft, &reports).context(REFUSED)?;
+        Ok(draft)
     }
 
     /// It needs the servers only if the folder lacks the edition that the draft amends.

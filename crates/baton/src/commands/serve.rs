@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_protocol::World;
 use baton_region::StandardRules;
 use baton_server::{Config, CounterFolders, FileCounter, Node, SEGMENT_BYTES, ServerError};
 use baton_setup::{FileError, WorldFolder};
@@ -150,14 +151,16 @@ impl Serve {
 /// read-only. So it keeps a copy of the amendments beside its counter.
 fn keep_amendments_off_the_disk(OwnServer { world, id, .. }: &OwnServer, lasting: &Path) {
     let folder = WorldFolder::new(lasting.join(format!("world-{:.16}-server-{id}", world.id())));
-    let warn = |error: FileError| {
-        tracing::warn!(%error, "with no copy of the amendments, a new disk may not find its mates");
+    if let Err(FileError { path, .. }) = folder.read_amendments(world) {
+        tracing::warn!(path = %path.display(), "a copy of an amendment is unreadable, and will be written anew");
+    }
+    let keep = move |world: &World| {
+        if let Err(error) = folder.rewrite_amendments(world) {
+            tracing::warn!(%error, "with no copy of the amendments, a new disk may not find its mates");
+        }
     };
-    folder
-        .read_amendments(world)
-        .and_then(|()| folder.write_amendments(world))
-        .unwrap_or_else(warn);
-    folder.keep_amendments(world, warn);
+    keep(world);
+    world.on_amendment(keep);
 }
 
 /// A server that began on an empty folder has no mark, so `baton init-disks` would replace its disk.
