@@ -1,6 +1,6 @@
 # M832. After a change of seats, readers refuse a true proof of a false block or a fork
 
-**State:** open for a fork, and for a false block whose accuser has left
+**State:** open for a fork. A false block whose accuser has left is attested, and not proven
 
 **Found by.** A reader of the documents. `limits.md` says that evidence never expires, and `operating.md` that these two kinds are no longer shown.
 
@@ -10,7 +10,11 @@
 
 **Fix.** A proof of a false block stands while more than f of its accusers keep their seats, since one of those is honest. Servers already kept it by that rule, and readers now use the same (`Evidence::has_lapsed`).
 
-**Left.** No fix looks at the proof alone, if it needs a leaver's signature. The group would have to commit its hash before it hands the seat over.
-Taking the word of f+1 servers that hold it was rejected: one that missed the amendment may hold a forgery. A fork's rule also decides which blocks are valid, so it is unchanged.
+**Second fix.** A server that learns of an amendment drops a proof that it verified after that was enacted ([K32](K32-a-true-conviction-lapses.md)). So `baton status` takes the word of f+1 holders, if each also reports that it sits in the region's newest roster.
+It names the proposer as a `LIAR`, exits with 3, and says `ATTESTED`, since it has verified nothing itself. The cost is K32's: with a retired key and f liars, one server whose clock is behind by more than it has been away can have an honest server attested.
+A fork is not treated so, since a server keeps a forged one if it has already severed the border.
 
-**Tests.** `a_reader_can_check_a_conviction_whose_accusers_have_kept_their_seats` was seen to fail without the fix. `a_reader_can_check_a_true_conviction_after_a_change_of_seats` is expected to fail.
+**Left.** No fix looks at the proof alone, if it needs a leaver's signature. The group would have to commit its hash before it hands the seat over.
+The word of any f+1 holders is not enough: one that missed the amendment may hold a forgery. A fork's rule also decides which blocks are valid, so it is unchanged.
+
+**Tests.** `a_reader_can_check_a_conviction_whose_accusers_have_kept_their_seats` was seen to fail without the fix, and `a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so` without the second. `a_reader_can_check_a_true_conviction_after_a_change_of_seats` is expected to fail.

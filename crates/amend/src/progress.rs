@@ -199,13 +199,14 @@ mod tests {
             let report = |server: ServerId| {
                 let awaits_closing = server.0 < awaiting;
                 let replicas = vec![ReplicaStatus { awaits_closing, ..replica_status(1, 0) }];
-                let (convictions, false_evidence, full_links) = Default::default();
+                let (convictions, lapsed, false_evidence, full_links) = Default::default();
                 (
                     server,
                     Some(Report {
                         replicas,
                         council: Some(Standing::Voting),
                         convictions,
+                        lapsed,
                         false_evidence,
                         full_links,
                     }),
@@ -222,8 +223,8 @@ mod tests {
     fn report(world: &World, server: u16, standing: Standing) -> (ServerId, Option<Report>) {
         let edition = world.edition().id();
         let replicas = vec![ReplicaStatus { standing, edition, ..replica_status(9, 0) }];
-        let (council, convictions, false_evidence, full_links) = Default::default();
-        let report = Report { replicas, council, convictions, false_evidence, full_links };
+        let (council, convictions, lapsed, false_evidence, full_links) = Default::default();
+        let report = Report { replicas, council, convictions, lapsed, false_evidence, full_links };
         (ServerId(server), Some(report))
     }
 
@@ -292,6 +293,7 @@ mod tests {
                     council: Some(Standing::Voting),
                     convictions,
                     false_evidence: 0,
+                    lapsed: Vec::new(),
                     full_links,
                 };
                 (ServerId(server), Some(report))

@@ -16,6 +16,9 @@ pub struct Report {
     pub council: Option<Standing>,
     /// The server's evidence that passed verification.
     pub convictions: Vec<Conviction>,
+    /// The region and the proposer of each false block whose proof it holds, if that needs the word of a
+    /// server that has since left. Unproven, since a retired key could have signed it.
+    pub lapsed: Vec<(RegionId, ServerId)>,
     /// How many pieces of its evidence failed verification.
     pub false_evidence: usize,
     /// The links that it says are full, unproven.
@@ -53,12 +56,12 @@ impl Report {
         full_links.sort();
         full_links.dedup_by_key(|(link, _)| *link);
         status.evidence.truncate(EVIDENCE_MAX);
-        let (mut convictions, mut false_evidence) = (Vec::new(), 0);
+        let (mut convictions, mut lapsed, mut false_evidence) = (Vec::new(), Vec::new(), 0);
         for evidence in status.evidence {
             match evidence.verify(verifier) {
                 Ok(servers) => convictions.push(Conviction { evidence, servers }),
                 // It may have been true when the server took it.
-                Err(ProofError::Retired) => {}
+                Err(ProofError::Retired) => lapsed.extend(accused(verifier.world(), &evidence)),
                 Err(_) => false_evidence += 1,
             }
         }
@@ -67,9 +70,16 @@ impl Report {
             council: status.council,
             false_evidence,
             convictions,
+            lapsed,
             full_links,
         }
     }
+}
+
+fn accused(world: &World, evidence: &Evidence) -> Option<(RegionId, ServerId)> {
+    let Evidence::FalseBlock { proposal, .. } = evidence else { return None };
+    let Vote { edition, region, .. } = proposal.vote;
+    Some((region, world.edition_named(edition)?.server_at(region, proposal.seat)?))
 }
 
 #[cfg(test)]
@@ -93,6 +103,23 @@ mod tests {
         let verifier = &mut Verifier::new(Fixture::grid(2, 1, 1).world);
         let stall = Report::check(ServerId(0), status, verifier).replicas.remove(0).stall;
         assert_eq!(stall.unwrap().servers, [ServerId(1), ServerId(3)]);
+    }
+
+    #[test]
+    fn a_proof_that_needs_a_leavers_word_convicts_nobody_but_is_noted() {
+        let mut fixture = Fixture::grid(1, 1, 1);
+        let header = Hashed::new(Fixture::header(EditionId::FIRST, RegionId(0), 1));
+        let sign = |seat, kind| fixture.sign(Seat(seat), header.vote(Round(0), kind));
+        let proposal = sign(1, VoteKind::Proposal { polka: None }).into();
+        let accusers = [0, 3].map(|seat| (Seat(seat), sign(seat, VoteKind::Accusation).seal));
+        let evidence = vec![Evidence::FalseBlock { proposal, accusers: accusers.into() }];
+        let amendment = fixture.replacement(ServerId(0), 50);
+        let verifier = &mut Verifier::new(fixture.world.clone());
+        verifier.learn(fixture.enact(fixture.bill(amendment, &[0, 1]))).unwrap();
+        let (server, replicas, full_links) = (ServerId(3), Vec::new(), Vec::new());
+        let status = ServerStatus { server, replicas, council: None, evidence, full_links };
+        let Report { convictions, lapsed, .. } = Report::check(server, status, verifier);
+        assert_eq!((convictions, lapsed), (vec![], vec![(RegionId(0), ServerId(1))]));
     }
 
     #[test]

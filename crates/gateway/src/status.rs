@@ -199,6 +199,7 @@ mod tests {
             replicas: vec![replica; 3],
             convictions: Vec::new(),
             false_evidence: 0,
+            lapsed: Vec::new(),
             full_links: Vec::new(),
         })
     }

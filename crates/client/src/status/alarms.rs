@@ -69,6 +69,7 @@ mod tests {
                 council: None,
                 convictions: Vec::new(),
                 false_evidence: 0,
+                lapsed: Vec::new(),
                 full_links: Default::default(),
             };
             let said = |server: ServerId| (server.index() < answering).then(|| report.clone());

@@ -70,6 +70,7 @@ mod tests {
                     council: Some(Standing::Voting),
                     convictions,
                     false_evidence: 0,
+                    lapsed: Vec::new(),
                     full_links,
                 }),
             )

@@ -58,6 +58,7 @@ fn progress(said: &[&[ReplicaStatus]]) -> (usize, Option<Progress>) {
             council: None,
             convictions: Vec::new(),
             false_evidence: 0,
+            lapsed: Vec::new(),
             full_links: Vec::new(),
         })
     };
@@ -132,6 +133,7 @@ fn a_group_is_stalled_if_more_than_f_say_so_and_at_most_f_deny_it() {
                 council: None,
                 convictions: Vec::new(),
                 false_evidence: 0,
+                lapsed: Vec::new(),
                 full_links: Vec::new(),
             })
         };
