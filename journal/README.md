@@ -132,6 +132,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [changed-tests-simulator](changed-tests-simulator.md): a second reader on three changes to the simulator's judge.
 - [changed-tests-outside](changed-tests-outside.md): a second reader on eight changes to the outside checkers and other tests.
 - [changed-tests-streams](changed-tests-streams.md): a second reader on the tests that the new streams changed.
+- [changed-tests-amendments](changed-tests-amendments.md): a second reader on the tests of amendments, and on three changed sentences.
 - [changed-tests-exit-codes](changed-tests-exit-codes.md): a second reader on six changed tests found one line weaker, and tightened it.
 
 ## Measurements

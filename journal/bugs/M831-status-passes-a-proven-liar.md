@@ -24,3 +24,5 @@ The mates would have to log, and report, whether more than f of them had lost th
 
 **Tests.** `a_world_is_degraded_while_a_proven_liar_has_a_seat_but_not_by_a_trusted_disks_second_vote`, whose first half was the expected failure, and `a_lie_is_kept_beside_a_vote_that_its_server_may_have_forgotten`, which was seen to fail without the fix.
 `a_world_is_degraded_by_a_liar_that_feigns_a_lost_disk` is expected to fail.
+
+**A second look.** Could a trusted disk be told by what it signs? Since [M1000](M1000-trusted-disks-complete-an-old-round.md) it votes for a block only after f+1 mates. But either of a liar's two votes may agree with those too, and a vote for no block follows nobody. Nothing was built.

@@ -17,4 +17,5 @@ A fork is not treated so, since a server keeps a forged one if it has already se
 **Left.** No fix looks at the proof alone, if it needs a leaver's signature. The group would have to commit its hash before it hands the seat over.
 The word of any f+1 holders is not enough: one that missed the amendment may hold a forgery. A fork's rule also decides which blocks are valid, so it is unchanged.
 
-**Tests.** `a_reader_can_check_a_conviction_whose_accusers_have_kept_their_seats` was seen to fail without the fix, and `a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so` without the second. `a_reader_can_check_a_true_conviction_after_a_change_of_seats` is expected to fail.
+**Tests.** `a_reader_can_check_a_conviction_whose_accusers_have_kept_their_seats` was seen to fail without the fix. `a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so` covers the second.
+On real processes, with a liar and two of its mates replaced, `baton status` exited with 0 before that fix and with 3 after. `a_reader_can_check_a_true_conviction_after_a_change_of_seats` is expected to fail.

@@ -24,3 +24,7 @@ It is expected to fail.
 **Why the doubt is kept.** A folder that was renamed, and one that was set aside after its copy went elsewhere, leave the same bytes on their machine. The second is old, and must not vote in full.
 Only the operator can tell them apart, with `baton trust-disk --moved`. Both attempts are flaws in `lab/spec/src/counter.rs`.
 This is a choice, and no proof: a tester noted that a folder which keeps its path is vouched for in the same case, as one of the f faults. Following a rename would shorten a halt by widening that limit.
+
+**A third look,** with nothing built. `limits.md` lists every old disk that nothing can expose, and a renamed original is not among them. So either attempt would lengthen that list.
+A file whose time of access shows that nobody has copied the folder was also weighed. A snapshot of the volume reads no file, and many volumes record no such time.
+After a clean stop there is no doubt if `--counter` is on another volume, since that file is not named by the data's path.

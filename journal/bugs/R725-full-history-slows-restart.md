@@ -11,3 +11,6 @@
 **Fix.** None was tried, for want of time. What only the budget keeps could be indexed in the background. The log would have to say from which segment on it has all votes that count, and the server must call no older tick gone meanwhile.
 
 **Tests.** `a_start_does_not_wait_for_history_that_only_the_budget_keeps` is expected to fail.
+
+**A second look,** with nothing built. A start cannot simply leave the old segments for later. The heads of their flushes are the only record of the numbers that earlier starts skipped (`Index::skipped`), and those expose a disk that was put back.
+A server that voted before it had read them would expose fewer old disks than now. So each segment would first have to restate them, which is a new record in the log.

@@ -1054,3 +1054,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [T1000](T1000-printed-lists-of-tags.md): Other programs' lists of tags were garbled
 - [T1001](T1001-decomposed-accents-shortened-a-name.md): Accents that were saved apart shortened a name
 - [T1003](T1003-merges-that-overlap-values.md): pandas' merged cells in .ods overwrote other rows
+- [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
+- [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
+- [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
