@@ -8,21 +8,25 @@
 
 **Cause.** Such a row gets the tick that is due, and an outage sets the clock back. So the older row had the later tick.
 
-**Fix.** When a row that the gateway dated turns out to be ahead of the clock, its bulletin gets no new copy. If one has left, the key's next rows without a tick wait until the clock has passed the old row's, and are dated then.
-The newest of those that wait wins. No row without a tick takes effect before the tick that it was given.
+**Fix.** No row is signed until its region has certified the row's tick, unless its caller dated it ahead. So no copy is from time that can be given up. A bulletin that still waits for that when a row of it ends as `unknown` is taken back.
+The last tick before a pause or an outage is still due as the clock starts again, so rows with no tick then get the next.
 
-**A first fix** dated the next row after the old one, and sent it at once. A tester found that it then superseded later rows for up to a second, from other gateways or with their true ticks.
-It also broke the promise that the default tick is now. And it noticed a clock that had gone back only at the next review, up to a second later.
+**What failed.** Two fixes let the old row go, and outbid it from the client's memory.
 
-**Cost.** Such a key's first row after the resume waits for up to about a second. In a region that is over a second behind the clock, a row with no tick waits up to two seconds longer than one with a tick, as a command does.
+- The first dated the next row after the old one, and sent it at once. That then superseded later rows for up to a second, and broke the promise that the default tick is now.
+- The second had the next row wait for the clock. A tester showed on real processes that memory is the wrong place. A restarted gateway or TAK bridge, or a second gateway, had its confirmed report undone, or its entity erased. And an old row from the very tick at which the world stopped still won.
 
-**What follows from the ticks.** The old row may still apply, as any that is `unknown`. It then wins over rows from before its tick that give their own tick, or came through another gateway.
+**Not taken.** Every client could hold its rows for a second after each resume. The schedule does not tell an outage from a pause, so a `step 20` would take no reports.
 
-**Tests.** `an_undated_row_from_an_outage_does_not_undo_one_from_after_the_resume` fails without either fix. `the_first_row_after_an_outage_supersedes_no_later_one` and `of_the_rows_that_wait_after_an_outage_the_newest_wins` were seen to fail with only the first.
-On real processes, with two gateways and 24 keys, 4 runs of 10 had a later row superseded before, and none of 8 after.
+**Cost.** A row from the present waits for the block of its tick. That is nothing where a block is certified well within a tick, a tick or two among distant agencies, and the whole lag in a region that is behind. It was not measured.
+Bulletins that wait for the last 20 ticks do not hold up the next.
+
+**What follows from the ticks.** A row that its caller dates ahead wins over all from before its tick, also across an outage. And a row that gives the very tick at which the world stopped is no newer than another of that tick.
+
+**Tests.** `an_undated_row_from_an_outage_does_not_undo_one_from_after_the_resume`, and those of `reports/outages.rs`. Its first two were seen to fail with only the first fix, and the other two with only the second.
 
 ## A second reader on `reports/order.rs`
 
 **As strict as before.** The file is newer than `066d6f8d`, and took no test from elsewhere: `reports.rs` has lost only lines of imports. Its own history changes four tests, those of G752, G753, G810 and G811.
 Each lost its mark as a known issue, and kept its faults, timing and assertion. That of G810 gained an assertion, and that of G753 finds the same key through a shared function.
-One gap was in this bug's first test. It sent only rows with no tick through one client, so it could not see that they were dated ahead. The two newer tests close that.
+One gap was in this bug's first test. It sent only rows with no tick through one client, so it could not see that they were dated ahead. The newer tests close that.

@@ -31,7 +31,7 @@ use baton_protocol::{
     AgencyId, Bulletin, Checkpoint, CommandId, EntityId, Moment, Notice, Now, Order, Outcome,
     RegionId, Rejection, RowReply, Schedule, Tick, World,
 };
-use drafting::{Errand, SentRow};
+use drafting::{Dates, Errand, SentRow};
 use retirements::Retirements;
 use searches::Searches;
 use shortages::Shortages;
@@ -40,7 +40,10 @@ use stragglers::Stragglers;
 use sweeps::Sweeps;
 use track::{Activity, Next, Occasion, Standing};
 use tracks::{Lane, Tracks};
-use tuning::{BULLETIN_PATIENCE, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX, STALL_SEARCH_REVIEWS};
+use tuning::{
+    BULLETIN_PATIENCE, CERTIFIED_LAG_TICKS, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX,
+    STALL_SEARCH_REVIEWS,
+};
 use wishes::Wish;
 
 use crate::{
@@ -82,7 +85,7 @@ impl Cargo {
 struct Flight {
     region: RegionId,
     cargo: Cargo,
-    not_before: Tick,
+    dates: Dates,
     /// When it was made, or was last seen to wait only for its turn.
     since: Moment,
 }
@@ -145,7 +148,7 @@ impl Reporter {
         (batch, rows): (Ticket, Vec<KeyRow>),
         (agency, terms): (AgencyId, Terms),
         (steady, now): (Moment, Tick),
-        commander: &mut Commander,
+        schedule: &Schedule,
     ) -> Result<(), Error> {
         let Self { world, tracks, batches, .. } = self;
         if batches.open_rows() + rows.len() > ROWS_MAX {
@@ -153,7 +156,10 @@ impl Reporter {
         }
         batches.open(batch, rows.len(), steady, terms.timeout);
         self.retirements.last_batch = batch;
-        for (row, KeyRow { key, statement }) in rows.into_iter().enumerate() {
+        // The last tick before a pause or an outage is still "now" as the clock starts again.
+        let first = terms.called.next();
+        let is_resuming = terms.are_undated && schedule.resumes_with(first);
+        for (row, KeyRow { key, mut statement }) in rows.into_iter().enumerate() {
             let row = RowId { batch, row };
             if let Err(why) = statement.check(world, now) {
                 batches.end(row, Ending::Failed(why));
@@ -162,17 +168,17 @@ impl Reporter {
             if let Statement::Spawn(_) = statement {
                 self.stragglers.add(row, agency);
             }
+            if is_resuming {
+                statement.postpone(first, world);
+            }
             let slot = tracks.of_key(agency, key);
             let wish = Wish::new(statement, row, terms);
             tracks.change(slot, world, |track| {
-                // The clock may have been set back since the last review.
-                if wish.is_undated {
-                    track.steps.review(now, commander);
-                    if track.wishes.not_before() > now.max(track.steps.dates_from) {
-                        track.prune(now, batches, world);
-                    }
+                // A row that nobody waits for must not lead this one's turn.
+                if track.wishes.lead().is_some_and(|it| !batches.is_open(it.row)) {
+                    track.prune(now, batches, world);
                 }
-                track.hear(wish, batches, world)
+                track.hear(wish, batches)
             });
         }
         Ok(())
@@ -339,8 +345,13 @@ impl Reporter {
             return;
         }
         // While the clock stands still, the commander refuses what is new, and so its callers are told.
-        let waiting =
-            self.flights.iter().filter(|(id, _)| out.is_running && !out.commander.has_sent(**id));
+        let waiting = self.flights.iter().filter(|(id, it)| {
+            // One that waits only for the block of a recent tick is no sign of a backlog.
+            let is_recent = out.time.tick.since(it.dates.certified) <= CERTIFIED_LAG_TICKS;
+            out.is_running
+                && !out.commander.has_sent(**id)
+                && !(is_recent && out.commander.is_held(**id))
+        });
         let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
         // Only spawns need them.
         let flights = self.flights.values().filter(|_| !self.stragglers.is_empty());
@@ -349,15 +360,15 @@ impl Reporter {
             let Self { world, tracks, batches, .. } = self;
             let rows = drafting::take_rows(lane, (tracks, batches), &doomed, &mut out, world);
             for draft in drafting::draft(rows) {
-                let bulletin = (draft.bulletin, draft.not_before);
+                let bulletin = (draft.bulletin, draft.dates);
                 self.send(lane, bulletin, Cargo::Tracks(draft.rows), &mut out);
             }
         }
         while let Some(census) = &mut self.searches.census
             && let Some(region) = census.unasked.pop()
         {
-            let (lane, question) =
-                ((census.agency, region), (census.question(), census.cut.next()));
+            let dates = Dates { not_before: census.cut.next(), ..Dates::default() };
+            let (lane, question) = ((census.agency, region), (census.question(), dates));
             self.send(lane, question, Cargo::Census(self.searches.censuses), &mut out);
         }
     }
@@ -374,9 +385,18 @@ impl Reporter {
                 self.on_lost(flight.cargo, Some(id), why);
             }
         }
+        let mut has_lapsed = false;
         while let Some((ticket, mut tally)) = self.batches.take_ended(now.steady) {
+            has_lapsed |= tally.failures.iter().any(|(_, why)| *why == RowFailure::Unknown);
             self.stragglers.on_ended(ticket, &mut tally, |agency| commander.spare_id(agency));
             updates.push(now, News::Reported(ticket, tally));
+        }
+        // Their ticks may be given up, and be certified only after the caller's later rows have applied.
+        for (id, flight) in self.flights.iter().filter(|_| has_lapsed) {
+            let mut rows = flight.cargo.rows().iter().filter_map(|it| it.lead);
+            if commander.is_held(*id) && rows.any(|row| !self.batches.is_open(row)) {
+                commander.withdraw(*id);
+            }
         }
         self.batches.next_end().min(if self.tracks.len() > 0 || !self.stragglers.is_empty() {
             self.next_review
@@ -396,7 +416,7 @@ impl Reporter {
     fn send(
         &mut self,
         (agency, region): Lane,
-        (bulletin, not_before): (Bulletin, Tick),
+        (bulletin, dates): (Bulletin, Dates),
         cargo: Cargo,
         out: &mut Dispatch,
     ) {
@@ -404,7 +424,7 @@ impl Reporter {
         let id = match out.commander.issue(
             (out.now, out.schedule, out.is_running),
             agency,
-            (order, not_before),
+            (order, dates.not_before),
         ) {
             Ok(issued) => issued.id,
             Err(_) => return self.on_lost(cargo, None, None),
@@ -414,8 +434,9 @@ impl Reporter {
                 self.tracks.get(*slot).expect("it was queued").on_sent(id, errand.can_act());
             }
         }
+        out.commander.hold(id, dates.certified);
         out.updates.divert(id);
-        self.flights.insert(id, Flight { region, cargo, not_before, since: out.now.steady });
+        self.flights.insert(id, Flight { region, cargo, dates, since: out.now.steady });
     }
 
     /// A bulletin has ended with no replies, or has got no id. Its rows are made anew, unless the clock
@@ -457,7 +478,7 @@ impl Reporter {
     /// Returns the lanes whose regions have been taking our commands since the last review.
     fn review_flights(&mut self, out: &mut Dispatch) -> BTreeSet<Lane> {
         let (earlier, mut served) = (std::mem::take(&mut self.stalls), BTreeSet::new());
-        for (id, Flight { region, since, not_before, cargo }) in &mut self.flights {
+        for (id, Flight { region, since, dates, cargo }) in &mut self.flights {
             let known = self.progress.entry((id.agency, *region)).or_default();
             if let Some(progress) = out.commander.progress(*id).filter(|it| it > known) {
                 *known = progress;
@@ -467,7 +488,7 @@ impl Reporter {
                 self.stalls.insert(*region, earlier.get(region).map_or(0, |reviews| reviews + 1));
             }
             // Made anew, it would lose its place in the line.
-            if served.contains(&(id.agency, *region)) && *not_before <= out.time.tick {
+            if served.contains(&(id.agency, *region)) && dates.not_before <= out.time.tick {
                 *since = out.now.steady;
             }
             if out.now.steady >= *since + BULLETIN_PATIENCE {
@@ -488,9 +509,6 @@ impl Reporter {
         let is_due = |region| stalls.get(&region).is_some_and(|it| it % STALL_SEARCH_REVIEWS == 0);
         for slot in tracks.slots() {
             let Some(track) = tracks.get(slot) else { continue };
-            if out.time.is_confirmed() {
-                track.steps.review(now, out.commander);
-            }
             if track.activity == Activity::Idle {
                 track.idle_reviews += 1;
                 let is_stale = track.idle_reviews > idle_max
@@ -512,8 +530,7 @@ impl Reporter {
                 let waits_its_turn = region.is_some_and(|it| served.contains(&(track.agency, it)));
                 let awaits_room = matches!(track.standing, Standing::Reserved(_))
                     && sweeps.is_on((track.agency, track.home(world)));
-                let awaits_tick = out.is_running && track.wishes.not_before() > now;
-                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room || awaits_tick {
+                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room {
                     track.wishes.rows().for_each(|row| batches.on_progress(row, out.now.steady));
                 }
                 if !awaits_room {

@@ -23,14 +23,16 @@ pub(super) struct Errand {
     pub overtaken: BTreeSet<u64>,
     /// The bulletins that would undo its commands, each with the last tick in which it may act.
     pub behind: BTreeMap<CommandId, Tick>,
+    /// Nothing is signed until its region has certified this tick.
+    pub needs_certified: Tick,
     /// The pursuit's progress, and the tick that was due when we learnt of it.
     progress: (Tick, Tick),
 }
 
 impl Errand {
     pub fn new(queue: Queue, pursuit: Pursuit) -> Self {
-        let (entry, given_up, overtaken, behind, progress) = Default::default();
-        Self { queue, pursuit, entry, given_up, overtaken, behind, progress }
+        let (entry, given_up, overtaken, behind, needs_certified, progress) = Default::default();
+        Self { queue, pursuit, entry, given_up, overtaken, behind, needs_certified, progress }
     }
 
     /// When it last got somewhere. News that is read late counts from then, since we can act no sooner.
@@ -57,6 +59,10 @@ impl Errand {
     pub fn region(&self) -> RegionId {
         let named = || self.queue.head().and_then(named_region);
         self.queue.route().map(|it| it.region).or_else(named).unwrap_or(self.pursuit.place.region)
+    }
+
+    pub fn is_held(&self, watches: &RegionWatches) -> bool {
+        self.needs_certified > watches.played(self.region())
     }
 
     /// The regions that it must read.
@@ -122,7 +128,9 @@ impl Errand {
             self.pursuit.has_given_up = true;
             return self.queue.call_off(dates, |stop| load.offer(stop));
         }
-        while let Some((route, number)) = self.next(send, watches) {
+        while !self.is_held(watches)
+            && let Some((route, number)) = self.next(send, watches)
+        {
             let may_go =
                 route.region == region && self.queue.command(number).valid_from <= dates.list;
             if !may_go

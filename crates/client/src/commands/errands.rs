@@ -134,10 +134,14 @@ impl Errands {
     }
 
     /// Makes no more copies of a command. Returns the last tick in which its outstanding one may act.
-    pub fn overtake(&mut self, id: CommandId) -> Option<Tick> {
+    fn overtake(&mut self, id: CommandId) -> Option<Tick> {
         let errand = self.stir(*self.queued.get(&id)?)?;
         errand.overtaken.insert(id.number);
         errand.queue.acts_until(id.number)
+    }
+
+    pub fn hold(&mut self, id: CommandId, certified: Tick) {
+        self.stir(self.queued[&id]).expect("a command has its queue").needs_certified = certified;
     }
 
     /// Has a command take effect only when this bulletin no longer can.

@@ -64,20 +64,28 @@ impl Errand {
     }
 }
 
+/// When a bulletin may leave.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Dates {
+    /// The first tick that may take it.
+    pub not_before: Tick,
+    /// It is not signed until its region has certified this tick.
+    pub certified: Tick,
+}
+
 #[derive(Default)]
 pub(super) struct Draft {
     pub bulletin: Bulletin,
     pub rows: Vec<SentRow>,
-    pub not_before: Tick,
+    pub dates: Dates,
     bytes: usize,
 }
 
-/// A row, the first tick that may take it, its track, and the caller's row that it is for.
-type Taken = ((Outgoing, Tick), (Slot, Option<RowId>));
+/// A row, when it may leave, its track, and the caller's row that it is for.
+type Taken = ((Outgoing, Dates), (Slot, Option<RowId>));
 
 /// Bulletins keep no order, with each other or with commands. So a spawn rests while its entity is among
-/// those that are `doomed`, and a report waits while an abandoned command could undo it. A row with no tick
-/// waits for the one that it was given.
+/// those that are `doomed`, and a report waits while an abandoned command could undo it.
 pub(super) fn take_rows(
     lane: Lane,
     (tracks, batches): (&mut Tracks, &mut Batches),
@@ -97,7 +105,6 @@ pub(super) fn take_rows(
         let spawns = first.is_some_and(|it| it.rank().is_none());
         let reported = track.id().filter(|_| first.and_then(Statement::report).is_some());
         let clear = reported.map_or(Tick(0), |id| out.commander.make_way_for_report(id));
-        let clear = clear.max(track.wishes.not_before());
         // While the clock stands still, its bulletin is refused.
         let must_wait = out.is_running && clear > now.next();
         match track.standing {
@@ -114,7 +121,9 @@ pub(super) fn take_rows(
             _ => {}
         }
         let (row, not_before) = track.take_row(now, world);
-        rows.push(((row, not_before.max(clear)), (slot, track.wishes.lead().map(|it| it.row))));
+        let dates =
+            Dates { not_before: not_before.max(clear), certified: track.wishes.needs_certified() };
+        rows.push(((row, dates), (slot, track.wishes.lead().map(|it| it.row))));
     }
     waiting.into_iter().for_each(|slot| tracks.change(slot, world, Track::wake));
     rows
@@ -128,12 +137,13 @@ pub(super) fn draft(mut rows: Vec<Taken>) -> Vec<Draft> {
         Outgoing::Report(id, _) => (1, Some(*id)),
     });
     let mut drafts = Vec::<Draft>::new();
-    for ((row, not_before), (slot, lead)) in rows {
+    for ((row, dates), (slot, lead)) in rows {
         if drafts.last().is_none_or(|last| last.bytes >= BULLETIN_BYTES_FULL) {
             drafts.push(Draft::default());
         }
         let draft = drafts.last_mut().expect("there is one");
-        draft.not_before = draft.not_before.max(not_before);
+        draft.dates.not_before = draft.dates.not_before.max(dates.not_before);
+        draft.dates.certified = draft.dates.certified.max(dates.certified);
         let errand = match row {
             Outgoing::Step(step) => {
                 let errand = Errand::of(&step);

@@ -161,12 +161,8 @@ impl Track {
         if let Standing::At(id, _) = self.standing { Some(id) } else { None }
     }
 
-    pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches, world: &World) {
+    pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches) {
         self.idle_reviews = 0;
-        if wish.is_undated {
-            self.steps.dates_from = self.wishes.date_for(&wish, self.steps.dates_from);
-            wish.statement.postpone(self.steps.dates_from, world);
-        }
         if let Statement::Removal(tick) = wish.statement {
             self.removed_until = self.removed_until.max(tick.next());
         }
@@ -179,7 +175,7 @@ impl Track {
 
     /// See [`Wishes::prune`].
     pub fn prune(&mut self, now: Tick, batches: &mut Batches, world: &World) {
-        self.wishes.prune(horizon(world, now).max(self.steps.dates_from), batches);
+        self.wishes.prune(horizon(world, now), batches);
     }
 
     pub fn unawaited_bulletins(&self, batches: &Batches) -> impl Iterator<Item = CommandId> {
@@ -249,7 +245,7 @@ impl Track {
     /// The step in this bulletin could have acted, and no longer can.
     pub fn on_ended(&mut self, bulletin: CommandId, is_void: bool) {
         self.wishes.on_ended(bulletin.number, is_void);
-        self.steps.on_ended(bulletin, is_void);
+        self.steps.on_ended(bulletin);
     }
 
     pub fn last_left_for(&self, row: RowId) -> bool {

@@ -10,6 +10,8 @@ pub const SEND_ROWS_MAX: usize = 8 << 10;
 pub const SEND_BIRTH_BYTES_FULL: usize = 256 << 10;
 /// A bulletin whose line has not moved for this long is taken back, and its rows are made anew.
 pub const BULLETIN_PATIENCE: Duration = Duration::from_secs(5);
+/// Bulletins that wait for the blocks of this many recent ticks do not hold up those of later rows.
+pub const CERTIFIED_LAG_TICKS: u32 = 20;
 
 /// However long its rows wait their turn, a batch gets no more than this on top of its timeout.
 pub const TURN_PATIENCE: Duration = Duration::from_secs(300);

@@ -34,9 +34,9 @@ pub(super) struct Wish {
     pub tolerance: u32,
     claim: Claim,
     /// Its caller gave it no tick.
-    pub is_undated: bool,
-    /// The tick that it came with. Of two that were put off to the same tick, this tells the newer.
-    given: Tick,
+    is_undated: bool,
+    /// Its caller has dated it after the tick of the call.
+    is_ahead: bool,
     /// The number of the first bulletin that left for its turn after it came.
     asked_in: Option<u64>,
     /// How many steps for it can still act, and whether one that has ended may have.
@@ -53,7 +53,7 @@ impl Wish {
             _ => Claim::Spent,
         };
         Self {
-            given: statement.rank().map_or(Tick(0), |it| it.tick),
+            is_ahead: !is_undated && statement.rank().is_some_and(|it| it.tick > called),
             statement,
             row,
             tolerance,
@@ -124,19 +124,10 @@ impl Wishes {
         &self.all[..self.turn]
     }
 
-    /// The first tick that may take a step for the first turn. A row with no tick is never ahead of its
-    /// region, where it would supersede later ones.
-    pub fn not_before(&self) -> Tick {
-        self.lead().filter(|it| it.is_undated).and_then(Wish::rank).map_or(Tick(0), |it| it.tick)
-    }
-
-    /// The tick to which a wish is put off, if none may be from before `first`. A report must beat the
-    /// older removals that wait for that tick.
-    pub fn date_for(&self, wish: &Wish, first: Tick) -> Tick {
-        let removal = Some(Rank { tick: first, is_removal: true });
-        let beats = |it: &Wish| it.rank() == removal && it.given < wish.given;
-        let slips = wish.given <= first && !wish.is_removal() && self.all.iter().any(beats);
-        if slips { first.next() } else { first }
+    /// The tick that must be certified before a step is signed for the first turn. One that is only due
+    /// may yet be given up, and a row from then would outrank those that come after the resume.
+    pub fn needs_certified(&self) -> Tick {
+        self.lead().filter(|it| !it.is_ahead).and_then(Wish::rank).map_or(Tick(0), |it| it.tick)
     }
 
     pub fn rows(&self) -> impl DoubleEndedIterator<Item = RowId> {
@@ -327,8 +318,7 @@ impl Wishes {
         while let Some(next) = self.all.get(self.turn)
             && next.rank().is_some() == self.all[0].rank().is_some()
         {
-            let lead = &self.all[self.lead];
-            if (next.rank(), next.given) > (lead.rank(), lead.given) {
+            if next.rank() > self.all[self.lead].rank() {
                 self.lead = self.turn;
             }
             self.turn += 1;

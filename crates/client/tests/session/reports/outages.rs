@@ -1,4 +1,4 @@
-//! Rows with no tick, when an outage has set the clock back.
+//! Rows from the present, when an outage has set the clock back.
 
 use baton_protocol::{ClockChange, ClockState};
 
@@ -11,16 +11,31 @@ fn begin_undated(bench: &mut Bench, timeout_ms: u64, row: impl FnOnce(Tick) -> K
     bench.ask(|it, now| it.report_on(now, US, vec![row(called)], terms)).unwrap()
 }
 
-/// A report has left 0.9 s into an outage, and is unknown. The clock has just gone back, and the client
-/// has had no warning. The west has kept that report's list, or lost it.
+fn restart(bench: &mut Bench) {
+    let clock = bench.servers[0].clock.clone();
+    bench.restart();
+    bench.servers.iter_mut().for_each(|server| server.clock = clock.clone());
+    bench.report([]);
+}
+
+/// A report from 0.9 s into an outage is unknown. The west has kept any list with it, or lost that.
 fn just_resumed(is_kept: bool) -> Bench {
+    let mut bench =
+        after_outage(900, is_kept, |bench| begin_undated(bench, 8_000, |now| parked("a", 20, now)));
+    bench.run_ticks(1);
+    bench
+}
+
+/// The clock has just gone back, and the client has had no warning.
+fn after_outage(old_ms: u64, is_kept: bool, old: impl FnOnce(&mut Bench) -> Ticket) -> Bench {
     let mut bench = bench();
     bench.report([parked("a", 10, bench.tick())]);
+    bench.run_ticks(1);
     bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
     let stopped = bench.group(WEST).region.tip().tick;
-    bench.run_ms(900);
+    bench.run_ms(old_ms);
     bench.group(WEST).drops_commands = !is_kept;
-    let old = begin_undated(&mut bench, 8_000, |now| parked("a", 20, now));
+    let old = old(&mut bench);
     assert_eq!(bench.tally(old).failures, [(0, RowFailure::Unknown)]);
     let interrupted = ClockState { certified: None, interrupted_at: Some(stopped) };
     let resumed =
@@ -28,7 +43,7 @@ fn just_resumed(is_kept: bool) -> Bench {
     bench.go_back_to(stopped);
     say(&mut bench, 0..4, &resumed);
     bench.groups.iter_mut().for_each(|it| (it.is_stalled, it.drops_commands) = (false, false));
-    bench.run_ticks(1);
+    bench.run_ms(2);
     bench
 }
 
@@ -39,11 +54,7 @@ fn the_first_row_after_an_outage_supersedes_no_later_one() {
         let mut bench = just_resumed(is_kept);
         let first = begin_undated(&mut bench, 8_000, |now| parked("a", 30, now));
         assert_eq!(counts(bench.tally(first)), [1, 0, 0], "case {case}");
-        if restarts {
-            let clock = bench.servers[0].clock.clone();
-            bench.restart();
-            bench.servers.iter_mut().for_each(|server| server.clock = clock.clone());
-        }
+        restarts.then(|| restart(&mut bench));
         bench.run_ticks(1);
         let now = bench.tick();
         let later = if removes { removal("a", now) } else { parked("a", 150, now) };
@@ -54,7 +65,7 @@ fn the_first_row_after_an_outage_supersedes_no_later_one() {
 }
 
 #[test]
-fn of_the_rows_that_wait_after_an_outage_the_newest_wins() {
+fn of_the_rows_after_an_outage_the_newest_wins() {
     for places in [[Some(30), Some(150)], [None, Some(150)], [Some(30), None]] {
         let mut bench = just_resumed(true);
         let tickets = places.map(|x_m| {
@@ -66,4 +77,38 @@ fn of_the_rows_that_wait_after_an_outage_the_newest_wins() {
         bench.run_ticks(200);
         assert_eq!(bench.owners(), Vec::from_iter(places[1].map(|_| MIDDLE)), "{places:?}");
     }
+}
+
+/// The old row is dated by its caller or by its client. That is restarted, or lives on unaware.
+#[test]
+fn a_row_from_an_outage_does_not_undo_another_clients_from_after_the_resume() {
+    for case in 0..8 {
+        let [is_dated, removes, restarts] = [1, 2, 4].map(|bit| case & bit > 0);
+        let row = |now| if removes { removal("a", now) } else { parked("a", 20, now) };
+        let mut bench = after_outage(900, true, |bench| {
+            let (rows, timeout) = (vec![row(bench.tick())], Duration::from_secs(8));
+            match is_dated {
+                true => bench.ask(|it, now| it.report(now, US, rows, 0, timeout)).unwrap(),
+                false => begin_undated(bench, 8_000, row),
+            }
+        });
+        restarts.then(|| restart(&mut bench));
+        bench.run_ticks(1);
+        let Statement::Position { report, .. } = parked("a", 150, bench.tick()).statement else {
+            unreachable!()
+        };
+        let bulletin = Bulletin { steps: Vec::new(), reports: vec![(FIRST, report)] };
+        bench.interfere(WEST, Order::Bulletin(WEST, bulletin.into()));
+        bench.run_ticks(200);
+        assert_eq!(bench.owners(), [MIDDLE], "case {case}");
+    }
+}
+
+#[test]
+fn a_row_in_the_first_moment_after_an_outage_beats_one_from_the_last_tick_before() {
+    let mut bench =
+        after_outage(0, true, |it| begin_undated(it, 8_000, |now| parked("a", 20, now)));
+    assert_eq!(bench.tick(), bench.group(WEST).region.tip().tick);
+    let first = begin_undated(&mut bench, 8_000, |now| parked("a", 150, now));
+    assert_eq!((counts(bench.tally(first)), bench.owners()), ([1, 0, 0], vec![MIDDLE]));
 }
