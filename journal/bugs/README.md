@@ -1057,3 +1057,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
 - [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
 - [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
+- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a slow neighbour keeps refusing

@@ -293,6 +293,33 @@ fn command_between_handoffs_of(ticks: u32, failure: &str) {
     }
 }
 
+#[test]
+fn a_vehicle_that_a_slow_neighbour_keeps_refusing_is_commanded_in_time() {
+    command_between_refusals(TRUCK, "it was free for 20 ticks at a time");
+}
+
+#[test]
+#[should_panic(expected = "known issue G1001")]
+fn the_rider_of_such_a_vehicle_is_commanded_in_time() {
+    command_between_refusals(EntityId(1), "known issue G1001: no notice says that it is back");
+}
+
+fn command_between_refusals(entity: EntityId, failure: &str) {
+    for start in (100..200).step_by(10) {
+        let person = Entity { kind: Kind::Person, ..vehicle(50, 1, Plan::Stop) };
+        let both = vec![vehicle(50, 20, Plan::Goto(at(150))), person];
+        let mut bench = Bench::new(row(2, both, |_| {}));
+        bench.send(Order::Close { region: MIDDLE, kinds: Kinds::from_iter([Kind::Vehicle]) });
+        bench.send(Order::Entity(EntityId(1), Action::Board { vehicle: TRUCK }));
+        bench.finish();
+        (bench.group(MIDDLE).border_ticks, bench.uplink_ms) = (50, 950);
+        bench.run_ticks(start);
+        let id = bench.send(set(entity)).id;
+        bench.run_ticks(300);
+        assert!(bench.answers().any(|it| it.id == id && it.result.is_ok()), "{failure}");
+    }
+}
+
 /// The truck zigzags, stays in the middle for so long, and returns to the west. Another is parked there.
 fn chased_until_it_rests(rest_ticks: i32, uplink_ms: u64) -> Bench {
     let zigzag = (0..8).map(|n| beside_border(if n % 2 == 0 { 1_000 } else { -1_000 }));
