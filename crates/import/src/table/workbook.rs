@@ -21,6 +21,8 @@ use super::{
 const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
 const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For a time since the \
                           start, format the cells as [h]:mm:ss";
+const DAYS: &str = "a fraction that is shown as a whole number, which is how pandas saves a \
+                    duration, in days. Write the seconds";
 const SHARED: &str = "merged with the row above: give each row its share";
 const UNSAVED: &str = "a formula whose result was not saved. Recalculate and save it in a \
                        spreadsheet, or write its value";
@@ -33,6 +35,9 @@ struct Sheet {
     name: String,
     heading: Heading,
     cells: Cells,
+    /// The row and column of each number of eighths below 1 that is formatted to show no decimals. Other
+    /// fractions of a day are known by their value.
+    hidden_fractions: Vec<(u32, u32)>,
 }
 
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
@@ -44,6 +49,7 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut sheet = find_sheet(&mut workbook, layout, &mut read).map_err(wrong)?;
     let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
     sheet.doubt_times(&looks.times);
+    sheet.doubt_seconds(layout);
     let unsaved = formulas::without_result((&mut workbook, &bytes), &sheet.name, &sheet.cells);
     for (row, column) in
         unsaved.map_err(|error| wrong(error.to_string()))?.into_iter().chain(looks.bare_formulas)
@@ -80,7 +86,9 @@ fn find_sheet(
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
             continue;
         }
-        let cells = cells_of(workbook, &name).map_err(|error| error.to_string())?;
+        let mut hidden_fractions = Vec::new();
+        let cells =
+            cells_of(workbook, &name, &mut hidden_fractions).map_err(|error| error.to_string())?;
         let text = |(place, cell): (_, &Cell)| Some((place, cell.text().ok()?.into_owned()));
         let texts = |(row, cells)| (row as usize + 1, filled(cells).filter_map(text).collect());
         let rows = cells.iter().map(|(row, cells)| texts((*row, cells)));
@@ -91,7 +99,7 @@ fn find_sheet(
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
-        found = Some(Sheet { name, heading, cells });
+        found = Some(Sheet { name, heading, cells, hidden_fractions });
     }
     found.ok_or_else(|| layout.no_header())
 }
@@ -100,7 +108,11 @@ fn filled(row: &BTreeMap<u32, Cell>) -> impl Iterator<Item = (usize, &Cell)> {
     row.iter().filter(|(_, cell)| **cell != Cell::Empty).map(|(at, cell)| (*at as usize, cell))
 }
 
-fn cells_of(workbook: &mut Workbook, sheet: &str) -> Result<Cells, calamine::Error> {
+fn cells_of(
+    workbook: &mut Workbook,
+    sheet: &str,
+    hidden_fractions: &mut Vec<(u32, u32)>,
+) -> Result<Cells, calamine::Error> {
     let mut cells = Cells::new();
     let mut put =
         |(row, column), cell| _ = cells.entry(row).or_default().entry(column).or_insert(cell);
@@ -110,6 +122,11 @@ fn cells_of(workbook: &mut Workbook, sheet: &str) -> Result<Cells, calamine::Err
             if *cell.get_value() != DataRef::Empty {
                 let format = values.styles().get(style).and_then(|it| it.number_format.as_ref());
                 let format = format.map_or("", |it| &it.format_code);
+                if format == "0"
+                    && matches!(*cell.get_value(), DataRef::Float(it) if 0.0 < it && it < 1.0 && it % 0.125 == 0.0)
+                {
+                    hidden_fractions.push(cell.get_position());
+                }
                 put(cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
             }
         }
@@ -144,6 +161,17 @@ impl Sheet {
                 let rows = self.cells.range_mut(top..=bottom);
                 let cells = rows.flat_map(|(_, row)| row.range_mut(left..=right));
                 cells.for_each(|(_, cell)| *cell = Cell::Other(CLOCK_TIME));
+            }
+        }
+    }
+
+    /// Three hours are 0.125 days, which nothing but the format tells from as many seconds.
+    fn doubt_seconds(&mut self, layout: &Layout) {
+        for &(row, column) in &self.hidden_fractions {
+            let named = self.heading.names.get(&(column as usize));
+            let named = named.and_then(|name| layout.column_named(name));
+            if named.is_some_and(|(index, _)| layout.columns[index].name.ends_with("_s")) {
+                self.cells.entry(row).or_default().insert(column, Cell::Other(DAYS));
             }
         }
     }

@@ -117,19 +117,30 @@ fn what_a_merged_cell_hides_is_not_read() {
     assert_eq!(load(&sample("covered-cell.ods")).map(|it| it.0), Ok(buses()));
 }
 
+/// A sample workbook, with one text replaced in each of its parts.
+fn edited(name: &str, from: &str, to: &str) -> Vec<u8> {
+    let mut old = zip::ZipArchive::new(std::fs::File::open(sample(name)).unwrap()).unwrap();
+    let mut new = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+    for index in 0..old.len() {
+        let part = old.by_index(index).unwrap();
+        let name = part.enclosed_name().unwrap();
+        new.start_file_from_path(name, zip::write::SimpleFileOptions::default()).unwrap();
+        let text = std::io::read_to_string(part).unwrap_or_default().replace(from, to);
+        std::io::Write::write_all(&mut new, text.as_bytes()).unwrap();
+    }
+    new.finish().unwrap().into_inner()
+}
+
 #[test]
 fn a_merge_that_reaches_over_a_cell_which_is_not_covered_is_refused() {
-    use std::io::{Cursor, Write, read_to_string};
-    let sound = std::fs::File::open(sample("covered-cell.ods")).unwrap();
-    let mut sound = zip::ZipArchive::new(sound).unwrap();
-    let mut faulty = zip::ZipWriter::new(Cursor::new(Vec::new()));
-    for name in ["mimetype", "META-INF/manifest.xml", "content.xml"] {
-        let text = read_to_string(sound.by_name(name).unwrap()).unwrap();
-        faulty.start_file(name, zip::write::SimpleFileOptions::default()).unwrap();
-        faulty.write_all(text.replace("covered-table-cell", "table-cell").as_bytes()).unwrap();
-    }
-    let error = load_text("a.ods", faulty.finish().unwrap().into_inner()).unwrap_err();
-    assert_says(error, "where a merged cell lies over it");
+    let faulty = edited("covered-cell.ods", "covered-table-cell", "table-cell");
+    assert_says(load_text("a.ods", faulty).unwrap_err(), "where a merged cell lies over it");
+}
+
+#[test]
+fn three_hours_from_pandas_are_not_taken_for_an_eighth_of_a_second() {
+    let book = edited("duration-pandas.xlsx", "0.01388888888888889", "0.125");
+    assert_says(load_text("a.xlsx", book).unwrap_err(), "a duration, in days");
 }
 
 #[test]
