@@ -10,4 +10,7 @@
 
 **Fix.** A region is done if its place is at `--until` or later, and the servers' oldest checkpoint is too. Ticks that they still have are recorded again, since a part may have been moved away for damage.
 
-**Tests.** `ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap`.
+A folder whose notes had been archived too was refused as in use. It is now known by its `recorder.place`.
+A new recording whose `--until` the servers have dropped still begins at their oldest checkpoint and exits with 0, but now says so.
+
+**Tests.** `ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap`. It was seen to fail without the fix.

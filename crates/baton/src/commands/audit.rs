@@ -79,6 +79,17 @@ impl fmt::Display for Audited {
                 listed(culprits.map(|(server, agency)| format!("server {server} ({agency})")));
             writeln!(f, "evidence\t{} in region {}: {culprits}", proof.offence, proof.region)?;
         }
+        if findings.lapsed_evidence > 0 {
+            write!(
+                f,
+                "evidence\t{} of a fork or a false block not weighed: ",
+                findings.lapsed_evidence
+            )?;
+            writeln!(
+                f,
+                "its signers' seats have changed since, so retired keys may have forged it"
+            )?;
+        }
         for violation in &findings.violations {
             match violation.kind {
                 Breach::Uncheckable => writeln!(f, "UNCHECKED\t{}", violation.message)?,

@@ -92,11 +92,14 @@ impl RecordCommand {
         let stopping = stop::flag()?;
 
         let folder = WorldFolder::new(&self.folder);
+        let is_new = !folder.world_file().exists();
         let (recorder, spans) = if is_recording(&self.folder) {
             Recorder::resume(&world, &self.folder)?
         } else {
-            let is_new = !folder.world_file().exists();
-            ensure!(is_new, "{} is in use: a recording needs a new folder", self.folder.display());
+            // All its parts may have been moved to an archive.
+            let is_free = is_new
+                || (PlaceFile::is_in(&self.folder) && folder.read_world()?.id() == world.id());
+            ensure!(is_free, "{} is in use: a recording needs a new folder", self.folder.display());
             (Recorder::create(&world, &self.folder, Coverage::Passive)?, Spans::new())
         };
         if !folder.world_file().exists() {
@@ -143,6 +146,11 @@ impl RecordCommand {
             recorded.gaps == 0,
             OutcomeUnknown("it has left gaps, which `baton audit` lists".into())
         );
+        if is_new && recorded.ticks.is_some_and(|[first, _]| until < first) {
+            remark(format!(
+                "The servers no longer have tick {until}, so only later ones are recorded."
+            ));
+        }
         Ok(exit_code(recorded.ticks.is_some() || recorded.archived))
     }
 }

@@ -239,7 +239,7 @@ fn ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap() {
     let (shell, _up) = without_its_recorder(Some(0), None);
     fs::create_dir(shell.path("archive")).unwrap();
     for file in fs::read_dir(shell.path("kept")).unwrap().map(Result::unwrap) {
-        if file.file_name().to_string_lossy().starts_with("crew") {
+        if file.file_name().to_string_lossy().ends_with(".part") {
             fs::rename(file.path(), shell.path("archive").join(file.file_name())).unwrap();
         }
     }
@@ -247,4 +247,6 @@ fn ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap() {
     eventually(|| shell.run("status").out.contains("RECORDING LOST").then_some(()));
     shell.ok("record kept --until 20");
     assert_eq!(shell.json("audit archive --with kept")["gaps"], json!([]));
+    let too_late = shell.ends_with(0, "record too-late --until 20");
+    assert!(too_late.errors.contains("no longer have tick 20"), "{}", too_late.errors);
 }

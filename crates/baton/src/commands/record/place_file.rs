@@ -54,6 +54,10 @@ impl PlaceFile {
         Ok(Self { path, home, regions, place, former_ids })
     }
 
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(FILE_NAME).exists()
+    }
+
     pub fn id(&self) -> u64 {
         self.place.recording
     }
