@@ -28,4 +28,4 @@ That costs one entry a minute in the notes and in each crew's part.
 To leave those times out would take them from every honest recording of format 9, back to its last change.
 
 **Tests of these.** `a_run_of_format_9_that_has_lost_its_notes_is_not_dated_by_those_of_the_run_before`, `an_auditor_who_lacks_an_amendment_says_so_and_finds_no_breach` and
-`times_count_as_proven_only_as_far_as_an_entry_was_made_after_them`.
+`times_count_as_proven_only_as_far_as_an_entry_was_made_after_them`. Each was seen to fail without its fix.

@@ -18,5 +18,6 @@ A larger default would narrow it, and waits for [R725](R725-full-history-slows-r
 **Fixed part.** A recorder goes on asking the others until all have refused, or it has not gained a second on the clock in 5 s. Without that rule a liar could keep it behind while later ticks were dropped too.
 With a silent server, a gap is now marked about 5 s later. Checkpoints that only one server has are left out.
 The tests are `a_recorder_gets_the_ticks_that_only_one_server_keeps` and `a_server_that_keeps_a_recorder_behind_delays_the_word_that_its_ticks_are_gone_by_seconds`.
+The first was seen to fail without the fix. On real processes, with one server that kept its history, three of four recorders had left a gap, and none of four does now.
 
 **Weighed.** Keeping a stopped recorder's ticks beyond the budget, while the disk has room, would let any agency fill the others' disks and slow their starts.

@@ -14,4 +14,4 @@
 
 **What is left.** A clone of a whole volume keeps those, and a file system with no times of birth has none. Such a copy should be given another path.
 
-**Tests.** `a_copy_at_the_same_path_on_another_machine_leaves_its_original_its_place`.
+**Tests.** `a_copy_at_the_same_path_on_another_machine_leaves_its_original_its_place`. It was seen to fail without the fix.

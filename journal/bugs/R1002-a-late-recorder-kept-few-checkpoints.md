@@ -12,4 +12,4 @@
 
 **Cost.** Catching up downloads a checkpoint for each minute, as keeping up does.
 
-**Tests.** `a_region_that_catches_up_faster_than_its_checkpoints_come_gets_one_of_each_minute`. The wait was tried only on real processes.
+**Tests.** `a_region_that_catches_up_faster_than_its_checkpoints_come_gets_one_of_each_minute`, which was seen to fail without the fix. The wait was tried only on real processes.

@@ -10,4 +10,4 @@
 
 **Fix.** The audit reads them all.
 
-**Tests.** `the_audit_finds_damage_to_any_parts_copy_of_a_schedule`.
+**Tests.** `the_audit_finds_damage_to_any_parts_copy_of_a_schedule`. It was seen to fail without the fix.

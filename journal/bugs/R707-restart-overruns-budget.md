@@ -14,3 +14,7 @@
 So a budget that holds under twice `keep_ticks` and three checkpoints can still be passed for a while: a tester saw 229 MiB with budgets of 160 and 200.
 
 **Tests.** `a_disk_that_has_filled_its_budget_goes_on_being_trimmed_after_a_restart`. `a_restart_does_not_push_the_disk_over_its_budget` is expected to fail.
+
+**Tried again.** With no renewal at all, the disk keeps to its budget after a restart, and the tests of the store, the node, long halts and disk faults pass. So none of those guards the renewal.
+It was not kept. It drops all that the narrower rule above dropped, and more, and a client that loses ticks is worse than a disk that is over its budget for some minutes.
+A client that was almost `keep_ticks` behind can have that time again only if the disk holds twice as much. What is left to try is to renew only the ticks of regions that were halted, with the simulator as judge.

@@ -15,5 +15,5 @@
 **Servers.** A retired server's mark names the server of its own agency that took its seats. The next branch lists that one, gives it the seats and retires the leaver.
 Seats that went to another agency may not fit this branch's groups, and an heir that is not its agency's next server would not find its key's file. Then the leaver stays, with a warning.
 
-**Tests.** `test_a_second_try_gives_back_no_key_that_the_first_has_changed` and `test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced`.
+**Tests.** `test_a_second_try_gives_back_no_key_that_the_first_has_changed` and `test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced`, of which the second was seen to fail without its fix.
 `test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit` is expected to fail.

@@ -17,4 +17,4 @@ With servers that were stopped for 1 to 3 s at a time, that happened in one run 
 
 **Tests.** `the_end_of_a_recording_reaches_servers_that_were_down_and_outlasts_their_crash`, which was seen to fail without the fix.
 
-**Attacked.** A tester found that the recorder went on recording while it waited, so that ending a whole recording late put a gap in it. It now takes no ticks once it is over. The test is `ending_a_stopped_recording_adds_no_ticks_to_it`.
+**Attacked.** A tester found that the recorder went on recording while it waited, so that ending a whole recording late put a gap in it. It now takes no ticks once it is over. The test is `ending_a_stopped_recording_adds_no_ticks_to_it`, which was seen to fail without that.

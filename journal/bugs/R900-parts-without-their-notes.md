@@ -14,4 +14,4 @@
 
 **What is left.** Parts of format 9 have no copies. With only their newest notes lost they still give wrong times, and an auditor still needs their amendments.
 
-**Tests.** `parts_that_have_lost_their_notes_give_true_times_or_none`.
+**Tests.** `parts_that_have_lost_their_notes_give_true_times_or_none`. It was seen to fail without the fix.

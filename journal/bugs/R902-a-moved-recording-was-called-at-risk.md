@@ -12,7 +12,7 @@
 
 **Weighed.** A move to another machine, or on a file system with no times of birth, still counts as a copy. To end an original's place would silence a true warning.
 
-**Tests.** `a_recording_that_has_moved_ends_its_former_place`.
+**Tests.** `a_recording_that_has_moved_ends_its_former_place`. It was seen to fail without the fix.
 
 **Tried again.** On the new machine a move and a copy are the same files. A server cannot tell either, since an original that has died and one that has moved are both silent.
 Ending the old place only at `--until` would still silence a dead original whose copy was merely brought up to date. A false warning ends by itself once the old ticks are gone, and a missing one loses ticks, so it stays.

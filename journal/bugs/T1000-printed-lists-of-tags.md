@@ -12,4 +12,4 @@
 
 **Cost.** A single tag that is meant to be `[a]` or `{a}` loses its brackets. `(a)` keeps them, since no program writes a list so.
 
-**Tests.** `a_list_of_tags_is_read_as_each_program_prints_it`.
+**Tests.** `a_list_of_tags_is_read_as_each_program_prints_it`. It was seen to fail without the fix.

@@ -11,4 +11,4 @@ But a name that passed 64 characters only in NFD, as a long Vietnamese or Korean
 
 **Fix.** A name that is too long is composed first. Others are not, since composing replaces the rarer forms of some Chinese characters.
 
-**Tests.** `a_name_is_not_shortened_for_how_its_accents_were_saved`.
+**Tests.** `a_name_is_not_shortened_for_how_its_accents_were_saved`. It was seen to fail without the fix.

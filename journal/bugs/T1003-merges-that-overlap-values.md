@@ -10,4 +10,4 @@
 
 **Fix.** Such a file is refused, with the row and the remedy. Cutting the merge short would still fill empty cells that it was never meant to cover.
 
-**Tests.** `a_merge_that_reaches_over_a_cell_which_is_not_covered_is_refused`.
+**Tests.** `a_merge_that_reaches_over_a_cell_which_is_not_covered_is_refused`. It was seen to fail without the fix.

@@ -10,4 +10,4 @@
 
 **Fix.** The others are tied to none, so such a row is said to need a new cue.
 
-**Tests.** `an_old_cue_whose_row_has_left_the_list_sets_off_no_later_row`.
+**Tests.** `an_old_cue_whose_row_has_left_the_list_sets_off_no_later_row`. It was seen to fail without the fix.

@@ -20,4 +20,4 @@
 
 **Tests.** `test_an_interval_and_a_list_in_parquet_load_as_their_texts_do`, `a_system_with_a_height_or_in_the_old_form_is_judged_by_its_datum`.
 
-**Attacked.** A tester found that the same list in pandas' CSV gave the tags `['a'` and `'b']`. It is now read as a list, and so are [other programs' lists](T1000-printed-lists-of-tags.md). A bare `0 days` is refused.
+**Attacked.** A tester found that the same list in pandas' CSV gave the tags `['a'` and `'b']`. It is now read as a list, which `a_label_is_read_apart_from_the_attributes` was seen to need, and so are [other programs' lists](T1000-printed-lists-of-tags.md). A bare `0 days` is refused.
