@@ -1,17 +1,19 @@
 # B803. A vehicle was drawn inside a region that refused it
 
-**State:** fixed for closed and stopped regions
+**State:** fixed
 
 **Found by.** A tester of the map, in Chromium.
 
 **How it showed.** At ten times real time it was 38 m inside, for a moment.
 
-**Cause.** Between views the page lets each entity go on, whatever lies ahead.
+**Cause.** Between views the page let each entity go on, whatever lay ahead.
 
-**Fix.** It goes no further than the border of a region that is closed to its kind, or is not sound.
+**Fix.** It goes no further than the edge of its region, until a view has it in the next. A first fix stopped it only before a region that was closed or not sound. That left refusals for a quota, which no page can foresee, and closures that its status did not have yet.
 
-**What is left.** A refusal for a quota, which no page that guesses ahead can know. Take two histories with the same last view, in which the agency has room for one more beyond the border. In one, it spawns an entity there before the vehicle arrives.
-Until the next view the page draws both alike, and so one wrongly. To stop at every border would be as far off at each crossing that is accepted, as nearly all are.
+**Cost.** An entity that is accepted is drawn at the border until the next view, a quarter of a second later at most, and then eased on. That is up to 5 m at 20 m/s, and 50 m at ten times real time.
+One that a view caught in its handoff already stood there.
 
-**Tests.** "none is drawn inside a region that is closed to it, or has stopped", in `reckoning.test.ts`. In Chromium, with the last view before the border held, a fast vehicle was over 200 m inside before the fix, and on the border after it.
-"known issue B803" there is expected to fail.
+**Checks.** In Chromium, in a world with an `entities_max` of 1, the last view before the border was held. The region refused the truck. It was drawn about 40 m inside before the fix, and on the border after it.
+
+**Tests.** `test_a_truck_is_not_drawn_in_a_region_that_has_yet_to_accept_it`, in Chromium, which was seen to fail without the fix.
+"none is drawn inside a region that has yet to accept it", in `reckoning.test.ts`, has the cases of the first fix's test and of the one that was expected to fail.

@@ -11,7 +11,7 @@ import {
   type World,
 } from "../gateway/types";
 import { decodeView, type View } from "../gateway/view";
-import { secondsToBarriers } from "./barriers";
+import { secondsToBorders } from "./borders";
 import { conditions, holds, liars } from "./condition";
 import { fitsAsEntities } from "./detail";
 import { Freshness } from "./freshness";
@@ -166,15 +166,9 @@ export class Picture {
     return this.followScreen(VIEW_EVERY_MS, ask, (answer, isContinued) => {
       const view = answer && this.playhead ? this.played(answer, this.playhead) : answer;
       const before = (isContinued && this.reckoning.peek()) || undefined;
-      const status = this.status.peek().regions;
       this.reckoning.value =
         view &&
-        new Reckoning(
-          view,
-          performance.now(),
-          before,
-          secondsToBarriers(view, this.world.regions, status),
-        );
+        new Reckoning(view, performance.now(), before, secondsToBorders(view, this.world.regions));
       this.density.value = null;
       this.extendTrails(view, isContinued);
     });

@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
-import type { Kind, Region, RegionStatus } from "../gateway/types";
+import type { Region } from "../gateway/types";
 import { State, type View } from "../gateway/view";
-import { secondsToBarriers } from "./barriers";
+import { secondsToBorders } from "./borders";
 import { EASE_MS, HORIZON_MS, Reckoning } from "./reckoning";
 
 /** The world's clock is nowhere near the page's, which starts at zero. */
@@ -52,21 +52,13 @@ const regions: Region[] = [0, 1].map((region) => ({
   group: [],
 }));
 
-test("none is drawn inside a region that is closed to it, or has stopped", () => {
-  const drawn = (vx: number, closed: Kind[], health: RegionStatus["health"] = "ok") => {
-    const view = { ...viewAt(0, { id: 7, x: 990, vx, kind: 2 }), speed: 10 };
-    const limitsS = secondsToBarriers(view, regions, [{ region: 1, health, closed }]);
-    return new Reckoning(view, 0, undefined, limitsS).at(250).x(0);
+test("none is drawn inside a region that has yet to accept it", () => {
+  const drawn = (x: number, vx: number, speed: number) => {
+    const view = { ...viewAt(0, { id: 7, x, vx, kind: 2 }), speed };
+    return new Reckoning(view, 0, undefined, secondsToBorders(view, regions)).at(250).x(0);
   };
-  expect([drawn(20, ["vehicle"]), drawn(20, [], "unreachable")]).toEqual([1000, 1000]);
-  expect([drawn(20, ["person"]), drawn(-20, ["vehicle"])]).toEqual([1040, 940]);
-});
-
-test("known issue B803: one is drawn inside a region whose quota then refuses it", () => {
-  const view = viewAt(0, { id: 7, x: 999, vx: 20, kind: 2 });
-  const limitsS = secondsToBarriers(view, regions, [{ region: 1, health: "ok", closed: [] }]);
-  const drawnX = new Reckoning(view, 0, undefined, limitsS).at(250).x(0);
-  expect(() => expect(drawnX, "known issue B803").toBe(1000)).toThrow("known issue B803");
+  expect(drawn(999, 20, 1)).toBeCloseTo(1000);
+  expect([drawn(990, 20, 10), drawn(990, -20, 10)]).toEqual([1000, 940]);
 });
 
 test("one that is held is never drawn over the border", () => {
