@@ -10,7 +10,7 @@
 
 **Fix.** Whenever the stopwatch starts, each thing is aged by the time for which the clock has run since it stopped, or since its own packet came if that is later.
 A first draft did that only straight after a gap, and its test failed in 2 of 29 runs under load, against none of 24 now. By reading, a bridge that wakes may still have the old schedule for a moment.
-A missed pause could have the same race, but it did not show in 96 stalls.
+A missed pause did not show that race in 96 stalls, but [did with the servers out of reach](B1000-a-bridge-that-was-cut-off-missed-a-pause.md).
 
 **Cost.** That time is reckoned at the clock's present speed, so it is not exact if the speed also changed in the stall. A thing still goes stale later by the stall.
 

@@ -191,9 +191,10 @@ def confirmed(bridge):
     return sum(map(int, re.findall(r'reports_total{outcome="confirmed"} (\d+)', bridge.counts())))
 
 
-def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
-    # At one tick a second, the answer to a question takes as long as on a very busy machine.
-    world, phone = make_world("--tick-hz", 1), Phone(taky, loop)
+# At one tick a second, the answer to a question takes as long as on a very busy machine.
+@pytest.mark.parametrize("rate", [(), ("--tick-hz", 1)], ids=["default", "1 Hz"])
+def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky, loop, rate):
+    world, phone = make_world(*rate), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
     fast, overtaken, moved = position("fast", stale=900), position("moved"), position("moved")
     fast.set("time", (datetime.now(UTC) + timedelta(minutes=5)).isoformat())
@@ -291,6 +292,34 @@ def test_nothing_times_out_in_a_pause_that_the_bridge_has_missed(make_world, tak
     entity(gateway, "tak/later")
     # On a busy machine the clock itself may have run for that long.
     assert "tak/crew" in by_key(gateway) or gateway.json("/v1/time")["exercise_s"] > began + 12
+
+
+def test_nothing_times_out_in_a_pause_that_the_bridge_cannot_hear_of(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    began = gateway.json("/v1/time")["exercise_s"]
+    phone.send(position("crew", stale=20))
+    entity(gateway, "tak/crew")
+    bridge.pause()
+    # A server tells of a pause over every link that it has.
+    for server in world.servers.values():
+        server.kill()
+    world.start_servers()
+    world.run("clock", "pause")
+    for server in world.servers.values():
+        server.pause()
+    bridge.resume()
+    time.sleep(21)
+    for server in world.servers.values():
+        server.resume()
+    world.run("clock", "resume")
+    phone.send(position("later"))
+    entity(gateway, "tak/later")
+    # A removal that has failed is sent again a second later.
+    time.sleep(3)
+    # On a busy machine the clock itself may have run for that long.
+    assert "tak/crew" in by_key(gateway) or gateway.json("/v1/time")["exercise_s"] > began + 17
 
 
 def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(make_world, taky, loop):

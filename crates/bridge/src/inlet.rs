@@ -85,6 +85,17 @@ impl Inlet {
         }
     }
 
+    /// The same, by a schedule that they have just vouched for. An older one may lack a pause.
+    async fn fresh_time(&self) -> Time {
+        loop {
+            match self.client.confirm_fresh_time(self.gateway.timeout()).await {
+                Ok(time) => return time,
+                Err(error) => tracing::warn!(%error, "nothing can be reported"),
+            }
+            sleep(RETRY).await;
+        }
+    }
+
     /// By the servers' clocks.
     pub fn unix_us(&self, then: Instant) -> i64 {
         self.client.time().unix_us - then.elapsed().as_micros() as i64
@@ -108,7 +119,11 @@ impl Inlet {
         let mut last_glance = (Duration::ZERO, Instant::now());
         loop {
             sleep(GLANCE).await;
-            let time = self.confirmed_time().await;
+            let (asked, mut time) = (Instant::now(), self.fresh_time().await);
+            // That answer may be from before a stall.
+            if asked.elapsed() > STALL {
+                time = self.fresh_time().await;
+            }
             let mut tracks = lock(&self.tracks);
             // While we were stalled or cut off, the stopwatch has missed any resume or pause.
             if let Some(stopped) = lock(&self.stopwatch).set_running(time.phase.is_running()) {
