@@ -314,6 +314,25 @@ def test_a_thing_keeps_its_entity_though_a_stalled_bridge_has_lost_its_packets(
     )
 
 
+def test_only_the_named_machines_make_entities(make_world):
+    world = make_world()
+    bridge = Bridge(world, "dis", "--listen", "127.0.0.1:0", "--from", "127.0.0.2,127.0.1.0/24")
+    for number, machine in enumerate(["127.0.0.9", "127.0.0.2", "127.0.1.7"], 1):
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+            sender.bind((machine, 0))
+            sender.sendto(tanker(number), bridge.address)
+    eventually(lambda: sum(bridge.received().values()) == 3, "the packets")
+    assert bridge.received() == {"other_sender": 1, "taken": 2}
+
+
+def test_it_is_not_open_to_every_machine_unless_it_is_told_so(make_world):
+    command = [BATON, "bridge", "dis", "--listen", "0.0.0.0:0", "--until-end-of-input"]
+    refused = subprocess.run(
+        command, cwd=make_world().folder, input=b"", capture_output=True, timeout=PATIENCE_S
+    )
+    assert (refused.returncode != 0, b"--from" in refused.stderr) == (True, True)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K23")
 def test_a_stranger_who_reaches_the_port_makes_no_entity(make_world):
     bridge = Bridge(make_world(), "dis", "--listen", "127.0.0.1:0")

@@ -21,6 +21,11 @@ pub enum StartError {
     NoInterface(SocketAddrV4),
     #[error("{0} names no one machine or no port to send to")]
     NoDestination(SocketAddrV4),
+    #[error(
+        "whoever reaches {0} could make the agency's entities: name the simulators' machines, \
+         as in --from 10.0.0.6,10.0.0.7 or --from 10.0.0.0/24"
+    )]
+    NoSenders(SocketAddrV4),
     #[error("cannot use {0}: {1}")]
     Socket(SocketAddrV4, io::Error),
     #[error("{0:?} is neither a host's name nor an address")]

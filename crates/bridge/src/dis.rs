@@ -6,6 +6,7 @@ mod earth;
 mod encode;
 mod outlet;
 mod roster;
+mod senders;
 mod sockets;
 mod types;
 
@@ -15,9 +16,10 @@ use std::{
 };
 
 pub use decode::decode;
+pub use senders::Network;
 use tokio::net::UdpSocket;
 
-use crate::{Bridge, StartError, inlet::Inlet};
+use crate::{Bridge, Dropped, StartError, inlet::Inlet};
 
 /// Who the bridge is on the network.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +32,8 @@ pub struct Identity {
 pub struct Settings {
     pub identity: Identity,
     pub listen: Option<SocketAddrV4>,
+    /// Whose PDUs are taken in. With none, this machine's and those of the one that it sends to.
+    pub from: Vec<Network>,
     pub send: Option<SocketAddrV4>,
     /// This machine's address on the network of a multicast group.
     pub interface: Option<Ipv4Addr>,
@@ -41,26 +45,44 @@ pub struct Settings {
 
 /// Returns the address that it listens on.
 pub fn start(bridge: &Bridge, settings: Settings) -> Result<Option<SocketAddr>, StartError> {
-    let Settings { identity, listen, send, interface, filter, ground_m } = settings;
+    let Settings { identity, listen, from, send, interface, filter, ground_m } = settings;
     let _inside = bridge.enter();
     let incoming = listen.map(|address| sockets::listening(address, interface)).transpose()?;
-    if let Some(address) = send {
+    let outgoing = send.map(|address| sockets::sending(address, interface)).transpose()?;
+    let from = match listen.filter(|_| from.is_empty()) {
+        Some(address) => {
+            let own = interface.filter(|_| address.ip().is_multicast()).unwrap_or(*address.ip());
+            senders::usual(own, send).ok_or(StartError::NoSenders(address))?
+        }
+        None => from,
+    };
+    // On a shared address it hears itself, which is an echo and no stranger.
+    let itself = outgoing.as_ref().and_then(|socket| socket.local_addr().ok());
+    let is_known = move |sender: SocketAddr| {
+        Some(sender) == itself || from.iter().any(|network| network.has(sender.ip()))
+    };
+    if let Some(socket) = outgoing {
         let (selection, metrics) = (bridge.outgoing(&filter)?, bridge.metrics.clone());
-        let socket = sockets::sending(address, interface)?;
         tokio::spawn(outlet::Outlet { selection, socket, identity, ground_m, metrics }.run());
     }
     Ok(incoming.and_then(|socket| {
         let address = socket.local_addr().ok();
-        tokio::spawn(receive(socket, identity, bridge.inlet(decode::TIMEOUT)));
+        tokio::spawn(receive(socket, is_known, identity, bridge.inlet(decode::TIMEOUT)));
         address
     }))
 }
 
-async fn receive(socket: UdpSocket, identity: Identity, inlet: Arc<Inlet>) {
+async fn receive(
+    socket: UdpSocket,
+    is_known: impl Fn(SocketAddr) -> bool,
+    identity: Identity,
+    inlet: Arc<Inlet>,
+) {
     let mut datagram = vec![0; u16::MAX.into()];
     loop {
-        match socket.recv(&mut datagram).await {
-            Ok(length) => decode(&datagram[..length], identity).for_each(|it| inlet.hear(it)),
+        match socket.recv_from(&mut datagram).await {
+            Ok((_, sender)) if !is_known(sender) => inlet.hear(Err(Dropped::OtherSender)),
+            Ok((length, _)) => decode(&datagram[..length], identity).for_each(|it| inlet.hear(it)),
             Err(error) => tracing::warn!(%error, "a datagram cannot be read"),
         }
     }

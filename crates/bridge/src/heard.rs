@@ -70,6 +70,8 @@ pub enum Dropped {
     /// It is sound, and is not the position of anything that a world has a kind for.
     Irrelevant,
     OtherExercise,
+    /// It is from none of the addresses that the bridge takes in.
+    OtherSender,
     /// A bridge or a gateway sent it.
     Echo,
     /// It is stale, or a newer one has overtaken it.

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use anyhow::{Result, ensure};
 use baton_bridge::{
     Bridge,
-    dis::{self, Identity, Settings},
+    dis::{self, Identity, Network, Settings},
 };
 use clap::value_parser;
 
@@ -14,9 +14,12 @@ use crate::output::say;
 /// Take in and send out DIS Entity State PDUs
 #[derive(clap::Args)]
 pub struct Dis {
-    /// Take in PDUs here. DIS has no authentication: whoever can reach this can make entities
+    /// Take in PDUs here. DIS has no authentication: whoever can send as --from can make entities
     #[arg(long, value_name = "IP:PORT", required_unless_present = "send")]
     listen: Option<SocketAddrV4>,
+    /// Take them in only from these machines or networks [default: this machine, and the one that --send names]
+    #[arg(long, value_name = "IP[/BITS]", value_delimiter = ',', requires = "listen")]
+    from: Vec<Network>,
     /// Send the world's entities, and its pauses, to this machine, broadcast address or group
     #[arg(long, value_name = "IP:PORT")]
     send: Option<SocketAddrV4>,
@@ -41,13 +44,13 @@ pub struct Dis {
 
 impl Dis {
     pub fn start(self, bridge: &Bridge, filter: Option<String>) -> Result<()> {
-        let Self { listen, send, interface, exercise, site, application, ground_m } = self;
+        let Self { listen, from, send, interface, exercise, site, application, ground_m } = self;
         ensure!(ground_m.abs() <= 1e4, "--ground-m: give -10000 to 10000");
         ensure!(filter.is_none() || send.is_some(), "--filter chooses what is sent: give --send");
         let application = application.unwrap_or(bridge.agency().0 + 1);
         let (identity, filter) =
             (Identity { exercise, site, application }, filter.unwrap_or_default());
-        let settings = Settings { identity, listen, send, interface, filter, ground_m };
+        let settings = Settings { identity, listen, from, send, interface, filter, ground_m };
         if let Some(address) = dis::start(bridge, settings)? {
             say(format!("listening for exercise {exercise} on {address}"))?;
         }
