@@ -21,12 +21,16 @@ use tower_http::add_extension::AddExtension;
 use crate::{
     door::{Badge, Door},
     guard::Channel,
+    intake::Caller,
+    memory,
 };
 
 /// How long the requests that are in hand get to finish.
 const LAST_ORDERS: Duration = Duration::from_secs(3);
 /// The longest head of a request, which is also the most that a stranger can make us keep.
 const HEAD_BYTES_MAX: usize = 64 << 10;
+/// Of one HTTP/2 connection. Further calls wait in their client.
+const CALLS_MAX: u32 = 200;
 
 /// The first byte of a TLS handshake. No HTTP request begins with it.
 const TLS_HANDSHAKE: u8 = 22;
@@ -70,6 +74,12 @@ async fn begins_tls(socket: &TcpStream, stopping: &CancellationToken) -> io::Res
     Ok(first == [TLS_HANDSHAKE])
 }
 
+/// What a call may send in a round trip, and so what one that waits its turn makes us keep. A
+/// connection's calls together get a sixteenth of the memory that is left.
+fn call_window_bytes(left: u64) -> u32 {
+    (left / 16 / u64::from(CALLS_MAX)).clamp(64 << 10, 512 << 10) as u32
+}
+
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     app: AddExtension<AddExtension<Router, Badge>, Channel>,
@@ -77,6 +87,14 @@ async fn converse(
 ) -> io::Result<()> {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(HEAD_BYTES_MAX);
+    // Calls that wait must not fill the connection's window, or those that they wait for could send nothing.
+    let window_bytes = call_window_bytes(memory::left());
+    builder
+        .http2()
+        .max_concurrent_streams(CALLS_MAX)
+        .initial_stream_window_size(window_bytes)
+        .initial_connection_window_size(CALLS_MAX * window_bytes);
+    let app = AddExtension::new(app, Caller::default());
     let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
     let mut connection = pin!(connection);
     let ended = match stopping.run_until_cancelled(connection.as_mut()).await {

@@ -1,25 +1,25 @@
 //! Memory for the bodies of batches and tables while they come.
 //!
 //! A body takes its share as its bytes come, so one that is only announced holds nothing. One that
-//! comes slowly keeps its share until others need it, and is then refused.
+//! comes slowly keeps its share until it has held up other callers for a while, and is then refused.
 
 use std::{pin::pin, time::Duration};
 
-use axum::body::{Body, Bytes};
+use axum::{body::Bytes, extract::Request};
 use futures_util::{Stream, TryStreamExt};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::{
-    sync::OwnedSemaphorePermit,
+    sync::{OwnedSemaphorePermit, watch},
     time::{Instant, sleep},
 };
 
 use crate::{
     batch::{CALLER_GRACE, COMMAND_BYTES_MAX, TURN_TIME},
     error::{Code, Error, Result},
-    work::Permits,
+    work::{GLANCE, Permits},
 };
 
-const BYTES_MAX: usize = 96 << 20;
+const BYTES_MAX: usize = 80 << 20;
 /// A body that takes longer to come is refused, so that a sender that has died keeps no memory.
 const BODY_TIME: Duration = Duration::from_secs(120);
 
@@ -27,6 +27,13 @@ pub struct Intake {
     bytes: Permits,
     /// Its holder needs no more shares. Without it, bodies that had half come could wait for each other.
     right_of_way: Permits,
+}
+
+/// One connection. Its bodies share its link, so to refuse one of them would help none of the others.
+#[derive(Clone, Default)]
+pub struct Caller {
+    /// It has a receiver for each of them that is waiting for memory.
+    waiting: watch::Sender<()>,
 }
 
 /// A body, and the memory that it holds.
@@ -37,6 +44,9 @@ pub struct Arrival {
     right_of_way: Option<OwnedSemaphorePermit>,
 }
 
+/// The length that a body's first bytes give it, or 0 if they do not say.
+pub type Announced = fn(&[u8]) -> usize;
+
 impl Intake {
     pub fn new() -> Self {
         let unit = "bytes of batches that are being sent";
@@ -46,27 +56,47 @@ impl Intake {
         }
     }
 
-    pub async fn receive_body(&self, body: Body, limit: usize) -> Result<Arrival> {
-        let parts = Limited::new(body, limit).into_data_stream().map_err(|cause| {
+    pub async fn receive_body(
+        &self,
+        request: Request,
+        limit: usize,
+        announced: Announced,
+    ) -> Result<Arrival> {
+        let caller = request.extensions().get().cloned().unwrap_or_default();
+        let parts = Limited::new(request.into_body(), limit).into_data_stream().map_err(|cause| {
             if cause.is::<LengthLimitError>() {
                 Code::TooLarge.because(format!("send at most {limit} bytes"))
             } else {
                 Error::invalid(cause)
             }
         });
-        self.receive(parts).await
+        self.receive(&caller, parts, announced).await
     }
 
-    async fn receive(&self, parts: impl Stream<Item = Result<Bytes>>) -> Result<Arrival> {
+    async fn receive(
+        &self,
+        caller: &Caller,
+        parts: impl Stream<Item = Result<Bytes>>,
+        announced: Announced,
+    ) -> Result<Arrival> {
         let (mut parts, mut arrival) = (pin!(parts), Arrival::default());
         // Time spent waiting for memory is not the caller's fault.
         let mut waited_for_caller = Duration::ZERO;
+        // Bodies that share a link all come slowly until the memory is full, and quickly once they
+        // take turns. So only the time for which others wait counts.
+        let mut grace = CALLER_GRACE;
+        let do_others_wait = || self.bytes.waiting() > caller.waiting.receiver_count();
         loop {
             let (began, holds_some) = (Instant::now(), arrival.holds_some());
-            let grace = CALLER_GRACE.saturating_sub(waited_for_caller);
+            let gives_way = async move {
+                sleep(grace).await;
+                while !do_others_wait() {
+                    sleep(GLANCE).await;
+                }
+            };
             let part = tokio::select! {
                 biased;
-                () = self.bytes.needed_after(grace), if holds_some => {
+                () = gives_way, if holds_some => {
                     let problem = "this batch comes slowly, and others are waiting for its memory";
                     return Err(Code::Exhausted.because(format!("{problem}: send smaller ones")));
                 }
@@ -76,15 +106,21 @@ impl Intake {
                 part = parts.try_next() => part?,
             };
             waited_for_caller += began.elapsed();
+            if do_others_wait() {
+                grace = grace.saturating_sub(began.elapsed());
+            }
             let Some(part) = part else { return Ok(arrival) };
-            self.make_room(&mut arrival, part.len()).await?;
+            // Every request in hand may have as much as one command takes, so a small body never waits.
+            if announced(&arrival.body).max(arrival.body.len() + part.len()) > COMMAND_BYTES_MAX {
+                let _waiting = caller.waiting.subscribe();
+                self.make_room(&mut arrival, part.len()).await?;
+            }
             arrival.body.extend_from_slice(&part);
         }
     }
 
-    /// Every request in hand may have as much as one command takes, so a small body never waits.
     async fn make_room(&self, arrival: &mut Arrival, more: usize) -> Result<()> {
-        if arrival.body.len() + more <= COMMAND_BYTES_MAX || arrival.right_of_way.is_some() {
+        if arrival.right_of_way.is_some() {
             return Ok(());
         }
         tokio::select! {

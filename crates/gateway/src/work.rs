@@ -20,7 +20,7 @@ use crate::{
 const HEAVY_THREADS_MAX: usize = 8;
 /// A request that takes no more never waits for memory, since some is kept spare for it.
 const SMALL_BYTES: u64 = 16 << 10;
-const GLANCE: Duration = Duration::from_millis(50);
+pub const GLANCE: Duration = Duration::from_millis(50);
 /// Well under the ten seconds after which Tokio ends an idle thread.
 const THREAD_NUDGE: Duration = Duration::from_secs(4);
 
@@ -92,9 +92,14 @@ impl Permits {
     /// waiting for its caller then gives way, so that a slow caller suffers only when it holds up others.
     pub async fn needed_after(&self, grace: Duration) {
         sleep(grace).await;
-        while self.queue.receiver_count() == 0 {
+        while self.waiting() == 0 {
             sleep(GLANCE).await;
         }
+    }
+
+    /// How many requests are waiting for a permit.
+    pub fn waiting(&self) -> usize {
+        self.queue.receiver_count()
     }
 
     fn exhausted(&self) -> Error {

@@ -28,7 +28,8 @@ pub async fn receive(
     next: Next,
 ) -> Response {
     let (mut head, body) = request.into_parts();
-    match gateway.intake.receive_body(body, PREFIX_BYTES + BYTES_MAX).await {
+    let coming = Request::from_parts(head.clone(), body);
+    match gateway.intake.receive_body(coming, PREFIX_BYTES + BYTES_MAX, announced).await {
         Ok(mut arrival) => {
             let body = std::mem::take(&mut arrival.body);
             head.extensions.insert(Arc::new(arrival));
@@ -36,6 +37,11 @@ pub async fn receive(
         }
         Err(error) => Status::from(error).into_http(),
     }
+}
+
+fn announced(body: &[u8]) -> usize {
+    let length = |[_, length @ ..]: &[u8; PREFIX_BYTES]| u32::from_be_bytes(*length) as usize;
+    body.first_chunk().map_or(0, length)
 }
 
 pub async fn report(

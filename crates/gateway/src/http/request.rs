@@ -36,7 +36,7 @@ pub async fn json_body(gateway: &Gateway, request: Request, limit: usize) -> Res
     if !content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/json")) {
         return Err(Code::NotJson.because("send the header Content-Type: application/json"));
     }
-    gateway.intake.receive_body(request.into_body(), limit).await
+    gateway.intake.receive_body(request, limit, |_| 0).await
 }
 
 pub fn from_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {

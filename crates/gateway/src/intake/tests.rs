@@ -15,7 +15,19 @@ fn mebibytes(count: usize) -> impl Stream<Item = Result<Bytes>> {
 }
 
 async fn length(intake: &Intake, parts: impl Stream<Item = Result<Bytes>>) -> Result<usize, Code> {
-    intake.receive(parts).await.map(|arrival| arrival.body.len()).map_err(|error| error.code)
+    length_from(&Caller::default(), intake, parts).await
+}
+
+async fn length_from(
+    caller: &Caller,
+    intake: &Intake,
+    parts: impl Stream<Item = Result<Bytes>>,
+) -> Result<usize, Code> {
+    intake
+        .receive(caller, parts, |_| 0)
+        .await
+        .map(|arrival| arrival.body.len())
+        .map_err(|error| error.code)
 }
 
 #[tokio::test]
@@ -43,4 +55,29 @@ async fn a_body_that_trickles_is_refused_only_once_another_needs_its_memory() {
     let ((slow, refused), (came, other)) = tokio::join!(slow, other);
     assert_eq!((slow, other), (Err(Code::Exhausted), Ok(2 * MIB)));
     assert!(came <= refused);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_share_a_link_are_not_refused_for_the_time_that_they_took_to_fill_the_memory() {
+    let (intake, link) = (Intake::new(), tokio::sync::Mutex::new(()));
+    let body = || {
+        stream::iter(0..8 * 16).then(async |_| {
+            let _turn = link.lock().await;
+            sleep(Duration::from_secs(1) / 160).await;
+            Ok(Bytes::from_static(&PART[..MIB / 16]))
+        })
+    };
+    assert_eq!(join_all((0..20).map(|_| length(&intake, body()))).await, [Ok(8 * MIB); 20]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_body_is_not_refused_for_the_sake_of_its_own_callers_others() {
+    let (intake, caller) = (Intake::new(), Caller::default());
+    let late = stream::once(sleep(3 * CALLER_GRACE)).map(|()| Ok(Bytes::from_static(&PART)));
+    let slow = length_from(&caller, &intake, mebibytes(BYTES_MAX / MIB + 1).chain(late));
+    let other = async {
+        sleep(Duration::from_secs(1)).await;
+        length_from(&caller, &intake, mebibytes(2)).await
+    };
+    assert_eq!(tokio::join!(slow, other), (Ok(BYTES_MAX + 2 * MIB), Ok(2 * MIB)));
 }
