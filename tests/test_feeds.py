@@ -104,6 +104,19 @@ def test_a_sample_keeps_engines_among_their_own_agencys_named_cars(make_world):
     assert (len(contacts), sum("engine" in it.get("callsign") for it in contacts)) == (300, 50)
 
 
+def test_a_sample_keeps_engines_among_cars_whose_attributes_are_no_text(make_world):
+    gateway = make_world("--grid", "1x1").gateway()
+    car = {"kind": "vehicle", "at": {"x_m": 5, "y_m": 5}}
+    cars = [
+        {"spawn": {**car, "attributes": bytes(it).hex()}} for it in product(b"\xf8\xff", repeat=10)
+    ]
+    gateway.json("/v1/commands", {"commands": cars})
+    spawn_many(gateway, "vehicle", "Engine 7", 20)
+    with gateway.open("/v1/cot?limit=300") as document:
+        contacts = ElementTree.parse(document).findall("event/detail/contact")
+    assert sum("Engine" in it.get("callsign") for it in contacts) == 20
+
+
 K17 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K17")
 
 

@@ -73,9 +73,9 @@ fn sort(entity: &Entity) -> Option<Sort> {
     if let Some(r#type) = label.r#type.as_deref() {
         return Some((Reverse(usize::MAX), FxBuildHasher.hash_one(r#type)));
     }
-    let name = label.name.as_deref().map_or(&entity.attributes[..], str::as_bytes);
-    let word = name.split(|byte| byte.is_ascii() && !byte.is_ascii_alphabetic()).next()?;
-    (!word.is_empty()).then(|| (Reverse(word.len()), FxBuildHasher.hash_one(word)))
+    let name = label.name.as_deref().or_else(|| str::from_utf8(&entity.attributes).ok())?;
+    let word = name.split(|it: char| it.is_ascii() && !it.is_ascii_alphabetic()).next()?;
+    (!word.is_empty()).then(|| (Reverse(word.chars().count()), FxBuildHasher.hash_one(word)))
 }
 
 impl Sample {
