@@ -42,6 +42,8 @@ pub struct Door {
     /// The oldest first.
     strangers: VecDeque<Stranger>,
     flood: Option<Flood>,
+    /// Its strangers may have one in so many of the process's files.
+    share_of_files: u64,
 }
 
 /// When newcomers first and last found every place taken by a stranger in its grace.
@@ -107,7 +109,18 @@ impl Visit {
 impl Door {
     pub fn open(address: SocketAddr) -> io::Result<Self> {
         let listener = Self::listen(address)?;
-        Ok(Self { listener, side_entrance: None, strangers: VecDeque::new(), flood: None })
+        let strangers = VecDeque::new();
+        Ok(Self { listener, side_entrance: None, strangers, flood: None, share_of_files: 4 })
+    }
+
+    /// For a gateway's other two doors. Those with tokens may have 10/16 of its files and the main
+    /// door's strangers 4/16, and some must be left for the servers and for newcomers.
+    pub fn lesser(self) -> Self {
+        Self { share_of_files: 32, ..self }
+    }
+
+    fn places(&self) -> usize {
+        (files() / self.share_of_files).clamp(1, PLACES_MAX) as usize
     }
 
     /// Lets in those who come to this address too.
@@ -136,7 +149,7 @@ impl Door {
                 sleep(GLANCE).await;
                 continue;
             };
-            if self.make_room(peer.ip().to_canonical(), places()).await {
+            if self.make_room(peer.ip().to_canonical(), self.places()).await {
                 _ = socket.set_nodelay(true);
                 let (badge, dismissed) = self.seat(peer.ip().to_canonical());
                 let _leaving = badge.shown.clone().drop_guard();
@@ -220,11 +233,6 @@ impl Door {
         });
         self.strangers.len() < before
     }
-}
-
-/// A gateway has up to three doors, and keeps at least a quarter of its files for the servers and for those with tokens.
-fn places() -> usize {
-    (files() / 4).clamp(1, PLACES_MAX) as usize
 }
 
 fn files() -> u64 {
