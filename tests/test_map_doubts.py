@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import time
 from itertools import count
 
 import baton
@@ -141,6 +142,47 @@ def test_a_replay_that_plays_shows_a_closure_that_lasts_to_the_next_checkpoint(m
 
     # Of two ticks in a row, at most one has a checkpoint.
     eventually(lambda: is_exact() and is_exact(), "the closure")
+
+
+def test_a_replay_that_plays_shows_a_closure_that_no_checkpoint_has(make_world):
+    world = make_world("--grid", "17x16", "--tick-hz", 5)
+    live = world.gateway()
+    close_region_0(world, live)
+    world.run("clock", "speed", 10)
+    paused = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("clock", "step", 200)
+    eventually(lambda: live.json("/v1/time")["tick_due"] >= paused + 200, "the step")
+    world.run("record", "kept", "--until", paused + 200)
+    for process in [live, *world.servers.values()]:
+        process.kill()
+    replay, ticks = world.gateway("--replay", world.folder / "kept"), count(paused)
+
+    def is_shown():
+        # No tick is asked for twice, and they outlast the wait.
+        time.sleep(PATIENCE_S / 150)
+        return replay.json(f"/v1/status?at={next(ticks)}")["regions"][0]["closed"]
+
+    eventually(is_shown, "the closure")
+
+
+def test_a_replays_regions_have_the_steward_and_the_closures_of_their_time(make_world):
+    world = make_world("--grid", "1x1")
+    live = world.gateway()
+    close_region_0(world, live)
+    eventually(lambda: status_of(world).returncode == 0, "the servers to vote")
+    early = live.json("/v1/snapshot")["tick"]
+    world.run("amend", "draft", "steward.toml", "steward", "agency-2", 0)
+    for agency in range(4):
+        world.run("amend", "sign", "steward.toml", "--agency", f"agency-{agency}")
+    world.run("amend", "submit", "steward.toml", "--timeout", PATIENCE_S)
+    opening = [BATON, "send", "open", "0", "--agency", "agency-2"]
+    eventually(lambda: subprocess.call(opening, cwd=world.folder) == 0, "the new steward")
+    last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("record", "kept", "--until", last)
+    replay = world.gateway("--replay", world.folder / "kept")
+    for tick, expected in [(early, ("agency-0", ["vehicle"])), (last, ("agency-2", []))]:
+        told = replay.json(f"/v1/regions.geojson?at={tick}")["features"][0]["properties"]
+        assert (told["steward"], told.get("closed")) == expected
 
 
 def test_a_vehicle_at_a_dead_regions_border_is_not_said_to_stand(make_world, page):

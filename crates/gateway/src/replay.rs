@@ -1,8 +1,9 @@
 //! A recording in place of the servers. It feeds the same mirror, and each request names its own time.
 //!
 //! `source` gives the mirror its checkpoints and blocks, a `playhead` is one reader's clock, and `survey`
-//! counts regions for a status or a density.
+//! counts regions for a status or a density. `closures` tells it which of them are worth loading.
 
+mod closures;
 mod playhead;
 mod source;
 mod survey;
@@ -13,6 +14,7 @@ use baton_audit::{Archive, Gap, Recording, Schedules, Span, TimelineError, recor
 use baton_client::Error;
 use baton_protocol::{AgencyId, RegionId, Tick, World};
 use baton_setup::ExerciseTime;
+use closures::Closures;
 pub use playhead::Playhead;
 use survey::Counts;
 
@@ -29,6 +31,7 @@ pub struct Replay {
     gaps: Vec<Gap>,
     evidence: Vec<api::Evidence>,
     counts: Counts,
+    closures: Closures,
     /// That of whoever runs the gateway, if that is a member.
     pub(crate) agency: Option<AgencyId>,
 }
@@ -44,7 +47,8 @@ impl Replay {
                 outgoing::evidence(&world, (proof.region(), proof.name()), &servers, ticks.start);
             evidence.extend((!evidence.contains(&told)).then_some(told));
         }
-        Ok(Self { archive, schedules, ticks, gaps, evidence, counts: Counts::default(), agency })
+        let (counts, closures) = Default::default();
+        Ok(Self { archive, schedules, ticks, gaps, evidence, counts, closures, agency })
     }
 
     pub fn world(&self) -> &Arc<World> {

@@ -8,7 +8,7 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use baton_protocol::{Rect, Tick, World};
+use baton_protocol::{AgencyId, EditionId, Rect, ServerId, Tick, World};
 use baton_setup::{ExerciseTime, Projection, wall_time};
 use futures_util::TryStreamExt;
 use serde::Serialize;
@@ -19,11 +19,13 @@ use super::{
     response::{joined, listed, streamed, to_json},
 };
 use crate::{
+    Gateway,
     api::{self, outgoing},
     error::{Error, Result},
     filter::Filter,
-    gateway::Present,
+    gateway::{Origin, Present},
     params::Params,
+    work::heavy,
 };
 
 const GEOJSON: &str = "application/geo+json";
@@ -95,22 +97,25 @@ pub async fn regions(State(gateway): Shared, mut params: Params) -> Result<Respo
     let at = params.at(gateway.world())?;
     params.finish()?;
     let (world, status) = (gateway.world(), gateway.status(at).await?);
-    let features = world.region_ids().zip(&status.regions).map(|(region, status)| {
+    let members = members(&gateway, Tick(status.tick_due)).await;
+    let regions = world.region_ids().zip(&status.regions).zip(members);
+    let features = regions.map(|((region, status), (group, steward))| {
         let name = |server: api::Server| format!("{} ({})", server.server, server.agency);
-        let group = outgoing::servers(world, world.edition().group(region)).into_iter().map(name);
+        let group = outgoing::servers(world, &group).into_iter().map(name);
         let held = status.held_borders.iter();
         Feature {
             id: Some(status.region.into()),
             geometry: outline(&Projection::new(world.origin()), world.region(region).bounds),
             properties: json!({
                 "region": status.region,
-                "steward": world.edition().agency(world.edition().steward(region)).name,
+                "steward": world.edition().agency(steward).name,
                 "group": Vec::from_iter(group).join(", "),
                 "health": status.health(),
                 "tick": status.tick,
                 "lag_ms": status.lag_ms,
                 "leader": status.leader.clone().map(name),
                 "entities": status.entities,
+                "closed": Vec::from_iter(status.closed()),
                 "held_borders": Vec::from_iter(held.map(|border| border.to)),
             }),
         }
@@ -118,6 +123,24 @@ pub async fn regions(State(gateway): Shared, mut params: Params) -> Result<Respo
     let features = Vec::from_iter(features);
     let body = json!({"type": "FeatureCollection", "name": "regions", "features": features});
     Ok(([(CONTENT_TYPE, GEOJSON)], Json(body)).into_response())
+}
+
+/// Each region's group and steward. A replay has those of this tick, if it has the region then.
+async fn members(gateway: &Gateway, tick: Tick) -> Vec<(Vec<ServerId>, AgencyId)> {
+    let (world, origin) = (gateway.world().clone(), gateway.origin.clone());
+    heavy(move || {
+        let is_amended = world.edition().id() != EditionId::FIRST;
+        let of = |region| {
+            let then = match &origin {
+                Origin::Replay(replay) if is_amended => replay.editions_at(region, tick).ok(),
+                _ => None,
+            };
+            let [seats, terms] = then.unwrap_or([world.edition(); 2]);
+            (seats.group(region).to_vec(), terms.steward(region))
+        };
+        world.region_ids().map(of).collect()
+    })
+    .await
 }
 
 /// A rectangle, with closed and anticlockwise rings. One that lies across the date line is cut there, as

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use baton_audit::Span;
 use baton_client::Error;
 use baton_protocol::{Kinds, RegionId, Tick};
 use futures_util::{
@@ -36,7 +37,7 @@ const COUNT_TIME: Duration = Duration::from_secs(1);
 const IDLE_MAX: usize = 4;
 const IDLE: Duration = Duration::from_secs(20);
 /// A viewer who rests needs three of each region, at six bytes for each entity.
-const COUNTS_MAX: usize = 96;
+pub(super) const COUNTS_MAX: usize = 96;
 /// Viewers who play ask for a new tick each time, and must not push out those who rest.
 const ASKED_MAX: usize = 4_096;
 static COUNTERS: Semaphore = Semaphore::const_new(8);
@@ -50,9 +51,14 @@ pub struct Counts {
 }
 
 /// By tick, in the order of when each was last wanted.
-type Recent<T> = VecDeque<(Tick, Instant, T)>;
+pub(super) type Recent<T> = VecDeque<(Tick, Instant, T)>;
 
-fn recall<T: Clone>(known: &mut Recent<T>, at: Tick, most: usize, make: impl FnOnce() -> T) -> T {
+pub(super) fn recall<T: Clone>(
+    known: &mut Recent<T>,
+    at: Tick,
+    most: usize,
+    make: impl FnOnce() -> T,
+) -> T {
     let place = known.iter().position(|(tick, ..)| *tick == at);
     let value = place.and_then(|it| known.remove(it)).map_or_else(make, |(.., it)| it);
     known.push_back((at, Instant::now(), value.clone()));
@@ -143,8 +149,8 @@ impl Replay {
         heavy(count).await
     }
 
-    /// Some regions whose counts are from before `tick`, and whose next checkpoints have other closures.
-    /// It does not wait for those to be counted.
+    /// Some regions whose counts are from before `tick`, and whose closures have changed since. Until a
+    /// region's blocks have been read, its next checkpoint tells. It waits for neither.
     async fn changing_closures(
         self: &Arc<Self>,
         counts: BTreeMap<RegionId, Arc<Count>>,
@@ -155,7 +161,12 @@ impl Replay {
         let reach = self.world().limits().checkpoint_ticks.saturating_mul(3) / 2;
         let changing = move |(region, count): (RegionId, Arc<Count>)| {
             let end = replay.archive.run(region, tick).filter(|_| count.tick < tick)?.end;
-            let at = replay.archive.state_tick(region, count.tick.plus(reach).min(end)).ok()?;
+            let ticks = Span { start: count.tick, end: count.tick.plus(reach).min(end) };
+            if let Some(changes) = replay.closures(region, ticks) {
+                let (_, closed) = changes.iter().rfind(|(at, _)| *at <= tick)?;
+                return (*closed != count.closed).then_some(region);
+            }
+            let at = replay.archive.state_tick(region, ticks.end).ok()?;
             let next = replay.counting(region, at).now_or_never()?.ok()?;
             (next.closed != count.closed).then_some(region)
         };
