@@ -25,14 +25,21 @@ So any bridge is wrong in one of them, as is every phone that connects.
 The same goes for a deletion in a pause, or in a halt of the marker's home, if the bridge is killed before that ends. The world takes nothing then, and a bridge keeps nothing on disk, so the next has the same inputs as if there had been none.
 A server that forgets deleted markers closes both cases.
 
-Two limits have no such proof. The marker comes back if no bridge has run for 11,000 ticks, since a region keeps no record for longer. So it may beyond 20,000 deleted markers, or 100,000 things.
+A second reader checked both arguments. They hold for a bridge that keeps nothing on disk, and stores nothing at the TAK server, where every phone would get it.
+
+Two limits have no such proof. The marker comes back if no bridge has run for 11,000 ticks, since a region keeps no record for longer. Only an entity lasts, and everyone would see it.
+So it does in a branch, as a tester of the clients found, since a branch has no tombstones from before its tick. Carrying them over [would give recordings different ids](R708-branch-revives-removed-key.md), unless a new format's events told of them.
+
+A third limit, of 20,000 deleted markers, is gone. Up to 100,000 are kept, as many as the things that a bridge follows. Each further 20,000 add 1,000 ticks between renewals, so they take no more of the quotas, and a bridge may be down for that much less.
 
 **Cost.** A new TAK thing appears one round trip later. Its question leaves a record under `records_max`, and so does each renewal. Finding the key takes about as many hashes as the world has regions.
 
 **Checks.** Of 2,000 fires on taky, 200 were deleted. Without the fix a restart brought all back. With it none showed, and the others kept their ids, through four restarts: one of them in a pause, and one 13,000 ticks later.
 For the second fix, a stand-in for taky had 6,000 fires, of which 5,000 were deleted. The bridge was restarted four times, once just before a pause and once in a halt. With the first fix 1,587 to 3,271 came back, and with the second none. No live one was lost.
+With 30,000 of 30,100 deleted, none came back in a restart, and none was lost.
 
 **Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, which was seen to fail without the second fix. In `tracks/tests.rs`, the six from `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale` on.
+The first runs at the default tick rate and at 1 Hz. `many_tombstones_are_all_kept_and_are_renewed_less_often`.
 `test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so` is expected to fail.
 
 **Attacked.** No live marker of 4,502 was lost in three restarts. A second reader found the first fix's test less strict than the one that it replaced: a marker could come back, if it went again. The test now looks at every tick.

@@ -15,8 +15,10 @@ use std::{
 use baton_client::{KeyRow, Statement};
 use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityKey, Tick, World};
 
-/// With twelve renewals each, they take under half of what the default `records_max` gives.
-const TOMBSTONES_MAX: usize = 20_000;
+/// With twelve renewals each, so many take under half of what the default `records_max` gives. More
+/// are renewed less often, and take no more.
+const TOMBSTONES_AT_FULL_PACE: usize = 20_000;
+const TOMBSTONES_MAX: usize = 100_000;
 const RENEWAL_TICKS: u32 = COMMAND_LIFETIME_TICKS_MAX / 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -81,8 +83,10 @@ impl Deletions {
 
     pub fn rows(&mut self, now: Duration, tick: Tick) -> Vec<KeyRow> {
         self.kept.retain(|_, it| now < it.expires);
+        let renewal_ticks =
+            RENEWAL_TICKS * self.kept.len().div_ceil(TOMBSTONES_AT_FULL_PACE) as u32;
         let row = |(key, it): (&EntityKey, &mut Tombstone)| {
-            let is_due = it.renewed.is_none_or(|last| tick.since(last) >= RENEWAL_TICKS);
+            let is_due = it.renewed.is_none_or(|last| tick.since(last) >= renewal_ticks);
             (is_due && it.rests_until <= now).then(|| {
                 it.renewed = Some(tick);
                 KeyRow { key: key.clone(), statement: Statement::Removal(tick) }

@@ -467,6 +467,14 @@ fn a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale() {
 }
 
 #[test]
+fn many_tombstones_are_all_kept_and_are_renewed_less_often() {
+    let Tracks { mut deletions, world, .. } = tracks();
+    (0..50_000).for_each(|digest| deletions.keep(&world, EventId { key: key(), digest }, SECOND));
+    let renewed = [0, 2_999, 3_000].map(|tick| deletions.rows(Duration::ZERO, Tick(tick)).len());
+    assert_eq!(renewed, [50_000, 0, 50_000]);
+}
+
+#[test]
 fn a_greeting_waits_for_an_answer_or_a_later_event_unless_it_has_an_entity() {
     let releases: [fn(&mut Tracks, EventId); 3] = [
         |tracks, event| tracks.on_answer(event, false, SECOND),
