@@ -11,7 +11,7 @@ The rule was patched three times ([B708](bugs/B708-an-older-packet-won.md), B733
 3. A sender need send nothing but its deeds, and need answer nothing. pytak's need not.
 4. The server adds nothing that tells when an event left its phone. A stamp of its coming to the server tells no more than the bridge knows.
 
-**Proof.** Phone 1 has a right clock and a quick link, and places a marker at 100 s. Phone 2 sends one event for it, which is stamped *s* < 100 and comes at *c* > 100.
+**Proof.** Phone 1 has a right clock and a quick link, and at 100 s moves a marker that was placed long before. Phone 2 sends one event for it, which is stamped *s* < 100 and comes at *c* > 100.
 
 | history | phone 2's clock | its link | its deed is at | the last deed is |
 | --- | --- | --- | --- | --- |
@@ -29,6 +29,10 @@ That holds for every *s* and *c*, and for a move as for a deletion. So a rule ca
 | a machine's report | 73, 103 | A | B800 |
 
 A greeting's age is the same case: an event that is stamped 10 s ago has waited for 10 s, or is new and from a slow phone.
+
+**A second reader** tried to refute it, and it holds. It first had phone 1 *place* the marker, so that in B phone 2 moved one that did not exist yet. Each row of the table agrees with `is_one_clock`.
+An event's `start` and `stale` shift with its `time`, and it names no event that its sender had seen, so neither tells A from B. Nor does a question to the phone, by 3.
+In the last row one machine sends both events, so B needs two links of that machine, as when it has dialled again. One link keeps its order.
 
 **What it does not show.** It does not show that this rule is wrong least often. A phone that names itself in its markers, and often reports its own place, breaks assumption 3: a short stall then shows as a change in its delay.
 A delay that is constant still looks like a slow clock.

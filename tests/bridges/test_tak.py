@@ -233,6 +233,24 @@ def test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so(make_world
     assert "tak/fire" not in by_key(gateway), "known issue B732: the marker is taken in again"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B1001")
+def test_a_move_that_came_late_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
+    world, phone = make_world(), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    overtaken, moved = position("fire", "a-h-X-i-f"), position("fire", "a-h-X-i-f")
+    before = datetime.fromisoformat(moved.get("time")) - timedelta(seconds=1)
+    overtaken.set("time", before.isoformat())
+    overtaken.find("point").set("hae", "500")
+    phone.send(moved, overtaken)
+    eventually(lambda: bridge.received().get("late"), "the late move")
+    first = entity(gateway, "tak/fire")["report_tick"]
+    bridge.kill()
+    taky.bridge(world, "--only", "in")
+    fire = entity(gateway, "tak/fire", lambda it: it["report_tick"] > first)
+    assert fire["altitude_m"] == 931, "known issue B1001: the greeting is the move that came late"
+
+
 def test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()
@@ -322,7 +340,13 @@ def test_nothing_times_out_in_a_pause_that_the_bridge_cannot_hear_of(make_world,
     assert "tak/crew" in by_key(gateway) or gateway.json("/v1/time")["exercise_s"] > began + 17
 
 
-def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(make_world, taky, loop):
+B1003 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B1003")
+
+
+@pytest.mark.parametrize("is_repeated", [False, pytest.param(True, marks=B1003)])
+def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(
+    make_world, taky, loop, is_repeated
+):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()
     world.run("clock", "pause")
@@ -334,12 +358,18 @@ def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(make_world, ta
     phone.send(position("truck", course="90", speed="10"))
     eventually(lambda: bridge.received().get("taken") == 2, "the truck")
     bridge.pause()
+    if is_repeated:
+        phone.send(position("truck", course="90", speed="10"))
     paused_s = gateway.json("/v1/time")["exercise_s"]
     world.run("clock", "resume")
     eventually(lambda: gateway.json("/v1/time")["exercise_s"] > paused_s + 6, "six seconds")
     bridge.resume()
     mark, truck = entity(gateway, "tak/mark"), entity(gateway, "tak/truck")
     assert truck["x_m"] - mark["x_m"] > 50
+    if is_repeated:
+        # On a busy machine it may have gone that far since the bridge woke.
+        run_s = gateway.json(f"/v1/time?tick={truck['tick']}")["exercise_s"] - paused_s
+        assert truck["x_m"] - mark["x_m"] > 10 * (run_s - 3)
 
 
 def test_each_direction_can_be_had_alone(make_world, taky, loop):
