@@ -1060,3 +1060,10 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a slow neighbour keeps refusing
 - [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
 - [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second
+- [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
+- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late
+- [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again
+- [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
+- [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample
+- [G1021](G1021-two-ports-used-up-the-files.md): Idle connections at a gateway's two ports shut out a controller
+- [G1022](G1022-a-replays-regions-had-the-last-steward.md): A replay's `regions.geojson` named a steward before its time, and had no closures
