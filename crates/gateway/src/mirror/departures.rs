@@ -17,6 +17,10 @@ const DEPARTED_MAX: usize = 1 << 18;
 pub struct Departures {
     /// By destination, oldest first.
     settled: BTreeMap<RegionId, VecDeque<Settled>>,
+    /// The checkpoint's tick. What was settled by then is not known.
+    loaded_at: Tick,
+    /// By destination, when the last release that has been forgotten was settled.
+    forgotten_to: BTreeMap<RegionId, Tick>,
     /// Who was released, and when.
     released: FxHashMap<EntityId, SmallVec<[Tick; 4]>>,
     /// Who was retired lately, and when.
@@ -33,8 +37,9 @@ impl Departures {
     /// `retired` is from the mirror's checkpoint, and has the ticks at which they are forgotten.
     pub fn new(mirror: &Mirror, retired: Vec<(EntityId, Tick)>) -> Self {
         let at = |(id, until): (_, Tick)| (id, until.minus(COMMAND_LIFETIME_TICKS_MAX));
-        let (settled, released) = Default::default();
-        let mut all = Self { settled, released, retired: retired.into_iter().map(at).collect() };
+        let (settled, forgotten_to, released) = Default::default();
+        let (loaded_at, retired) = (mirror.tick(), retired.into_iter().map(at).collect());
+        let mut all = Self { settled, loaded_at, forgotten_to, released, retired };
         mirror.frozen().for_each(|frozen| all.note_release(frozen));
         all
     }
@@ -81,6 +86,11 @@ impl Departures {
             .flat_map(|(since, settled)| settled.iter().rev().take_while(move |it| it.at > since))
     }
 
+    /// Whether it has every release to this destination that was settled after `since`.
+    pub fn has_all(&self, to: RegionId, since: Tick) -> bool {
+        *self.forgotten_to.get(&to).unwrap_or(&self.loaded_at) <= since
+    }
+
     /// A release that has been settled. They are settled in the order of their numbers.
     pub fn release(&self, to: RegionId, number: u64) -> Option<&Frozen> {
         let settled = self.settled.get(&to)?;
@@ -107,7 +117,8 @@ impl Departures {
         for (to, settled) in &mut self.settled {
             let by = |tick: Tick| settled.partition_point(|it| it.at <= tick);
             let spare = by(oldest_of(*to)).max(settled.len().saturating_sub(DEPARTED_MAX));
-            settled.drain(..spare.min(by(oldest)));
+            let last = settled.drain(..spare.min(by(oldest))).next_back();
+            self.forgotten_to.extend(last.map(|it| (*to, it.at)));
         }
     }
 

@@ -65,6 +65,20 @@ impl Picture {
         behind.map(stale).collect()
     }
 
+    fn heard_to(&self, region: RegionId) -> Tick {
+        self.view(region).map_or(self.since, View::tick)
+    }
+
+    /// Whether an entity can be in one of the filter's stale regions though no view has any copy of it.
+    /// That takes a region which was loaded after it passed the entity on, or has forgotten doing so.
+    pub fn may_lack_some(&self, filter: &Filter) -> bool {
+        let mut stale = filter.regions.iter().filter(|region| !self.is_current(**region));
+        stale.any(|to| {
+            let heard_to = self.heard_to(*to);
+            self.views(filter).any(|view| !view.recalls_departures(*to, heard_to))
+        })
+    }
+
     fn is_judged(&self, released: &Released) -> bool {
         let there = self.view(released.to).map(View::verdicts);
         there.is_some_and(|it| it.has_judged(released.seen.region, released.number))
@@ -74,7 +88,7 @@ impl Picture {
     /// outside the filter's area, or have another label.
     fn crossing(&self, source: &View, filter: &Filter) -> Vec<Released> {
         let heard_to = |to| match filter.reads(to) {
-            true => self.view(to).map_or(self.since, View::tick),
+            true => self.heard_to(to),
             false => Tick::NEVER,
         };
         let is_taken = |it: &Released| {

@@ -168,13 +168,19 @@ impl View {
         Released { seen, to, number, at: released_at }
     }
 
-    /// Those whose releases to the neighbours that `is_wanted` were settled as accepted after `known`.
-    pub fn handed_over(&self, known: Tick, is_wanted: impl Fn(RegionId) -> bool) -> Vec<EntityId> {
-        let (sheet, since) =
-            (self.sheet.read(), |to| if is_wanted(to) { known } else { Tick::NEVER });
-        let settled = sheet.ledger.departures.settled(since);
+    /// Those whose releases were settled as accepted after `known`, as they left.
+    pub fn handed_over(&self, known: Tick, is_wanted: impl Fn(&Entity) -> bool) -> Vec<Seen> {
+        let sheet = self.sheet.read();
+        let settled = sheet.ledger.departures.settled(|_| known);
         let accepted = settled.filter(|it| it.at <= self.tick() && it.verdict == Verdict::Accept);
-        accepted.flat_map(|it| it.frozen.members()).map(|entity| entity.id).collect()
+        let members = accepted.flat_map(|it| it.frozen.members().map(|each| (&it.frozen, each)));
+        let wanted = members.filter(|(_, entity)| is_wanted(entity));
+        wanted.map(|(frozen, entity)| self.see_released(frozen, entity, false).seen).collect()
+    }
+
+    /// Whether [`Self::released`] can list all who have left for a region that is heard up to `heard_to`.
+    pub fn recalls_departures(&self, to: RegionId, heard_to: Tick) -> bool {
+        heard_to >= self.tick() || self.sheet.read().ledger.departures.has_all(to, heard_to)
     }
 
     /// Whether the entity has been released or retired here after `tick`.

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_protocol::{EntityId, RegionId, Tick, Velocity, World};
-use rustc_hash::{FxHashMap, FxHashSet};
+use baton_protocol::{Entity, EntityId, RegionId, Tick, Velocity, World};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{edges::Edges, updates::News};
@@ -29,8 +29,8 @@ pub struct Table {
     doubled: BTreeSet<(EntityId, RegionId)>,
     /// What is to be looked at before the watcher is next told.
     leads: FxHashMap<EntityId, SmallVec<[Lead; 4]>>,
-    /// Those that a region outside the filter has accepted since then.
-    left: FxHashSet<EntityId>,
+    /// The last handoff of each that has been accepted since then, unless the watcher has a later copy.
+    left: FxHashMap<EntityId, Seen>,
 }
 
 /// Where to look for an entity.
@@ -97,8 +97,14 @@ impl Table {
             }
             let edges = self.cut.get_mut(&region).into_iter();
             edges.flat_map(|edges| edges.take_due(view.tick())).for_each(|id| follow(id, false));
-            let left = known.map(|known| view.handed_over(known, |to| !filter.reads(to)));
-            self.left.extend(left.into_iter().flatten().filter(|id| shown.contains_key(id)));
+            let is_news =
+                |left: &Entity| shown.get(&left.id).is_some_and(|it| it.hops <= left.hops);
+            for seen in known.into_iter().flat_map(|known| view.handed_over(known, is_news)) {
+                let Entity { id, hops, .. } = *seen.entity;
+                if self.left.get(&id).is_none_or(|last| last.entity.hops < hops) {
+                    self.left.insert(id, seen);
+                }
+            }
         }
     }
 
@@ -122,7 +128,7 @@ impl Table {
             candidates.entry(id).or_default();
         }
 
-        let is_level = self.filter.regions.iter().all(|region| picture.is_current(*region));
+        let may_lack_some = picture.may_lack_some(&self.filter);
         let (mut put, mut gone) = (Vec::new(), Vec::new());
         for (id, leads) in candidates {
             let shown = self.shown.get(&id).copied();
@@ -130,12 +136,15 @@ impl Table {
             let newest = self.newest(picture, id, regions.collect(), frozen.remove(&id));
             let newest = newest.map(|seen| self.newer_out_of_sight(picture, seen));
             let in_doubt = || shown.is_some() && !self.has_seen_off(picture, id);
-            let newest = newest.or_else(|| in_doubt().then(|| picture.find(id, &self.filter))?);
-            // No view has the entity, but some region is stale, so keep it for now. A region that
-            // joins late does not show the entities that it has already passed to a stale one.
-            if newest.is_none() && !is_level && in_doubt() {
-                self.unsure.push(id);
-                continue;
+            let mut newest =
+                newest.or_else(|| in_doubt().then(|| picture.find(id, &self.filter))?);
+            // No view has the entity, but it may be in a stale region. It is kept as it was last known.
+            if newest.is_none() && may_lack_some && in_doubt() {
+                newest = self.left.remove(&id);
+                if newest.is_none() {
+                    self.unsure.push(id);
+                    continue;
+                }
             }
             let Some(seen) = newest.filter(|seen| self.filter.passes(seen)) else {
                 gone.extend(self.shown.remove(&id).map(|_| id));
@@ -154,7 +163,9 @@ impl Table {
 
     /// Whether an entity that no view has is known to be retired, or to have left the filter's regions.
     fn has_seen_off(&self, picture: &Picture, id: EntityId) -> bool {
-        self.left.contains(&id) || picture.views(&self.filter).any(|view| view.has_retired(id))
+        let left_for = self.left.get(&id).and_then(|seen| seen.crossing_to);
+        left_for.is_some_and(|to| !self.filter.reads(to))
+            || picture.views(&self.filter).any(|view| view.has_retired(id))
     }
 
     /// The copy with the most hops, of a frozen one and those that are live in these regions. If there

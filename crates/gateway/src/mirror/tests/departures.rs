@@ -22,6 +22,7 @@ struct Story {
     hops: u32,
     /// The ticks in which the truck's home is not heard either.
     home_stalls: Range<u32>,
+    third_stalls: Range<u32>,
     /// The tick until which the third region is loading.
     third_joins: u32,
 }
@@ -31,7 +32,8 @@ impl Story {
         let populate = |region, bounds| Vec::from_iter((region == HOME).then(|| parked(bounds)));
         let fixture = Fixture::with(2, 2, 1, populate, |_| {});
         let history = play_in(fixture, &mut Dice::seed_from_u64(0));
-        Self { history, events: Vec::new(), hops: 0, home_stalls: 0..0, third_joins: 1 }
+        let (events, hops, home_stalls, third_stalls) = Default::default();
+        Self { history, events, hops, home_stalls, third_stalls, third_joins: 1 }
     }
 
     /// The truck is released at `tick`, and arrives at the next. The source never has the verdict.
@@ -78,7 +80,8 @@ impl Story {
             }
             sheet
         };
-        let is_silent = region == UNHEARD || (region == HOME && self.home_stalls.contains(&tick));
+        let stalls = if region == THIRD { &self.third_stalls } else { &self.home_stalls };
+        let is_silent = region == UNHEARD || (region != FOURTH && stalls.contains(&tick));
         let blocks = (1..=tick).filter(|_| !is_silent).map(|tick| self.block(region, tick));
         Delivery { region, sheet: (tick == joins).then(load), blocks: blocks.collect() }
     }
@@ -145,6 +148,57 @@ fn a_later_release_counts_though_it_is_settled_before_the_earlier_is_heard_of() 
     let story = Story::new().drive(5, HOME, UNHEARD).drive(10, UNHEARD, THIRD);
     let story = Story { home_stalls: 3..25, ..story.drive(15, THIRD, FOURTH) };
     assert_eq!(story.last_shown(&[HOME, UNHEARD, THIRD]), 24);
+}
+
+impl Story {
+    /// The truck's region at the end, and where it is crossing to, for a watcher who is told of every
+    /// `every`th tick. Home catches up in two steps, and the first takes it to tick 4.
+    fn left_in_table(
+        &self,
+        regions: &[RegionId],
+        every: u32,
+    ) -> Option<(RegionId, Option<RegionId>)> {
+        let mut table = Table::new(&self.history.fixture.world, self.filter(regions));
+        let (mut stage, mut shown) = (Stage::default(), None);
+        for tick in 1..=END {
+            let is_replaying = |region| region == HOME && tick + 1 == self.home_stalls.end;
+            let deliver = |region: &RegionId| match is_replaying(*region) {
+                true => Delivery {
+                    blocks: vec![self.block(HOME, 3), self.block(HOME, 4)],
+                    ..self.deliver(HOME, tick)
+                },
+                false => self.deliver(*region, tick),
+            };
+            let picture = stage.advance(tick, regions.iter().map(deliver).collect());
+            table.note(&picture);
+            if (tick - 1) % every == 0 {
+                let (put, gone) = table.take(&picture);
+                let put = put.first().map(|seen| (seen.region, seen.crossing_to));
+                shown = put.or(shown).filter(|_| gone.is_empty());
+            }
+        }
+        shown
+    }
+}
+
+#[test]
+fn one_that_has_left_the_watch_is_gone_though_its_regions_go_stale_in_turn() {
+    // The name makes home put the truck back as it catches up.
+    for (every, is_named) in [(1, false), (1, true), (14, false), (14, true)] {
+        let story = if is_named { Story::new().named(4, "Engine") } else { Story::new() };
+        let story = story.drive(5, HOME, THIRD).drive(10, THIRD, FOURTH);
+        let story = Story { home_stalls: 3..25, third_stalls: 20..99, ..story };
+        assert_eq!(story.left_in_table(&[HOME, THIRD], every), None, "{every}, {is_named}");
+    }
+}
+
+#[test]
+fn one_whose_trail_ends_in_a_region_that_joined_late_is_kept_as_it_left_and_not_as_free() {
+    for every in [1, 14] {
+        let story = Story::new().drive(5, HOME, THIRD).drive(10, THIRD, UNHEARD);
+        let story = Story { home_stalls: 3..25, third_joins: 20, ..story };
+        assert_eq!(story.left_in_table(&[HOME, UNHEARD, THIRD], every), Some((HOME, Some(THIRD))));
+    }
 }
 
 /// Colluders in the fourth region forge the truck's id, and retire it at tick 10.
