@@ -91,6 +91,46 @@ def test_null_is_an_empty_cell_of_a_json_table(gateway, ours):
         assert f"{name}: invalid type: null" in refusal.value.read().decode()
 
 
+def test_an_empty_velocity_is_the_default(gateway, ours):
+    ours.report(key=["still a"], x_m=5, y_m=5, vx_mps=np.ma.array([3.0], mask=[1]), vy_mps=np.nan)
+    table = {"key": ["still b"], "x_m": 5, "y_m": 5, "vx_mps": [None], "vy_mps": [None]}
+    assert gateway.json("/v1/reports", table)["applied"] == 1
+    assert [(it.x_m, it.y_m) for it in map(ours.find, keyed(ours, "still").id)] == [(5, 5)] * 2
+    assert ours.report(key="still c", x_m=5, y_m=5, vx_mps=np.inf, check=False).failures
+
+
+@pytest.mark.parametrize("way", ["masked", "na", "nat", "none"])
+@pytest.mark.parametrize("column", [list, tuple, pd.Series])
+def test_an_empty_cell_is_empty_in_any_column(ours, way, column):
+    empty = {"masked": np.ma.masked, "na": pd.NA, "nat": pd.NaT, "none": None}[way]
+    cells = {"name": "Bus", "type": "bus", "tags": "a", "priority": "high", "kind": "person"}
+    cells |= {"attributes": b"ab", "altitude_m": 7.0, "heading_deg": 9.0, "vx_mps": 0.0}
+    keys = [f"blank {way} {column.__name__} {row}" for row in "ab"]
+    table = {name: column([cell, empty]) for name, cell in cells.items()}
+    ours.report(table, key=keys, x_m=5, y_m=5)
+    full, blank = map(ours.find, keyed(ours, keys[0][:-2]).id)
+    assert (full.name, full.attributes, full.altitude_m) == ("Bus", b"ab", 7)
+    assert (blank.kind, blank.name, blank.priority) == ("vehicle", None, "normal")
+    assert (blank.attributes, blank.altitude_m, blank.heading_deg) == (b"", None, None)
+    for name in ("key", "tick", "x_m"):
+        with pytest.raises(baton.InvalidError):
+            ours.report({"key": keys[:1], "x_m": 5, "y_m": 5, name: column([empty])})
+
+
+def test_a_column_of_no_ticks_is_not_taken_for_now(gateway):
+    row = {"key": ["short"], "x_m": 5, "y_m": 5}
+    for path, table in [
+        ("/v1/reports", row | {"tick": []}),
+        ("/v1/removals", {"key": ["short"], "tick": []}),
+    ]:
+        with pytest.raises(urllib.error.HTTPError) as refusal:
+            gateway.json(path, table)
+        assert (
+            "give one value, or one for each of the 1 keys, not 0" in refusal.value.read().decode()
+        )
+        assert gateway.json(path, table | {"key": []})["applied"] == 0
+
+
 def test_the_newest_report_wins_and_is_extrapolated_over_borders(ours):
     tick = ours.clock.wait(10).tick
     ours.report(key="mover", tick=tick - 9, x_m=10, y_m=10)

@@ -1067,3 +1067,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample
 - [G1021](G1021-two-ports-used-up-the-files.md): Idle connections at a gateway's two ports shut out a controller
 - [G1022](G1022-a-replays-regions-had-the-last-steward.md): A replay's `regions.geojson` named a steward before its time, and had no closures
+- [G1030](G1030-a-watch-keeps-a-departed-entity.md): A watch shows a truck as free in a current region that it left long ago
+- [G1031](G1031-empty-cells.md): Some empty cells are refused, and one becomes data
+- [G1032](G1032-no-ticks-are-taken-for-now.md): JSON's `"tick": []` is taken for now

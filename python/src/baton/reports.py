@@ -121,9 +121,8 @@ def _column(name: str, values: Any) -> list[Any] | NDArray[np.float64]:
         if name == "key":
             return [cell if isinstance(cell, str) else _whole_number(cell) for cell in cells]
         if name == "kind":
-            kinds = {
-                cell: encode_kind("vehicle" if _is_empty(cell) else cell) for cell in set(cells)
-            }
+            cells = ["vehicle" if _is_empty(cell) else cell for cell in cells]
+            kinds = {cell: encode_kind(cell) for cell in set(cells)}
             return [kinds[cell] for cell in cells]
         if name == "priority":
             words: list[Any] = [_text(name, cell) or None for cell in cells]
@@ -143,15 +142,21 @@ def _flat(name: str, values: Any, dtype: Any) -> NDArray[Any]:
     if np.ma.isMaskedArray(values):
         # Otherwise what lies under the mask would be sent.
         values = np.where(np.ma.getmaskarray(values), np.nan, values.data.astype(object))
-    array = np.atleast_1d(np.asarray(values, dtype))
+    try:
+        array = np.atleast_1d(np.asarray(values, dtype))
+    except TypeError:
+        # NumPy makes no number of the empty cells that pandas has.
+        array = np.atleast_1d(np.array(values, object))
+        array[np.vectorize(_is_empty, [bool])(array)] = np.nan
+        array = array.astype(dtype)
     if array.ndim != 1:
         raise InvalidError(f"{name}: give one column, not an array of shape {array.shape}")
     return array
 
 
 def _is_empty(cell: object) -> bool:
-    # These are how pandas leaves a cell empty.
-    return not isinstance(cell, str | bytes) and str(cell) in ("None", "nan", "<NA>")
+    # These are how pandas leaves a cell empty, and how NumPy prints a masked one.
+    return not isinstance(cell, str | bytes) and str(cell) in ("None", "nan", "<NA>", "NaT", "--")
 
 
 def _text(name: str, cell: object) -> str:

@@ -8,7 +8,7 @@ use baton_protocol::{
     World,
 };
 use baton_setup::centidegrees;
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 
 use super::{
     Place, cells,
@@ -156,12 +156,12 @@ impl Reports {
         let [x_m, y_m, lon, lat] =
             [&self.x_m, &self.y_m, &self.lon, &self.lat].map(|it| number(it));
         let at = point(world, "place", Some(&Place { x_m, y_m, lon, lat }))?;
-        let [east, north] = [&self.vx_mps, &self.vy_mps].map(|it| number(it).unwrap_or(0.0));
+        let filled = |column| number(column).filter(|it| !it.is_nan());
+        let [east, north] = [&self.vx_mps, &self.vy_mps].map(|it| filled(it).unwrap_or(0.0));
         let (speed, most) = ((east * east + north * north).sqrt(), f64::from(SPEED_MAX) / 1e3);
         within("vx_mps and vy_mps", speed, 0.0, most, "metres a second together")?;
         let optional = |name, column, most: f64, unit| {
-            let given = number(column).filter(|it| !it.is_nan());
-            given.map(|it| within(name, it, -most, most, unit)).transpose()
+            filled(column).map(|it| within(name, it, -most, most, unit)).transpose()
         };
         let fix = Fix {
             tick: cell(&self.tick, row).copied().map_or(now, Tick),
@@ -209,6 +209,26 @@ impl Table for Removals {
     }
 }
 
+/// In JSON, unlike in protobuf, a column with no cells is not the same as none. To date its rows now would
+/// let them supersede every row that has a date.
+pub fn check_json_ticks(table: &impl Table, json: &[u8]) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Dated {
+        tick: Option<IgnoredAny>,
+    }
+    let has_column = || matches!(serde_json::from_slice(json), Ok(Dated { tick: Some(_) }));
+    match table.row_count() > 0 && table.is_undated() && has_column() {
+        true => Err(misfit("tick", 0, table.row_count())),
+        false => Ok(()),
+    }
+}
+
+fn misfit(name: &str, length: usize, keys: usize) -> Error {
+    Error::invalid(format!(
+        "{name}: give one value, or one for each of the {keys} keys, not {length}"
+    ))
+}
+
 pub fn key(text: &str) -> Result<EntityKey> {
     text.parse().map_err(|why| Error::invalid(format!("key: {why}")))
 }
@@ -224,9 +244,7 @@ fn read(
     }
     if let Some((name, length)) = lengths.iter().find(|(_, length)| ![0, 1, count].contains(length))
     {
-        let problem =
-            format!("{name}: give one value, or one for each of the {count} keys, not {length}");
-        return Err(Error::invalid(problem));
+        return Err(misfit(name, *length, count));
     }
     let row =
         |(row, text): (usize, &String)| Ok(KeyRow { key: key(text)?, statement: statement(row)? });
