@@ -91,12 +91,10 @@ def test_null_is_an_empty_cell_of_a_json_table(gateway, ours):
         assert f"{name}: invalid type: null" in refusal.value.read().decode()
 
 
-def test_an_empty_velocity_is_the_default(gateway, ours):
-    ours.report(key=["still a"], x_m=5, y_m=5, vx_mps=np.ma.array([3.0], mask=[1]), vy_mps=np.nan)
-    table = {"key": ["still b"], "x_m": 5, "y_m": 5, "vx_mps": [None], "vy_mps": [None]}
-    assert gateway.json("/v1/reports", table)["applied"] == 1
-    assert [(it.x_m, it.y_m) for it in map(ours.find, keyed(ours, "still").id)] == [(5, 5)] * 2
-    assert ours.report(key="still c", x_m=5, y_m=5, vx_mps=np.inf, check=False).failures
+@pytest.mark.parametrize("empty", [np.nan, np.ma.masked, pd.NA, None])
+def test_an_empty_velocity_is_never_taken_for_zero(ours, empty):
+    with pytest.raises(baton.InvalidError, match="vx_mps"):
+        ours.report(key=["unsure"], x_m=5, y_m=5, vx_mps=[empty])
 
 
 @pytest.mark.parametrize("way", ["masked", "na", "nat", "none"])
@@ -104,7 +102,7 @@ def test_an_empty_velocity_is_the_default(gateway, ours):
 def test_an_empty_cell_is_empty_in_any_column(ours, way, column):
     empty = {"masked": np.ma.masked, "na": pd.NA, "nat": pd.NaT, "none": None}[way]
     cells = {"name": "Bus", "type": "bus", "tags": "a", "priority": "high", "kind": "person"}
-    cells |= {"attributes": b"ab", "altitude_m": 7.0, "heading_deg": 9.0, "vx_mps": 0.0}
+    cells |= {"attributes": b"ab", "altitude_m": 7.0, "heading_deg": 9.0}
     keys = [f"blank {way} {column.__name__} {row}" for row in "ab"]
     table = {name: column([cell, empty]) for name, cell in cells.items()}
     ours.report(table, key=keys, x_m=5, y_m=5)

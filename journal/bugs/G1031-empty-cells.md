@@ -4,13 +4,14 @@
 
 **Found by.** A tester of the clients.
 
-**How it showed.** An empty `vx_mps` or `vy_mps` failed its row, though only a key, a place or a tick may not be empty. In Python, `pd.NA` among numbers of dtype `object`
-refused the table. So did `np.ma.masked` in a list of names or kinds, and among attributes it was stored as eight zero bytes.
+**How it showed.** In Python, `pd.NA` among numbers of dtype `object` refused the table. So did `np.ma.masked` in a list of names or kinds, and among attributes it was stored as eight zero bytes.
+An empty velocity failed its row, though reports.md said that only "a key, a place or a tick may not be empty".
 
-**Cause.** The gateway took NaN for an empty cell only in an altitude or a heading. Python knew a mask only on a whole array, and left numbers to NumPy, which does not know `pd.NA`.
+**Cause.** Python knew a mask only on a whole array, and left numbers to NumPy, which does not know `pd.NA`.
 
-**Fix.** An empty velocity is the default, as a missing column is. Python counts `np.ma.masked`, `pd.NA` and `pd.NaT` as empty in every column.
+**Fix.** Python counts `np.ma.masked`, `pd.NA` and `pd.NaT` as empty in every column.
 
-**Cost.** A simulator that computes NaN for a velocity is no longer told so, and its entity stands where it was reported. An infinite one is still refused.
+**Withdrawn.** A first fix took an empty velocity for 0. A second reader held that against promise 106: a missing value is never taken for zero. So it is refused, as in format 9,
+and the sentence of reports.md, which no release had, now names the velocity too.
 
-**Tests.** `test_an_empty_velocity_is_the_default` and `test_an_empty_cell_is_empty_in_any_column`, which were seen to fail without the fix.
+**Tests.** `test_an_empty_cell_is_empty_in_any_column` was seen to fail without the fix. `test_an_empty_velocity_is_never_taken_for_zero` keeps the promise.

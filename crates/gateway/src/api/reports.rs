@@ -156,12 +156,12 @@ impl Reports {
         let [x_m, y_m, lon, lat] =
             [&self.x_m, &self.y_m, &self.lon, &self.lat].map(|it| number(it));
         let at = point(world, "place", Some(&Place { x_m, y_m, lon, lat }))?;
-        let filled = |column| number(column).filter(|it| !it.is_nan());
-        let [east, north] = [&self.vx_mps, &self.vy_mps].map(|it| filled(it).unwrap_or(0.0));
+        let [east, north] = [&self.vx_mps, &self.vy_mps].map(|it| number(it).unwrap_or(0.0));
         let (speed, most) = ((east * east + north * north).sqrt(), f64::from(SPEED_MAX) / 1e3);
         within("vx_mps and vy_mps", speed, 0.0, most, "metres a second together")?;
         let optional = |name, column, most: f64, unit| {
-            filled(column).map(|it| within(name, it, -most, most, unit)).transpose()
+            let given = number(column).filter(|it| !it.is_nan());
+            given.map(|it| within(name, it, -most, most, unit)).transpose()
         };
         let fix = Fix {
             tick: cell(&self.tick, row).copied().map_or(now, Tick),
