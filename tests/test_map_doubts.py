@@ -4,7 +4,7 @@ import json
 import re
 import subprocess
 import time
-from itertools import count
+from itertools import count, cycle
 
 import baton
 import pytest
@@ -80,6 +80,32 @@ def test_a_replay_of_many_regions_shows_the_closures_and_the_card_of_its_own_tim
     slider.fill(str(last))
     expect(page.locator(".headline")).to_contain_text("closures as of T+00:00:00")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_after_a_jump_a_replay_says_that_its_closures_are_from_before(make_world, page):
+    world = make_world("--grid", "1x1")
+    live = world.gateway()
+    eventually(lambda: live.json("/v1/snapshot")["tick"] > 40, "some ticks")
+    last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+    world.run("record", "kept", "--until", last)
+    page.goto(world.gateway("--replay", world.folder / "kept", "--web", MAP).map_link)
+    expect(page.locator(".headline")).to_have_text("Replay, paused")
+    # It lasts only until the next status.
+    page.evaluate("""() => {
+        const headline = document.querySelector(".headline");
+        const note = () => window.said = (window.said ?? "") + headline.textContent;
+        const changes = {subtree: true, childList: true, characterData: true};
+        new MutationObserver(note).observe(headline, changes);
+    }""")
+    ends = cycle([last, 0])
+
+    def is_said_after_a_jump():
+        page.get_by_label("Exercise time").fill(str(next(ends)))
+        page.wait_for_timeout(1_000)
+        return "closures as of" in page.evaluate("window.said ?? ''")
+
+    eventually(is_said_after_a_jump, "the note")
+    expect(page.locator(".headline")).to_have_text("Replay, paused")
 
 
 B743 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B743")

@@ -23,8 +23,11 @@ In a world of 272 regions and 3,000 still entities, four regions were closed for
 So it does beyond 16 such regions, and over 1,800 ticks after a region's last recorded checkpoint. A recorder leaves out those that are larger than the blocks before them. The map's header says of what time they are.
 No block's header tells of a closure, so to miss none the gateway would have to unpack every region's blocks at up to 30 times their pace. Over 32 resting viewers at different ticks may push out each other's counts.
 
+A tester's lead was right too: until the next status after a jump, the map kept the earlier closures with no note. It now says of what time they are.
+
 **Cost.** That work, once for each tick at which a viewer rests, one more checkpoint of each region after a jump, and up to two cores while a large world plays. A status may wait a second longer for a load. It was not timed on a world of many entities.
 
-**Tests.** `test_a_replay_of_a_large_world_has_the_closures_of_its_own_time`, whose case without a rest is expected to fail.
+**Tests.** `test_after_a_jump_a_replay_says_that_its_closures_are_from_before`, in Chromium, was seen to fail without that note.
+`test_a_replay_of_a_large_world_has_the_closures_of_its_own_time`, whose case without a rest is expected to fail.
 `test_a_replay_that_plays_shows_a_closure_that_lasts_to_the_next_checkpoint` and `test_a_replay_that_plays_shows_a_closure_that_no_checkpoint_has` were seen to fail without their fixes.
 The first draft of the former failed once under load, which did not repeat. By reading, `record --until` can end before it has fetched the checkpoint that the test needs, so the test now waits for that.

@@ -58,6 +58,8 @@ export class Picture {
   readonly search = new Search();
 
   readonly status;
+  /** The take of a replay for which that was asked. After a jump it is of another time. */
+  readonly statusTake = signal(0);
   readonly log = signal<Incident[]>([]);
   /** At most one of these two is set. */
   readonly reckoning = signal<Reckoning | null>(null);
@@ -146,17 +148,21 @@ export class Picture {
   }
 
   private followStatus() {
-    const take = (status: Status) => {
+    const take = ([askedIn, status]: [number, Status]) => {
       const before = this.status.peek();
       // A region that cannot be reached reports no closure, which does not make it open.
       for (const it of this.playhead ? [] : status.regions) {
         if (it.health === "unreachable") it.closed = before.regions[it.region].closed;
       }
       this.status.value = status;
+      this.statusTake.value = askedIn;
       this.statusAge.renew();
       this.tell(incidents(before, status));
     };
-    const ask = () => getJson<Status>(`v1/status${atShown(this.playhead, "?")}`);
+    const ask = async (): Promise<[number, Status]> => [
+      this.playhead?.shown.peek().take ?? 0,
+      await getJson<Status>(`v1/status${atShown(this.playhead, "?")}`),
+    ];
     return poll({ everyMs: STATUS_EVERY_MS, ask, take });
   }
 

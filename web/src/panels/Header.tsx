@@ -108,13 +108,14 @@ function summary(picture: Picture, stale: number): [string, string] {
   return ["good", `All regions live${pace}`];
 }
 
-/** A replay of a large world knows some regions only by their last checkpoints. */
-function oldWord({ world, status }: Picture): string {
+/** A replay of a large world knows some regions only by their last checkpoints, and none just after a jump. */
+function oldWord({ world, status, statusTake, playhead }: Picture): string {
   const { regions, tick_due } = status.value;
   const recorded = regions.filter(({ health }) => health === "ok");
   if (recorded.some(({ tick }) => tick === null)) return " · closures not known yet";
   const oldest = Math.min(...recorded.map(({ tick }) => tick ?? tick_due));
-  return oldest < tick_due ? ` · closures as of ${exerciseTime(world, oldest)}` : "";
+  const hasJumped = playhead?.shown.value.take !== statusTake.value;
+  return hasJumped || oldest < tick_due ? ` · closures as of ${exerciseTime(world, oldest)}` : "";
 }
 
 function replaySummary(picture: Picture, playhead: Playhead): [string, string] {
