@@ -13,4 +13,4 @@ The last release did the same.
 
 **Cost.** None. Entries that are stored keep their schedules.
 
-**Test.** `a_resume_that_is_called_off_does_not_leave_its_speed_to_a_pause_that_has_leapt`, which was seen to fail without the fix.
+**Test.** `a_resume_that_is_called_off_does_not_leave_its_speed_to_a_pause_that_has_leapt`, which was seen to fail without the fix. The tester's script passes on real processes.

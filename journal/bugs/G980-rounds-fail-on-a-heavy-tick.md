@@ -28,7 +28,8 @@ Each replica's waits change by a bounded amount, which the [argument for progres
 **Not built.** Keeping a block from one round to the next would spare its builder the work. But that block may be a lap old, and reach past a pause that has come since.
 
 **Cost.** A heavy height still loses a round or more, until a quorum has learnt what it costs. After that, a silent proposer at that height is waited for as long as a slow one.
-Where servers differ, the group may wait for a slow one instead of passing on to a fast one. These are in made-up time, until the tick is committed:
+Where servers differ, the group may wait for a slow one instead of passing on to a fast one. These are in made-up time, until the tick is committed.
+They are of a first form, whose limit grew by a second a round. With a tick of 8 s and a liar that took over a minute, so the limit now doubles.
 
 | the tick takes each server | before | after |
 | --- | --- | --- |
@@ -39,3 +40,4 @@ Where servers differ, the group may wait for a slow one instead of passing on to
 
 **Tests.** In `crates/server/tests/node/heavy_ticks.rs`, `an_honest_group_gets_past_a_tick_that_keeps_each_proposer_silent_for_seconds` and `a_liar_cannot_keep_a_group_from_getting_past_a_heavy_tick` were seen to fail without the fix.
 `a_heavy_block_of_one_liars_gains_the_next_no_time` passes with and without it. The test that first showed it is unchanged.
+With two copies of it on one core of a busy machine, it failed in one of six runs before, and in none of six with the first form. With the fix as it is, it passed 40 of 40 runs with a core each, in 13 to 20 s. 318 new seeds passed.

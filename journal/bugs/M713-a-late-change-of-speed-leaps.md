@@ -17,7 +17,7 @@ To Tendermint an overlooked polka is a lost message. So no lock, quorum or store
 
 **Cost.** An overdue entry that cannot be replaced takes three or four more rounds among four seats, and about six among twelve. If none of them is a fair try, it takes eight more, which is up to half a minute among four.
 
-On real processes the tester's script showed no leap in 21 halts. Before, it showed one in two.
+On real processes the tester's script showed no leap in 21 halts. Before, it showed one in two. That was with the first form of the fix. The fair try has been run only in made-up time.
 
 **Left.** The change keeps its time if two seats of four had locked when the council halted, or one had and another stays silent or refuses every entry. So it does if one had, and eleven rounds in a row fail for another reason.
 
