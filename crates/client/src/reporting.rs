@@ -69,7 +69,7 @@ impl Cargo {
     fn removals(&self) -> impl Iterator<Item = EntityId> {
         self.rows()
             .iter()
-            .filter_map(|it| if let Errand::Removal(id) = it.errand { id } else { None })
+            .filter_map(|it| if let Errand::Removal(of) = it.errand { Some(of?.0) } else { None })
     }
 
     /// The callers' rows for which it would create an entity.

@@ -30,8 +30,8 @@ pub(super) enum Errand {
     Report(EntityId, Tick),
     Renewal,
     Creation(EntityId),
-    /// Of this entity, or else of a free key.
-    Removal(Option<EntityId>),
+    /// Of this entity and from this tick, or else of a free key.
+    Removal(Option<(EntityId, Tick)>),
     /// A step that does nothing of what a caller has asked for.
     Preparation,
 }
@@ -41,8 +41,8 @@ impl Errand {
         match step {
             KeyStep::Create(it) => Self::Creation(it.id),
             KeyStep::Renew(_) => Self::Renewal,
-            KeyStep::RemoveIfBorn { id, .. } | KeyStep::Remove { id, .. } => {
-                Self::Removal(Some(*id))
+            KeyStep::RemoveIfBorn { id, tick } | KeyStep::Remove { id, tick } => {
+                Self::Removal(Some((*id, *tick)))
             }
             KeyStep::Unbind { id: None, .. } => Self::Removal(None),
             _ => Self::Preparation,
@@ -57,8 +57,10 @@ impl Errand {
     pub fn is_voided_by(self, reply: RowReply) -> bool {
         match reply {
             RowReply::Created | RowReply::Removed(_) | RowReply::Free { .. } => false,
-            // A removal that cancels a reservation is answered so.
-            RowReply::Gone { .. } => !matches!(self, Self::Removal(_)),
+            // A removal that cancels a reservation is answered so, with its own tick.
+            RowReply::Gone { revives_from } => {
+                !matches!(self, Self::Removal(Some((_, tick))) if tick.next() == revives_from)
+            }
             _ => true,
         }
     }

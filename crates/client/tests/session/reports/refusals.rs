@@ -70,6 +70,30 @@ fn a_removal_is_not_given_the_rejection_of_a_report() {
     assert_eq!(bench.owners(), [WEST]);
 }
 
+/// Another client has removed the key's entity, so our removal finds it gone. The agency is then full.
+#[test]
+fn a_removal_that_finds_its_entity_gone_leaves_no_row_in_doubt() {
+    let (key, over_quota) = (key_at_home_in(EAST), RowFailure::Rejected(Rejection::OverQuota));
+    let mut refusals = 0;
+    for wait_ms in (0..100).step_by(25) {
+        let mut bench =
+            Bench::new(row(3, Vec::new(), |charter| charter.agencies[0].quotas.entities_max = 1));
+        bench.run_ticks(20);
+        bench.report([parked(&key, 10, Tick(1))]);
+        bench.slip_in(WEST, removal_of_first(Tick(2)));
+        let rows = vec![parked(&key, 20, Tick(3)), removal(&key, Tick(4))];
+        let ticket = bench.begin_report(US, rows, 0);
+        bench.run_ticks(1);
+        bench.slip_in(WEST, crate::commands::spawn(at(5), 0));
+        bench.run_ms(wait_ms);
+        assert_eq!(bench.report([parked(&key, 30, Tick(5))]).failures, [(0, over_quota.clone())]);
+        let failures = bench.tally(ticket).failures;
+        assert!(failures.iter().all(|it| it.1 == over_quota), "after {wait_ms} ms: {failures:?}");
+        refusals += failures.len();
+    }
+    assert!(refusals > 0);
+}
+
 #[test]
 fn a_rejected_row_is_unknown_at_once_if_the_answer_to_an_earlier_step_is_lost() {
     let mut bench = bench();
