@@ -10,6 +10,8 @@ The judge allows 15 s, and twice the time that the agency's budget needs for its
 **Cause.** Traced only in part. Three or four commands were answered every 10 to 15 ticks, which suits the simulator's least budget: 1,500 bytes a second, where the default is 192 KiB.
 Lists so short pay for their overhead often. And a copy that waits for budget misses its entity's stay, and is paid for again: in the first seed 214 of 998 copies were turned away.
 
+Seed 10000003000940000672 is one more. That agency has the same budget, and about 970 commands open. Some four were answered in each second, without a break, and 90 were left after 237 s.
+
 **Fix.** [O31](O31-a-late-client-never-catches-a-circling-entity.md)'s narrows it. The second seed passed 18 takes of 18, and the first failed one of four. In one take of the second, 217 copies were `OutOfOrder` behind one that had missed, and 109 `Missed`.
 
 **Tests.** `a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs` is expected to fail.

@@ -1070,3 +1070,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1030](G1030-a-watch-keeps-a-departed-entity.md): A watch shows a truck as free in a current region that it left long ago
 - [G1031](G1031-empty-cells.md): Some empty cells are refused, and one becomes data
 - [G1032](G1032-no-ticks-are-taken-for-now.md): JSON's `"tick": []` is taken for now
+- [S1000](S1000-a-removal-of-nothing-left-a-row-in-doubt.md): A removal that found its entity gone left an older report in doubt
+- [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
+- [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide

@@ -119,6 +119,28 @@ fn an_overdue_change_that_cannot_be_replaced_does_not_halt_the_council() {
     }
 }
 
+/// Half a minute of failed rounds has made each one long, and a restart begins the overlooking anew.
+#[test]
+#[should_panic(expected = "known issue S1002")]
+fn a_council_that_needs_its_locked_seat_decides_within_15_s_of_the_end_of_a_storm() {
+    let mut crews = Crews::new();
+    halt_with_locks(&mut crews, FASTER, &[0], 3_000);
+    crews.run_screening(30_000, |_, _, it| match it {
+        Message::Council(CouncilMessage::Vote(it, _)) => {
+            !matches!(it.vote.kind, VoteKind::Proposal { .. })
+        }
+        _ => true,
+    });
+    crews.switch_off(3);
+    (0..3).for_each(|seat| crews.switch_off_for(1, seat..seat + 1));
+    let seconds = (1..60).find(|_| {
+        crews.run_ms(1_000);
+        crews.entry(4).motions == 1
+    });
+    let seconds = seconds.expect("the council has halted");
+    assert!(seconds <= 15, "known issue S1002: it takes {seconds} s");
+}
+
 /// Seat 0 alone gets the precommits, and nothing more is heard of it. The rest hear just what they do in
 /// the next test, so whatever makes that one pass is likely to fail this one.
 #[test]
