@@ -1,6 +1,6 @@
 # M713. A change of speed that the council finishes late takes effect in the past
 
-**State:** fixed if a quorum of the seats is not locked on the change, and votes for a fresh one. The rest is open. Where a certificate may exist, no fix can keep all the promises
+**State:** fixed if a quorum of the seats has not had its polka in time, and votes for a fresh one. The rest is open. Where a certificate may exist, no fix can keep all the promises
 
 **Found by.** A tester with liars, though it takes none.
 
@@ -8,7 +8,7 @@
 
 **Cause.** An entry dates its change, and one that had a polka was committed however old it was.
 
-**Fix.** A seat overlooks the polkas of an entry whose start, resume, step or speed began over a second ago, unless it is locked on that entry. It drops one that it had in time, as a restart would. It precommits nothing, and proposes afresh in its turn.
+**Fix.** A seat overlooks the first polka that it sees for an entry whose start, resume, step or speed began over a second ago. It precommits nothing, and proposes afresh in its turn.
 If a quorum does so, a fresh entry wins, and that dates the change anew or refuses it as late.
 A seat gives way once that quorum must have had a proposer, and a fresh entry has failed a fair try (`council/overdue.rs`). That is a round in which it prevoted the entry, and nobody refused it but seats that hold a polka and as many as may lie.
 Rounds that are short of time or of a proposer show nothing, so up to eight more of those may pass.
@@ -19,7 +19,7 @@ To Tendermint an overlooked polka is a lost message. So no lock, quorum or store
 
 On real processes the tester's script showed no leap in 21 halts. Before, it showed one in two. That was with the first form of the fix. The fair try has been run only in made-up time.
 
-**Left.** The change keeps its time if two seats of four had locked when the council halted, or one had and another stays silent or refuses every entry. So it does if one had, and eleven rounds in a row fail for another reason.
+**Left.** The change keeps its time if two seats of four had locked when the council halted, or one had and another stays silent or refuses every entry. So it does if one had, and eleven rounds in a row fail for another reason. So it may if seats had the polka in time without locking.
 
 **Why no protocol removes all of that.** Take the first moment at which any honest server or client has a change in force, for time T. Delay every message between it, the council and another group from then until long after T.
 That group plays on by the old schedule, as its lease promises. Afterwards the change either keeps T, which is in that group's past, or moves, though it was confirmed.
@@ -30,13 +30,15 @@ More phases only move that last message. So one of three promises must yield: th
 | tried or thought through | why not |
 | --- | --- |
 | Seats withhold an entry that they decide late, and the next puts its change off | It moved a confirmed change, and was withdrawn: [M800](M800-a-late-entry-can-still-get-out.md). |
+| A seat drops a polka that it had in time, unless it is locked on that entry | It could halt the council, and was withdrawn: [C1001](C1001-a-dropped-polka-halts-the-council.md). |
 | A locked seat refuses an entry that has grown old | Another seat may have committed it, so the log could fork. |
 | A second entry dates or confirms the change | That one can be late in the same way. |
 | Put it off only if every seat says that it was late | A liar can complete the certificate in time, show it to a client, and deny that. |
 | A first entry ends every lease at T | A council that halts then stops every region, and the ticks since T are still played at once. |
 
 **Tests.** In `crates/server/tests/node/late_changes.rs`, `an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it` and `a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it` failed without the fix.
-`an_overdue_change_whose_polka_came_in_time_is_dated_afresh_if_nobody_locked_on_it` and `seats_do_not_give_way_to_an_overdue_change_because_rounds_have_failed_for_another_reason` were seen to fail with its first form, which kept a timely polka and gave way after any three rounds.
+`an_overdue_change_whose_polka_came_in_time_is_dated_afresh_if_nobody_locked_on_it` is expected to fail.
+`seats_do_not_give_way_to_an_overdue_change_because_rounds_have_failed_for_another_reason` was seen to fail with its first form, which gave way after any three rounds.
 The proof's two runs are `a_change_that_one_seat_had_in_force_in_time_is_not_moved_by_the_rest`, and `an_overdue_change_on_which_every_seat_has_locked_leaves_the_past_alone`, which is expected to fail.
 
 **Attacked.** A second reader upheld the proof where a certificate may exist. For a start, resume or step, the run cannot be told from a short outage just after a confirmed one.

@@ -1073,3 +1073,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [S1000](S1000-a-removal-of-nothing-left-a-row-in-doubt.md): A removal that found its entity gone left an older report in doubt
 - [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
 - [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
+- [C1001](C1001-a-dropped-polka-halts-the-council.md): A seat that dropped an overdue polka could halt the council

@@ -173,8 +173,6 @@ impl Sitting {
         if chamber.now >= due {
             self.opened.get_or_insert(chamber.now);
         }
-        self.log_votes(chamber, logged);
-        self.drop_overdue_polkas(chamber, logged);
         let deadline = loop {
             let round = self.driver.round;
             self.overdue.review(chamber.council(), &self.ballots, (self.seat, round.minus(1)));
@@ -205,20 +203,10 @@ impl Sitting {
         self.driver.skip_to(&NextEntry::of(chamber, &self.ballots), reached);
     }
 
+    /// A polka that we hold is kept. It may be the only one left that can end our lock.
     fn overlooks(&mut self, chamber: &Chamber, Polka { entry, certificate }: &Polka) -> bool {
-        let [locked, _] = self.driver.needed_values();
-        locked != Some(entry.hash())
+        self.ballots.polkas.values().all(|held| held.entry != *entry)
             && self.overdue.overlooks(chamber, entry, self.driver.round.max(certificate.round))
-    }
-
-    /// Those that came in time, but that we did not lock on. A restart would forget them too.
-    fn drop_overdue_polkas(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
-        let mut polkas = self.ballots.polkas.clone();
-        polkas.retain(|_, polka| !self.overlooks(chamber, polka));
-        if polkas.len() < self.ballots.polkas.len() {
-            self.ballots.polkas = polkas;
-            self.renew_driver(chamber, logged);
-        }
     }
 
     fn keep_polka(&mut self, chamber: &Chamber, polka: Polka) {
