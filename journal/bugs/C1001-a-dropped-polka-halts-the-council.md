@@ -13,4 +13,4 @@ So it was locked and held no polka. It refused every fresh entry, and nobody cou
 
 **Cost.** A change whose polka came in time can again keep its old time, though nobody locked on it.
 
-**Test.** `a_seat_that_is_locked_on_one_entry_and_has_the_polka_of_another_does_not_halt_the_council`.
+**Test.** `a_seat_that_is_locked_on_one_entry_and_has_the_polka_of_another_does_not_halt_the_council`, which was seen to fail without the fix.
