@@ -96,3 +96,23 @@ All eleven still run. None was hiding a fault of the product.
 | `the_tries_in_a_fast_world_do_not_fall_in_step_…` | By reading, a copy that waits catches the entity at any stride. Only a unit test pins the rule. |
 | `a_leader_that_proposes_nothing_is_deposed_however_often_…` | By reading, the council makes only about ten changes a second, and the leader's time runs out between two. Only a unit test pins the rule. |
 | `the_round_trip_of_asking_for_a_proof_…` | **It does not guard this rule.** It passes even with no wait for proofs at all. `the_wait_for_a_proof_grows_with_the_round_trip` measures the wait. |
+
+## The whole run, at `68561e21`
+
+| bugs | caught | missed | no answer, not built or unsound |
+| --- | --- | --- | --- |
+| 609 | 605 | 4 | 0 |
+
+No fault of the product was found. In each miss, a second guard hid the planted bug.
+Each test below was seen to pass, and to fail with its bug. Three tests have left their bugs' lists, and each now catches a wider bug in `doubled.toml`, which takes out both guards.
+
+| bug | why it escaped | what catches it now |
+| --- | --- | --- |
+| the gateway reports a command whose answer was lost as an ordinary failure | **The bug was no bug.** The conversion that it planted also says `unknown`. | The same test. The bug now drops the difference between no effect and an unknown one. |
+| commands wait for time that was given up | A new schedule also dates commands again ([M802](bugs/M802-a-missed-pause-lengthened-a-commands-life.md)), and the test resumes. | `a_command_does_not_wait_for_the_time_by_which_the_servers_clocks_are_set_back`, in which the schedule stays. With the bug, the command is unanswered after 1,000 ticks. |
+| a leader rests though it may have proposed | After a restart, the blocks that it may have backed also keep it from resting. | `a_leader_on_a_trusted_disk_does_not_rest_below_…`. An empty log shows no such block. |
+| a restart forgets that a world which is behind was moving | The disk also has sightings. | `a_stored_entry_alone_keeps_a_restart_from_interrupting_…`, in which those are 70 s old. With the bug, four servers are interrupted. |
+
+The guard of M802 had no bug of its own, and has one now.
+
+One wrong guess: that last test first kept sightings from every server. The world was then interrupted with no bug and no restart, since the council learns from sightings that a world which is behind moves.

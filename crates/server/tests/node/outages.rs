@@ -347,6 +347,22 @@ fn the_councils_word_alone_keeps_a_world_that_is_behind_from_being_interrupted()
     assert_eq!(interrupted(&crews), 0);
 }
 
+/// The sightings on the disks abroad are older than an outage, and nobody tells them more after their restart.
+#[test]
+fn a_stored_entry_alone_keeps_a_restart_from_interrupting_a_world_that_is_behind() {
+    let mut crews = far_behind();
+    crews.run_screening(70_000, |_, to, message| {
+        to < 4 || !matches!(message, Message::Clock(news) if !news.sightings.0.is_empty())
+    });
+    let is_not_told = |_, to, message: &Message| to < 4 || !matches!(message, Message::Clock(_));
+    crews.run_screening(1_000, is_not_told);
+    (4..8).for_each(|server| crews.switch_off(server));
+    crews.run_screening(1_000, is_not_told);
+    (4..8).for_each(|server| crews.switch_on(server));
+    crews.run_screening(5_000, is_not_told);
+    assert_eq!(interrupted(&crews), 0);
+}
+
 /// No message of the council's gets through. Returns the ticks that the region abroad has played meanwhile.
 fn run_without_council(crews: &mut Crews, ms: u64) -> u32 {
     let before = crews.replica(4, ABROAD).tick;
