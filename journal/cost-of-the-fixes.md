@@ -233,3 +233,19 @@ The same runs at `2c03c091`, with each cell's three in order. The host was busy 
 | report | | | 442, 325, 327 | 354, 358, 354 |
 
 They show no clear cost beyond that of the table above.
+
+## Rows that wait for their tick's block
+
+The same runs at `89a650e8`, which has the third fix of [G902](bugs/G902-a-row-from-an-outage-undid-a-later-one.md), and those of G980, G990 and M1000. Every audit passed. No fix was timed singly.
+
+| | `field`, before | after | `field-feeds`, before | after |
+| --- | --- | --- | --- | --- |
+| handoff | 56, 58, 56 | 96, 96, 95 | 93, 89, 89 | 101, 101, 100 |
+| transfer | 106, 108, 106 | 146, 146, 144 | 141, 119, 119 | 150, 150, 149 |
+| command | 172, 168, 178 | 182, 187, 182 | 194, 181, 185 | 201, 216, 208 |
+| report | | | 342, 321, 321 | 402, 362, 363 |
+| report, the median | | | 262, 251, 253 | 299, 301, 298 |
+| reports superseded, of 1,500,000 | | | 0, 0, 0 | 90, 67, 58 |
+
+A report's p99 is 4 to 48 ms longer than in the table above. Those that are superseded were presumably overtaken by their key's next row while they waited. That was not traced.
+`field-feeds` misses its bound of 300 ms for a report, as `066d6f8d` does on this machine.
