@@ -1,6 +1,9 @@
 //! A recorder that is down while the exercise goes on.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use baton_server::SEGMENT_BYTES;
 use serde_json::json;
@@ -10,7 +13,7 @@ use crate::{
     exercise::await_recorded,
     gateways::{Gateway, answer},
     servers::Servers,
-    shell::{Background, Shell, eventually, list},
+    shell::{Background, PATIENCE, Shell, eventually, list},
     world::with_waiting_world,
 };
 
@@ -45,8 +48,8 @@ fn without_its_recorder(
     (shell, beside.into_iter().chain([up]).collect())
 }
 
-/// A server trims when a segment is full. That takes 3,840 flushes of this small world, however long a busy
-/// machine needs for them. So the region must go on committing, and each server must move on before a
+/// A server trims when a segment is full. That takes 3,840 flushes of this small world, and a busy machine
+/// makes fewer in a second. Meanwhile the region must go on committing, and each server must move on before a
 /// segment is twice its size. The third segment is prepared once the first has been left.
 fn await_full_segments(shell: &Shell) {
     let has_moved_on = |server| {
@@ -63,8 +66,9 @@ fn await_full_segments(shell: &Shell) {
         let status = shell.run("status --json").json();
         list(&status["regions"][0]["replicas"]).iter().map(|it| it["tick"].as_u64()).min()?
     };
-    let mut reached = 0;
+    let (mut reached, deadline) = (0, Instant::now() + 5 * PATIENCE);
     while !(0..4).all(has_moved_on) {
+        assert!(Instant::now() < deadline, "the servers never filled a segment");
         thread::sleep(Duration::from_secs(1));
         reached = eventually(|| slowest_tick().filter(|tick| *tick > reached));
     }
