@@ -70,11 +70,11 @@ def lacking(what: str) -> NoReturn:
 class Process:
     """A `baton` command that runs until it is stopped, and never outlives the tests."""
 
-    def __init__(self, log: Path, *arguments: object) -> None:
+    def __init__(self, log: Path, *arguments: object, under=()) -> None:
         self.log, self.said = log, ""
         with log.open("a") as errors:
             self.child = subprocess.Popen(
-                [BATON, *map(str, arguments), "--until-end-of-input"],
+                [*under, BATON, *map(str, arguments), "--until-end-of-input"],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=errors,

@@ -8,10 +8,12 @@ from conftest import PATIENCE_S, Process, eventually
 
 
 class Bridge(Process):
-    def __init__(self, world, *arguments, agency="agency-1"):
+    def __init__(self, world, *arguments, agency="agency-1", under=()):
         common = ["--world", world.folder, "--agency", agency, "--timeout", PATIENCE_S]
         log = world.folder.parent / f"bridge-{agency}.log"
-        super().__init__(log, "bridge", *arguments, *common, "--metrics", "127.0.0.1:0")
+        super().__init__(
+            log, "bridge", *arguments, *common, "--metrics", "127.0.0.1:0", under=under
+        )
         world.cleanup.callback(self.kill)
         while "metrics" not in (line := self.line()):
             if line.startswith("listening"):

@@ -5,6 +5,7 @@ import json
 import math
 import socket
 import subprocess
+import sys
 import threading
 import time
 
@@ -18,7 +19,8 @@ from opendis.RangeCoordinates import GPS
 from pyproj import Geod
 from pytest import approx
 
-from conftest import BATON, PATIENCE_S, eventually, free_ports
+from conftest import BATON, PATIENCE_S, eventually, free_ports, need
+from stored_world import own_network
 
 EARTH, GEOMETRY = Geod(ellps="WGS84"), GPS()
 FROZEN, DEACTIVATED = 1 << 21, 1 << 23
@@ -337,6 +339,33 @@ def test_only_the_named_machines_make_entities(make_world):
             sender.sendto(tanker(number), bridge.address)
     eventually(lambda: sum(bridge.received().values()) == 3, "the packets")
     assert bridge.received() == {"other_sender": 1, "taken": 2}
+
+
+def test_on_every_address_it_hears_this_machine_and_its_peer_and_no_other(make_world):
+    script = """if True:
+        import socket, sys, urllib.request
+        for machine in sys.argv[2:]:
+            with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+                sender.bind((machine, 0))
+                sender.sendto(b"no PDU", ("10.0.0.5", 3000))
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        print(direct.open(sys.argv[1]).read().decode())
+    """
+    with own_network() as inside:
+
+        def run(*command):
+            return subprocess.check_output([*inside, *command], text=True, timeout=PATIENCE_S)
+
+        # On loopback the whole network can be sent from, but only one address is the machine's.
+        run(need("ip"), "address", "add", "10.0.0.5/24", "dev", "lo")
+        options = ["--listen", "0.0.0.0:3000", "--send", "10.0.0.6:3001"]
+        bridge = Bridge(make_world(), "dis", *options, under=inside)
+        bridge.counts = lambda *machines: run(
+            sys.executable, "-c", script, bridge.metrics, *machines
+        )
+        bridge.counts("10.0.0.5", "10.0.0.6", "10.0.0.7")
+        eventually(lambda: sum(bridge.received().values()) == 3, "the packets")
+        assert bridge.received() == {"malformed": 2, "other_sender": 1}
 
 
 def test_it_is_not_open_to_every_machine_unless_it_is_told_so(make_world):

@@ -5,6 +5,8 @@ use std::{
     str::FromStr,
 };
 
+use nix::ifaddrs::getifaddrs;
+
 /// One address, as `10.0.0.6`, or a range of them, as `10.0.0.0/24`.
 #[derive(Clone, Copy, Debug)]
 pub struct Network {
@@ -45,9 +47,17 @@ impl FromStr for Network {
 /// sends to. `None` if others can reach it, and nothing says which of them is meant.
 pub fn usual(own: Ipv4Addr, send: Option<SocketAddrV4>) -> Option<Vec<Network>> {
     let peer = send.filter(|it| is_one_machine(*it)).map(|it| Network::only(*it.ip()));
-    let here = Some(own).filter(|it| !it.is_unspecified()).map(Network::only);
-    let all = [Some(Network::LOOPBACK), here, peer].into_iter().flatten();
+    let here = this_machine().chain([own]).filter(|it| !it.is_unspecified()).map(Network::only);
+    let all = here.chain([Network::LOOPBACK]).chain(peer);
     (own.is_loopback() || peer.is_some()).then(|| all.collect())
+}
+
+/// A simulator here may send from any of its addresses, wherever the bridge listens.
+fn this_machine() -> impl Iterator<Item = Ipv4Addr> {
+    let interfaces = getifaddrs().inspect_err(|error| {
+        tracing::warn!(%error, "this machine's addresses cannot be listed: give them in --from");
+    });
+    interfaces.into_iter().flatten().filter_map(|it| Some(it.address?.as_sockaddr_in()?.ip()))
 }
 
 /// Only the system knows a network's broadcast address, and it connects no ordinary socket to one.
@@ -74,7 +84,7 @@ mod tests {
         let senders = usual("127.0.0.6:3000").unwrap();
         let is_heard = |from: [u8; 4]| senders.iter().any(|it| it.has(from.into()));
         assert_eq!(
-            [[10, 0, 0, 5], [127, 0, 0, 6], [10, 0, 0, 7]].map(is_heard),
+            [[10, 0, 0, 5], [127, 0, 0, 6], [203, 0, 113, 7]].map(is_heard),
             [true, true, false]
         );
         let nobody = ["", "127.255.255.255:3000", "239.1.2.3:3000"];
