@@ -120,7 +120,7 @@ def test_a_sample_keeps_engines_among_cars_whose_attributes_are_no_text(make_wor
 K17 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K17")
 
 
-@pytest.mark.parametrize("word", ["Engine", pytest.param("ENG", marks=K17)])
+@pytest.mark.parametrize("word", ["Engine", "消防车", pytest.param("ENG", marks=K17)])
 def test_a_sample_keeps_engines_among_cars_that_are_named_by_number_plates(make_world, word):
     gateway = make_world("--grid", "1x1").gateway()
     plates = [f"{''.join(letters)} 123" for letters in product("ABCDEFGHIJ", repeat=3)]

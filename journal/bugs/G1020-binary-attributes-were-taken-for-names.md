@@ -8,7 +8,7 @@
 
 **Cause.** A sample took any attributes for a name, and every byte beyond ASCII for a letter. Hundreds of such words were longer than "Engine", and took its turn.
 
-**Fix.** Attributes that are not UTF-8 give no sort. A word's length is counted in letters, and not in bytes.
+**Fix.** Attributes that are not UTF-8 give no sort. To count a word's length in letters as well was withdrawn, since it caused B1021.
 
 **Cost.** None.
 
