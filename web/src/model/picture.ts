@@ -11,7 +11,6 @@ import {
   type World,
 } from "../gateway/types";
 import { decodeView, type View } from "../gateway/view";
-import { secondsToBorders } from "./borders";
 import { conditions, holds, liars } from "./condition";
 import { fitsAsEntities } from "./detail";
 import { Freshness } from "./freshness";
@@ -173,8 +172,7 @@ export class Picture {
       const view = answer && this.playhead ? this.played(answer, this.playhead) : answer;
       const before = (isContinued && this.reckoning.peek()) || undefined;
       this.reckoning.value =
-        view &&
-        new Reckoning(view, performance.now(), before, secondsToBorders(view, this.world.regions));
+        view && new Reckoning(view, performance.now(), this.world.regions, before);
       this.density.value = null;
       this.extendTrails(view, isContinued);
     });

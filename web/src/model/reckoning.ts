@@ -3,8 +3,9 @@
  * velocity. When the next view shows that it has turned, the error is eased out, not jumped.
  */
 
-import { KINDS } from "../gateway/types";
+import { KINDS, type Region } from "../gateway/types";
 import { isSetAside, State, type View } from "../gateway/view";
+import { secondsToBorders } from "./borders";
 import type { Pair } from "./geometry";
 import { Rows } from "./rows";
 
@@ -21,22 +22,29 @@ const HANDICAPS = { aircraft: 0, vehicle: 0.3, person: 0.5, fire: 0.5 };
 export class Reckoning {
   /** This page's clock less the world's, plus the quickest delivery. The clocks need not agree. */
   private readonly offsetMs: number;
+  /** For each row, the most exercise seconds for which it may go on. */
+  readonly limitsS: Float32Array;
   readonly errorX: Float32Array;
   readonly errorY: Float32Array;
+  /** Where each row that is eased was drawn when the view came. */
+  readonly fromX: Float32Array;
+  readonly fromY: Float32Array;
   private readonly rows: Rows;
 
   constructor(
     readonly view: View,
     readonly arrivedMs: number,
+    readonly regions: Region[],
     before?: Reckoning,
-    /** For each row, the most exercise seconds for which it may go on. */
-    readonly limitsS: Float32Array = new Float32Array(view.id.length).fill(Infinity),
   ) {
+    this.limitsS = secondsToBorders(view, regions);
     const seenMs = arrivedMs - view.dueUnixMs;
     const knownMs = before?.offsetMs ?? seenMs;
     this.offsetMs = Math.min(seenMs, knownMs + DRIFT * (seenMs - knownMs));
     this.errorX = new Float32Array(view.id.length);
     this.errorY = new Float32Array(view.id.length);
+    this.fromX = new Float32Array(view.id.length);
+    this.fromY = new Float32Array(view.id.length);
     this.rows = new Rows(view.id);
     if (before) this.easeFrom(before);
   }
@@ -55,6 +63,8 @@ export class Reckoning {
       if (dx * dx + dy * dy > speed2 * jumpS ** 2) continue;
       this.errorX[row] = dx;
       this.errorY[row] = dy;
+      this.fromX[row] = old.x(was);
+      this.fromY[row] = old.y(was);
     }
   }
 
@@ -95,18 +105,27 @@ export class Positions {
   ) {}
 
   x(row: number): number {
-    const { view, errorX } = this.of;
-    return view.x[row] + view.vx[row] * this.seconds(row) + errorX[row] * this.errorLeft;
+    const { view, regions, errorX, fromX } = this.of;
+    const { south_west: low, north_east: high } = regions[view.region[row]].bounds;
+    const guess = view.x[row] + view.vx[row] * this.seconds(row);
+    return eased(guess, errorX[row] * this.errorLeft, fromX[row], low.x_m, high.x_m);
   }
 
   y(row: number): number {
-    const { view, errorY } = this.of;
-    return view.y[row] + view.vy[row] * this.seconds(row) + errorY[row] * this.errorLeft;
+    const { view, regions, errorY, fromY } = this.of;
+    const { south_west: low, north_east: high } = regions[view.region[row]].bounds;
+    const guess = view.y[row] + view.vy[row] * this.seconds(row);
+    return eased(guess, errorY[row] * this.errorLeft, fromY[row], low.y_m, high.y_m);
   }
 
   private seconds(row: number): number {
     return isWaiting(this.of.view.state[row]) ? 0 : Math.min(this.aheadS, this.of.limitsS[row]);
   }
+}
+
+/** An error takes nothing further out of its region than it was drawn already, as after a crossing. */
+function eased(guess: number, error: number, from: number, low: number, high: number): number {
+  return Math.min(Math.max(guess + error, Math.min(low, from, guess)), Math.max(high, from, guess));
 }
 
 export function isWaiting(state: number): boolean {
