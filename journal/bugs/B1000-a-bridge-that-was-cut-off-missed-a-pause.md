@@ -8,7 +8,7 @@
 
 **Cause.** The bridge asked for the time in the way that gives an old schedule after half a second. So it saw no gap, and its stopwatch ran through the pause. [B806](B806-a-stalled-bridge-removed-things.md) had mended only a bridge that was itself stalled.
 
-**Fix.** It waits until servers have vouched for the schedule, and that wait is a gap like a stall. If the answer took over a second it asks once more, since a stall may have come between the answer and its reading. That race was found by reading, and has no test.
+**Fix.** It waits until servers have vouched for the schedule, and that wait is a gap like a stall, though [it is not deaf in it](B1022-stale-things-came-back-after-an-outage.md). If the answer took over a second it asks once more, since a stall may have come between the answer and its reading. That race was found by reading, and has no test.
 
 **Cost.** It reports nothing while under f+1 servers of every group answer, when nothing could be confirmed anyway. With round trips of over a second it reports less often.
 

@@ -1074,3 +1074,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
 - [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
 - [C1001](C1001-a-dropped-polka-halts-the-council.md): A seat that dropped an overdue polka could halt the council
+- [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
+- [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
+- [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown

@@ -340,6 +340,24 @@ def test_nothing_times_out_in_a_pause_that_the_bridge_cannot_hear_of(make_world,
     assert "tak/crew" in by_key(gateway) or gateway.json("/v1/time")["exercise_s"] > began + 17
 
 
+def test_what_goes_stale_while_the_servers_are_off_gets_no_entity(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    phone.send(position("first", stale=900))
+    entity(gateway, "tak/first")
+    for server in world.servers.values():
+        server.pause()
+    time.sleep(5)
+    phone.send(position("crew", stale=2))
+    time.sleep(8)
+    for server in world.servers.values():
+        server.resume()
+    phone.send(position("later", stale=900))
+    entity(gateway, "tak/later")
+    assert "tak/crew" not in by_key(gateway)
+
+
 B1003 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B1003")
 
 

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     mem,
+    pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -10,7 +11,7 @@ use std::{
 use baton_client::{Client, Failure, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
 use baton_protocol::EntityKey;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Dropped, Heard, deletions::EventId, metrics::Metrics, stopwatch::Stopwatch, tracks::Tracks,
@@ -119,10 +120,11 @@ impl Inlet {
         let mut last_glance = (Duration::ZERO, Instant::now());
         loop {
             sleep(GLANCE).await;
-            let (asked, mut time) = (Instant::now(), self.fresh_time().await);
+            let (asked, mut awake) = (Instant::now(), Duration::ZERO);
+            let mut time = count_awake(self.fresh_time(), &mut awake).await;
             // That answer may be from before a stall.
             if asked.elapsed() > STALL {
-                time = self.fresh_time().await;
+                time = count_awake(self.fresh_time(), &mut awake).await;
             }
             let mut tracks = lock(&self.tracks);
             // While we were stalled or cut off, the stopwatch has missed any resume or pause.
@@ -131,9 +133,10 @@ impl Inlet {
             }
             let (now, looked) = (self.now(), Instant::now());
             let (before, then) = mem::replace(&mut last_glance, (now, looked));
-            if let Some(deaf) = (looked - then).checked_sub(STALL) {
+            if let Some(gap) = (looked - then).checked_sub(STALL) {
                 let stood = (now - before).saturating_sub(self.run_since(then));
-                tracks.prolong(stood, deaf, now);
+                // It goes on hearing its source while it waits for the servers.
+                tracks.prolong(stood, gap.saturating_sub(awake), now);
             }
             let beat =
                 Beat::at(&client.schedule(), client.world().tick_hz(), client.time().unix_us);
@@ -202,6 +205,19 @@ impl Inlet {
                     return lock(&self.tracks).finish_adopting();
                 }
             }
+        }
+    }
+}
+
+/// Adds to `awake` the time that `work` takes, but for any stalls of this process.
+async fn count_awake<T>(work: impl Future<Output = T>, awake: &mut Duration) -> T {
+    let mut work = pin!(work);
+    loop {
+        let began = Instant::now();
+        let outcome = timeout(GLANCE, &mut work).await;
+        *awake += Some(began.elapsed()).filter(|it| *it < STALL).unwrap_or_default();
+        if let Ok(done) = outcome {
+            return done;
         }
     }
 }
