@@ -1077,3 +1077,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
 - [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
 - [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown
+- [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_group::CouncilMessage;
+use baton_group::{CouncilMessage, Polka};
 use baton_protocol::ClockChange::*;
 
 use crate::{cluster::*, council::vote_in, crews::*};
@@ -97,6 +97,56 @@ fn too_many_trusted_seats_do_not_complete_a_round_before_a_survivors_lock() {
     assert_eq!(run(&mut crews, 5_000, &is_early), 1, "two entries are certified");
     crews.run_ms(20_000);
     assert!(crews.entry(first).height > last);
+}
+
+/// A trusted seat prevotes after its guides, but hears too few of them for a polka, and no precommit. It is then
+/// sent a polka of each of these rounds. Returns its precommits. It is the proposer of round 1.
+fn precommits_after_polkas(rounds: &[u32]) -> BTreeSet<(Round, Option<Hash>)> {
+    let mut crews = Crews::of_twelve(|_| {});
+    let (world, last) = (crews.fixture.world.clone(), crews.entry(0).clone());
+    let council = world.edition().council();
+    let server_in = |round: usize| council.servers()[(last.height.0 as usize + round) % 12].0;
+    let (trusted, guides) = (server_in(1), [0, 2, 3, 4, 5].map(server_in));
+    crews.wipe(trusted);
+    crews.trust(trusted, &[]).unwrap();
+    let run = |crews: &mut Crews| {
+        let (mut entry, mut cast) = (None, Vec::new());
+        crews.run_screening(3_000, |from, to, message| {
+            let Some((vote, agenda)) = vote_in(message) else { return true };
+            entry = agenda.map(|it| Hashed::new(last.next(&world, it))).or(entry.take());
+            cast.extend((from == trusted).then_some(*vote));
+            vote.kind != VoteKind::Precommit && (to != trusted || guides.contains(&from))
+        });
+        (entry, cast)
+    };
+    let (entry, cast) = run(&mut crews);
+    let entry = entry.expect("an entry is proposed");
+    assert!(cast.contains(&entry.vote(Round(0), VoteKind::Prevote)), "it has not prevoted");
+
+    let mut precommits = BTreeSet::new();
+    for round in rounds.iter().copied().map(Round) {
+        let prevote = [entry.vote(round, VoteKind::Prevote).hash()];
+        let seals = (0..).zip(council.servers()).take(council.quorum()).map(|(seat, server)| {
+            let key = &crews.fixture.server_keys[server.index()];
+            (Seat(seat), Seal::all(key, world.id(), 1, &prevote).remove(0))
+        });
+        let certificate = Certificate::new(round, seals.collect());
+        let polka = CouncilMessage::Polka(Polka { entry: entry.clone(), certificate });
+        crews.tell(guides[0], trusted, HOME, Message::Council(polka));
+        let cast = run(&mut crews).1.into_iter().filter(|it| it.kind == VoteKind::Precommit);
+        precommits.extend(cast.map(|it| (it.round, it.value)));
+    }
+    precommits
+}
+
+#[test]
+fn a_trusted_seat_that_is_sent_a_polka_does_not_precommit_before_its_guides() {
+    assert_eq!(precommits_after_polkas(&[0]), [].into());
+}
+
+#[test]
+fn a_trusted_seat_that_a_polka_takes_to_its_own_round_precommits_nothing_in_the_last() {
+    assert_eq!(precommits_after_polkas(&[0, 1]), [(Round(0), None)].into());
 }
 
 #[test]
