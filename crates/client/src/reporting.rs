@@ -109,6 +109,8 @@ pub(crate) struct Dispatch<'a> {
 
 pub(crate) struct Reporter {
     world: Arc<World>,
+    /// The one by which the rows that wait were dated.
+    schedule: Arc<Schedule>,
     tracks: Tracks,
     batches: Batches,
     searches: Searches,
@@ -127,6 +129,7 @@ pub(crate) struct Reporter {
 impl Reporter {
     pub fn new(world: Arc<World>) -> Self {
         Self {
+            schedule: world.first_schedule().clone(),
             world,
             tracks: Tracks::default(),
             batches: Batches::default(),
@@ -146,10 +149,12 @@ impl Reporter {
     pub fn add(
         &mut self,
         (batch, rows): (Ticket, Vec<KeyRow>),
-        (agency, terms): (AgencyId, Terms),
-        (steady, now): (Moment, Tick),
-        schedule: &Schedule,
+        (agency, mut terms): (AgencyId, Terms),
+        (steady, time): (Moment, Time),
+        (schedule, commander): (&Arc<Schedule>, &mut Commander),
     ) -> Result<(), Error> {
+        self.follow(time, schedule, commander);
+        let now = time.tick;
         let Self { world, tracks, batches, .. } = self;
         if batches.open_rows() + rows.len() > ROWS_MAX {
             return Err(Error::Backlog);
@@ -159,6 +164,11 @@ impl Reporter {
         // The last tick before a pause or an outage is still "now" as the clock starts again.
         let first = terms.called.next();
         let is_resuming = terms.are_undated && schedule.resumes_with(first);
+        // A short step may end before we see its first block. Its rows count as dated ahead, and do not wait.
+        let is_near = |last: Tick| last.since(first) < CERTIFIED_LAG_TICKS;
+        if is_resuming && schedule.next_pause(terms.called).is_some_and(is_near) {
+            terms.are_undated = false;
+        }
         for (row, KeyRow { key, mut statement }) in rows.into_iter().enumerate() {
             let row = RowId { batch, row };
             if let Err(why) = statement.check(world, now) {
@@ -182,6 +192,26 @@ impl Reporter {
             });
         }
         Ok(())
+    }
+
+    /// Gives up the rows from time that has been given up, in an outage or in a pause that we missed.
+    /// Their ticks come round again, and they would then undo the rows from after the resume.
+    fn follow(&mut self, time: Time, schedule: &Arc<Schedule>, commander: &mut Commander) {
+        if Arc::ptr_eq(&self.schedule, schedule) {
+            return;
+        }
+        let old = std::mem::replace(&mut self.schedule, schedule.clone());
+        let is_given_up = |tick| {
+            let due_us = old.due_us(tick);
+            due_us <= time.unix_us && schedule.tick_at(due_us) < tick
+        };
+        for (id, _) in self.flights.iter().filter(|(_, it)| is_given_up(it.dates.certified)) {
+            commander.withdraw(*id);
+        }
+        let Self { world, tracks, batches, .. } = self;
+        for slot in tracks.slots() {
+            tracks.change(slot, world, |track| track.wishes.give_up(is_given_up, batches));
+        }
     }
 
     /// The caller has issued a command to retire this entity.
@@ -330,6 +360,7 @@ impl Reporter {
 
     /// Call it just before the commander's step, which sends the bulletins that this makes.
     pub fn step(&mut self, mut out: Dispatch, locator: &mut Locator, fetches: &mut Fetches) {
+        self.follow(out.time, out.schedule, out.commander);
         if !self.is_idle() && out.now.steady >= self.next_review {
             self.next_review = out.now.steady + REVIEW;
             self.retirements

@@ -290,6 +290,14 @@ impl Wishes {
         });
     }
 
+    /// Ends as unknown those whose ticks are meant, unless they were dated ahead.
+    pub fn give_up(&mut self, is_meant: impl Fn(Tick) -> bool, batches: &mut Batches) {
+        self.end_among(self.all.len(), batches, |wish| {
+            (!wish.is_ahead && is_meant(wish.rank()?.tick))
+                .then_some(Ending::Failed(RowFailure::Unknown))
+        });
+    }
+
     /// Ends those of the first turn that are given an ending.
     fn end(&mut self, batches: &mut Batches, ending: impl Fn(&Wish) -> Option<Ending>) {
         self.end_among(self.turn, batches, ending);

@@ -28,23 +28,33 @@ fn just_resumed(is_kept: bool) -> Bench {
 
 /// The clock has just gone back, and the client has had no warning.
 fn after_outage(old_ms: u64, is_kept: bool, old: impl FnOnce(&mut Bench) -> Ticket) -> Bench {
+    let (mut bench, stopped) = in_outage(old_ms);
+    bench.group(WEST).drops_commands = !is_kept;
+    let old = old(&mut bench);
+    assert_eq!(bench.tally(old).failures, [(0, RowFailure::Unknown)]);
+    resume(&mut bench, stopped);
+    bench
+}
+
+/// With the tick at which the world has stopped.
+fn in_outage(for_ms: u64) -> (Bench, Tick) {
     let mut bench = bench();
     bench.report([parked("a", 10, bench.tick())]);
     bench.run_ticks(1);
     bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
     let stopped = bench.group(WEST).region.tip().tick;
-    bench.run_ms(old_ms);
-    bench.group(WEST).drops_commands = !is_kept;
-    let old = old(&mut bench);
-    assert_eq!(bench.tally(old).failures, [(0, RowFailure::Unknown)]);
+    bench.run_ms(for_ms);
+    (bench, stopped)
+}
+
+fn resume(bench: &mut Bench, stopped: Tick) {
     let interrupted = ClockState { certified: None, interrupted_at: Some(stopped) };
     let resumed =
         bench.fixture.clock_after(&interrupted, ClockChange::Resume(None), bench.now().unix_us);
     bench.go_back_to(stopped);
-    say(&mut bench, 0..4, &resumed);
+    say(bench, 0..4, &resumed);
     bench.groups.iter_mut().for_each(|it| (it.is_stalled, it.drops_commands) = (false, false));
     bench.run_ms(2);
-    bench
 }
 
 #[test]
@@ -94,11 +104,7 @@ fn a_row_from_an_outage_does_not_undo_another_clients_from_after_the_resume() {
         });
         restarts.then(|| restart(&mut bench));
         bench.run_ticks(1);
-        let Statement::Position { report, .. } = parked("a", 150, bench.tick()).statement else {
-            unreachable!()
-        };
-        let bulletin = Bulletin { steps: Vec::new(), reports: vec![(FIRST, report)] };
-        bench.interfere(WEST, Order::Bulletin(WEST, bulletin.into()));
+        report_of_another_client(&mut bench, 150);
         bench.run_ticks(200);
         assert_eq!(bench.owners(), [MIDDLE], "case {case}");
     }
@@ -111,4 +117,49 @@ fn a_row_in_the_first_moment_after_an_outage_beats_one_from_the_last_tick_before
     assert_eq!(bench.tick(), bench.group(WEST).region.tip().tick);
     let first = begin_undated(&mut bench, 8_000, |now| parked("a", 150, now));
     assert_eq!((counts(bench.tally(first)), bench.owners()), ([1, 0, 0], vec![MIDDLE]));
+}
+
+fn report_of_another_client(bench: &mut Bench, x_m: i32) {
+    let Statement::Position { report, .. } = parked("a", x_m, bench.tick()).statement else {
+        unreachable!()
+    };
+    let bulletin = Bulletin { steps: Vec::new(), reports: vec![(FIRST, report)] };
+    bench.interfere(WEST, Order::Bulletin(WEST, bulletin.into()));
+}
+
+#[test]
+fn a_row_that_still_waits_at_the_resume_does_not_undo_a_later_one() {
+    for case in 0..4 {
+        let [removes, is_ours] = [1, 2].map(|bit| case & bit > 0);
+        let (mut bench, stopped) = in_outage(900);
+        let row = |now| if removes { removal("a", now) } else { parked("a", 20, now) };
+        let old = begin_undated(&mut bench, 8_000, row);
+        bench.run_ms(1_000);
+        resume(&mut bench, stopped);
+        bench.run_ticks(2);
+        if is_ours {
+            let new = begin_undated(&mut bench, 8_000, |now| parked("a", 150, now));
+            assert_eq!(counts(bench.tally(new)), [1, 0, 0], "case {case}");
+        } else {
+            report_of_another_client(&mut bench, 150);
+        }
+        bench.run_ticks(200);
+        assert_eq!(bench.owners(), [MIDDLE], "case {case}");
+        assert_eq!(bench.tally(old).failures, [(0, RowFailure::Unknown)], "case {case}");
+    }
+}
+
+#[test]
+fn a_step_of_one_tick_takes_a_row_that_came_before_it() {
+    let (mut bench, stopped) = in_outage(900);
+    let interrupted = ClockState { certified: None, interrupted_at: Some(stopped) };
+    let at_us = bench.now().unix_us + 300_000;
+    let step = bench.fixture.clock_after(&interrupted, ClockChange::Step(1), at_us);
+    bench.go_back_to(stopped);
+    say(&mut bench, 0..4, &step);
+    let row = begin_undated(&mut bench, 8_000, |now| parked("a", 20, now));
+    bench.run_ms(298);
+    bench.go_back_to(stopped);
+    bench.groups.iter_mut().for_each(|it| it.is_stalled = false);
+    assert_eq!(counts(bench.tally(row)), [1, 0, 0]);
 }
