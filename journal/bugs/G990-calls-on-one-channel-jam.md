@@ -31,4 +31,6 @@ Each of these is one run of tables of 7.6 MB, on a busy machine. The last column
 If over ten large tables come at once on as many connections, with round trips of over 0.3 s, one can now be refused as slow where it was not.
 A caller may wait 5 s for a body that has long been trickling. Callers whom a proxy puts on one connection count as one, so there a body that stalls keeps its memory for its whole 120 s.
 
+The windows were not summed over connections, which was [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md).
+
 **Tests.** `test_large_tables_on_one_channel_wait_their_turn`, `bodies_that_share_a_link_are_not_refused_for_the_time_that_they_took_to_fill_the_memory` and `a_slow_body_is_not_refused_for_the_sake_of_its_own_callers_others`. Each was seen to fail without the fix.

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tower_http::add_extension::AddExtension;
 
 use crate::{
+    call_window::{CALLS_MAX, CallWindows},
     door::{Badge, Door},
     guard::Channel,
     intake::Caller,
@@ -29,8 +30,8 @@ use crate::{
 const LAST_ORDERS: Duration = Duration::from_secs(3);
 /// The longest head of a request, which is also the most that a stranger can make us keep.
 const HEAD_BYTES_MAX: usize = 64 << 10;
-/// Of one HTTP/2 connection. Further calls wait in their client.
-const CALLS_MAX: u32 = 200;
+/// Those of all doors, which share the process's memory.
+static WINDOWS: CallWindows = CallWindows::new();
 
 /// The first byte of a TLS handshake. No HTTP request begins with it.
 const TLS_HANDSHAKE: u8 = 22;
@@ -74,12 +75,6 @@ async fn begins_tls(socket: &TcpStream, stopping: &CancellationToken) -> io::Res
     Ok(first == [TLS_HANDSHAKE])
 }
 
-/// What a call may send in a round trip, and so what one that waits its turn makes us keep. A
-/// connection's calls together get a sixteenth of the memory that is left.
-fn call_window_bytes(left: u64) -> u32 {
-    (left / 16 / u64::from(CALLS_MAX)).clamp(64 << 10, 512 << 10) as u32
-}
-
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     app: AddExtension<AddExtension<Router, Badge>, Channel>,
@@ -88,12 +83,12 @@ async fn converse(
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(HEAD_BYTES_MAX);
     // Calls that wait must not fill the connection's window, or those that they wait for could send nothing.
-    let window_bytes = call_window_bytes(memory::left());
+    let window = WINDOWS.grant(memory::left());
     builder
         .http2()
         .max_concurrent_streams(CALLS_MAX)
-        .initial_stream_window_size(window_bytes)
-        .initial_connection_window_size(CALLS_MAX * window_bytes);
+        .initial_stream_window_size(window.bytes)
+        .initial_connection_window_size(CALLS_MAX * window.bytes);
     let app = AddExtension::new(app, Caller::default());
     let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
     let mut connection = pin!(connection);
