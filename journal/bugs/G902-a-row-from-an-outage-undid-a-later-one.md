@@ -18,8 +18,10 @@ The last tick before a pause or an outage is still due as the clock starts again
 
 **Not taken.** Every client could hold its rows for a second after each resume. The schedule does not tell an outage from a pause, so a `step 20` would take no reports.
 
-**Cost.** A row from the present waits for the block of its tick. That is nothing where a block is certified well within a tick, a tick or two among distant agencies, and the whole lag in a region that is behind. It was not measured.
+**Cost.** A row from the present waits for the block of its tick. That is nothing where a block is certified well within a tick, a tick or two among distant agencies, and the whole lag in a region that is behind. On `field-feeds.toml`, in three runs each, a report's median is 298 to 301 ms and its p99 362 to 402, against 251 to 262 and 321 to 342 at `066d6f8d`. That is with all the fixes since then together. Of 1,500,000 reports, 58 to 90 are now superseded by a newer one while they wait, against none.
 Bulletins that wait for the last 20 ticks do not hold up the next.
+
+**What it missed.** [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md) and [G1041](G1041-a-step-of-one-tick-took-no-report.md).
 
 **What follows from the ticks.** A row that its caller dates ahead wins over all from before its tick, also across an outage. And a row that gives the very tick at which the world stopped is no newer than another of that tick.
 

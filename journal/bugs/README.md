@@ -1078,3 +1078,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
 - [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
+- [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md): A row that still waited at the resume undid a later one
+- [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
+- [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md): Tables that waited their turn ran the gateway out of memory

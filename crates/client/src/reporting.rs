@@ -171,6 +171,11 @@ impl Reporter {
         }
         for (row, KeyRow { key, mut statement }) in rows.into_iter().enumerate() {
             let row = RowId { batch, row };
+            // The clock has gone back since the call, so this tick has been given up.
+            if statement.rank().is_some_and(|it| now < it.tick && it.tick <= terms.called) {
+                batches.end(row, Ending::Failed(RowFailure::Unknown));
+                continue;
+            }
             if let Err(why) = statement.check(world, now) {
                 batches.end(row, Ending::Failed(why));
                 continue;

@@ -163,3 +163,19 @@ fn a_step_of_one_tick_takes_a_row_that_came_before_it() {
     bench.groups.iter_mut().for_each(|it| it.is_stalled = false);
     assert_eq!(counts(bench.tally(row)), [1, 0, 0]);
 }
+
+/// As when a table has waited for a gateway's memory.
+#[test]
+fn a_row_that_is_dated_before_the_resume_and_handed_on_after_it_undoes_no_later_one() {
+    let (mut bench, stopped) = in_outage(900);
+    let (called, timeout) = (bench.tick(), Duration::from_secs(8));
+    resume(&mut bench, stopped);
+    let terms = baton_client::Terms { tolerance_mm: 0, timeout, called, are_undated: true };
+    let rows = vec![parked("a", 20, called)];
+    let old = bench.ask(|it, now| it.report_on(now, US, rows, terms)).unwrap();
+    bench.run_ticks(2);
+    report_of_another_client(&mut bench, 150);
+    bench.run_ticks(200);
+    assert_eq!(bench.owners(), [MIDDLE]);
+    assert_eq!(bench.tally(old).failures, [(0, RowFailure::Unknown)]);
+}
