@@ -4,7 +4,9 @@
 //! crew's part that only a new run can have begun shows that there was one. Nothing shows whether a later
 //! hour of one run had any notes.
 
-use baton_protocol::{Tick, World};
+use std::collections::BTreeMap;
+
+use baton_protocol::{RegionId, Tick, World};
 
 use super::{catalogue::Catalogue, folder::named_tick, part::Part, series::part_ticks};
 
@@ -18,18 +20,37 @@ pub fn noted_until(world: &World, catalogue: &Catalogue) -> Option<Tick> {
         None => named_tick(&part.path).unwrap_or(Tick::NEVER),
     };
     let reach = noted.into_iter().map(reach).max()?;
-    let runs = bare.into_iter().filter_map(|part| resumed_at(world, catalogue, part));
+    let ends = ends_of(world, catalogue);
+    let runs = bare.into_iter().filter_map(|part| resumed_at(world, &ends, part));
     Some(runs.filter(|start| *start > reach).fold(Tick::NEVER, Tick::min))
 }
 
+/// For each tick at which a part ends a region, the earliest hour of such a part. Format 8 has no hours.
+type Ends = BTreeMap<(RegionId, Tick), u32>;
+
+/// Every part counts, also one that is not read: two recorders begin an hour at different blocks.
+fn ends_of(world: &World, catalogue: &Catalogue) -> Ends {
+    let mut ends = Ends::new();
+    for part in catalogue.parts() {
+        let hour = hour_of(world, part).unwrap_or(u32::MAX);
+        for (region, blocks) in &part.contents.blocks {
+            let earliest = ends.entry((*region, blocks.end)).or_insert(hour);
+            *earliest = hour.min(*earliest);
+        }
+    }
+    ends
+}
+
+fn hour_of(world: &World, part: &Part) -> Option<u32> {
+    named_tick(&part.path).map(|tick| tick.0 / part_ticks(world))
+}
+
 /// Where a part goes on from another, unless a new hour, a gap or another recorder may have begun it.
-fn resumed_at(world: &World, catalogue: &Catalogue, part: &Part) -> Option<Tick> {
-    let hour = |part: &Part| named_tick(&part.path).map(|tick| tick.0 / part_ticks(world));
-    let own_hour = hour(part)?;
+fn resumed_at(world: &World, ends: &Ends, part: &Part) -> Option<Tick> {
+    let own_hour = hour_of(world, part)?;
     let goes_on = part.contents.blocks.iter().all(|(region, blocks)| {
         let has_state = part.contents.states.get(region).is_some_and(|it| it.start == blocks.start);
-        let before = catalogue.source(*region, blocks.start).map(|(_, it)| &catalogue.parts()[it]);
-        !has_state && before.is_some_and(|it| hour(it).is_none_or(|hour| hour >= own_hour))
+        !has_state && ends.get(&(*region, blocks.start)).is_some_and(|hour| *hour >= own_hour)
     });
     part.contents.blocks.values().map(|it| it.start).max().filter(|_| goes_on)
 }
