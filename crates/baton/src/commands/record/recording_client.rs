@@ -37,6 +37,8 @@ const SURVEY_TIME: Duration = Duration::from_secs(2);
 const CHECKPOINT_TIME: Duration = Duration::from_secs(600);
 /// The same for one that is only wanted along the way, and is then left out.
 const LATER_CHECKPOINT_TIME: Duration = Duration::from_secs(60);
+/// The same for one that a quorum has dropped. It is short, since later ticks are being dropped too.
+const RESCUE_TIME: Duration = Duration::from_secs(10);
 
 /// What is to be recorded.
 pub struct Task {
@@ -182,7 +184,7 @@ impl RecordingClient {
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
         }
-        let is_any_seeking = self.tracks.values().any(|it| matches!(it.stage, Stage::Seeking));
+        let is_any_seeking = self.tracks.values().any(Track::is_seeking);
         while let Some((region, tick)) = self.checkpoints.pop(is_any_seeking) {
             self.session.checkpoint(now(), region, tick, LATER_CHECKPOINT_TIME)?;
         }
@@ -325,6 +327,9 @@ impl RecordingClient {
             Stage::Seeking => {
                 self.session.checkpoint(now(), region, track.at_most, CHECKPOINT_TIME)
             }
+            Stage::Rescuing { .. } => {
+                self.session.checkpoint_from_any_server(now(), region, track.at_most, RESCUE_TIME)
+            }
             Stage::Archived => return Ok(()),
             _ => self.session.subscribe(region, track.reached().map(Tick::next)),
         };
@@ -379,7 +384,7 @@ impl RecordingClient {
         };
         let stride = self.session.world().limits().checkpoint_ticks;
         match error {
-            Error::TimedOut(_) => {}
+            Error::TimedOut(_) => self.track(region).on_timeout(),
             Error::Trimmed { oldest, .. } => self.track(region).on_trimmed(oldest, stride),
             error => {
                 self.failure.get_or_insert(error);

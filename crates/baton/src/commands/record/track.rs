@@ -11,6 +11,8 @@ pub struct Track {
     /// The last tick of earlier runs, whose parts may have left the folder. Those are recorded again as
     /// far as the servers have them, since they may have been moved away for damage.
     archived: Option<Tick>,
+    /// Whether it has been [`Stage::Rescuing`]. Only once, since a silent server makes that slow.
+    has_tried_rescue: bool,
     pub stage: Stage,
     /// The tick at or before which that checkpoint is sought, or last was.
     pub at_most: Tick,
@@ -25,6 +27,11 @@ pub struct Track {
 pub enum Stage {
     /// It needs a checkpoint to begin from.
     Seeking,
+    /// The same, from any one server, since the others have dropped the ticks after the archived ones.
+    /// A liar's checkpoint from before `floor` would keep us behind while more are dropped.
+    Rescuing {
+        floor: Tick,
+    },
     /// The checkpoint of this tick is held back until the block after it has come. If the servers trim
     /// that block first, we must begin from a later one.
     Holding(Tick, Box<Entry>),
@@ -41,6 +48,7 @@ impl Track {
         Self {
             ticks,
             archived,
+            has_tried_rescue: false,
             stage,
             at_most: from,
             noted: now,
@@ -65,11 +73,29 @@ impl Track {
     /// liar cannot make it advance a tick at a time.
     pub fn on_trimmed(&mut self, oldest: Tick, stride: u32) {
         (self.stage, self.at_most) = (Stage::Seeking, oldest.max(self.at_most.plus(stride)));
+        let skipped = |it: &Tick| self.reached() < Some(*it) && *it < self.at_most;
+        if let Some(archived) = self.archived.filter(skipped).filter(|_| !self.has_tried_rescue) {
+            let floor = archived.minus(stride.saturating_mul(2));
+            (self.stage, self.at_most) = (Stage::Rescuing { floor }, archived);
+            self.has_tried_rescue = true;
+        }
+    }
+
+    pub fn on_timeout(&mut self) {
+        if self.is_seeking() {
+            self.stage = Stage::Seeking;
+        }
+    }
+
+    pub fn is_seeking(&self) -> bool {
+        matches!(self.stage, Stage::Seeking | Stage::Rescuing { .. })
     }
 
     /// Takes the one that it sought. One that is older than our last tick is of no use.
     pub fn on_checkpoint(&mut self, tick: Tick, entry: Entry, until: Tick) {
-        self.stage = if self.ticks.is_some_and(|ticks| tick <= ticks.end) {
+        self.stage = if matches!(self.stage, Stage::Rescuing { floor } if tick < floor) {
+            Stage::Seeking
+        } else if self.ticks.is_some_and(|ticks| tick <= ticks.end) {
             Stage::Following
         } else if until <= tick && Some(until) <= self.archived {
             Stage::Archived
@@ -121,7 +147,34 @@ mod tests {
         CertifiedBlock, CheckpointId, Header, Moment, Tick, encoded_len, testing::Fixture,
     };
 
-    use super::{Span, Track};
+    use super::{Entry, Span, Stage, Track};
+
+    #[test]
+    fn every_server_is_asked_once_before_the_ticks_after_an_archive_are_given_up() {
+        let refused = |oldest| {
+            let mut track = Track::new(None, Some(Tick(900)), Tick(0), Moment(0));
+            track.on_trimmed(Tick(oldest), 200);
+            track
+        };
+        let offered = |tick| {
+            let (mut track, region) = (refused(4_000), Default::default());
+            let entry = Entry::Genesis { region, bytes: Default::default() };
+            track.on_checkpoint(Tick(tick), entry, Tick::NEVER);
+            track
+        };
+        assert!(matches!(refused(800).stage, Stage::Seeking), "no tick would be lost");
+        let mut timed_out = refused(4_000);
+        assert!(matches!(
+            (&timed_out.stage, timed_out.at_most),
+            (Stage::Rescuing { .. }, Tick(900))
+        ));
+        timed_out.on_timeout();
+        assert_eq!([800, 200].map(|tick| offered(tick).reached()), [Some(Tick(800)), None]);
+        for mut track in [timed_out, refused(4_000), offered(800), offered(200)] {
+            track.on_trimmed(Tick(4_200), 200);
+            assert!(matches!((track.stage, track.at_most), (Stage::Seeking, Tick(4_200))));
+        }
+    }
 
     #[test]
     fn a_checkpoint_is_kept_once_the_blocks_since_the_last_outweigh_it() {

@@ -154,6 +154,25 @@ fn end_after(claims: &[(u16, u32)]) -> Option<Error> {
 }
 
 #[test]
+fn a_checkpoint_that_a_quorum_has_dropped_can_be_had_from_the_last_server() {
+    let refused = || {
+        let mut bench = puppets();
+        let ticket = bench.ask(|s, now| s.checkpoint_from_any_server(now, WEST, Tick(50), TIMEOUT));
+        bench.run_ms(1);
+        (0..3).for_each(|server| bench.say(server, &trimmed(Topic::Checkpoint, 80)));
+        (bench, ticket.unwrap())
+    };
+    let (mut bench, ticket) = refused();
+    bench.offer(3, &bench.block(WEST, OLDER));
+    bench.serve(&bench.groups[0].checkpoints[&Height(40)].clone());
+    assert!(matches!(bench.last_word(ticket), Some(News::Checkpoint(..))));
+
+    let (mut bench, ticket) = refused();
+    bench.say(3, &trimmed(Topic::Checkpoint, 80));
+    assert_eq!(bench.error(ticket), Some(Error::Trimmed { region: WEST, oldest: Tick(80) }));
+}
+
+#[test]
 fn a_checkpoint_is_gone_only_if_a_quorum_of_those_asked_lack_it() {
     let gone = Error::Trimmed { region: WEST, oldest: Tick(51) };
     assert_eq!(end_after(&[(0, 9_999), (1, 51), (2, 80)]), Some(gone));
