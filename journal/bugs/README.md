@@ -1081,3 +1081,5 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md): A row that still waited at the resume undid a later one
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md): Tables that waited their turn ran the gateway out of memory
+- [R1020](R1020-joined-recordings-lose-their-times.md): Recordings of format 9 lost their wall times when read together
+- [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill

@@ -13,3 +13,4 @@
 **What is left.** Durations that are all a day or more, and other kinds of workbook, whose formats the library does not give.
 
 **Tests.** `three_hours_from_pandas_are_not_taken_for_an_eighth_of_a_second`. Its file loaded without the fix.
+`a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half` is expected to fail.

@@ -144,6 +144,13 @@ fn three_hours_from_pandas_are_not_taken_for_an_eighth_of_a_second() {
 }
 
 #[test]
+#[should_panic(expected = "known issue T1004")]
+fn a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half() {
+    let book = edited("duration-pandas.xlsx", "0.01388888888888889", "1.5");
+    assert!(load_text("a.xlsx", book).is_err(), "known issue T1004");
+}
+
+#[test]
 fn a_header_of_two_rows_loses_no_column() {
     assert_eq!(load(&sample("merged-header.xlsx")).map(|it| it.0), Ok(buses()));
     let (_, rows) = BUSES.split_once('\n').unwrap();
