@@ -7,7 +7,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
 ## State
 
-[The README](../../README.md#known-issues) lists the open bugs, worst first. It marks those that have no test. K83, K88, K92 and K93 are open too, in the tests alone.
+[The README](../../README.md#known-issues) lists the open bugs, worst first. It marks those that have no test. K83, K88, K92, K93 and R905 are open too, in the tests alone.
 [Found in format 9](#found-in-format-9) lists all that was found at `066d6f8d` or in its fixes. A find in a fix is often in that fix's own file.
 
 ### The first testers' finds at 066d6f8d
@@ -91,7 +91,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 | dis_start_not_sent | B710 | fixed |
 | cot_stale_at_resume | B711 | fixed |
 | the map's ten faults, and six smaller ones | B712 to B722 | fixed, but for B743 |
-| three smaller faults of the map: "standing" at a dead border, a vehicle drawn inside a region that refused it, and a gap with `--with` | B802 to B804 | fixed, but for a refusal by quota |
+| three smaller faults of the map: "standing" at a dead border, a vehicle drawn inside a region that refused it, and a gap with `--with` | B802 to B804 | fixed |
 | ordinary files that were refused or misread | T709, T717, T901 | fixed. A short row of CSV is refused, with the cause |
 | a run of CI that hung, and nginx | B700, T711 | fixed |
 | a stampede at f = 2 that did not drain | L900 | **open**. That this is its cause is inferred |
@@ -104,39 +104,41 @@ The ids are those of [the older faults](../older-faults.md).
 
 | state | ids |
 | --- | --- |
-| fixed | G176, L561, M501, O31, O70, O71, K2, K3, K6, K8, K9, K11, K12 (M715), K14, K19, K20 (M536), K29, K31, K41, K47, K64, K70's export, K80 (B700, T711), K81 (S701), K84, K86, K100 |
-| fixed in part | A21, A23, G163, L404, R70, K1, K5 (not if every disk has rotted), K7, K10, K17, K22, K28 (not run under systemd), K30, K32, K53, K55 (T710), K63, K89 (not the witness) |
+| fixed | G176, L561, M501, O31, O70, O71, K2, K3, K6, K8, K9, K11, K12 (M715), K14, K19, K20 (M536), K29, K31, K41, K47, K53, K64, K70's export, K80 (B700, T711), K81 (S701), K84, K86, K100 |
+| fixed in part | A21, A23, G163, L404, R70, K1, K4, K5 (not if every disk has rotted), K7, K10, K17, K22, K23, K28 (not run under systemd), K30, K32, K55 (T710), K63, K89 (not the witness) |
 | fixed in the documents | K66 |
 | not a bug | K13, K16 |
-| open, with a proof that a second reader upheld | K34, K40 with a dead mate, K68 |
-| open, with an argument that nobody has checked | K4, K21, K23, K51 |
-| open, with a way to a fix in its file | O30, R714, K15 |
-| open, with a file and no fix built | G303, L531, R30, K18, K24 to K27, K33, K35, K43 to K46, K48, K50, K52, K54, K61, K67, K83, K85, K87, K88, K92, K93, K95 |
+| open, with a proof that a second reader upheld | K21, K34, K40 with a dead mate, K51 for new keys, K68 |
+| open, with an argument that a fix needs a new format or protocol, which nobody has checked | K15, K18, and the rest of A21, K1, K7 and K30 |
+| open, with a way to a fix in its file | O30, R714, K45, the rest of K51 |
+| open, with a file and no fix built | G303, L531, R30, K24 to K27, K33, K35, K43, K44, K46, K48, K50, K52, K54, K61, K67, K83, K85, K87, K88, K92, K93, K95 |
 | not reproduced | K42, K82 (perhaps G903). K90 and K91 were only read |
 | left, since they need speed or features | K49, K60, K62, K65, K69, the rest of K70 |
 
 ### Still to do
 
-- **Lost data and wrong answers with a fix left to try:** K4, K15, M802, K7, K18, K30, K87, B803, the rest of G902, M713, M831, M832, K10, A21, K1 and R902, and B732's two limits.
-- **Halts with no fix built:** O30, R714, M717, C621, R725, R713's newest segment, K44, K45, K48, K51.
-- **G980** is a halt that can also fail `two_clients_read_on_past_one_tick_that_is_sent_in_pieces`, in about 6% of runs on one core. Its file names two fixes to try.
-- **G990** is a regression from format 9. The fixes of G809 and G955 were withdrawn.
+- **Lost data and wrong answers with a fix left to try:** B1001 and B1003, which have had no real attempt; K87, M831; the rest of K4 (R1021), K10, M713, M832, B743, R1000 and T1004.
+  By their files these need a new format or protocol: K7, K15, K18, K30, B1002, A21, K1, and B732 in a branch.
+- **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
+- The fixes of G809 and G955 were withdrawn, and so was a part of M713's (C1001).
+- **Open parts with no test of their own:** R1000's cloned volume, R1021's limits, M832 in a pause and after a second replacement, B732 in a branch.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
-- **`make planted`** has not run whole, and four tests [still miss their bug](../planted.md). The witness has not run twenty new seeds.
+  Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. None forked or lost anything.
+- **`make planted`** [caught 605 of 609](../planted.md) at `68561e21`. The other four are mended, and it has not run whole since.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
-- **Under a load of several hundred,** three tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
+- **Under a load of several hundred,** four tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
+  `test_tables_that_wait_their_turn_take_little_memory` peaked at 634 to 660 MB of its 700.
 - **Tests that nobody has seen fail without their fix,** though most of their scripts did: A800, B714, B727, B730, B731, B733, B735, B736, B741, B801, B809, G730, G740, G743, G744, G800, G802, G803, G806, G808, K11, K14, K30, K31, K70, M536, M801, M802, M830, O82, O83,
-  R709, R710, R716, R717, R719, R723, R802, R900 to R902, T804, T805, T900, and most second fixes. The second fix of R702, and three second fixes of the gateway, have no test.
-  K53's tests do not cover its caller. No test shows that an honest leader who puts off a merge keeps its place (L404).
+  R709, R710, R716, R717, R719, R723, R802, R1021, T804, T805, and most second fixes. The second fix of R702, three second fixes of the gateway, and R1004's text have no test.
 - **Files of unreleased builds.** A `recorder.place`, an empty `keys/changed-…` and TAK's tombstones that `cf6b6b27` wrote are not understood any more. No release wrote them.
 - **Leads:**
-  - Trusting more than f disks is unchecked, and can lose a block. After a kill, K29's fix may count an outage as 20 s longer than it was.
-  - `amend address` takes another live server's address. With one server dead, a mistyped address cannot be amended back.
-  - A damaged amendment beside the counter is never rewritten (C900). Once in 13 runs, the status was not well 15 s after a change of address.
-  - A gateway shows only the next planned pause. An `unknown` removal once took its entity after a later `drive`, before G900's fix.
-  - Twenty calls failed 7 to 16 s after a cut, at four ticks a second. A liar that always claims the very next tick may hold a reader (G950).
-  - A bridge that misses a pause may have B900's race. After a restart, a TAK marker takes a move that came late. A rider that alights gets its old altitude back.
-- **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch. T901 has three more.
+  - After a kill, K29's fix may count an outage as 20 s longer than it was. Once in 13 runs, the status was not well 15 s after a change of address.
+  - An `unknown` removal once took its entity after a later `drive`, before G900's fix. A table that waits for a gateway's memory across a resume may count as from the new run (G1040).
+  - Twenty calls once failed 7 to 16 s after a cut, and twelve runs did not repeat it. Finds once timed out 6 to 9 s after a cut of two minutes. A row with no tick was once `out_of_range` around an outage.
+  - A report for a rider once ended as `unknown` with one server down, perhaps by G1001. The DIS feed once had a gap of 2 s for a sound region.
+  - The tag `(1:100)` is read as GDAL's list of `100`, and a null in a list of tags as the tag `None`. `['O'Brien', 'b']` is refused. Names that were saved as `7.0` or `NA` stay so.
+  - If all servers die while `record --until` waits for checkpoints, it exits with 0 and does not say that some are missing. So does a new recording that begins after its `--until`, with a warning.
+- **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch. T901 has three more. A gateway that shows only the next planned pause (M902).
 
 ## Consensus and old disks
 
