@@ -22,13 +22,13 @@ impl CallWindows {
         Self(AtomicU64::new(0))
     }
 
-    /// One connection's calls get a sixteenth of the memory that is `left`, and those of all get a
-    /// quarter. An idle connection counts too, since its window cannot be taken back.
+    /// One connection's calls get a sixteenth of the memory that is `left`, and those of all get an
+    /// eighth. An idle connection counts too, since its window cannot be taken back.
     pub fn grant(&self, left: u64) -> CallWindow<'_> {
         let (calls, mut extra) = (u64::from(CALLS_MAX), 0);
         let wanted = (left / 16 / calls).clamp(BYTES_MIN, BYTES_MAX) - BYTES_MIN;
         _ = self.0.fetch_update(Relaxed, Relaxed, |granted| {
-            extra = (wanted * calls).min((left / 4).saturating_sub(granted));
+            extra = (wanted * calls).min((left / 8).saturating_sub(granted));
             Some(granted + extra)
         });
         CallWindow { bytes: (BYTES_MIN + extra / calls) as u32, extra, all: self }
@@ -50,7 +50,7 @@ mod tests {
         let (all, left) = (CallWindows::new(), 2 << 30);
         let open = Vec::from_iter((0..20).map(|_| all.grant(left)));
         let sum: u64 = open.iter().map(|it| u64::from(it.bytes * CALLS_MAX)).sum();
-        assert!(sum < left / 2, "{sum}");
+        assert!(sum < left / 4, "{sum}");
         assert_eq!([open[0].bytes, open[19].bytes], [512 << 10, 64 << 10]);
         drop(open);
         assert_eq!(all.grant(left).bytes, 512 << 10);
