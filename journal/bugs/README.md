@@ -243,9 +243,9 @@ The ids are those of [the older faults](../older-faults.md).
 - [A18](A18-a-liar-slowed-a-mates-backfill.md): A liar made a mate pay for a whole long block with each piece
 - [A19](A19-set-aside-is-not-listed.md): Snapshots and exports omitted an entity that was set aside
 - [A20](A20-one-command-in-two-regions.md): One command retired a forgery in one region and the real entity in another
-- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means (**fixed in part**)
+- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means (**fixed in part**) (**open**)
 - [A22](A22-guests-beyond-both-quotas.md): Guests who have used up their host's spare room keep its vehicles out
-- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**fixed in part**)
+- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**fixed in part**) (**open**)
 - [A30](A30-a-detour-to-a-halted-region.md): A retirement went to a region that had long been halted, and waited for it
 - [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters
 - [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands
@@ -406,7 +406,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [G160](G160-density-without-those-crossing.md): The map's density left out every entity that was crossing
 - [G161](G161-a-slow-region-drags-a-watch.md): A slow region held back a watch of sound regions without bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**: the rest is known issue A21)
-- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives
+- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives (**open**)
 - [G164](G164-a-link-lost-under-the-camera.md): The map ignored a link that was opened while it wrote its camera
 - [G165](G165-gone-in-a-stale-region.md): A Python watch called living entities `gone` when it began again while their region was stale
 - [G166](G166-two-restarts-in-a-pause.md): A Python watch gave up at once at the second restart of its gateway in one pause
@@ -483,7 +483,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [M33](M33-signing-for-a-strangers-key.md): An agency signed for a server in its name whose key another had
 - [M34](M34-slow-resume.md): A long recording could not be resumed in time
 - [M35](M35-forged-head-remembered.md): A replica that was shown a forged head never voted again
-- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (the rest is **a limit**)
+- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (the rest is **a limit**) (**open**)
 - [M37](M37-leaver-not-told.md): A leaver that led was not told that its newcomer was ready
 - [M40](M40-branch-from-forged-recording.md): A branch believed a recording that retired keys had forged
 - [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
@@ -571,7 +571,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R16](R16-one-block-proves-nothing.md): After a stall, a stream asked for one block that it could not believe alone
 - [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
 - [R20](R20-long-turns-after-a-full-link.md): After a full link, a silent replica got a long turn
-- [R30](R30-links-below-the-least.md): An agency and its server can fill a link that is smaller than a world needs (**fixed in part**)
+- [R30](R30-links-below-the-least.md): An agency and its server can fill a link that is smaller than a world needs (**fixed in part**) (**open**)
 - [R40](R40-simulator-cut-off-its-observer.md): The simulator cut off clients that it holds to be connected
 - [R41](R41-retired-keys-tell-the-time.md): Retired keys that answered first told a new reader the time
 - [R42](R42-held-answers-fill-memory.md): A liar could fill a new client's memory
@@ -762,7 +762,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [B737](B737-a-stopped-entity-turns-back.md): An entity that is driven and then stopped faces as it was last reported
 - [B738](B738-from-now-in-an-outage.md): `baton-sumo --from-now` in an outage began the traffic late
 - [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early
-- [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one (**fixed in part**)
+- [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one (**fixed in part**) (**open**)
 - [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event (**fixed, but for B800**)
 - [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints (**fixed for a replay that stands, and open while it plays**)
@@ -812,7 +812,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [G714](G714-larger-limit-refused-a-region.md): Under a larger `ulimit -v`, a region that fitted was not loaded
 - [G715](G715-unread-views-aborted-a-limited-gateway.md): Under `ulimit -v`, unread views aborted the gateway
 - [G716](G716-cosigning-kept-old-keys.md): A gateway signed with other agencies' old keys after a rekey
-- [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff (**fixed in part**)
+- [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff (**fixed in part**) (**open**)
 - [G718](G718-loaded-region-outgrows-the-limit.md): Under `ulimit -v`, a loaded region that grows aborts the gateway
 - [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
 - [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
@@ -850,7 +850,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32 (**open**)
 - [G810](G810-a-report-ends-an-unknown-label.md): A report ends an unknown label or offer too (**open**)
 - [G811](G811-an-unknown-move-holds-up-other-reports.md): One unknown move holds up a gateway's other reports for that region (**open**)
-- [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities (**fixed in part**)
+- [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities (**fixed in part**) (**open**)
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks (**open**)
@@ -869,7 +869,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause (**open**)
 - [K19](K19-two-untried-cases-of-changed-rosters.md): Two cases of changed rosters had never been tried
 - [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port (**open**)
-- [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port (**fixed in part**)
+- [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port (**fixed in part**) (**open**)
 - [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities (**open**)
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding (**open**)
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client (**open**)
@@ -877,7 +877,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played (**open**)
 - [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap (**fixed for a running clock. The rest is open, and has no test**)
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
-- [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
+- [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left (**open**)
 - [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats (**open**)
 - [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice (**open**)
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked (**open**)
@@ -890,7 +890,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
 - [K48](K48-no-seat-changes-in-a-pause.md): In a pause, no seat changes, no lost disk rejoins and no doubt ends (**open**)
 - [K51](K51-a-halted-home-blocks-its-keys.md): A halted region blocks its share of all new keys and removals (**open**)
-- [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change (**open**)
+- [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
 - [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined (**open**)
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
 - [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced (**open, for five seeds that do not fail at `066d6f8d`**)
@@ -948,7 +948,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R710](R710-true-founding-called-forged.md): A late server could not be upgraded, since the true founding was called forged
 - [R711](R711-export-denies-admitted-agency.md): `baton export --agency` said that an admitted agency did not exist
 - [R712](R712-killed-world-runs-after-upgrade.md): A killed world that was upgraded quickly ran off by itself
-- [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group
+- [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group (**open**)
 - [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful (**open**)
 - [R715](R715-late-init-disks.md): Servers that were started before `init-disks` could not be mended by it
 - [R716](R716-slow-return-replays-history.md): A returning server replayed all history while its group waited
@@ -997,7 +997,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [T804](T804-check-failed-after-an-admission.md): `baton check` failed a world of `baton init` after an admission
 - [T805](T805-a-restarted-player-played-a-row-early.md): A player that was restarted in an outage played rows before their time
 - [W900](W900-a-limit-that-began-late.md): The lab's limit on CPU began late on a busy machine
-- [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
+- [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders (**open**)
 - [B900](B900-a-missed-resume-left-tracks-behind.md): A resume that a stalled bridge missed left its tracks behind
 - [B901](B901-a-rider-kept-its-own-altitude.md): A rider went out to DIS and TAK at its own old altitude
 - [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander
@@ -1014,27 +1014,27 @@ The ids are those of [the older faults](../older-faults.md).
 - [G907](G907-an-offer-counted-a-borrowed-namesake.md): An offer by name counted a borrowed namesake
 - [C900](C900-a-new-disk-cannot-find-its-mates.md): A new disk did not rejoin once all its mates had been replaced or moved
 - [C901](C901-a-doubtful-vote-convicted-its-server.md): A doubtful vote convicted an honest server
-- [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
-- [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute
+- [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good (**open**)
+- [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute (**open**)
 - [S900](S900-a-lying-newcomer-silences-itself.md): The lab's liar took another's votes for its own, and so stopped voting
-- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
+- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once (**open**)
 - [K42](K42-groups-stood-in-storms-at-f-2.md): In the storms after sieges at f = 2, groups stood for 25 s
-- [K49](K49-short-of-cpu.md): Short of CPU, a crew stalls for longer than its bound
-- [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds
-- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
-- [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds
+- [K49](K49-short-of-cpu.md): Short of CPU, a crew stalls for longer than its bound (**open**)
+- [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds (**open**)
+- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state (**open**)
+- [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds (**open**)
 - [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
-- [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
+- [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds (**open**)
 - [K90](K90-causes-that-are-only-inferred.md): Failures of the outside checks whose causes are only inferred
 - [K91](K91-failures-never-explained.md): Older failures that were never explained
 - [K95](K95-checks-never-run.md): Some checks have never been run
-- [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
+- [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle (**open**)
 - [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
 - [R901](R901-a-quiet-region-had-few-checkpoints.md): A large, quiet region had a checkpoint only every 16 minutes
-- [R902](R902-a-moved-recording-was-called-at-risk.md): A recording that had been moved was called at risk
+- [R902](R902-a-moved-recording-was-called-at-risk.md): A recording that had been moved was called at risk (**open**)
 - [R903](R903-custody-named-an-expelled-commander.md): Custody named an expelled agency as commander
 - [R904](R904-a-branch-got-an-old-address.md): A branch gave a server the address that it had left
-- [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
+- [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine (**open**)
 - [T900](T900-an-old-cue-with-no-row.md): An old cue whose row had left the list set off a later one
 - [T901](T901-more-ordinary-files.md): More ordinary files were refused
 - [G950](G950-a-reader-chases-the-oldest-block.md): Beside a silent replica, a reader that has lost its place keeps losing it
@@ -1042,14 +1042,14 @@ The ids are those of [the older faults](../older-faults.md).
 - [G952](G952-the-judge-missed-a-cut-in-quotas.md): The simulator's judge missed an amendment that cut a budget after the healing
 - [G953](G953-null-refuses-a-table.md): One `null` among the names refuses a whole JSON table
 - [G954](G954-python-drops-an-index-and-a-mask.md): Python's `report` ignores an index of ticks, and NumPy's masks
-- [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK`
+- [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK` (**open**)
 - [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
 - [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once
 - [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
 - [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
 - [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good
 - [C1000](C1000-a-called-off-speed-takes-effect.md): After a pause had moved up, the world took a speed that was called off
-- [R1000](R1000-a-copy-at-the-same-path.md): A copy at the same path hid its original's death
+- [R1000](R1000-a-copy-at-the-same-path.md): A copy at the same path hid its original's death (**open**)
 - [R1001](R1001-ending-an-archived-recording.md): Ending a recording whose parts were archived put a gap in it
 - [R1002](R1002-a-late-recorder-kept-few-checkpoints.md): A recorder that caught up kept almost no checkpoints
 - [R1003](R1003-rot-in-a-copy-of-the-notes.md): The audit passed a part whose copy of the notes had rotted
@@ -1059,13 +1059,13 @@ The ids are those of [the older faults](../older-faults.md).
 - [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
 - [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
 - [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
-- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a slow neighbour keeps refusing
+- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a slow neighbour keeps refusing (**open**)
 - [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
-- [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second
+- [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second (**open**)
 - [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
-- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late
-- [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again
-- [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
+- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late (**open**)
+- [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again (**open**)
+- [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now (**open**)
 - [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample
 - [G1021](G1021-two-ports-used-up-the-files.md): Idle connections at a gateway's two ports shut out a controller
 - [G1022](G1022-a-replays-regions-had-the-last-steward.md): A replay's `regions.geojson` named a steward before its time, and had no closures
@@ -1073,13 +1073,13 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1031](G1031-empty-cells.md): Some empty cells are refused, and one becomes data
 - [G1032](G1032-no-ticks-are-taken-for-now.md): JSON's `"tick": []` is taken for now
 - [S1000](S1000-a-removal-of-nothing-left-a-row-in-doubt.md): A removal that found its entity gone left an older report in doubt
-- [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
-- [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
+- [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats (**open**)
+- [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide (**open**)
 - [C1001](C1001-a-dropped-polka-halts-the-council.md): A seat that dropped an overdue polka could halt the council
 - [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
 - [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
 - [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown
-- [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
+- [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment (**open**)
 - [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md): A row that still waited at the resume undid a later one
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md): Tables that waited their turn ran the gateway out of memory
