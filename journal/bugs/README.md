@@ -791,9 +791,9 @@ The ids are those of [the older faults](../older-faults.md).
 - [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk (**fixed, in the manual**)
 - [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited (**open**)
 - [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
-- [C801](C801-a-wide-council-loses-a-pause.md): Trusted disks can lose a wide council's confirmed pause (**open**)
-- [C802](C802-a-trusted-disk-ignores-a-rejoined-mate.md): A trusted disk does not follow a mate that has just rejoined (**open**)
-- [C803](C803-status-names-no-doubtful-survivor.md): After lost disks, status does not name a doubtful survivor (**open**)
+- [C801](C801-a-wide-council-loses-a-pause.md): Trusted disks can lose a wide council's confirmed pause
+- [C802](C802-a-trusted-disk-ignores-a-rejoined-mate.md): A trusted disk does not follow a mate that has just rejoined
+- [C803](C803-status-names-no-doubtful-survivor.md): After lost disks, status does not name a doubtful survivor
 - [C804](C804-a-trusted-server-keeps-status-at-3.md): After the procedure for lost disks, status keeps exiting with 3 (**fixed, by withdrawing the fix of M831**)
 - [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
 - [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
@@ -848,8 +848,8 @@ The ids are those of [the older faults](../older-faults.md).
 - [G807](G807-an-unknown-removal-undid-a-spawn.md): A removal that was unknown undid a later spawn
 - [G808](G808-a-ticket-stayed-open.md): The ticket of a command for a long-retired entity stayed open
 - [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32 (**open**)
-- [G810](G810-a-report-ends-an-unknown-label.md): A report ends an unknown label or offer too (**open**)
-- [G811](G811-an-unknown-move-holds-up-other-reports.md): One unknown move holds up a gateway's other reports for that region (**open**)
+- [G810](G810-a-report-ends-an-unknown-label.md): A report ends an unknown label or offer too
+- [G811](G811-an-unknown-move-holds-up-other-reports.md): One unknown move holds up a gateway's other reports for that region
 - [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities (**fixed in part**) (**open**)
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
@@ -874,7 +874,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding (**open**)
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client (**open**)
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood (**open**)
-- [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played (**open**)
+- [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played
 - [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap (**fixed for a running clock. The rest is open, and has no test**)
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
 - [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left (**open**)
@@ -926,7 +926,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [M800](M800-a-late-entry-can-still-get-out.md): Putting off a late change could move one that was confirmed (**fixed, by withdrawing the fix of M713**)
 - [M801](M801-status-passes-a-group-that-missed-a-pause.md): `baton status` passed a group that played through a pause
 - [M802](M802-a-missed-pause-lengthened-a-commands-life.md): A missed pause lengthened a command's life (**fixed, but for a command that has a copy outstanding when the news comes**)
-- [M803](M803-a-leap-moves-a-planned-speed.md): A leap moves a planned change of speed (**open**)
+- [M803](M803-a-leap-moves-a-planned-speed.md): A leap moves a planned change of speed
 - [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
 - [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat (**open**)
 - [M832](M832-evidence-that-readers-refuse.md): After a change of seats, readers refuse a true proof of a false block or a fork (**open**)
@@ -968,10 +968,10 @@ The ids are those of [the older faults](../older-faults.md).
 - [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
 - [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gives back a key that the first has changed (**open**)
 - [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
-- [R803](R803-a-finished-recorder-may-leave-its-place.md): A finished recorder may leave its place behind (**open**)
+- [R803](R803-a-finished-recorder-may-leave-its-place.md): A finished recorder may leave its place behind
 - [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
 - [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
-- [S800](S800-one-server-denies-an-interruption.md): One server denies an interruption that begins just before a pause (**open**)
+- [S800](S800-one-server-denies-an-interruption.md): One server denies an interruption that begins just before a pause
 - [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
 - [T701](T701-a-merged-header-lost-its-column.md): A name that was merged over two rows of a header lost its column
 - [T702](T702-a-cue-set-off-another-row.md): A cue set off a row that nobody had cued
