@@ -3,7 +3,10 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
-The latest check had 19 runs, 6 on `1754ce76` and 13 on `b42098a4`: 13 of the witness, all with gRPC, and 6 of the outsider, on eight cores that other work shared. The witness's had 604 faults and 83,477 acknowledged commands.
+The latest check had 20 runs of the witness on `2c51e85b`, all with gRPC, on a machine that had about three times as much work as cores. They had 959 faults and 184,114 acknowledged commands.
+15 held, and five ended early by [one error of the witness](bugs/W1000-the-witness-waited-for-its-own-liar.md). With that mended, those five held. None showed lost data or a wrong answer.
+
+The check of the one vote had 19 runs, 6 on `1754ce76` and 13 on `b42098a4`: 13 of the witness, all with gRPC, and 6 of the outsider, on eight cores that other work shared. The witness's had 604 faults and 83,477 acknowledged commands.
 15 held. On the first commit a proven liar led once, and [commands were late](#the-late-commands-of-seed-18702) in one run. On the second, [wrong clocks put the world ahead](bugs/O70-clocks-set-back-put-the-world-ahead.md) in one, and one met an error of the witness. None showed lost data or a wrong answer.
 
 The check before the one vote had 9 runs on `e413bbb5`: 6 of the witness and 3 of the outsider, on four cores, beside other work on the same disk. The witness's had 273 faults and 48,924 acknowledged commands.
@@ -558,6 +561,33 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | b42098a4 | witness | 96024 | `--seconds 150 --only admit_and_expel --only lie_through_an_amendment --only lie`, f = 2 | **reported 31 and 74 broken**, by an error of the witness ([O72](bugs/O72-the-witness-missed-an-admission.md)) |
 | b42098a4 | outsider | 18705 | `--duration 60`, f = 2 | held |
 | b42098a4 | witness | 96024 | `--seconds 150 --only admit_and_expel --only lie_through_an_amendment --only lie`, f = 2 | held, 7 rounds, with a trial mend of O72 in the witness |
+| 2c51e85b | witness | 94001 | `--seconds 180` | held, 6 rounds |
+| 2c51e85b | witness | 94002 | `--seconds 180` | held, 10 rounds |
+| 2c51e85b | witness | 94003 | `--seconds 180` | **reported 30 broken** in round 4, by an error of the witness ([W1000](bugs/W1000-the-witness-waited-for-its-own-liar.md)) |
+| 2c51e85b | witness | 94004 | `--seconds 180` | held, 5 rounds |
+| 2c51e85b | witness | 94005 | `--seconds 180` | held, 9 rounds |
+| 2c51e85b | witness | 94006 | `--seconds 180` | held, 9 rounds |
+| 2c51e85b | witness | 94007 | `--seconds 180` | held, 7 rounds |
+| 2c51e85b | witness | 94008 | `--seconds 180` | held, 8 rounds |
+| 2c51e85b | witness | 94009 | `--seconds 180` | **reported 30 broken** in round 7, by an error of the witness ([W1000](bugs/W1000-the-witness-waited-for-its-own-liar.md)) |
+| 2c51e85b | witness | 94010 | `--seconds 180` | **reported 30 broken** in round 1, by an error of the witness ([W1000](bugs/W1000-the-witness-waited-for-its-own-liar.md)) |
+| 2c51e85b | witness | 94011 | `--seconds 180` | held, 12 rounds |
+| 2c51e85b | witness | 94012 | `--seconds 180` | **reported 30 broken** in round 5, by an error of the witness ([W1000](bugs/W1000-the-witness-waited-for-its-own-liar.md)) |
+| 2c51e85b | witness | 94013 | `--seconds 180` | held, 8 rounds |
+| 2c51e85b | witness | 94014 | `--seconds 180` | held, 9 rounds |
+| 2c51e85b | witness | 94015 | `--seconds 180` | held, 7 rounds |
+| 2c51e85b | witness | 94016 | `--seconds 180` | held, 6 rounds |
+| 2c51e85b | witness | 94017 | `--seconds 180` | held, 10 rounds |
+| 2c51e85b | witness | 94018 | `--seconds 180` | held, 8 rounds |
+| 2c51e85b | witness | 94019 | `--seconds 180` | held, 8 rounds |
+| 2c51e85b | witness | 94020 | `--seconds 180` | **reported 30 broken** in round 7, by an error of the witness ([W1000](bugs/W1000-the-witness-waited-for-its-own-liar.md)) |
+| 68561e21 | witness | 94010 | `--seconds 60` | **reported 30 broken** in round 1, by the same error |
+| 2c51e85b | witness | 94003 | `--seconds 180`, without gRPC | held, 9 rounds, with W1000 mended; no liar was seated |
+| 2c51e85b | witness | 94010 | `--seconds 180` | held, 10 rounds, with W1000 mended; a liar was seated |
+| 2c51e85b | witness | 94009 | `--seconds 180` | held, 11 rounds, with W1000 mended; a liar was seated |
+| 2c51e85b | witness | 94012 | `--seconds 180` | held, 8 rounds, with W1000 mended; a liar was seated |
+| 2c51e85b | witness | 94003 | `--seconds 180` | held, 8 rounds, with W1000 mended; no liar was seated |
+| 2c51e85b | witness | 94020 | `--seconds 180` | held, 8 rounds, with W1000 mended; a liar was seated |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.

@@ -33,10 +33,16 @@ def check_steps(record, complain):
 
 
 def check_status(record, complain):
+    lies = [it for it in record["fault"] if it["what"].startswith("lie: ")]
     for it in record["status"]:
-        if it["code"] == 0 and (away := it["away"]):
+        if (it["code"] == 0 or it.get("is_whole")) and (away := it["away"]):
             fault = "{seconds:.1f} s after `{how}` of {name}".format(**away)
-            complain(39, f"`baton status` exits with 0, {fault}", it)
+            complain(39, f"`baton status` calls the world whole, {fault}", it)
+        for name in it.get("liars", []):
+            if it["code"] == 0:
+                complain(39, f"`baton status` exits with 0, though the liar {name} has a seat", it)
+            if not any(lie["name"] == name and lie["at"] < it["at"] for lie in lies):
+                complain(38, f"`baton status` calls {name} a liar, which has not lied", it)
 
 
 def check_custody(record, history, complain):

@@ -265,6 +265,28 @@ def call_a_world_whole_without_a_server(record):
     return 39
 
 
+def _seat_a_liar(record, code):
+    status = next(it for it in record["status"] if it["code"] == 0)
+    record["fault"].append({"at": 0, "what": "lie: seize", "name": "server-1"})
+    status.update(code=code, liars=["server-1"])
+    return status
+
+
+def call_a_world_whole_but_for_a_liar_without_a_server(record):
+    _seat_a_liar(record, code=3)["away"] = {"name": "server-0", "how": "kill", "seconds": 1}
+    return 39
+
+
+def call_a_world_safe_with_a_seated_liar(record):
+    _seat_a_liar(record, code=0)
+    return 39
+
+
+def call_an_honest_server_a_liar(record):
+    _seat_a_liar(record, code=3)["liars"].append("server-0")
+    return 38
+
+
 def drop_an_owner_from_a_custody(record):
     record["custody"][0]["owners"].pop(1)
     return 57
@@ -710,6 +732,9 @@ DOCTORINGS = [
     leave_a_command_unknown_in_a_region_that_runs,
     hang_up_on_a_command_in_a_stall,
     call_a_world_whole_without_a_server,
+    call_a_world_whole_but_for_a_liar_without_a_server,
+    call_a_world_safe_with_a_seated_liar,
+    call_an_honest_server_a_liar,
     drop_an_owner_from_a_custody,
     retire_a_live_entity_in_a_custody,
     call_a_sound_custody_broken,

@@ -9,6 +9,7 @@ import time
 
 from . import clients, operations
 from .hardships import await_health
+from .stage import says_whole
 from .strains import spell
 from .world import OUTAGE_S
 
@@ -119,7 +120,8 @@ def stop_f_once_it_is_safe(stage, rng):
     _restart(stage, [first], rng.choice([0, 3]))
     if rng.random() < 0.6:
         operations.give_an_empty_disk(stage, first)
-    stage.eventually(33, "`ok`", rng.choice([first.is_healthy, lambda: stage.status().ok]))
+    is_well = rng.choice([first.is_healthy, lambda: says_whole(stage.status())])
+    stage.eventually(33, "`ok`", is_well)
     for mate in mates:
         stage.record.add("fault", what="kill", name=mate.name)
         mate.kill()

@@ -15,6 +15,18 @@ class Stuck(Exception):
     """The world did not recover, so the run cannot go on."""
 
 
+def says_whole(status):
+    """Whether `baton status` found no fault, except that a proven liar has a seat.
+
+    The witness's liars keep their seats when they turn honest, so the code stays 3.
+    `check_status` holds those who are named against those who lied.
+    """
+    said = status.value
+    has_liar = status.code == 3 and bool(said.get("seated_liars"))
+    is_sound = has_liar and said["ok"] and said["is_whole"] and not said["recorders_at_risk"]
+    return status.ok or is_sound
+
+
 class Stage:
     def __init__(self, world, record):
         self.world, self.baton, self.record = world, world.baton, record
@@ -66,7 +78,8 @@ class Stage:
     def status(self, away=None, party=None):
         """`away` tells of a server that cannot vote, or be asked, for as long as this takes."""
         ran = self.operate("status --timeout 2", party)
-        self.record.add("status", code=ran.code, away=away)
+        liars = [f"server-{it['server']}" for it in ran.value.get("seated_liars", [])]
+        self.record.add("status", code=ran.code, away=away, is_whole=says_whole(ran), liars=liars)
         return ran
 
     def change_clock(self, line, party=None):
@@ -124,7 +137,7 @@ class Stage:
             process.start()  # one that ended by itself is in the record by now
         ran = self.status()
         clock = ran.value.get("clock") or {}
-        if not ran.ok or clock["state"] != "running" or clock["last_tick"] is not None:
+        if not says_whole(ran) or clock["state"] != "running" or clock["last_tick"] is not None:
             return False
         behind = ran.value["tick_due"] - self.common_tick()
         return (
