@@ -19,6 +19,8 @@ where `docs/sizing.md` demands 6.25 for each of the f faults. In the test a serv
 - In 88000290 a server on 2 MB/s is behind in the same way when the liar is killed. It finds the honest leader's next block 224 ms late, and with one server gone its refusal alone ends the round.
   No replica uses up a loan in that run, so the fixes of [L40](L40-mates-kept-waiting-in-turns.md) and L50 are not the cause.
 - In 1000408439071 a group with f liars waits for a server on 3.9 MB/s: see [L61](L61-halted-for-a-mate-on-a-small-link.md).
+- In 950000412 a leader on 10 MB/s, where 12.5 are needed, takes 156 ms to send its mates a liar's list, and hands over. It passes with `--demanded-links`, but [S1030](S1030-one-long-list-moves-the-lead.md) shows that such a link does not always help.
+- In 1020000010950000308 a leader on 2.3 MB/s, where 6.25 are needed, hands over 0.3 s after a liar has begun to hoard. It passes with `--demanded-links`. What delayed its heights was not traced.
 
 **Fix.** None that costs honest agencies little. Cutting the rate of forwarding to two fifths left six seeds failing and not eight, and would let a censoring leader slow an honest agency by as much.
 Giving a long batch two or three times as long before it is forwarded left 1000000007338 failing, and gives a censor that time too.

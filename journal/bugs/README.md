@@ -1086,3 +1086,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [R1020](R1020-joined-recordings-lose-their-times.md): Recordings of format 9 lost their wall times when read together
 - [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill
 - [W1000](W1000-the-witness-waited-for-its-own-liar.md): The witness waited in vain for exit code 0 after its own liar was convicted
+- [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough

@@ -9,6 +9,11 @@
 **Cause.** In both, some seats had locked on a change in the storm, one seat was dead, and the height had failed for seven or eight rounds. The others overlook such an overdue change for some rounds, so that it cannot take effect in the past ([M713](M713-a-late-change-of-speed-leaps.md)).
 With a seat dead no fresh entry can win, so those rounds are lost. They are long, since each round waits 300 ms more for its proposal than the last. And the count begins anew at a restart: here `baton trust-disk`, 3 s after the healing.
 
+Two more seeds have councils of ten, in which three seats were liars or gone. Neither was run beyond the judge's 15 s.
+
+- In 3000950000397 four seats were locked on a resume at 1.96x, and three overlooked it up to round 8. It was decided 14 s after the healing, too late for the change back to real time. So "the world is running at 1.96x" is the speed that was signed for.
+- In 10000003000950000192 six seats prevoted the locked entry in rounds 8 to 10, and seven were needed. The seventh had been restarted by `baton trust-disk`, and overlooked it. So the world was still "interrupted by an outage".
+
 With one seat locked, one dead and the rest restarted, in made-up time, for four choices of those seats:
 
 | rounds had failed for | the council decides after |

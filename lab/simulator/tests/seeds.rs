@@ -483,6 +483,17 @@ fn no_honest_leader_is_deposed_by_attacks_on_links_that_are_smaller_than_they_ne
     seek("R30", &[40_021_530, 7_007_673, 40_165_286, 88_000_290], "was deposed");
 }
 
+/// The leader must send a liar's list of 262 KB to six mates, which takes twice its budget.
+#[test]
+#[should_panic(expected = "known issue S1030")]
+fn one_long_list_costs_no_honest_leader_its_lead_on_the_link_that_it_must_have() {
+    for take in 0..TAKES {
+        let why = retake(10_950_000_315, AsDemanded, take).err();
+        let why = why.map(|it| it.to_string()).unwrap_or_default();
+        assert!(!why.contains("handed calm region"), "known issue S1030: take {take}: {why}");
+    }
+}
+
 #[test]
 fn worlds_outlast_the_same_attacks_on_small_links_that_their_quotas_fit() {
     pass_on(AsDeclared, ON_SMALL_LINKS.into_iter().chain([7_007_673, 40_165_286, 88_000_290]));
