@@ -116,3 +116,5 @@ Each test below was seen to pass, and to fail with its bug. Three tests have lef
 The guard of M802 had no bug of its own, and has one now.
 
 One wrong guess: that last test first kept sightings from every server. The world was then interrupted with no bug and no restart, since the council learns from sightings that a world which is behind moves.
+
+A second reader found the three tests that moved to `doubled.toml` as strict as before: their bodies are unchanged, and each narrow bug has a new test. So is the refitted bug of the slow caller.

@@ -120,10 +120,18 @@ def test_a_sample_keeps_engines_among_cars_whose_attributes_are_no_text(make_wor
 K17 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K17")
 
 
-@pytest.mark.parametrize("word", ["Engine", "消防车", pytest.param("ENG", marks=K17)])
-def test_a_sample_keeps_engines_among_cars_that_are_named_by_number_plates(make_world, word):
+@pytest.mark.parametrize(
+    ("word", "abc"),
+    [
+        ("Engine", "ABCDEFGHIJ"),
+        ("消防车", "ABCDEFGHIJ"),
+        pytest.param("ENG", "ABCDEFGHIJ", marks=K17),
+        pytest.param("Engine", "ΓΔΘΛΞΠΣΦΨΩ", marks=K17),
+    ],
+)
+def test_a_sample_keeps_engines_among_cars_that_are_named_by_number_plates(make_world, word, abc):
     gateway = make_world("--grid", "1x1").gateway()
-    plates = [f"{''.join(letters)} 123" for letters in product("ABCDEFGHIJ", repeat=3)]
+    plates = [f"{''.join(letters)} 123" for letters in product(abc, repeat=3)]
     names = [*plates, *(f"{word} {number}" for number in range(20))]
     spawns = [
         {"spawn": {"kind": "vehicle", "at": {"x_m": 5, "y_m": 5}, "name": it}} for it in names

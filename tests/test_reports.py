@@ -91,7 +91,7 @@ def test_null_is_an_empty_cell_of_a_json_table(gateway, ours):
         assert f"{name}: invalid type: null" in refusal.value.read().decode()
 
 
-@pytest.mark.parametrize("empty", [np.nan, np.ma.masked, pd.NA, None])
+@pytest.mark.parametrize("empty", [np.nan, np.inf, np.ma.masked, pd.NA, None])
 def test_an_empty_velocity_is_never_taken_for_zero(ours, empty):
     with pytest.raises(baton.InvalidError, match="vx_mps"):
         ours.report(key=["unsure"], x_m=5, y_m=5, vx_mps=[empty])

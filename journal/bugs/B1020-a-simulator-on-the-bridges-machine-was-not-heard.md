@@ -13,3 +13,5 @@
 **Cost.** None. An address that the machine gets later needs `--from`, or a restart.
 
 **Tests.** `test_on_every_address_it_hears_this_machine_and_its_peer_and_no_other`, which was seen to fail without the fix. Without K23's it fails too, since the third machine is heard.
+
+**A second reader** found the changed unit test a little weaker alone, since its stranger is no longer in the same subnet. With the new test in `test_dis.py` it is as strict. `reckoning.test.ts` (B803) is as strict, and stricter at borders.

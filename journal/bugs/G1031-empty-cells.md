@@ -15,3 +15,4 @@ An empty velocity failed its row, though reports.md said that only "a key, a pla
 and the sentence of reports.md, which no release had, now names the velocity too.
 
 **Tests.** `test_an_empty_cell_is_empty_in_any_column` was seen to fail without the fix. `test_an_empty_velocity_is_never_taken_for_zero` keeps the promise.
+A reader who wrote neither change agreed that the new sentence weakens no promise.

@@ -1,6 +1,6 @@
 # R1021. A recorder whose parts were archived left a gap that one server could fill
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of recordings.
 
@@ -14,7 +14,8 @@
 
 **Cost.** With a silent server, such a gap is marked 10 s later.
 
-**What is left.** A checkpoint that does not arrive in those 10 s. A new recording, and one that goes on after a gap, still begin at a checkpoint that f+1 servers have.
+**What is left.** A tester found that the gap remains once a server of the group has been replaced, in 2 runs of 2. A checkpoint of a changed roster is believed only if f+1 servers offer it, since leaked keys could forge it.
+That has no test. Thirteen other cases left no gap. Also left is a checkpoint that does not arrive in those 10 s. A new recording, and one that goes on after a gap, still begin at a checkpoint that f+1 servers have.
 
 **Tests.** `every_server_is_asked_once_before_the_ticks_after_an_archive_are_given_up` and `a_checkpoint_that_a_quorum_has_dropped_can_be_had_from_the_last_server`.
 They use what the fix adds, so they were not run without it. The tester's case was, on real processes.

@@ -14,3 +14,4 @@ The worlds of `late_recorders.rs` also allow an outage of an hour, as most do, s
 A second reader found the first test wrong, and both of those changes as strict as before. The second test's wait is shared by three others.
 
 **Withdrawn.** For a while that wait had no limit but those two. Another reader showed that it was less strict: if ticks go on and no third segment comes, it never ends. So the 300 s are back. A bound in blocks would need no quick machine, but the status gives only ticks.
+A third reader found the wait, with its deadline, as strict as at first.

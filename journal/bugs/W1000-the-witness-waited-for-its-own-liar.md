@@ -23,3 +23,5 @@ So that this excuses nothing else, the record is checked for three more things:
 
 **Tests.** Three new doctorings of the self-test: `call_an_honest_server_a_liar`, `call_a_world_safe_with_a_seated_liar` and `call_a_world_whole_but_for_a_liar_without_a_server`.
 The wait has no test of its own. With the fix, the five seeds hold on the same program. Four of them had a seated liar again, and 94003 had none.
+
+**A second reader** found the wait as strict as before. It accepts the code 3 for one reason only, which the status must now give, and the record is checked for more than it was.
