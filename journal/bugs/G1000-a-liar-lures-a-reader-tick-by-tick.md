@@ -15,3 +15,5 @@
 **Cost.** A lone server whose longer history has three holes in a row may be passed over for 2 s.
 
 **Test.** `a_liar_that_always_has_the_very_next_tick_does_not_keep_a_reader_behind` was seen to fail without the fix. It was not run on real processes, where no liar does this.
+
+**Attacked.** It also passed over honest replicas: [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md).

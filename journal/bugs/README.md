@@ -1087,3 +1087,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill (**open**)
 - [W1000](W1000-the-witness-waited-for-its-own-liar.md): The witness waited in vain for exit code 0 after its own liar was convicted
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough (**open**)
+- [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar

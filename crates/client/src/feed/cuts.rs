@@ -14,7 +14,7 @@ use crate::tuning::{LURE_CUTS, LURE_REST, REST_MAX};
 pub(super) struct Cuts {
     /// The ticks that no more than f replicas claimed to have at the last cut.
     doubted: Range<Tick>,
-    /// How many cuts in a row were at such ticks.
+    /// How many cuts in a row were at such ticks, and led to another of them.
     in_doubt: u32,
 }
 
@@ -28,7 +28,10 @@ impl Cuts {
     ) -> impl Fn(ServerId) -> Duration + use<'a> {
         let mut ends = Vec::from_iter(refusals.values().copied());
         ends.sort_unstable();
-        self.in_doubt = if self.doubted.contains(&next) { self.in_doubt + 1 } else { 0 };
+        // The first of the honest refusals names the least tick too, since it is the oldest. But it is no older
+        // than the last cut. To pass that replica over would leave no quorum while another is down.
+        let is_in_doubt = self.doubted.contains(&next) && self.doubted.contains(&ends[0]);
+        self.in_doubt = if is_in_doubt { self.in_doubt + 1 } else { 0 };
         self.doubted = ends[0]..ends[f];
         let (is_lured, vouched) = (self.in_doubt % LURE_CUTS == LURE_CUTS - 1, ends[f]);
         move |server| match (refusals.get(&server), is_lured) {
@@ -36,5 +39,28 @@ impl Cuts {
             (Some(end), true) if *end < vouched => LURE_REST,
             _ => Duration::ZERO,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the first replica is ever made to rest, if it names these ticks. The others trim 30 for each cut.
+    fn is_passed_over(claims: [u32; 4]) -> bool {
+        let (mut cuts, mut next) = (Cuts::default(), Tick(1));
+        claims.into_iter().zip(1..).any(|(claim, cut)| {
+            let ends = [claim, 30 * cut + 10, 30 * cut + 20].map(Tick);
+            let refusals = BTreeMap::from_iter((0..).map(ServerId).zip(ends));
+            let rest = cuts.on_cut(next, &refusals, 1)(ServerId(0));
+            next = ends[0];
+            !rest.is_zero()
+        })
+    }
+
+    #[test]
+    fn a_replica_is_not_passed_over_for_having_answered_first() {
+        assert!(!is_passed_over([30, 60, 90, 120]));
+        assert!(is_passed_over([2, 3, 4, 5]));
     }
 }
