@@ -1,6 +1,6 @@
 # G1041. A step of one tick took no report
 
-**State:** fixed
+**State:** open
 
 **Found by.** A tester of the fix of G902, on real processes.
 
@@ -8,8 +8,9 @@
 
 **Cause.** The row got the first tick of the new run, and waited until that was certified. By then the step was over.
 
-**Fix.** If the new run has at most 20 ticks, such a row counts as dated ahead, and does not wait.
+**Withdrawn.** In a run of at most 20 ticks, such a row counted as dated ahead, and did not wait. A tester showed that this was worse: the row was answered within the step's first tick, so the key's next row
+tied with it and was `superseded`, with no error. Limiting it to steps of one tick would not cure that. Without it the row is refused, and nothing is lost.
 
-**Not taken.** No row of a run's first tick would wait. But if an outage came before that tick was certified, the old row would tie with one from the next resume. That is now possible only when the outage falls on the first tick of a short step.
+**G902's fix stays,** since the bug that it cured undid confirmed reports.
 
-**Test.** `a_step_of_one_tick_takes_a_row_that_came_before_it`, which was seen to fail without the fix. The tester's case passes.
+**Test.** `a_step_of_one_tick_takes_a_row_that_came_before_it`, which is expected to fail.

@@ -149,7 +149,7 @@ impl Reporter {
     pub fn add(
         &mut self,
         (batch, rows): (Ticket, Vec<KeyRow>),
-        (agency, mut terms): (AgencyId, Terms),
+        (agency, terms): (AgencyId, Terms),
         (steady, time): (Moment, Time),
         (schedule, commander): (&Arc<Schedule>, &mut Commander),
     ) -> Result<(), Error> {
@@ -164,11 +164,6 @@ impl Reporter {
         // The last tick before a pause or an outage is still "now" as the clock starts again.
         let first = terms.called.next();
         let is_resuming = terms.are_undated && schedule.resumes_with(first);
-        // A short step may end before we see its first block. Its rows count as dated ahead, and do not wait.
-        let is_near = |last: Tick| last.since(first) < CERTIFIED_LAG_TICKS;
-        if is_resuming && schedule.next_pause(terms.called).is_some_and(is_near) {
-            terms.are_undated = false;
-        }
         for (row, KeyRow { key, mut statement }) in rows.into_iter().enumerate() {
             let row = RowId { batch, row };
             // The clock has gone back since the call, so this tick has been given up.
