@@ -8,8 +8,11 @@
 
 **Cause.** Each connection's windows got a sixteenth of the memory that was left when it was made. Idle connections use none, so each saw the same amount, and nothing summed what they had been given.
 
-**Fix.** What the open connections have beyond the least window of 64 KiB is summed, and is at most an eighth of the memory that is left. With a quarter, the case had all 4,000 calls answered at a peak of 928 MB resident, but still aborted with 1 GB of address space. With an eighth, all are answered there too, at a peak of 705 MB (one run of each). Format 9 took 539 with 1.5 GB.
+**Fix.** Connections get the wide windows, 100 MiB each, only while all of those fit in an eighth of the memory that is left. Any other keeps the 1 MiB that its calls shared before G990's fix.
 
-**Cost.** Every open connection counts, even one of HTTP/1, since the windows are set before the protocol is known. With 4 GB left, the calls of the seventh get 64 KiB in a round trip, which slows large tables over a long link. That was not measured.
+**What failed.** A first fix gave later connections 64 KiB for each call. With a quarter of the memory it still aborted at 1 GB of address space, and with an eighth it did not. But a tester showed that 14 idle connections
+then made a table of 7.6 MB take 12 s instead of 0.8 over a round trip of 100 ms, and that 32 such tables on their own channels all failed.
 
-**Test.** `the_windows_of_idle_connections_together_fit_in_the_memory_that_is_left`, which was seen to fail without the bound on the sum.
+**Cost.** G990 remains for the later connections. Every open connection counts, even one of HTTP/1, since the windows are set before the protocol is known. With 4 GB left, four have wide windows.
+
+**Test.** `the_windows_of_idle_connections_together_fit_in_the_memory_that_is_left`, whose first form was seen to fail without the bound on the sum.

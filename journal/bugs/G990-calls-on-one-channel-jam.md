@@ -1,6 +1,6 @@
 # G990. Large tables on one gRPC channel jam each other
 
-**State:** fixed
+**State:** fixed, but for connections beyond [the memory for wide windows](G1042-waiting-tables-ran-the-gateway-out-of-memory.md). That part has no test
 
 **Found by.** A tester of the gateway's fixes.
 

@@ -120,10 +120,10 @@ The ids are those of [the older faults](../older-faults.md).
 - **Lost data and wrong answers with a fix left to try:** B1001 and B1003, which have had no real attempt; K87, M831; the rest of K4 (R1021), K10, M713, M832, B743, R1000 and T1004.
   By their files these need a new format or protocol: K7, K15, K18, K30, B1002, A21, K1, and B732 in a branch.
 - **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
-- The fixes of G809 and G955 were withdrawn, and so was a part of M713's (C1001).
-- **Open parts with no test of their own:** R1000's cloned volume, R1021's limits, M832 in a pause and after a second replacement, B732 in a branch.
+- The fixes of G809, G955 and G1041 were withdrawn, and so was a part of M713's (C1001).
+- **Open parts with no test of their own:** G990's later connections, R1000's cloned volume, R1021's limits, M832 in a pause and after a second replacement, B732 in a branch.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
-  Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. None forked or lost anything.
+  Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
 - **`make planted`** [caught 605 of 609](../planted.md) at `68561e21`. The other four are mended, and it has not run whole since.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
 - **Under a load of several hundred,** four tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
@@ -1045,7 +1045,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK` (**open**)
 - [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
 - [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once
-- [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
+- [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other (**open**)
 - [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
 - [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good
 - [C1000](C1000-a-called-off-speed-takes-effect.md): After a pause had moved up, the world took a speed that was called off
@@ -1081,7 +1081,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment (**open**)
 - [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md): A row that still waited at the resume undid a later one
-- [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
+- [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report (**open**)
 - [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md): Tables that waited their turn ran the gateway out of memory
 - [R1020](R1020-joined-recordings-lose-their-times.md): Recordings of format 9 lost their wall times when read together
 - [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill (**open**)

@@ -1,43 +1,36 @@
-//! What an HTTP/2 call may send in a round trip, and so what one that waits its turn makes us keep.
+//! Which HTTP/2 connections get a window for each call, so that calls which wait their turn hold up no others.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Of one connection. Further calls wait in their client.
 pub const CALLS_MAX: u32 = 200;
-const BYTES_MIN: u64 = 64 << 10;
-const BYTES_MAX: u64 = 512 << 10;
+/// What a call may send in a round trip, and so what one that waits its turn makes us keep.
+pub const CALL_BYTES: u32 = 512 << 10;
+pub const CONNECTION_BYTES: u32 = CALLS_MAX * CALL_BYTES;
 
-/// What the open connections may make us keep, beyond what they could with the least window.
+/// How many open connections have such windows.
 pub struct CallWindows(AtomicU64);
 
-/// That of each call of one connection.
-pub struct CallWindow<'a> {
-    pub bytes: u32,
-    extra: u64,
-    all: &'a CallWindows,
-}
+/// One connection's leave to have them.
+pub struct Grant<'a>(&'a CallWindows);
 
 impl CallWindows {
     pub const fn new() -> Self {
         Self(AtomicU64::new(0))
     }
 
-    /// One connection's calls get a sixteenth of the memory that is `left`, and those of all get an
-    /// eighth. An idle connection counts too, since its window cannot be taken back.
-    pub fn grant(&self, left: u64) -> CallWindow<'_> {
-        let (calls, mut extra) = (u64::from(CALLS_MAX), 0);
-        let wanted = (left / 16 / calls).clamp(BYTES_MIN, BYTES_MAX) - BYTES_MIN;
-        _ = self.0.fetch_update(Relaxed, Relaxed, |granted| {
-            extra = (wanted * calls).min((left / 8).saturating_sub(granted));
-            Some(granted + extra)
-        });
-        CallWindow { bytes: (BYTES_MIN + extra / calls) as u32, extra, all: self }
+    /// All together get an eighth of the memory that is `left`. An idle connection counts too, since
+    /// its window cannot be taken back.
+    pub fn grant(&self, left: u64) -> Option<Grant<'_>> {
+        let most = left / 8 / u64::from(CONNECTION_BYTES);
+        let one_more = |granted| (granted < most).then_some(granted + 1);
+        self.0.fetch_update(Relaxed, Relaxed, one_more).ok().map(|_| Grant(self))
     }
 }
 
-impl Drop for CallWindow<'_> {
+impl Drop for Grant<'_> {
     fn drop(&mut self) {
-        self.all.0.fetch_sub(self.extra, Relaxed);
+        self.0.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -48,11 +41,10 @@ mod tests {
     #[test]
     fn the_windows_of_idle_connections_together_fit_in_the_memory_that_is_left() {
         let (all, left) = (CallWindows::new(), 2 << 30);
-        let open = Vec::from_iter((0..20).map(|_| all.grant(left)));
-        let sum: u64 = open.iter().map(|it| u64::from(it.bytes * CALLS_MAX)).sum();
-        assert!(sum < left / 4, "{sum}");
-        assert_eq!([open[0].bytes, open[19].bytes], [512 << 10, 64 << 10]);
+        let open = Vec::from_iter((0..20).filter_map(|_| all.grant(left)));
+        let sum = open.len() as u64 * u64::from(CONNECTION_BYTES);
+        assert!((1..=left / 8).contains(&sum), "{sum}");
         drop(open);
-        assert_eq!(all.grant(left).bytes, 512 << 10);
+        assert!(all.grant(left).is_some());
     }
 }

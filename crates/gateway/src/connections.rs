@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tower_http::add_extension::AddExtension;
 
 use crate::{
-    call_window::{CALLS_MAX, CallWindows},
+    call_window::{CALL_BYTES, CALLS_MAX, CONNECTION_BYTES, CallWindows},
     door::{Badge, Door},
     guard::Channel,
     intake::Caller,
@@ -83,12 +83,15 @@ async fn converse(
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(HEAD_BYTES_MAX);
     // Calls that wait must not fill the connection's window, or those that they wait for could send nothing.
-    let window = WINDOWS.grant(memory::left());
-    builder
-        .http2()
-        .max_concurrent_streams(CALLS_MAX)
-        .initial_stream_window_size(window.bytes)
-        .initial_connection_window_size(CALLS_MAX * window.bytes);
+    // Where memory does not allow that, they share hyper's 1 MiB: smaller windows would slow every large table.
+    let grant = WINDOWS.grant(memory::left());
+    builder.http2().max_concurrent_streams(CALLS_MAX);
+    if grant.is_some() {
+        builder
+            .http2()
+            .initial_stream_window_size(CALL_BYTES)
+            .initial_connection_window_size(CONNECTION_BYTES);
+    }
     let app = AddExtension::new(app, Caller::default());
     let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
     let mut connection = pin!(connection);
