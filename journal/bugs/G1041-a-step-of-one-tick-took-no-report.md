@@ -14,3 +14,4 @@ tied with it and was `superseded`, with no error. Limiting it to steps of one ti
 **G902's fix stays,** since the bug that it cured undid confirmed reports.
 
 **Test.** `a_step_of_one_tick_takes_a_row_that_came_before_it`, which is expected to fail.
+The tester's case of the tie passes on real processes since the withdrawal.

@@ -15,4 +15,7 @@ then made a table of 7.6 MB take 12 s instead of 0.8 over a round trip of 100 ms
 
 **Cost.** G990 remains for the later connections. Every open connection counts, even one of HTTP/1, since the windows are set before the protocol is known. With 4 GB left, four have wide windows.
 
+**Rerun,** once each. All 4,000 calls of the first case are answered. Beside 14 idle connections, one table takes 0.8 s, and 32 on their own channels are all answered in 7.5 s.
+But none of 48 on one channel is answered in 60 s. The first fix answered 7, and format 9 all in 37 s. No tester has tried this second fix.
+
 **Test.** `the_windows_of_idle_connections_together_fit_in_the_memory_that_is_left`, whose first form was seen to fail without the bound on the sum.
