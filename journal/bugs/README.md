@@ -124,6 +124,9 @@ The ids are those of [the older faults](../older-faults.md).
 - **Open parts with no test of their own:** G990's later connections, R1000's cloned volume, R1021's limits, M832 in a pause and after a second replacement, B732 in a branch.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
   Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
+- **Clients' records.** At `68561e21`, 51 seeds with 248,269 acknowledged commands showed G1030 and G1001. After the last fixes, 48 seeds at `29cecb76` and 8 at `850b6bb9` had 307,605 acknowledged commands and 37,341 applied rows.
+  None was lost or answered wrongly, and one seed showed G1002. They lost no disk beside a liar, and killing a process loses no unsynced write.
+- **Not run on the last code:** 100,000 seeds, and the standard scenarios other than `field` and `field-feeds`. No tester has tried S1020's fix, or the second of G1042.
 - **`make planted`** [caught 605 of 609](../planted.md) at `68561e21`. The other four are mended, and it has not run whole since.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
 - **Under a load of several hundred,** four tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
@@ -1088,3 +1091,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [W1000](W1000-the-witness-waited-for-its-own-liar.md): The witness waited in vain for exit code 0 after its own liar was convicted
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough (**open**)
 - [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar
+- [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing (**open**)
