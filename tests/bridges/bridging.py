@@ -1,5 +1,6 @@
 """What the tests of `baton bridge` share. Every address in them is on loopback."""
 
+import os
 import re
 import time
 import urllib.request
@@ -19,6 +20,12 @@ class Bridge(Process):
             if line.startswith("listening"):
                 self.address = ("127.0.0.1", int(line.rpartition(":")[2]))
         self.metrics = line.split()[-1]
+
+    def pause(self):
+        """A signal takes effect later, so this waits until every thread has stopped."""
+        super().pause()
+        stopped = os.WSTOPPED | os.WNOHANG | os.WNOWAIT
+        eventually(lambda: os.waitid(os.P_PID, self.child.pid, stopped), "the bridge to stop")
 
     def counts(self):
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -44,6 +51,11 @@ def entity(gateway, key, such_that=bool):
 
 def report(gateway, **columns):
     assert gateway.json("/v1/reports", columns)["failures"] == []
+
+
+def run_s(gateway, seen, since_s):
+    """For how long a thing should have gone on when it was seen. After 15 s it stands."""
+    return min(gateway.json(f"/v1/time?tick={seen['tick']}")["exercise_s"] - since_s, 15)
 
 
 def resume_after_an_outage(world, gateway, outage_s):

@@ -11,7 +11,7 @@ import time
 
 import numpy as np
 import pytest
-from bridging import Bridge, by_key, entity, report
+from bridging import Bridge, by_key, entity, report, run_s
 from opendis.DataOutputStream import DataOutputStream
 from opendis.dis7 import EntityStatePdu, StartResumePdu, StopFreezePdu
 from opendis.PduFactory import createPdu
@@ -328,6 +328,23 @@ def test_a_thing_keeps_its_entity_though_a_stalled_bridge_has_lost_its_packets(
     assert (
         entity(gateway, "dis/17:23:1", lambda it: it["x_m"] > before["x_m"])["id"] == before["id"]
     )
+
+
+def test_a_packet_that_waited_for_a_stalled_bridge_goes_on_from_the_resume(make_world, simulator):
+    world = make_world()
+    gateway, bridge = world.gateway(), Bridge(world, "dis", "--listen", "127.0.0.1:0")
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    paused_s = gateway.json("/v1/time")["exercise_s"]
+    bridge.pause()
+    simulator.udp.sendto(tanker(1, speed=10), bridge.address)
+    time.sleep(4)
+    world.run("clock", "resume")
+    eventually(lambda: gateway.json("/v1/time")["exercise_s"] > paused_s + 6, "six seconds")
+    bridge.resume()
+    seen = entity(gateway, "dis/17:23:1")
+    gone_m = EARTH.inv(LON, LAT, seen["lon"], seen["lat"])[2]
+    assert gone_m == approx(10 * run_s(gateway, seen, paused_s), abs=30)
 
 
 def test_only_the_named_machines_make_entities(make_world):

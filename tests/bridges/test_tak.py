@@ -12,7 +12,7 @@ from xml.etree import ElementTree
 
 import pytak
 import pytest
-from bridging import Bridge, by_key, entity, report
+from bridging import Bridge, by_key, entity, report, run_s
 from pytest import approx
 from taky.util import anc
 
@@ -358,10 +358,7 @@ def test_what_goes_stale_while_the_servers_are_off_gets_no_entity(make_world, ta
     assert "tak/crew" not in by_key(gateway)
 
 
-B1003 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B1003")
-
-
-@pytest.mark.parametrize("is_repeated", [False, pytest.param(True, marks=B1003)])
+@pytest.mark.parametrize("is_repeated", [False, True])
 def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(
     make_world, taky, loop, is_repeated
 ):
@@ -377,7 +374,9 @@ def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(
     eventually(lambda: bridge.received().get("taken") == 2, "the truck")
     bridge.pause()
     if is_repeated:
-        phone.send(position("truck", course="90", speed="10"))
+        repeated = position("truck", course="90", speed="10")
+        repeated.find("point").set("hae", "500")
+        phone.send(repeated)
     paused_s = gateway.json("/v1/time")["exercise_s"]
     world.run("clock", "resume")
     eventually(lambda: gateway.json("/v1/time")["exercise_s"] > paused_s + 6, "six seconds")
@@ -385,9 +384,9 @@ def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(
     mark, truck = entity(gateway, "tak/mark"), entity(gateway, "tak/truck")
     assert truck["x_m"] - mark["x_m"] > 50
     if is_repeated:
-        # On a busy machine it may have gone that far since the bridge woke.
-        run_s = gateway.json(f"/v1/time?tick={truck['tick']}")["exercise_s"] - paused_s
-        assert truck["x_m"] - mark["x_m"] > 10 * (run_s - 3)
+        # The bridge may report the older event once more, before it has read this one.
+        truck = entity(gateway, "tak/truck", lambda it: it["altitude_m"] == 500)
+        assert truck["x_m"] - mark["x_m"] == approx(10 * run_s(gateway, truck, paused_s), abs=30)
 
 
 def test_each_direction_can_be_had_alone(make_world, taky, loop):

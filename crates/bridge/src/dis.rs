@@ -17,9 +17,14 @@ use std::{
 
 pub use decode::decode;
 pub use senders::Network;
+use sockets::Datagram;
 use tokio::net::UdpSocket;
 
-use crate::{Bridge, Dropped, StartError, inlet::Inlet};
+use crate::{
+    Bridge, Dropped, StartError,
+    inlet::Inlet,
+    stalls::{STALL, Wait},
+};
 
 /// Who the bridge is on the network.
 #[derive(Clone, Copy, Debug)]
@@ -80,9 +85,13 @@ async fn receive(
 ) {
     let mut datagram = vec![0; u16::MAX.into()];
     loop {
-        match socket.recv_from(&mut datagram).await {
-            Ok((_, sender)) if !is_known(sender) => inlet.hear(Err(Dropped::OtherSender)),
-            Ok((length, _)) => decode(&datagram[..length], identity).for_each(|it| inlet.hear(it)),
+        match sockets::read(&socket, &mut datagram).await {
+            Ok(Datagram { length, sender: Some(sender), came }) if is_known(sender) => {
+                // A shorter wait is not worth a dating that goes by whole ticks.
+                let wait = came.filter(|it| it.elapsed() > STALL).map(Wait::Since);
+                decode(&datagram[..length], identity).for_each(|it| inlet.hear(it, wait.clone()));
+            }
+            Ok(_) => inlet.hear(Err(Dropped::OtherSender), None),
             Err(error) => tracing::warn!(%error, "a datagram cannot be read"),
         }
     }

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     mem,
+    ops::Range,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
@@ -14,12 +15,15 @@ use baton_protocol::EntityKey;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Dropped, Heard, deletions::EventId, metrics::Metrics, stopwatch::Stopwatch, tracks::Tracks,
+    Dropped, Heard,
+    deletions::EventId,
+    metrics::Metrics,
+    stalls::{STALL, Stalls, Wait},
+    stopwatch::Stopwatch,
+    tracks::Tracks,
 };
 
 const GLANCE: Duration = Duration::from_millis(50);
-/// If a glance takes longer, packets may have been lost or still be unread.
-const STALL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_secs(1);
 /// A rejection may pass too, as when a quota is raised or a rider alights, but seldom soon.
 const RETRY_REJECTED: Duration = Duration::from_secs(5);
@@ -36,6 +40,7 @@ pub struct Inlet {
     metrics: Metrics,
     tracks: Mutex<Tracks>,
     stopwatch: Mutex<Stopwatch>,
+    stalls: Mutex<Stalls>,
 }
 
 impl Inlet {
@@ -54,24 +59,55 @@ impl Inlet {
             metrics,
             tracks,
             stopwatch: Mutex::new(Stopwatch::stopped()),
+            stalls: Mutex::new(Stalls::new(Instant::now())),
         });
+        tokio::spawn(inlet.clone().watch_for_stalls());
         tokio::spawn(inlet.clone().keep_reporting());
         tokio::spawn(inlet.clone().adopt_leftovers(grace));
         inlet
     }
 
-    pub fn hear(&self, heard: Result<Heard, Dropped>) {
+    pub fn hear(&self, heard: Result<Heard, Dropped>, wait: Option<Wait>) {
+        let now = Instant::now();
+        let wait = wait.map(|it| (it, self.unix_us(now)));
         let take = |Heard { id, stamp, sighting }| {
+            let is_live = sighting.as_ref().is_some_and(|seen| !seen.lifetime.is_zero());
             let key: EntityKey =
                 format!("{}{id}", self.prefix).parse().map_err(|_| Dropped::Malformed)?;
             let (mut tracks, stopwatch) = (lock(&self.tracks), lock(&self.stopwatch));
             tracks.hear(key.clone(), stamp, sighting, stopwatch.read())?;
             if !stopwatch.is_running() {
-                tracks.note_pause(&key, Instant::now());
+                tracks.note_pause(&key, now);
+            }
+            let came = wait.filter(|_| is_live).and_then(|(wait, now_us)| match wait {
+                Wait::Since(came) => Some(came),
+                Wait::Within(stall) => {
+                    let ago_us = now_us.saturating_sub(tracks.expected_us(&key)?);
+                    let came = now.checked_sub(Duration::from_micros(ago_us.try_into().ok()?))?;
+                    // Any other time says only that its sender's clock is wrong.
+                    (stall.start < came + STALL && came < stall.end).then_some(came)
+                }
+            });
+            if let Some(came) = came {
+                tracks.note_wait(&key, came);
             }
             Ok(())
         };
         self.metrics.count_received(heard.and_then(take));
+    }
+
+    /// The stall in which something that was read then may have come.
+    pub fn stall_before(&self, read: Instant) -> Option<Range<Instant>> {
+        let mut stalls = lock(&self.stalls);
+        stalls.note_awake(Instant::now());
+        stalls.before(read)
+    }
+
+    async fn watch_for_stalls(self: Arc<Self>) {
+        loop {
+            sleep(GLANCE).await;
+            lock(&self.stalls).note_awake(Instant::now());
+        }
     }
 
     /// The servers' time, once they have told it. This machine's clock may be wrong.
@@ -143,6 +179,7 @@ impl Inlet {
             if !time.phase.is_running() || last_tick.replace(beat.tick) == Some(beat.tick) {
                 continue;
             }
+            tracks.date_those_that_waited(now, |since| self.run_since(since));
             for rows in [tracks.rows(now, beat), tracks.deletions.rows(now, beat.tick)] {
                 if !rows.is_empty() {
                     // A row that waits for a halted region must not hold up the next tick's.

@@ -12,6 +12,7 @@ mod heard;
 mod inlet;
 mod metrics;
 mod order;
+mod stalls;
 mod stopwatch;
 pub mod tak;
 mod tracks;

@@ -36,6 +36,13 @@ impl Order {
         self.recent.contains_key(key) || self.earlier.contains_key(key)
     }
 
+    pub fn expected_us(&self, key: &EntityKey) -> Option<i64> {
+        match self.recent.get(key).or_else(|| self.earlier.get(key))? {
+            Past::Tak(events) => events.expected_us(),
+            Past::Dis(..) => None,
+        }
+    }
+
     pub fn is_late(&mut self, key: &EntityKey, stamp: Stamp, now: Duration) -> bool {
         match (self.recent.get_mut(key).or_else(|| self.earlier.get_mut(key)), stamp) {
             (Some(Past::Tak(events)), Stamp::Utc(event)) => events.is_late(event),

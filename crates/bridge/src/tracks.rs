@@ -56,6 +56,8 @@ struct Track {
     sighting: Option<(Sighting, Duration)>,
     /// When that came, if the clock was thought to stand still.
     came_in_pause: Option<Instant>,
+    /// When that came, if it was left unread and has yet to be aged for that.
+    waited_since: Option<Instant>,
     /// Of the TAK event that gave the sighting.
     digest: Option<u64>,
     /// What a server may repeat, and until when: the last live event that was taken, and the last
@@ -211,6 +213,31 @@ impl Tracks {
         }
     }
 
+    /// When a thing's last TAK event should have come, by its own time.
+    pub fn expected_us(&self, key: &EntityKey) -> Option<i64> {
+        self.order.expected_us(key)
+    }
+
+    /// The sighting that has just been taken had been left unread.
+    pub fn note_wait(&mut self, key: &EntityKey, came: Instant) {
+        if let Some(track) = self.all.get_mut(key) {
+            track.waited_since = Some(came);
+        }
+    }
+
+    /// This is put off until the schedule is known again, since the clock may have changed meanwhile.
+    pub fn date_those_that_waited(
+        &mut self,
+        now: Duration,
+        run_since: impl Fn(Instant) -> Duration,
+    ) {
+        for Track { sighting, waited_since, .. } in self.all.values_mut() {
+            if let Some(((seen, heard), came)) = sighting.as_mut().zip(waited_since.take()) {
+                (seen.age, *heard) = (run_since(came), now);
+            }
+        }
+    }
+
     pub fn finish_adopting(&mut self) {
         self.has_adopted_all = true;
     }
@@ -277,6 +304,7 @@ impl Track {
     fn see(&mut self, seen: Sighting, digest: Option<u64>, now: Duration) {
         (self.digest, self.repeated) = (digest, [digest.map(|it| (it, now + seen.lifetime)), None]);
         (self.expires, self.sighting) = (Some(now + seen.lifetime), Some((seen, now)));
+        self.waited_since = None;
         if !self.owes_removal {
             self.due = Some(now);
         }

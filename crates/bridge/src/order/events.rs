@@ -57,6 +57,11 @@ impl Events {
         Duration::ZERO
     }
 
+    /// When the event in force should have come, by the servers' clocks.
+    pub fn expected_us(&self) -> Option<i64> {
+        self.in_force.map(|it| it.sent_us + self.slow_us)
+    }
+
     fn remember(&mut self, event: EventStamp) {
         let digests = &mut self.digests[usize::from(matches!(event.act, Act::Report | Act::Mark))];
         if !digests.contains(&event.digest) {

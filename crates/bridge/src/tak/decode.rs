@@ -31,6 +31,11 @@ const UNKNOWN: f64 = 9_999_999.0;
 
 /// `now_us` is the wall time.
 pub fn decode(xml: &[u8], now_us: i64) -> Result<Heard, Dropped> {
+    decode_unread(xml, now_us, now_us)
+}
+
+/// The same, for an event that may have been left unread since `since_us`.
+pub fn decode_unread(xml: &[u8], since_us: i64, now_us: i64) -> Result<Heard, Dropped> {
     let fields = Fields::read(xml).ok_or(Dropped::Malformed)?;
     let needed = |element, name| fields.text(element, name).ok_or(Dropped::Malformed);
     let code = needed("event", "type")?;
@@ -45,7 +50,7 @@ pub fn decode(xml: &[u8], now_us: i64) -> Result<Heard, Dropped> {
         return Ok(Heard { id, stamp: stamp(Act::Removal), sighting: None });
     }
     let kind = kind_of(code).ok_or(Dropped::Irrelevant)?;
-    let sighting = sighting(&fields, kind, now_us).ok_or(Dropped::Malformed)?;
+    let sighting = sighting(&fields, kind, since_us, now_us).ok_or(Dropped::Malformed)?;
     Ok(Heard { id, stamp: stamp(act_of(&fields, &sighting)), sighting: Some(sighting) })
 }
 
@@ -84,13 +89,13 @@ fn kind_of(code: &str) -> Option<Kind> {
     }
 }
 
-fn sighting(fields: &Fields, kind: Kind, now_us: i64) -> Option<Sighting> {
+fn sighting(fields: &Fields, kind: Kind, since_us: i64, now_us: i64) -> Option<Sighting> {
     let degrees = |name, most| fields.number("point", name).filter(|it| it.abs() <= most);
     let at = [degrees("lon", 180.0)?, degrees("lat", 90.0)?];
     let (stamp_us, stale_us) = (fields.time_us("time")?, fields.time_us("stale")?);
     let heading_deg = fields.number("track", "course").filter(|it| (0.0..=360.0).contains(it));
     // A server greets a client with the last event of each thing, however old.
-    let is_recent = now_us - stamp_us < i64::from(COAST_SECONDS) * 1_000_000;
+    let is_recent = since_us - stamp_us < i64::from(COAST_SECONDS) * 1_000_000;
     let speed = fields.number("track", "speed").filter(|speed| is_recent && *speed > 0.0);
     let (course, speed) = heading_deg.zip(speed).unwrap_or_default();
     let (east, north) = course.to_radians().sin_cos();
@@ -168,7 +173,7 @@ fn attributes(element: &BytesStart) -> Option<HashMap<String, String>> {
 
 #[cfg(test)]
 mod tests {
-    use super::{Act, Stamp, decode};
+    use super::{Act, Stamp, decode, decode_unread};
 
     #[test]
     fn an_event_tells_whether_any_phone_may_have_sent_it() {
@@ -187,6 +192,18 @@ mod tests {
             let stamp = decode(xml.as_bytes(), 40_000_000).unwrap().stamp;
             assert!(matches!(stamp, Stamp::Utc(it) if it.act == act), "{xml}");
         }
+    }
+
+    #[test]
+    fn an_event_keeps_its_speed_if_it_is_old_only_for_having_been_left_unread() {
+        let xml = br#"<event uid="a" type="a-f-G" time="1970-01-01T00:00:10Z"
+            stale="1970-01-01T00:09:00Z"><point lat="1" lon="1"/>
+            <detail><track course="90" speed="10"/></detail></event>"#;
+        let moves = |since_s: i64| {
+            let heard = decode_unread(xml, since_s * 1_000_000, 60_000_000);
+            heard.unwrap().sighting.unwrap().a_second_on[0] > 1.000_01
+        };
+        assert_eq!([9, 30, 60].map(moves), [true, false, false]);
     }
 
     #[test]

@@ -8,8 +8,8 @@ use std::{
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::decode::decode;
-use crate::{Dropped, Heard, Stamp, inlet::Inlet};
+use super::decode::decode_unread;
+use crate::{Dropped, Heard, Stamp, inlet::Inlet, stalls::Wait};
 
 /// Over 100,000 positions. Beyond that, events wait in the socket.
 const WAITING_BYTES_MAX: usize = 128 << 20;
@@ -55,13 +55,15 @@ async fn pass_on(mut arrivals: mpsc::UnboundedReceiver<Arrival>, inlet: Arc<Inle
         // Nothing ages while the clock stands still.
         let aged = if came < known { inlet.run_since(came) } else { Duration::ZERO };
         let came_us = inlet.unix_us(came);
-        let mut heard = event.and_then(|event| decode(&event, came_us + aged.as_micros() as i64));
+        let (stall, now_us) = (inlet.stall_before(came), came_us + aged.as_micros() as i64);
+        let since_us = stall.as_ref().map_or(now_us, |it| inlet.unix_us(it.start));
+        let mut heard = event.and_then(|event| decode_unread(&event, since_us, now_us));
         if let Ok(Heard { stamp: Stamp::Utc(stamp), sighting, .. }) = &mut heard {
             (stamp.came_us, stamp.linked_us) = (came_us, linked_us);
             if let Some(seen) = sighting {
                 seen.age = aged;
             }
         }
-        inlet.hear(heard);
+        inlet.hear(heard, stall.map(Wait::Within));
     }
 }

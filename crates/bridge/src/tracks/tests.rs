@@ -441,6 +441,48 @@ fn a_thing_goes_on_from_a_resume_that_the_bridge_has_missed_or_from_its_later_pa
     }
 }
 
+#[test]
+fn a_packet_that_was_left_unread_is_dated_alike_whenever_the_bridge_learns_of_the_clock() {
+    let came = Instant::now();
+    let run_since = |since| came + 6 * SECOND - since;
+    let news: [&dyn Fn(&mut Tracks); 2] =
+        [&|it| it.catch_up(came, run_since), &|it| it.prolong(SECOND, SECOND, SECOND)];
+    for (is_read_first, is_followed, x_m) in
+        [(true, false, 80), (false, false, 80), (false, true, 40)]
+    {
+        for learn in news {
+            let mut tracks = tracks();
+            for reads in [is_read_first, !is_read_first] {
+                if reads {
+                    see(&mut tracks, 20, 0).unwrap();
+                    tracks.note_wait(&key(), came);
+                } else {
+                    learn(&mut tracks);
+                }
+            }
+            if is_followed {
+                see(&mut tracks, 30, 1).unwrap();
+            }
+            tracks.date_those_that_waited(SECOND, run_since);
+            let said = rows(&mut tracks, 1).remove(0).statement;
+            assert!(
+                matches!(said, Statement::Position { report, .. } if report.at.x == x_m * 1_000)
+            );
+        }
+    }
+}
+
+#[test]
+fn an_event_is_expected_at_its_own_time_and_the_error_that_its_clock_has_shown() {
+    for clock_s in [130, 100, 96] {
+        let mut tracks = tracks();
+        for (sent_s, read_s) in [(0, 100), (3, 103), (6, 120)] {
+            assert!(is_taken(&mut tracks, Act::Report, (clock_s + sent_s, read_s, LIVE)));
+        }
+        assert_eq!(tracks.expected_us(&key()), Some(106_000_000));
+    }
+}
+
 /// A new bridge that has been greeted with a marker, and what it asks the world.
 fn greeted() -> (Tracks, EventId) {
     let mut tracks = tracks();
