@@ -39,8 +39,8 @@ For the second fix, a stand-in for taky had 6,000 fires, of which 5,000 were del
 With 30,000 of 30,100 deleted, none came back in a restart, and none was lost.
 
 **Tests.** `test_a_deleted_marker_stays_so_when_the_bridge_is_restarted`, which was seen to fail without the second fix. In `tracks/tests.rs`, the six from `a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale` on.
-The first runs at the default tick rate and at 1 Hz. `many_tombstones_are_all_kept_and_are_renewed_less_often`.
-`test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so` is expected to fail.
+The first runs at the default tick rate and at 1 Hz. `many_tombstones_are_all_kept_and_are_renewed_less_often` was seen to fail with the limit of 20,000.
+`test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so` and `test_a_marker_that_was_deleted_stays_so_in_a_branch` are expected to fail.
 
 **Attacked.** No live marker of 4,502 was lost in three restarts. A second reader found the first fix's test less strict than the one that it replaced: a marker could come back, if it went again. The test now looks at every tick.
 That fix had five gaps, which a second has closed. A marker came back if its last move was `late`, if its `time` was still ahead, if a newer event that was stale had removed it, or if its tombstone had failed once.

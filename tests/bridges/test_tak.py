@@ -222,7 +222,8 @@ def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")
 def test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so(make_world, taky, loop):
-    world, phone = make_world(), Phone(taky, loop)
+    # With one region, the marker that is confirmed first is also the first to be seen.
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     phone.send(position("fire"), deletion("fire"), position("last"))
     other = Phone(taky, loop)
     other.run(other.reader.readuntil(b'uid="last"'))
@@ -233,22 +234,52 @@ def test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so(make_world
     assert "tak/fire" not in by_key(gateway), "known issue B732: the marker is taken in again"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B1001")
-def test_a_move_that_came_late_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
-    world, phone = make_world(), Phone(taky, loop)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")
+def test_a_marker_that_was_deleted_stays_so_in_a_branch(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
-    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
-    overtaken, moved = position("fire", "a-h-X-i-f"), position("fire", "a-h-X-i-f")
+    phone.send(position("fire"))
+    eventually(lambda: confirmed(bridge) >= 1, "the marker")
+    phone.send(deletion("fire"))
+    eventually(lambda: confirmed(bridge) >= 3, "the removal and its tombstone")
+    bridge.kill()
+    world.run("record", "kept", "--until", gateway.json("/v1/time")["tick_due"] + 1)
+    gateway.kill()
+    world.go_on_as_a_branch()
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: confirmed(bridge) >= 1, "the greeting's row")
+    phone.send(position("later"))
+    entity(gateway, "tak/later")
+    assert "tak/fire" not in by_key(gateway), "known issue B732: a branch has no tombstone"
+
+
+def fire_at(altitude_m):
+    fire = position("fire", "a-h-X-i-f")
+    fire.find("point").set("hae", str(altitude_m))
+    return fire
+
+
+def test_a_move_that_came_late_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    overtaken, moved = fire_at(500), fire_at(931)
     before = datetime.fromisoformat(moved.get("time")) - timedelta(seconds=1)
     overtaken.set("time", before.isoformat())
-    overtaken.find("point").set("hae", "500")
-    phone.send(moved, overtaken)
-    eventually(lambda: bridge.received().get("late"), "the late move")
-    first = entity(gateway, "tak/fire")["report_tick"]
+    phone.send(moved)
+    eventually(lambda: confirmed(bridge) >= 1, "the marker")
+    phone.send(overtaken)
+    eventually(lambda: confirmed(bridge) >= 2, "the late move's tombstone")
+    for later in ["later", "last"]:
+        bridge.kill()
+        bridge = taky.bridge(world, "--only", "in")
+        eventually(lambda it=bridge: confirmed(it) >= 1, "a row for the greeting")
+        phone.send(position(later))
+        entity(gateway, f"tak/{later}")
+        assert by_key(gateway)["tak/fire"]["altitude_m"] == 931
     bridge.kill()
+    phone.send(fire_at(700))
     taky.bridge(world, "--only", "in")
-    fire = entity(gateway, "tak/fire", lambda it: it["report_tick"] > first)
-    assert fire["altitude_m"] == 931, "known issue B1001: the greeting is the move that came late"
+    entity(gateway, "tak/fire", lambda it: it["altitude_m"] == 700)
 
 
 def test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it(make_world, taky, loop):

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Dropped, Heard,
-    deletions::EventId,
+    deletions::{EventId, question},
     metrics::Metrics,
     stalls::{STALL, Stalls, Wait},
     stopwatch::Stopwatch,
@@ -189,13 +189,25 @@ impl Inlet {
             for event in tracks.deletions.take_questions() {
                 tokio::spawn(self.clone().ask_if_deleted(event));
             }
+            for (event, key) in tracks.take_doubts() {
+                tokio::spawn(self.clone().ask_if_late(event, key));
+            }
         }
     }
 
     /// With no answer the marker stays, since a lost fire is worse than one too many.
     async fn ask_if_deleted(self: Arc<Self>, event: EventId) {
-        let question = event.question(self.client.world());
-        let is_deleted = loop {
+        let is_deleted = self.has_tombstone(event.question(self.client.world())).await;
+        lock(&self.tracks).on_answer(event, is_deleted, self.now());
+    }
+
+    async fn ask_if_late(self: Arc<Self>, event: EventId, key: EntityKey) {
+        let tombstone = self.has_tombstone(question(key.clone())).await.then_some(key);
+        lock(&self.tracks).end_doubt(&event, tombstone);
+    }
+
+    async fn has_tombstone(&self, question: KeyRow) -> bool {
+        loop {
             match self.client.report(vec![question.clone()], 0, QUESTION_TIME).await {
                 Ok(tally) if tally.failures.iter().all(|it| it.1 == RowFailure::Unknown) => {
                     break tally.superseded > 0;
@@ -204,8 +216,7 @@ impl Inlet {
                 // It has had no effect, as when a pause overtakes it.
                 _ => sleep(RETRY).await,
             }
-        };
-        lock(&self.tracks).on_answer(event, is_deleted, self.now());
+        }
     }
 
     async fn report(self: Arc<Self>, rows: Vec<KeyRow>) {
