@@ -19,6 +19,7 @@ use crate::{
 };
 
 const DAY_S: f64 = 86_400.0;
+const DEPART_S_MAX: f64 = 20.0 * DAY_S;
 /// A goal that is this near the end of its line says the same thing.
 const SAME_PLACE_M: f64 = 1.0;
 
@@ -54,9 +55,9 @@ const LAYOUT: Layout = Layout {
         Column::new("attributes"),
         Column::new("plan"),
         Column::new("speed_mps").or(&["speed_m_s"]),
-        Column::new("depart_s").beware_of(LIKE_DEPART),
+        Column::new("depart_s").seconds(DEPART_S_MAX).beware_of(LIKE_DEPART),
         Column::new("heading_deg"),
-        Column::new("turn_s"),
+        Column::new("turn_s").seconds(DAY_S),
         Column::new("radius_m"),
         // Those of an export, which are only looked at.
         Column::new("tick").text().may_repeat(),
@@ -113,7 +114,7 @@ impl<'a> Importer<'a> {
             return Err("speed_mps: every plan but stop needs a speed".into());
         }
         let departs =
-            Tick(row.seconds("depart_s", 0.0..=20.0 * DAY_S)?.map_or(0, |s| self.ticks(s)));
+            Tick(row.seconds("depart_s", 0.0..=DEPART_S_MAX)?.map_or(0, |s| self.ticks(s)));
         let spawn =
             Spawn { kind, at, speed, plan, attributes: attributes_of(row)?, label: label_of(row)? };
 

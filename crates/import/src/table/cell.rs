@@ -10,6 +10,12 @@ use super::notation::Notation;
 
 pub const DAY_S: f64 = 86_400.0;
 
+/// Whether it is a whole number of seconds if it counts days, and has more decimals than seconds are given.
+pub fn seems_days(number: f64) -> bool {
+    let is_whole = |count: f64| (count - count.round()).abs() < 1e-6;
+    is_whole(number * DAY_S) && !is_whole(number * 1e3)
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell {
     Empty,

@@ -2,7 +2,7 @@
 
 use heck::ToSnakeCase;
 
-use super::{Cell, Row, notation::Notation};
+use super::{Cell, Row, cell::DAY_S, notation::Notation};
 
 pub struct Layout {
     pub columns: &'static [Column],
@@ -18,6 +18,8 @@ pub struct Column {
     guess: Option<&'static str>,
     pub(super) lookalike: Option<Lookalike>,
     pub(super) is_total: bool,
+    /// For a column of seconds, the most that it can hold, in days.
+    pub(super) days_max: Option<f64>,
     /// What one of its cells shows of how the file writes numbers.
     shows: fn(&str) -> Notation,
     pub(super) may_repeat: bool,
@@ -54,6 +56,7 @@ impl Column {
             guess: None,
             lookalike: None,
             is_total: false,
+            days_max: None,
             shows: Notation::shown_by,
             may_repeat: false,
         }
@@ -67,6 +70,11 @@ impl Column {
     /// A name that can mean other things too. It counts only in a file that has no header without it.
     pub const fn or_else(self, guess: &'static str) -> Self {
         Self { guess: Some(guess), ..self }
+    }
+
+    /// For seconds, which a workbook may hold as days.
+    pub const fn seconds(self, max: f64) -> Self {
+        Self { days_max: Some(max / DAY_S), ..self }
     }
 
     /// For a count, which would be multiplied if a merged cell gave it to each of its rows.

@@ -21,6 +21,8 @@ pub struct Looks {
     pub times: Vec<(Dimensions, String)>,
     /// The row and column of each formula that has neither a value nor a text, not even an empty one.
     pub bare_formulas: Vec<(u32, u32)>,
+    /// The same for each number that is stored with a point or an exponent, as Python writes a float.
+    pub floats: Vec<(u32, u32)>,
 }
 
 pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
@@ -75,6 +77,9 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
                 let is_bare = shown.is_none() && attribute(&tag, "office:value-type")?.is_none();
                 if is_bare && attribute(&tag, "table:formula")?.is_some() {
                     looks.bare_formulas.push((row, column));
+                }
+                if attribute(&tag, "office:value")?.is_some_and(|it| it.contains(['.', 'e'])) {
+                    looks.floats.push((row, column));
                 }
                 if attribute(&tag, "office:time-value")?.is_some() {
                     looks.times.push((area(rows.max(1), columns), shown.unwrap_or_default()));

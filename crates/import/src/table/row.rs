@@ -4,7 +4,12 @@ use std::{borrow::Cow, cell, ops::RangeInclusive};
 
 use baton_setup::ExerciseTime;
 
-use super::{Cell, Layout, cell::DAY_S, geometry, notation::Notation};
+use super::{
+    Cell, Layout,
+    cell::{DAY_S, seems_days},
+    geometry,
+    notation::Notation,
+};
 
 pub struct Row<'a> {
     layout: &'a Layout,
@@ -85,10 +90,8 @@ impl<'a> Row<'a> {
     /// A number of seconds, a duration in its own unit, or a time such as `00:20:00`.
     pub fn seconds(&self, column: &str, range: RangeInclusive<f64>) -> Result<Option<f64>, String> {
         // pandas and Polars write a duration to a workbook as a bare fraction of a day.
-        let is_whole = |count: f64| (count - count.round()).abs() < 1e-6;
         if let Cell::Number(days @ 0.0..1.0) = *self.cell(column)
-            && is_whole(days * DAY_S)
-            && !is_whole(days * 1e3)
+            && seems_days(days)
         {
             let seconds = (days * DAY_S).round();
             return Err(format!(

@@ -1,8 +1,9 @@
 //! A workbook from Excel or LibreOffice. Its table is on the one visible sheet that names the columns.
 
+mod days;
 mod formulas;
 
-use std::{collections::BTreeMap, fs, io::Cursor, path::Path};
+use std::{collections::BTreeMap, fs, io::Cursor, mem, path::Path};
 
 use baton_setup::FileError;
 use calamine::{
@@ -21,8 +22,8 @@ use super::{
 const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
 const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For a time since the \
                           start, format the cells as [h]:mm:ss";
-const DAYS: &str = "a fraction that is shown as a whole number, which is how pandas saves a \
-                    duration, in days. Write the seconds";
+const DAYS: &str = "one that may be a duration, in days, which is how pandas and Polars save \
+                    one. Save the whole column as text";
 const SHARED: &str = "merged with the row above: give each row its share";
 const UNSAVED: &str = "a formula whose result was not saved. Recalculate and save it in a \
                        spreadsheet, or write its value";
@@ -35,9 +36,7 @@ struct Sheet {
     name: String,
     heading: Heading,
     cells: Cells,
-    /// The row and column of each number of eighths below 1 that is formatted to show no decimals. Other
-    /// fractions of a day are known by their value.
-    hidden_fractions: Vec<(u32, u32)>,
+    formats: days::Formats,
 }
 
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
@@ -49,7 +48,8 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut sheet = find_sheet(&mut workbook, layout, &mut read).map_err(wrong)?;
     let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
     sheet.doubt_times(&looks.times);
-    sheet.doubt_seconds(layout);
+    let signs = days::Signs::of((&workbook, &bytes), mem::take(&mut sheet.formats), &looks);
+    sheet.doubt_seconds(layout, &signs);
     let unsaved = formulas::without_result((&mut workbook, &bytes), &sheet.name, &sheet.cells);
     for (row, column) in
         unsaved.map_err(|error| wrong(error.to_string()))?.into_iter().chain(looks.bare_formulas)
@@ -86,9 +86,8 @@ fn find_sheet(
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
             continue;
         }
-        let mut hidden_fractions = Vec::new();
-        let cells =
-            cells_of(workbook, &name, &mut hidden_fractions).map_err(|error| error.to_string())?;
+        let mut formats = days::Formats::new();
+        let cells = cells_of(workbook, &name, &mut formats).map_err(|error| error.to_string())?;
         let text = |(place, cell): (_, &Cell)| Some((place, cell.text().ok()?.into_owned()));
         let texts = |(row, cells)| (row as usize + 1, filled(cells).filter_map(text).collect());
         let rows = cells.iter().map(|(row, cells)| texts((*row, cells)));
@@ -99,7 +98,7 @@ fn find_sheet(
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
-        found = Some(Sheet { name, heading, cells, hidden_fractions });
+        found = Some(Sheet { name, heading, cells, formats });
     }
     found.ok_or_else(|| layout.no_header())
 }
@@ -111,7 +110,7 @@ fn filled(row: &BTreeMap<u32, Cell>) -> impl Iterator<Item = (usize, &Cell)> {
 fn cells_of(
     workbook: &mut Workbook,
     sheet: &str,
-    hidden_fractions: &mut Vec<(u32, u32)>,
+    formats: &mut days::Formats,
 ) -> Result<Cells, calamine::Error> {
     let mut cells = Cells::new();
     let mut put =
@@ -122,11 +121,7 @@ fn cells_of(
             if *cell.get_value() != DataRef::Empty {
                 let format = values.styles().get(style).and_then(|it| it.number_format.as_ref());
                 let format = format.map_or("", |it| &it.format_code);
-                if format == "0"
-                    && matches!(*cell.get_value(), DataRef::Float(it) if 0.0 < it && it < 1.0 && it % 0.125 == 0.0)
-                {
-                    hidden_fractions.push(cell.get_position());
-                }
+                formats.extend(days::Format::of(format).map(|it| (cell.get_position(), it)));
                 put(cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
             }
         }
@@ -165,12 +160,12 @@ impl Sheet {
         }
     }
 
-    /// Three hours are 0.125 days, which nothing but the format tells from as many seconds.
-    fn doubt_seconds(&mut self, layout: &Layout) {
-        for &(row, column) in &self.hidden_fractions {
-            let named = self.heading.names.get(&(column as usize));
-            let named = named.and_then(|name| layout.column_named(name));
-            if named.is_some_and(|(index, _)| layout.columns[index].name.ends_with("_s")) {
+    fn doubt_seconds(&mut self, layout: &Layout, signs: &days::Signs) {
+        for (column, name) in &self.heading.names {
+            let days_max = layout.column_named(name).and_then(|it| layout.columns[it.0].days_max);
+            let (top, column) = (self.heading.last_line as u32, *column as u32);
+            let rows = days_max.map(|max| signs.rows(&self.cells, (top, column), max));
+            for row in rows.into_iter().flatten() {
                 self.cells.entry(row).or_default().insert(column, Cell::Other(DAYS));
             }
         }

@@ -143,11 +143,35 @@ fn three_hours_from_pandas_are_not_taken_for_an_eighth_of_a_second() {
     assert_says(load_text("a.xlsx", book).unwrap_err(), "a duration, in days");
 }
 
+/// A sample whose first bus leaves after 20 minutes, in days, with this number in their place.
+fn leaving_after(name: &str, number: &str) -> Result<Vec<Entrant>, FileError> {
+    let saved = if name.ends_with(".ods") { "0.013888888888888888" } else { "0.01388888888888889" };
+    load_text(name, edited(name, saved, number))
+}
+
+#[test]
+fn a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half() {
+    for name in ["duration-pandas.xlsx", "duration-pandas.ods", "duration-polars.xlsx"] {
+        for days in ["1.5", "2.0", "0.125", "1.0138888888888888", "0.0002372685185185185"] {
+            assert_says(leaving_after(name, days).unwrap_err(), "a duration, in days");
+        }
+        assert_eq!(leaving_after(name, "1200"), Ok(buses()), "no bus waits for so many days");
+    }
+}
+
+#[test]
+fn a_few_seconds_are_not_taken_for_days() {
+    let departs = |book| load_text("a.xlsx", book).map(|it| it[0].departs);
+    assert_eq!(departs(edited("buses.xlsx", "<v>1200</v>", "<v>1.5</v>")), Ok(Tick(30)));
+    assert_eq!(leaving_after("duration-pandas.ods", "2").map(|it| it[0].departs), Ok(Tick(40)));
+}
+
+/// pandas wrote such files until its version 2.
 #[test]
 #[should_panic(expected = "known issue T1004")]
-fn a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half() {
-    let book = edited("duration-pandas.xlsx", "0.01388888888888889", "1.5");
-    assert!(load_text("a.xlsx", book).is_err(), "known issue T1004");
+fn three_hours_in_an_old_workbook_are_not_taken_for_an_eighth_of_a_second() {
+    let departs = load(&sample("duration-three-hours.xls")).map(|it| it.0[0].departs);
+    assert!(!departs.is_ok_and(|it| it < Tick(20)), "known issue T1004");
 }
 
 #[test]
