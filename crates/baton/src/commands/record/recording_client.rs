@@ -92,8 +92,9 @@ impl RecordingClient {
         metrics: Metrics,
     ) -> Result<Self> {
         let (start, from) = (now().steady, from.max(world.first_tick()));
+        let wanted = Span { start: from, end: until };
         let track = |region| {
-            Track::new(spans.get(&region).copied(), place_file.reached(region), from, start)
+            Track::new(spans.get(&region).copied(), place_file.reached(region), wanted, start)
         };
         let tracks = BTreeMap::from_iter(regions.iter().map(|region| (*region, track(*region))));
         if tracks.values().any(|track| track.written() > track.reached().max(Some(from))) {
@@ -349,13 +350,19 @@ impl RecordingClient {
             self.metrics.checkpoints.inc();
             return Ok(self.recorder.append(&entry)?);
         }
-        let until = self.until;
-        self.track(region).on_checkpoint(tick, entry, until);
+        self.track(region).on_checkpoint(tick, entry);
         self.request(region)
     }
 
     fn on_block(&mut self, block: &VerifiedBlock) -> Result<()> {
         let Header { region, first_tick, checkpoint, .. } = **block.header();
+        if matches!(self.track(region).stage, Stage::Holding(_, None)) {
+            tracing::warn!(
+                %region,
+                from = %first_tick,
+                "no checkpoint can be had, so the ticks until the next can be read only with the parts that have left the folder"
+            );
+        }
         for entry in
             self.track(region).on_block(CertifiedBlock::clone(&block.certified), now().steady)
         {

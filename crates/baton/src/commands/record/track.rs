@@ -13,6 +13,9 @@ pub struct Track {
     archived: Option<Tick>,
     /// Whether it has been [`Stage::Rescuing`]. Only once, since a silent server makes that slow.
     has_tried_rescue: bool,
+    /// Whether it may yet ask for the blocks after the archived ones with no checkpoint, also only once.
+    may_follow_archive: bool,
+    until: Tick,
     pub stage: Stage,
     /// The tick at or before which that checkpoint is sought, or last was.
     pub at_most: Tick,
@@ -33,15 +36,16 @@ pub enum Stage {
         floor: Tick,
     },
     /// The checkpoint of this tick is held back until the block after it has come. If the servers trim
-    /// that block first, we must begin from a later one.
-    Holding(Tick, Box<Entry>),
+    /// that block first, we must begin from a later one. With none, the archived parts lead to this tick.
+    Holding(Tick, Option<Box<Entry>>),
     Following,
     /// Its last ticks were recorded in parts that have left the folder, and the servers have only later ones.
     Archived,
 }
 
 impl Track {
-    pub fn new(ticks: Option<Span>, archived: Option<Tick>, from: Tick, now: Moment) -> Self {
+    pub fn new(ticks: Option<Span>, archived: Option<Tick>, wanted: Span, now: Moment) -> Self {
+        let Span { start: from, end: until } = wanted;
         // Whoever asks for a later beginning is not owed the ticks before it.
         let archived = archived.filter(|tick| ticks.is_some() || from <= *tick);
         let stage = if ticks.is_some() { Stage::Following } else { Stage::Seeking };
@@ -49,6 +53,10 @@ impl Track {
             ticks,
             archived,
             has_tried_rescue: false,
+            // A recorder that stopped before its first block has a place, but has written no state.
+            may_follow_archive: archived
+                .is_some_and(|tick| (ticks.is_some() || from < tick) && tick < until),
+            until,
             stage,
             at_most: from,
             noted: now,
@@ -74,10 +82,13 @@ impl Track {
     pub fn on_trimmed(&mut self, oldest: Tick, stride: u32) {
         (self.stage, self.at_most) = (Stage::Seeking, oldest.max(self.at_most.plus(stride)));
         let skipped = |it: &Tick| self.reached() < Some(*it) && *it < self.at_most;
-        if let Some(archived) = self.archived.filter(skipped).filter(|_| !self.has_tried_rescue) {
+        let Some(archived) = self.archived.filter(skipped) else { return };
+        if !mem::replace(&mut self.has_tried_rescue, true) {
             let floor = archived.minus(stride.saturating_mul(2));
             (self.stage, self.at_most) = (Stage::Rescuing { floor }, archived);
-            self.has_tried_rescue = true;
+        } else if mem::take(&mut self.may_follow_archive) {
+            // A checkpoint would only have let the folder be read without the archive.
+            (self.stage, self.at_most) = (Stage::Holding(archived, None), archived);
         }
     }
 
@@ -92,15 +103,15 @@ impl Track {
     }
 
     /// Takes the one that it sought. One that is older than our last tick is of no use.
-    pub fn on_checkpoint(&mut self, tick: Tick, entry: Entry, until: Tick) {
+    pub fn on_checkpoint(&mut self, tick: Tick, entry: Entry) {
         self.stage = if matches!(self.stage, Stage::Rescuing { floor } if tick < floor) {
             Stage::Seeking
         } else if self.ticks.is_some_and(|ticks| tick <= ticks.end) {
             Stage::Following
-        } else if until <= tick && Some(until) <= self.archived {
+        } else if self.until <= tick && Some(self.until) <= self.archived {
             Stage::Archived
         } else {
-            Stage::Holding(tick, entry.into())
+            Stage::Holding(tick, Some(entry.into()))
         };
     }
 
@@ -116,8 +127,9 @@ impl Track {
             let after =
                 self.written().filter(|it| *it < span.start).or(self.ticks.map(|it| it.end));
             entries.extend(after.map(|after| Entry::Gap { region, after }));
-            entries.push(*state);
-            (self.named, self.replay_bytes) = (Some(span.start), 0);
+            self.named = Some(span.start);
+            self.replay_bytes = if state.is_some() { 0 } else { u64::MAX };
+            entries.extend(state.map(|it| *it));
         }
         self.ticks = Some(Span { end: span.end, ..self.ticks.unwrap_or(span) });
         self.noted = now;
@@ -149,30 +161,66 @@ mod tests {
 
     use super::{Entry, Span, Stage, Track};
 
+    /// Its archive ends at tick 900, and a quorum has nothing before `oldest`.
+    fn refused(oldest: u32) -> Track {
+        let mut track = Track::new(None, Some(Tick(900)), Span::ALL, Moment(0));
+        track.on_trimmed(Tick(oldest), 200);
+        track
+    }
+
+    fn offered(tick: u32) -> Track {
+        let mut track = refused(4_000);
+        let entry = Entry::Genesis { region: Default::default(), bytes: Default::default() };
+        track.on_checkpoint(Tick(tick), entry);
+        track
+    }
+
+    /// The ways in which asking every server for a checkpoint can fail, up to a quorum's next refusal.
+    fn unrescued() -> [Track; 4] {
+        let mut timed_out = refused(4_000);
+        timed_out.on_timeout();
+        [timed_out, refused(4_000), offered(800), offered(200)].map(|mut track| {
+            track.on_trimmed(Tick(4_200), 200);
+            track
+        })
+    }
+
+    fn block_at(tick: u32) -> CertifiedBlock {
+        let header = Header { first_tick: Tick(tick), last_tick: Tick(tick), ..Header::default() };
+        let commit = Fixture::grid(1, 1, 1).certify(header).into();
+        CertifiedBlock { commit, changes: Default::default() }
+    }
+
     #[test]
     fn every_server_is_asked_once_before_the_ticks_after_an_archive_are_given_up() {
-        let refused = |oldest| {
-            let mut track = Track::new(None, Some(Tick(900)), Tick(0), Moment(0));
-            track.on_trimmed(Tick(oldest), 200);
-            track
-        };
-        let offered = |tick| {
-            let (mut track, region) = (refused(4_000), Default::default());
-            let entry = Entry::Genesis { region, bytes: Default::default() };
-            track.on_checkpoint(Tick(tick), entry, Tick::NEVER);
-            track
-        };
         assert!(matches!(refused(800).stage, Stage::Seeking), "no tick would be lost");
-        let mut timed_out = refused(4_000);
-        assert!(matches!(
-            (&timed_out.stage, timed_out.at_most),
-            (Stage::Rescuing { .. }, Tick(900))
-        ));
-        timed_out.on_timeout();
+        let track = refused(4_000);
+        assert!(matches!((track.stage, track.at_most), (Stage::Rescuing { .. }, Tick(900))));
         assert_eq!([800, 200].map(|tick| offered(tick).reached()), [Some(Tick(800)), None]);
-        for mut track in [timed_out, refused(4_000), offered(800), offered(200)] {
+        for mut track in unrescued() {
+            assert!(!track.is_seeking(), "no checkpoint is waited for again");
             track.on_trimmed(Tick(4_200), 200);
             assert!(matches!((track.stage, track.at_most), (Stage::Seeking, Tick(4_200))));
+        }
+    }
+
+    #[test]
+    fn the_blocks_after_an_archive_are_recorded_though_no_checkpoint_can_be_had() {
+        for mut track in unrescued() {
+            assert_eq!(track.reached(), Some(Tick(900)));
+            assert!(matches!(track.on_block(block_at(901), Moment(0))[..], [Entry::Block(_)]));
+            let next = CheckpointId { tick: Tick(1_000), size: 1 << 30, ..Default::default() };
+            assert!(track.wants(next, 1_200), "the folder has no state yet");
+        }
+    }
+
+    #[test]
+    fn no_blocks_go_without_a_checkpoint_if_nothing_was_written_or_the_end_is_archived() {
+        for (archived, until) in [(0, 5_000), (900, 900)] {
+            let wanted = Span { start: Tick(0), end: Tick(until) };
+            let mut track = Track::new(None, Some(Tick(archived)), wanted, Moment(0));
+            (0..2).for_each(|_| track.on_trimmed(Tick(4_000), 200));
+            assert!(matches!((track.stage, track.at_most), (Stage::Seeking, Tick(4_000))));
         }
     }
 
@@ -182,7 +230,7 @@ mod tests {
         let block = CertifiedBlock { commit, changes: Default::default() };
         // Every tenth block names a new checkpoint, which is as long as so many blocks.
         let kept = |blocks: u64, minute_ticks| {
-            let mut track = Track::new(Some(Span::default()), None, Tick(0), Moment(0));
+            let mut track = Track::new(Some(Span::default()), None, Span::ALL, Moment(0));
             let size = blocks * encoded_len(&block) as u64;
             Vec::from_iter((1..=50).filter(|tick| {
                 track.on_block(block.clone(), Moment(0));
