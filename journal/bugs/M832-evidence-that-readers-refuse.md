@@ -20,6 +20,8 @@ The word of any f+1 holders is not enough: one that missed the amendment may hol
 A tester of the second fix found two gaps in it. `baton status` names no liar from when the accuser's replacement is enacted until the region has adopted it, since the proof lapses at the first and the holders count only from the second.
 That lasts until the newcomer has its seat, and so throughout a pause (3 runs of 3). The exit code stays 3 meanwhile, for the handover.
 And after a second replacement the liar is forgotten. By reading, that is when at most f holders are left in the seats, since a newcomer takes no lapsed proof.
+The first needs a report to say which amendments its server knows of, and the second needs a newcomer to take the word of f+1 mates, and to store and report that. Both change the protocol, so neither was built.
 
 **Tests.** `a_reader_can_check_a_conviction_whose_accusers_have_kept_their_seats` was seen to fail without the fix. `a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so` and `a_proof_that_needs_a_leavers_word_convicts_nobody_but_is_noted` were seen to fail without the second, each with its own half of it taken out.
 On real processes, with a liar and two of its mates replaced, `baton status` exited with 0 before that fix and with 3 after. `a_reader_can_check_a_true_conviction_after_a_change_of_seats` is expected to fail.
+So are, for the two gaps, `a_liar_stays_known_while_a_pause_keeps_its_accusers_seat_from_being_handed_over` and `a_newcomer_takes_over_a_true_conviction_so_that_it_outlasts_a_second_change_of_seats`.

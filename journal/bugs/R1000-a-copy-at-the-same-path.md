@@ -1,6 +1,6 @@
 # R1000. A copy at the same path hid its original's death
 
-**State:** fixed
+**State:** fixed, and open for a clone of a whole volume
 
 **Found by.** A tester of the operator's tools, on real processes.
 
@@ -14,4 +14,14 @@
 
 **What is left.** A clone of a whole volume keeps those, and a file system with no times of birth has none. Such a copy should be given another path.
 
+**Tried again.** To the folder, a clone's first run is the same as its original's next, which must keep the place or end it.
+
+| thought through | why not |
+| --- | --- |
+| Add the machine's id to the identity | A cloned machine often keeps it, and a container has none or a new one each time. A volume that follows its recorder to another machine would get a false warning at each move. |
+| Draw a new id at each start, and end the last | The clone then ends its original's place, which hides the death of one that died first. |
+| Draw a new id, and end none | Each restart leaves a place of which `baton status` warns. |
+| Servers keep the run that spoke last, and split a place that two runs share | It needs a change of the protocol, and misses an original that died first. |
+
 **Tests.** `a_copy_at_the_same_path_on_another_machine_leaves_its_original_its_place`. It was seen to fail without the fix.
+`a_clone_of_a_whole_volume_leaves_its_original_its_place` is expected to fail.

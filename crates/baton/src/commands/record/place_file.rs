@@ -160,6 +160,19 @@ mod tests {
         }
     }
 
+    /// A clone of a volume has the same path, inodes and times of birth, so here it is the folder itself.
+    #[test]
+    #[should_panic(expected = "known issue R1000")]
+    fn a_clone_of_a_whole_volume_leaves_its_original_its_place() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || PlaceFile::open(folder.path(), &[RegionId(0)].into()).unwrap();
+        let mut original = open();
+        original.save(&BTreeMap::new()).unwrap();
+        let clone = open();
+        let is_apart = clone.id() != original.id() && !clone.former_ids.contains(&original.id());
+        assert!(is_apart, "known issue R1000: the clone speaks for its original");
+    }
+
     #[test]
     #[should_panic(expected = "known issue R902")]
     fn a_recording_that_has_moved_to_another_machine_ends_its_former_place() {

@@ -63,32 +63,43 @@ fn a_world_is_degraded_by_a_liar_that_feigns_a_lost_disk() {
     assert_eq!(exit_code_with(Fixture::forgetting), DEGRADED.into(), "known issue M831");
 }
 
-#[test]
-fn a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so() {
+/// The liars that are named once server 0 has been replaced, if these servers hold a proof against server 1
+/// that needs its word. The `late` ones have not adopted the amendment.
+fn attested_liars(holders: &[u16], late: &[u16]) -> String {
     let mut fixture = Fixture::grid(1, 1, 1);
     let amendment = fixture.replacement(ServerId(0), 50);
     let enacted = fixture.enact(fixture.bill(amendment, &[0, 1]));
     Verifier::new(fixture.world.clone()).learn(enacted).unwrap();
-    let liars = |holders: &[u16], late: u16| {
-        let said = |server: ServerId| {
-            let mut said = report(Standing::Voting, 100, 0);
-            said.replicas[0].edition = EditionId((server.0 != late).into());
-            if holders.contains(&server.0) {
-                said.lapsed = vec![(RegionId(0), ServerId(1)); 2];
-            }
-            (server, Some(said))
-        };
-        let (world, edition) = (&fixture.world, fixture.world.edition());
-        let reports = Vec::from_iter(edition.server_ids().map(said));
-        let survey = Survey::new(world, edition.council(), Tick(100), &reports);
-        assert!(survey.evidence.is_empty());
-        listed(&survey.seated_liars)
+    let said = |server: ServerId| {
+        let mut said = report(Standing::Voting, 100, 0);
+        said.replicas[0].edition = EditionId((!late.contains(&server.0)).into());
+        if holders.contains(&server.0) {
+            said.lapsed = vec![(RegionId(0), ServerId(1)); 2];
+        }
+        (server, Some(said))
     };
-    assert_eq!(liars(&[2, 3], 0), "server 1 (agency-1)");
-    let none = liars(&[], 0);
-    assert_eq!(liars(&[2], 0), none, "it may be the liar");
-    assert_eq!(liars(&[0, 2], 4), none, "one is the leaver");
-    assert_eq!(liars(&[2, 3], 3), none, "one may not know of the amendment");
+    let (world, edition) = (&fixture.world, fixture.world.edition());
+    let reports = Vec::from_iter(edition.server_ids().map(said));
+    let survey = Survey::new(world, edition.council(), Tick(100), &reports);
+    assert!(survey.evidence.is_empty());
+    listed(&survey.seated_liars)
+}
+
+#[test]
+fn a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so() {
+    assert_eq!(attested_liars(&[2, 3], &[0]), "server 1 (agency-1)");
+    let none = attested_liars(&[], &[0]);
+    assert_eq!(attested_liars(&[2], &[0]), none, "it may be the liar");
+    assert_eq!(attested_liars(&[0, 2], &[4]), none, "one is the leaver");
+    assert_eq!(attested_liars(&[2, 3], &[3]), none, "one may not know of the amendment");
+}
+
+/// A fix needs reports that say which amendments their servers know of. Here all know of it.
+#[test]
+#[should_panic(expected = "known issue M832")]
+fn a_liar_stays_known_while_a_pause_keeps_its_accusers_seat_from_being_handed_over() {
+    let liars = attested_liars(&[2, 3], &[0, 1, 2, 3, 4]);
+    assert_eq!(liars, "server 1 (agency-1)", "known issue M832");
 }
 
 /// The row of region 0, when its four servers say this.
