@@ -1093,3 +1093,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing (**open**)
 - [W1100](W1100-a-grind-outlasted-its-end.md): The junk of `grind` outlasted the attack, and kept its own server from catching up
+- [T1100](T1100-a-second-header-was-skipped.md): A second header with a further column was skipped, and a row played without its cue
+- [T1101](T1101-a-pandas-index-was-lost.md): An index of evenly spaced numbers was lost from Parquet
+- [T1102](T1102-a-call-sign-lost-its-zeros.md): A call sign that a workbook showed as `007` loaded as `7`

@@ -10,7 +10,7 @@
 
 **Fix.** In a column of seconds, such a number is refused if it is formatted to show no decimals, as pandas does it.
 
-**Second fix.** Durations of a day or more still loaded as seconds, and so did those of Polars, and of pandas in `.ods`. Each library leaves a sign:
+**Second fix.** Durations of a day or more still loaded as seconds, and so did multiples of 432 s, as a second tester found with 36 minutes. So did those of Polars, and of pandas in `.ods`. Each library leaves a sign:
 
 | writer | a duration | its other numbers |
 | --- | --- | --- |

@@ -11,6 +11,7 @@ mod heading;
 mod layout;
 mod notation;
 mod open_document;
+mod padding;
 mod parquet_file;
 mod row;
 mod workbook;

@@ -104,9 +104,11 @@ impl<'a> Header<'a> {
         cell: impl Fn(usize) -> Cell,
         take: Take,
     ) -> Result<(), String> {
-        let is_name = |place| matches!(cell(place), Cell::Text(it) if it == self.names[place]);
+        // A file that was joined on may have begun with a byte order mark.
+        let is_name = |place| matches!(cell(place), Cell::Text(it) if it.trim_start_matches('\u{feff}') == self.names[place]);
         if self.known().nth(1).is_some() && self.known().all(is_name) {
-            return Ok(());
+            let others = (0..self.names.len()).filter(|place| !is_name(*place));
+            return others.map(&cell).try_for_each(|cell| self.check_repeated(&cell));
         }
         for (place, lookalike) in &self.lookalikes {
             let cell = cell(*place);
@@ -117,6 +119,22 @@ impl<'a> Header<'a> {
         let row = self.row(cell).on(line, notation);
         take(&row)?;
         self.asked |= row.asked();
+        Ok(())
+    }
+
+    /// Refuses a name in a second header that the first lacks, if the rows below would be misread without it.
+    fn check_repeated(&self, cell: &Cell) -> Result<(), String> {
+        let Cell::Text(name) = cell else { return Ok(()) };
+        let lacking = self.layout.columns.iter().zip(&self.places).filter(|it| it.1.is_none());
+        let mut lookalikes = lacking.filter_map(|(column, _)| column.lookalike);
+        if self.layout.column_named(name).is_some_and(|(_, fit)| fit >= Fit::Alias)
+            || lookalikes.any(|it| (it.name)(&name.to_snake_case()))
+        {
+            return Err(format!(
+                "this is a second header, with a column {name} that the first lacks here. Give all \
+                 rows the same columns"
+            ));
+        }
         Ok(())
     }
 

@@ -18,6 +18,7 @@ pub struct Column {
     guess: Option<&'static str>,
     pub(super) lookalike: Option<Lookalike>,
     pub(super) is_total: bool,
+    pub(super) is_label: bool,
     /// For a column of seconds, the most that it can hold, in days.
     pub(super) days_max: Option<f64>,
     /// What one of its cells shows of how the file writes numbers.
@@ -56,6 +57,7 @@ impl Column {
             guess: None,
             lookalike: None,
             is_total: false,
+            is_label: false,
             days_max: None,
             shows: Notation::shown_by,
             may_repeat: false,
@@ -85,6 +87,11 @@ impl Column {
     /// For text that may look like a number, as the call sign `7.1` does, and shows no decimal mark.
     pub const fn text(self) -> Self {
         Self { shows: |_| Notation::Unknown, ..self }
+    }
+
+    /// For such text that people read, so that `007` is not `7`.
+    pub const fn label(self) -> Self {
+        Self { is_label: true, ..self.text() }
     }
 
     /// For numbers that have no thousands, so that their mark is the decimal one.

@@ -12,6 +12,8 @@ use quick_xml::{
 };
 use zip::ZipArchive;
 
+use super::padding::is_padded_in;
+
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub struct Looks {
     pub bare_formulas: Vec<(u32, u32)>,
     /// The same for each number that is stored with a point or an exponent, as Python writes a float.
     pub floats: Vec<(u32, u32)>,
+    /// Each run of equal cells that show more than their number.
+    pub padded: Vec<Dimensions>,
 }
 
 pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
@@ -78,8 +82,10 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
                 if is_bare && attribute(&tag, "table:formula")?.is_some() {
                     looks.bare_formulas.push((row, column));
                 }
-                if attribute(&tag, "office:value")?.is_some_and(|it| it.contains(['.', 'e'])) {
-                    looks.floats.push((row, column));
+                if let Some(value) = attribute(&tag, "office:value")? {
+                    looks.floats.extend(value.contains(['.', 'e']).then_some((row, column)));
+                    let is_padded = shown.as_ref().is_some_and(|it| is_padded_in(it, &value));
+                    looks.padded.extend(is_padded.then(|| area(rows.max(1), columns)));
                 }
                 if attribute(&tag, "office:time-value")?.is_some() {
                     looks.times.push((area(rows.max(1), columns), shown.unwrap_or_default()));

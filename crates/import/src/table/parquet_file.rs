@@ -2,6 +2,7 @@
 
 mod arrow;
 mod declared;
+mod range_index;
 
 use std::{collections::BTreeMap, fs::File, path::Path};
 
@@ -15,6 +16,7 @@ use parquet::{
     record::Field,
     schema::types::Type,
 };
+use range_index::RangeIndex;
 use serde_json::{Value, json};
 
 use super::{Cell, ColumnsRead, Layout, Take, cell::DAY_S, crs, header::Header};
@@ -27,7 +29,9 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let schema = file.metadata().file_metadata().schema();
     let Declared { geometry, meanings, systems } =
         Declared::read(file.metadata().file_metadata()).map_err(wrong)?;
-    let names = Vec::from_iter(schema.get_fields().iter().map(|it| it.name().to_owned()));
+    let mut names = Vec::from_iter(schema.get_fields().iter().map(|it| it.name().to_owned()));
+    let (index, index_place) = (RangeIndex::of(file.metadata().file_metadata()), names.len());
+    names.extend(index.iter().map(|it| it.name.clone()));
     if !layout.is_header(names.iter().map(String::as_str).chain(geometry.map(|_| "geometry"))) {
         return Err(wrong(layout.no_header()));
     }
@@ -40,7 +44,7 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
 
     // The others are not read at all, since the reader panics on some types, such as an interval.
     let mut places = Vec::from_iter(header.known().chain(header.lookalikes()));
-    places.retain(|place| !matches!(meanings[*place], Meaning::Unread(_)));
+    places.retain(|place| *place != index_place && !matches!(meanings[*place], Meaning::Unread(_)));
     places.sort_unstable();
     places.dedup();
     let intervals = places.extract_if(.., |place| matches!(meanings[*place], Meaning::Interval));
@@ -59,6 +63,9 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
             let field = |place| row.get_column_iter().nth(places.binary_search(&place).ok()?);
             let cell = |place| match intervals.get(&place) {
                 Some(cells) => cells.get(number - 1).cloned().unwrap_or(Cell::Other("cut short")),
+                None if place == index_place => {
+                    index.as_ref().map_or(Cell::Empty, |it| it.cell(number - 1))
+                }
                 None => cell_of(field(place).map(|(_, it)| it), meanings[place]),
             };
             header.give((None, None), cell, take)

@@ -17,6 +17,7 @@ use super::{
     header::Header,
     heading::Heading,
     open_document::{self, Looks},
+    padding::is_padded_by,
 };
 
 const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
@@ -24,6 +25,8 @@ const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For 
                           start, format the cells as [h]:mm:ss";
 const DAYS: &str = "one that may be a duration, in days, which is how pandas and Polars save \
                     one. Save the whole column as text";
+const PADDED: &str = "a number to which its format adds zeros or words. Format the cells as text, \
+                      and type them as they are shown";
 const SHARED: &str = "merged with the row above: give each row its share";
 const UNSAVED: &str = "a formula whose result was not saved. Recalculate and save it in a \
                        spreadsheet, or write its value";
@@ -36,7 +39,15 @@ struct Sheet {
     name: String,
     heading: Heading,
     cells: Cells,
+    styles: Styles,
+}
+
+/// What the formats of an `.xlsx` sheet say of its numbers.
+#[derive(Default)]
+struct Styles {
     formats: days::Formats,
+    /// As in [`Looks`].
+    padded: Vec<Dimensions>,
 }
 
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
@@ -48,7 +59,9 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut sheet = find_sheet(&mut workbook, layout, &mut read).map_err(wrong)?;
     let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
     sheet.doubt_times(&looks.times);
-    let signs = days::Signs::of((&workbook, &bytes), mem::take(&mut sheet.formats), &looks);
+    let Styles { formats, padded } = mem::take(&mut sheet.styles);
+    sheet.doubt_labels(layout, padded.iter().chain(&looks.padded));
+    let signs = days::Signs::of((&workbook, &bytes), formats, &looks);
     sheet.doubt_seconds(layout, &signs);
     let unsaved = formulas::without_result((&mut workbook, &bytes), &sheet.name, &sheet.cells);
     for (row, column) in
@@ -86,8 +99,8 @@ fn find_sheet(
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
             continue;
         }
-        let mut formats = days::Formats::new();
-        let cells = cells_of(workbook, &name, &mut formats).map_err(|error| error.to_string())?;
+        let mut styles = Styles::default();
+        let cells = cells_of(workbook, &name, &mut styles).map_err(|error| error.to_string())?;
         let text = |(place, cell): (_, &Cell)| Some((place, cell.text().ok()?.into_owned()));
         let texts = |(row, cells)| (row as usize + 1, filled(cells).filter_map(text).collect());
         let rows = cells.iter().map(|(row, cells)| texts((*row, cells)));
@@ -98,7 +111,7 @@ fn find_sheet(
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
-        found = Some(Sheet { name, heading, cells, formats });
+        found = Some(Sheet { name, heading, cells, styles });
     }
     found.ok_or_else(|| layout.no_header())
 }
@@ -110,7 +123,7 @@ fn filled(row: &BTreeMap<u32, Cell>) -> impl Iterator<Item = (usize, &Cell)> {
 fn cells_of(
     workbook: &mut Workbook,
     sheet: &str,
-    formats: &mut days::Formats,
+    Styles { formats, padded }: &mut Styles,
 ) -> Result<Cells, calamine::Error> {
     let mut cells = Cells::new();
     let mut put =
@@ -122,7 +135,12 @@ fn cells_of(
                 let format = values.styles().get(style).and_then(|it| it.number_format.as_ref());
                 let format = format.map_or("", |it| &it.format_code);
                 formats.extend(days::Format::of(format).map(|it| (cell.get_position(), it)));
-                put(cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
+                let (at, value) =
+                    (cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
+                if matches!(value, Cell::Number(number) if is_padded_by(format, number)) {
+                    padded.push(Dimensions { start: at, end: at });
+                }
+                put(at, value);
             }
         }
     } else {
@@ -156,6 +174,20 @@ impl Sheet {
                 let rows = self.cells.range_mut(top..=bottom);
                 let cells = rows.flat_map(|(_, row)| row.range_mut(left..=right));
                 cells.for_each(|(_, cell)| *cell = Cell::Other(CLOCK_TIME));
+            }
+        }
+    }
+
+    fn doubt_labels<'a>(&mut self, layout: &Layout, padded: impl Iterator<Item = &'a Dimensions>) {
+        let is_label =
+            |name| layout.column_named(name).is_some_and(|it| layout.columns[it.0].is_label);
+        let labels = self.heading.names.iter().filter(|(_, name)| is_label(name));
+        let labels = Vec::from_iter(labels.map(|(column, _)| *column as u32));
+        for Dimensions { start: (top, left), end: (bottom, right) } in padded {
+            let rows = self.cells.range_mut(top..=bottom);
+            let cells = rows.flat_map(|(_, row)| row.range_mut(left..=right));
+            for (_, cell) in cells.filter(|(column, _)| labels.contains(column)) {
+                *cell = Cell::Other(PADDED);
             }
         }
     }

@@ -152,7 +152,8 @@ fn leaving_after(name: &str, number: &str) -> Result<Vec<Entrant>, FileError> {
 #[test]
 fn a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half() {
     for name in ["duration-pandas.xlsx", "duration-pandas.ods", "duration-polars.xlsx"] {
-        for days in ["1.5", "2.0", "0.125", "1.0138888888888888", "0.0002372685185185185"] {
+        for days in ["1.5", "2.0", "0.125", "0.025", "1.0138888888888888", "0.0002372685185185185"]
+        {
             assert_says(leaving_after(name, days).unwrap_err(), "a duration, in days");
         }
         assert_eq!(leaving_after(name, "1200"), Ok(buses()), "no bus waits for so many days");
@@ -172,6 +173,50 @@ fn a_few_seconds_are_not_taken_for_days() {
 fn three_hours_in_an_old_workbook_are_not_taken_for_an_eighth_of_a_second() {
     let departs = load(&sample("duration-three-hours.xls")).map(|it| it.0[0].departs);
     assert!(!departs.is_ok_and(|it| it < Tick(20)), "known issue T1004");
+}
+
+#[test]
+fn an_index_that_pandas_keeps_in_the_metadata_is_read_as_a_column() {
+    assert_eq!(load(&sample("index-depart.parquet")).map(|it| it.0), Ok(buses()));
+    let stale = load(&sample("index-of-other-rows.parquet")).unwrap_err();
+    assert_says(stale, "depart_s: must be a number from 0 to 1728000, and is pandas' index");
+}
+
+#[test]
+fn a_second_header_is_skipped_only_if_it_names_no_further_column() {
+    let (header, rows) = BUSES.split_once('\n').unwrap();
+    let joined =
+        |first: &str, second: &str| load_text("b.csv", format!("{first}\n{second}\n{rows}"));
+    assert_eq!(joined(header, &format!("\u{feff}{header}")), Ok(buses()));
+    let last_is = |name| header.replace("depart_s", name);
+    for (first, second) in [("", "depart_s"), ("remark", "Depart (s)"), ("remark", "departure")] {
+        assert_says(joined(&last_is(first), &last_is(second)).unwrap_err(), "a second header");
+    }
+    assert!(joined(&last_is("remark"), &last_is("note")).is_ok());
+}
+
+#[test]
+fn a_call_sign_is_not_stripped_of_what_its_format_shows() {
+    let name = |book| {
+        let entrants = load_text("a.xlsx", book)?;
+        Ok::<_, FileError>(entrants[0].spawn.attributes.clone())
+    };
+    let formatted = |format| name(edited("name-007.xlsx", "\"000\"", &format!("\"{format}\"")));
+    for format in ["000", "0.0", "&quot;Engine &quot;0", "\\E0"] {
+        assert_says(formatted(format).unwrap_err(), "name: must be text, and is a number to which");
+    }
+    for format in ["General", "@", "0", "#,##0;[Red]-#,##0", "0_);(0)", "0.##"] {
+        assert_eq!(formatted(format), Ok(b"7"[..].into()), "{format}");
+    }
+    assert_says(load(&sample("name-007.ods")).unwrap_err(), "its format adds zeros");
+    assert!(load_text("a.ods", edited("name-007.ods", ">007<", ">7<")).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue T1102")]
+fn a_call_sign_in_an_old_workbook_is_not_stripped_of_what_its_format_shows() {
+    let name = load(&sample("name-007.xls")).map(|it| it.0[0].spawn.attributes.clone());
+    assert_ne!(name, Ok(b"7"[..].into()), "known issue T1102");
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl Declared {
     }
 }
 
-fn metadata<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
+pub fn metadata<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
     file.key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref()
 }
 

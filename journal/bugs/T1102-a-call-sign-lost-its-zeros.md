@@ -1,0 +1,21 @@
+# T1102. A call sign that a workbook showed as `007` loaded as `7`
+
+**State:** fixed in `.xlsx` and `.ods`
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** Names were numbers with the formats `000`, `0.00` or `"Engine "0`. They loaded as bare numbers, so that `7.10` and `7.1` were one name. Saved as CSV, they loaded as shown.
+
+**Cause.** A number's format was ignored, in a column of text too.
+
+**Fix.** A name, type or tag is refused if its format adds zeros or words to it.
+
+**Weighed.** To read it as it is shown needs all of Excel's rules for formats, and would rename the entities of a sheet that has two decimals throughout.
+An event list's `number` is read as before, since a list that is under way must keep its rows' numbers.
+
+**Cost.** A workbook in which such a format was not meant is refused until those cells are text.
+
+**What is left.** `.xls`, whose formats the library does not give.
+
+**Tests.** `a_call_sign_is_not_stripped_of_what_its_format_shows`. It was seen to fail without the fix.
+`a_call_sign_in_an_old_workbook_is_not_stripped_of_what_its_format_shows` is expected to fail.
