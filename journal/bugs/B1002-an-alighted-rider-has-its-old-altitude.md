@@ -9,7 +9,10 @@
 **Cause.** A region keeps a reported altitude when its entity boards. It drops the heading.
 
 **Why no reader can mend it.** A person who has alighted, and an aircraft that was driven and has stopped, each stand elsewhere than their last report, with its altitude. The aircraft must keep it. Nothing in the state says which vehicle someone has left.
+Nor will the kind do, though only people ride: one who was driven on foot and has stopped must keep her altitude too.
 
-**What a fix needs.** A region must give a rider its vehicle's altitude as it alights. That changes how blocks execute, so it takes a new format.
+**Tried, and withdrawn.** Six lines in a region's `halted` gave a rider its vehicle's altitude as it alighted. On real servers she then had 1,200 m.
+But a world of format 10 in which she had already alighted did not carry on with that program. Its region stalled, with "a certified block does not follow from our state". One in which she was still aboard played on.
+So the change needs a new format, which keeps the old rule for old blocks.
 
 **Tests.** `test_a_rider_that_alights_does_not_go_back_to_its_old_altitude` is expected to fail.

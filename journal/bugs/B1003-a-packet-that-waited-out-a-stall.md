@@ -14,6 +14,10 @@ Such an event keeps its speed, though it is over 15 s old. Either packet is aged
 
 **Cost.** A phone's clock is taken to be right until two events show that it is slow, as for a greeting ([B800](B800-a-slow-clock-looks-like-a-slow-link.md)).
 So if a slow phone's first or second event comes in or just after a stall, its track can be ahead until the next. That is by no more than the clock is slow, nor than the stall and 6 s.
+A thing's first event, if its clock is so wrong that its time falls outside the stall, is still taken to be from now.
+
+**Checks.** Trucks at 10 m/s were heard from phones that were right, 3 and 10 s slow, and 20 s fast. After stalls of 9, 22 and 26 s, the last with a pause in it, all were within 2 m. Without the fix they were 40 to 150 m behind.
+A new truck from the phone that was 3 s slow was 30 m ahead.
 
 **Tests.** `test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed` and `test_a_packet_that_waited_for_a_stalled_bridge_goes_on_from_the_resume`, which were seen to fail without the fix.
 In made-up time, `a_packet_that_was_left_unread_is_dated_alike_whenever_the_bridge_learns_of_the_clock`, `an_event_is_expected_at_its_own_time_and_the_error_that_its_clock_has_shown`,
