@@ -23,7 +23,7 @@ since people choose the format `0` too, and then see the number that is read. In
 
 **Cost.** Some columns of a few true seconds are refused: floats that pandas wrote to `.ods`, numbers to which a script gave the format `0`, fractions which that format hides, and thirds. The message says to save the column as text, which is right for either meaning.
 
-**What is left.** Multiples of three hours in `.xls`, which pandas wrote until its version 2, and whose formats the library does not give. A file that a spreadsheet has saved again has lost the signs, except for fractions in pandas' `.xlsx`.
+**What is left.** Multiples of 432 s in `.xls`, which pandas wrote until its version 2, and whose formats the library does not give. A file that a spreadsheet has saved again has lost the signs, except for fractions in pandas' `.xlsx`.
 And a column with a duration beyond the column's range is taken for seconds, unless it has one under a day that is known by its value.
 
 **Tests.** `three_hours_from_pandas_are_not_taken_for_an_eighth_of_a_second`. Its file loaded without the fix.

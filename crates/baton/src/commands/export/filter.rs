@@ -45,7 +45,7 @@ pub struct Filter {
     kinds: Vec<Kind>,
     entities: BTreeSet<EntityId>,
     agencies: Vec<AgencyId>,
-    area: Option<Rect>,
+    areas: Vec<Rect>,
     label: LabelFilter,
     /// Those that can own an entity that passes.
     pub regions: BTreeSet<RegionId>,
@@ -60,32 +60,35 @@ fn sides(text: &str) -> Result<[f64; 4], &'static str> {
 impl Choice {
     pub fn filter(&self, world: &World) -> Result<Filter> {
         let in_degrees = self.bbox.map(|sides| to_metres(world, sides)).transpose()?;
-        let area = in_degrees.or(self.bbox_m).map(to_rect).transpose()?;
+        let areas = in_degrees.into_iter().flatten().chain(self.bbox_m).map(to_rect);
+        let areas = areas.collect::<Result<Vec<_>>>()?;
         let regions = self.regions.as_ref().map(|list| list.of(world)).transpose()?;
         let mut regions = regions.unwrap_or_else(|| world.region_ids().collect());
-        regions.retain(|it| area.is_none_or(|area| area.overlaps(&world.region(*it).bounds)));
+        let is_in_view = |bounds| areas.is_empty() || areas.iter().any(|it| it.overlaps(bounds));
+        regions.retain(|it| is_in_view(&world.region(*it).bounds));
         ensure!(!regions.is_empty(), "the box is outside the regions that are exported");
         let agencies = self.agencies.iter().map(|name| agency_named(world, name.trim()));
         Ok(Filter {
             kinds: self.kinds.clone(),
             entities: self.entities.iter().copied().collect(),
             agencies: agencies.collect::<Result<_>>()?,
-            area,
+            areas,
             label: self.label.filter(),
             regions,
         })
     }
 }
 
-/// It goes by the box's middle and its width, since it may lie across the date line.
-fn to_metres(world: &World, [west, south, east, north]: [f64; 4]) -> Result<[f64; 4]> {
+/// The box as given, and a whole turn to either side, since it or the world may lie across the date line.
+fn to_metres(world: &World, [west, south, east, north]: [f64; 4]) -> Result<[[f64; 4]; 3]> {
     let is_on_earth = west.abs().max(east.abs()) <= 180.0 && south.abs().max(north.abs()) <= 90.0;
     ensure!(is_on_earth, "--bbox takes longitude before latitude, in degrees");
-    let width = if west > 0.0 && east < 0.0 { east + 360.0 - west } else { east - west };
+    let east = if west > 0.0 && east < 0.0 { east + 360.0 } else { east };
     let (projection, [origin, _]) = (Projection::new(world.origin()), world.origin());
-    let [middle, y0] = projection.east_north([west + width / 2.0, south]);
+    let [_, y0] = projection.east_north([origin, south]);
     let [degree, y1] = projection.east_north([origin + 1.0, north]);
-    Ok([middle - degree * width / 2.0, y0, middle + degree * width / 2.0, y1])
+    let x = |longitude: f64| (longitude - origin) * degree;
+    Ok([-360.0, 0.0, 360.0].map(|turn| [x(west + turn), y0, x(east + turn), y1]))
 }
 
 fn to_rect(metres @ [west, south, east, north]: [f64; 4]) -> Result<Rect> {
@@ -111,7 +114,7 @@ impl Filter {
         (self.kinds.is_empty() || self.kinds.contains(&entity.kind))
             && self.entities().is_none_or(|ids| ids.contains(&entity.id))
             && [entity.agency, *commander].iter().any(|it| self.passes_agency(agency.or(Some(*it))))
-            && self.area.is_none_or(|area| area.contains(*position))
+            && (self.areas.is_empty() || self.areas.iter().any(|it| it.contains(*position)))
             && self.label.admits(entity)
     }
 
@@ -125,5 +128,31 @@ impl Filter {
 
     fn passes_agency(&self, agency: Option<AgencyId>) -> bool {
         self.agencies.is_empty() || agency.is_some_and(|it| self.agencies.contains(&it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{Charter, testing::Fixture};
+
+    use super::*;
+
+    #[test]
+    fn a_box_has_both_sides_of_a_world_that_lies_across_the_date_line() {
+        let at_the_line = |charter: &mut Charter| charter.origin = [179.99, -16.8];
+        let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), at_the_line).world;
+        let passed = |west, east| {
+            let pieces = to_metres(&world, [west, -17.0, east, -16.0]).unwrap();
+            [179.995, 180.0, -179.995].map(|lon| {
+                let point = Projection::new(world.origin()).point([lon, -16.795]).unwrap();
+                pieces.iter().any(|it| to_rect(*it).unwrap().contains(point))
+            })
+        };
+        assert_eq!(passed(-180.0, 180.0), [true; 3]);
+        assert_eq!(passed(179.0, -179.0), [true; 3]);
+        assert_eq!(passed(-179.999, 179.999), [true, false, true]);
+        assert_eq!(passed(-179.999, -179.0), [false, false, true]);
+        assert_eq!(passed(179.0, 179.999), [true, false, false]);
+        assert_eq!(passed(-10.0, 10.0), [false; 3]);
     }
 }
