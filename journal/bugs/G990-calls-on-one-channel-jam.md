@@ -1,6 +1,6 @@
 # G990. Large tables on one gRPC channel jam each other
 
-**State:** fixed, but for connections beyond [the memory for wide windows](G1042-waiting-tables-ran-the-gateway-out-of-memory.md). That part has no test
+**State:** fixed, but for connections beyond [the memory for wide windows](G1042-waiting-tables-ran-the-gateway-out-of-memory.md). That part is **open**
 
 **Found by.** A tester of the gateway's fixes.
 
@@ -34,3 +34,4 @@ A caller may wait 5 s for a body that has long been trickling. Callers whom a pr
 The windows were not summed over connections, which was [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md).
 
 **Tests.** `test_large_tables_on_one_channel_wait_their_turn`, `bodies_that_share_a_link_are_not_refused_for_the_time_that_they_took_to_fill_the_memory` and `a_slow_body_is_not_refused_for_the_sake_of_its_own_callers_others`. Each was seen to fail without the fix.
+`idle_connections_leave_a_new_one_a_window_for_each_call` is expected to fail. It shows the cause of what is left. The jam itself is a race, so no test of it could be sure to fail.

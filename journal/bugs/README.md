@@ -1097,3 +1097,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [T1101](T1101-a-pandas-index-was-lost.md): An index of evenly spaced numbers was lost from Parquet
 - [T1102](T1102-a-call-sign-lost-its-zeros.md): A call sign that a workbook showed as `007` loaded as `7`
 - [T1103](T1103-an-exports-box-dropped-half-a-world.md): An export's box left out what was east of the date line
+- [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory

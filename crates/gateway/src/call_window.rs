@@ -7,6 +7,8 @@ pub const CALLS_MAX: u32 = 200;
 /// What a call may send in a round trip, and so what one that waits its turn makes us keep.
 pub const CALL_BYTES: u32 = 512 << 10;
 pub const CONNECTION_BYTES: u32 = CALLS_MAX * CALL_BYTES;
+/// The one window that all the calls of any other connection share.
+pub const SHARED_BYTES: u32 = 1 << 20;
 
 /// How many open connections have such windows.
 pub struct CallWindows(AtomicU64);
@@ -46,5 +48,14 @@ mod tests {
         assert!((1..=left / 8).contains(&sum), "{sum}");
         drop(open);
         assert!(all.grant(left).is_some());
+    }
+
+    /// Without a window each, its calls that wait take the one that the others need.
+    #[test]
+    #[should_panic(expected = "known issue G990")]
+    fn idle_connections_leave_a_new_one_a_window_for_each_call() {
+        let (all, left) = (CallWindows::new(), 4 << 30);
+        let _idle = Vec::from_iter((0..14).filter_map(|_| all.grant(left)));
+        assert!(all.grant(left).is_some(), "known issue G990");
     }
 }

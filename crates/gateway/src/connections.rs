@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tower_http::add_extension::AddExtension;
 
 use crate::{
-    call_window::{CALL_BYTES, CALLS_MAX, CONNECTION_BYTES, CallWindows},
+    call_window::{CALL_BYTES, CALLS_MAX, CONNECTION_BYTES, CallWindows, SHARED_BYTES},
     door::{Badge, Door},
     guard::Channel,
     intake::Caller,
@@ -83,15 +83,15 @@ async fn converse(
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(HEAD_BYTES_MAX);
     // Calls that wait must not fill the connection's window, or those that they wait for could send nothing.
-    // Where memory does not allow that, they share hyper's 1 MiB: smaller windows would slow every large table.
+    // Where memory does not allow that, they share one: smaller windows would slow every large table.
     let grant = WINDOWS.grant(memory::left());
-    builder.http2().max_concurrent_streams(CALLS_MAX);
-    if grant.is_some() {
-        builder
-            .http2()
-            .initial_stream_window_size(CALL_BYTES)
-            .initial_connection_window_size(CONNECTION_BYTES);
-    }
+    let (call, all) =
+        if grant.is_some() { (CALL_BYTES, CONNECTION_BYTES) } else { (SHARED_BYTES, SHARED_BYTES) };
+    builder
+        .http2()
+        .max_concurrent_streams(CALLS_MAX)
+        .initial_stream_window_size(call)
+        .initial_connection_window_size(all);
     let app = AddExtension::new(app, Caller::default());
     let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
     let mut connection = pin!(connection);

@@ -3,7 +3,7 @@
 //! A body takes its share as its bytes come, so one that is only announced holds nothing. One that
 //! comes slowly keeps its share until it has held up other callers for a while, and is then refused.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Mutex, time::Duration};
 
 use axum::{body::Bytes, extract::Request};
 use futures_util::{Stream, TryStreamExt};
@@ -15,7 +15,9 @@ use tokio::{
 
 use crate::{
     batch::{CALLER_GRACE, COMMAND_BYTES_MAX, TURN_TIME},
+    call_window::SHARED_BYTES,
     error::{Code, Error, Result},
+    memory,
     work::{GLANCE, Permits},
 };
 
@@ -27,6 +29,9 @@ pub struct Intake {
     bytes: Permits,
     /// Its holder needs no more shares. Without it, bodies that had half come could wait for each other.
     right_of_way: Permits,
+    /// Those that have had to wait for memory. Some may have ceased to.
+    line: Mutex<Vec<Caller>>,
+    memory_left: fn() -> u64,
 }
 
 /// One connection. Its bodies share its link, so to refuse one of them would help none of the others.
@@ -53,6 +58,8 @@ impl Intake {
         Self {
             bytes: Permits::new(BYTES_MAX, unit).of_bytes(2),
             right_of_way: Permits::new(1, unit),
+            line: Mutex::default(),
+            memory_left: memory::left,
         }
     }
 
@@ -113,13 +120,13 @@ impl Intake {
             // Every request in hand may have as much as one command takes, so a small body never waits.
             if announced(&arrival.body).max(arrival.body.len() + part.len()) > COMMAND_BYTES_MAX {
                 let _waiting = caller.waiting.subscribe();
-                self.make_room(&mut arrival, part.len()).await?;
+                self.make_room(caller, &mut arrival, part.len()).await?;
             }
             arrival.body.extend_from_slice(&part);
         }
     }
 
-    async fn make_room(&self, arrival: &mut Arrival, more: usize) -> Result<()> {
+    async fn make_room(&self, caller: &Caller, arrival: &mut Arrival, more: usize) -> Result<()> {
         if arrival.right_of_way.is_some() {
             return Ok(());
         }
@@ -130,7 +137,24 @@ impl Intake {
                 None => arrival.share = Some(taken?),
             },
             taken = self.right_of_way.take(1, TURN_TIME) => arrival.right_of_way = Some(taken?),
+            Err(error) = async { self.join_line(caller) } => return Err(error),
         }
+        Ok(())
+    }
+
+    /// A connection goes on sending until its window is full, and we keep that while its bodies wait. So
+    /// no more may wait than would fit once again in the memory that is left, which is half of it.
+    fn join_line(&self, caller: &Caller) -> Result<()> {
+        let mut line = self.line.lock().expect("counting does not panic");
+        line.retain(|it| it.waiting.receiver_count() > 0);
+        if line.iter().any(|it| it.waiting.same_channel(&caller.waiting)) {
+            return Ok(());
+        }
+        if line.len() as u64 * u64::from(SHARED_BYTES) > (self.memory_left)() {
+            let problem = format!("{} connections are waiting to send batches", line.len());
+            return Err(Code::Exhausted.because(format!("{problem}: try again later")));
+        }
+        line.push(caller.clone());
         Ok(())
     }
 }

@@ -81,3 +81,22 @@ async fn a_slow_body_is_not_refused_for_the_sake_of_its_own_callers_others() {
     };
     assert_eq!(tokio::join!(slow, other), (Ok(BYTES_MAX + 2 * MIB), Ok(2 * MIB)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_more_connections_wait_than_the_memory_has_windows_for() {
+    let intake = Intake { memory_left: || 10 * u64::from(SHARED_BYTES), ..Intake::new() };
+    for _ in 0..2 {
+        // It has all the memory and the right of way, for a second.
+        let full = intake.receive(&Caller::default(), mebibytes(BYTES_MAX / MIB + 1), |_| 0).await;
+        let frees = async move {
+            sleep(Duration::from_secs(1)).await;
+            drop(full);
+        };
+        let callers = Vec::from_iter((0..30).map(|_| Caller::default()));
+        let twice = callers.iter().chain(&callers);
+        let all = join_all(twice.map(|caller| length_from(caller, &intake, mebibytes(1))));
+        let (outcomes, ()) = timeout(BODY_TIME, async { tokio::join!(all, frees) }).await.unwrap();
+        let count = |outcome| outcomes.iter().filter(|it| **it == outcome).count();
+        assert_eq!((count(Ok(MIB)), count(Err(Code::Exhausted))), (2 * 11, 2 * 19));
+    }
+}
