@@ -21,6 +21,7 @@ A machine's report gets none, since its next report mends it.
 
 **Checks.** Of 3,000 fires on taky, 1,800 had a late move. Some were then deleted, moved or placed while the bridge was down, or had their entities removed.
 All were right after each of five restarts, of which one was in a pause, and one had its greeting after the bridge had adopted the entities.
+With 20,000 fires, a restart took 23 s against 22 before, in one run of each.
 
 **Tests.** `test_a_move_that_came_late_stays_so_when_the_bridge_is_restarted`, which was seen to fail without the fix. It used to send both events at once, so a slow handshake could leave the bridge with only the second.
 `a_late_move_gets_a_tombstone_once_the_world_has_the_newer_one`, `a_greeting_that_was_late_is_withheld_only_from_a_marker_that_has_an_entity` and `a_marker_whose_greeting_is_withheld_is_still_moved_and_deleted`.
