@@ -1098,3 +1098,5 @@ The ids are those of [the older faults](../older-faults.md).
 - [T1102](T1102-a-call-sign-lost-its-zeros.md): A call sign that a workbook showed as `007` loaded as `7`
 - [T1103](T1103-an-exports-box-dropped-half-a-world.md): An export's box left out what was east of the date line
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
+- [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
+- [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row lost to an earlier one, through a distant gateway with a slow clock

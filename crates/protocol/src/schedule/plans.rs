@@ -22,17 +22,36 @@ pub struct SpeedChange {
 impl Schedule {
     /// The changes of speed that are planned for after this time, whether or not the world will be running.
     pub fn planned_speeds(&self, unix_us: i64) -> impl Iterator<Item = SpeedChange> {
-        let turns = self.plans.iter().filter(|plan| !plan.goes_on);
-        let turns =
-            turns.filter_map(|it| Some(SpeedChange { from_us: it.at_us, speed: it.speed? }));
-        // These are the resumes that name a speed, and all that was planned in format 9.
+        let is_change =
+            |plan: &Plan| !plan.goes_on || plan.speed != Some(self.speed_for(plan.at_us - 1));
+        self.named_speeds(unix_us, is_change)
+    }
+
+    /// The speeds that are named for after this time, and that the `next` schedule lacks at their times.
+    pub fn speeds_called_off_by(&self, next: &Self, unix_us: i64) -> Vec<SpeedChange> {
+        let is_kept = |it: &SpeedChange| {
+            let is_it = |span: &Span| (span.from_us, span.speed) == (it.from_us, it.speed);
+            next.speed_for(it.from_us) == it.speed || next.spans.iter().any(is_it)
+        };
+        self.named_speeds(unix_us, |_| true).filter(|it| !is_kept(it)).collect()
+    }
+
+    fn named_speeds(
+        &self,
+        after_us: i64,
+        counts: impl Fn(&Plan) -> bool,
+    ) -> impl Iterator<Item = SpeedChange> {
+        let plans = self.plans.iter().filter(|plan| counts(plan));
+        let plans =
+            plans.filter_map(|it| Some(SpeedChange { from_us: it.at_us, speed: it.speed? }));
+        // What was planned in format 9 shows only in the spans.
         let played = self.spans.iter().filter(|span| !span.is_leap());
         let others = played.clone().zip(played.skip(1)).filter(|(old, new)| {
-            let is_turn = |plan: &Plan| !plan.goes_on && plan.speed == Some(new.speed);
-            old.speed != new.speed && !self.last_naming(new.from_us).is_some_and(is_turn)
+            let named = self.last_naming(new.from_us).and_then(|plan| plan.speed);
+            old.speed != new.speed && named != Some(new.speed)
         });
         let others = others.map(|(_, it)| SpeedChange { from_us: it.from_us, speed: it.speed });
-        let mut all = Vec::from_iter(turns.chain(others).filter(|it| it.from_us > unix_us));
+        let mut all = Vec::from_iter(plans.chain(others).filter(|it| it.from_us > after_us));
         all.sort_by_key(|it| it.from_us);
         all.into_iter()
     }

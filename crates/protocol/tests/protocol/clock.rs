@@ -405,3 +405,26 @@ fn a_change_calls_off_a_plan_for_the_very_same_time() {
     }
     assert_eq!(log.entry.schedule.speed_at(Tick::NEVER), slow);
 }
+
+#[test]
+fn a_resumes_speed_is_said_to_be_called_off_just_when_it_is_not_played() {
+    let [slow, fast] = [0.1, 5.0].map(|it| Speed::times(it).unwrap());
+    let at_us = DAWN + 100 * S;
+    // At 0.1x the first tick takes half a second, so the last pause cuts the whole span off.
+    for (named, change, change_us, is_played) in [
+        (Speed::REAL, Resume(Some(fast)), DAWN + 20 * S, false),
+        (Speed::REAL, Resume(None), DAWN + 20 * S, true),
+        (slow, Pause, at_us - S / 4, false),
+        (slow, Pause, at_us + S / 4, true),
+    ] {
+        let mut log = Log::running();
+        log.decide(1, Pause, 10);
+        log.decide(11, Resume(Some(named)), 100);
+        let before = &log.entry.schedule;
+        let after = before.changed(change, change_us).unwrap();
+        assert_eq!(after.next_speed(at_us + S) == named, is_played, "{change:?}");
+        let unplayed = (!is_played).then_some(SpeedChange { from_us: at_us, speed: named });
+        let said = before.speeds_called_off_by(&after, DAWN + 12 * S);
+        assert_eq!(said, Vec::from_iter(unplayed), "{change:?}");
+    }
+}
