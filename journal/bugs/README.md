@@ -1100,3 +1100,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
 - [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
 - [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row lost to an earlier one, through a distant gateway with a slow clock
+- [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time

@@ -1,16 +1,19 @@
 //! Learning how a row's command has ended.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use baton_client::{Answer, Client, Error, Failure, Issued, Reply};
 use baton_protocol::{CommandId, RegionId, Rejection, Tick};
+use futures_util::future::{Either, select};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
     time::timeout,
 };
 
-use super::inquiry::{Finding, Inquiry, find_answer, is_only_copy, may_hide_success};
+use super::inquiry::{
+    Finding, Inquiry, Showing, consult_folder, find_answer, is_only_copy, may_hide_success,
+};
 
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -96,8 +99,31 @@ impl Waiter {
         // A copy is valid from its region's next tick, which may be before its row's time.
         let mut repeat = issued.clone();
         repeat.command.valid_from = repeat.command.valid_from.max(not_before);
-        let ending = self.await_answer(issued.id, &self.client.send_again(repeat)?).await?;
-        self.look_behind(ending, issued, sent_to).await
+        let reply = self.client.send_again(repeat)?;
+        let (waiter, first, regions) = (self.clone(), issued.clone(), sent_to.map(<[_]>::to_vec));
+        let repeated = tokio::spawn(async move {
+            let ending = waiter.await_answer(first.id, &reply).await?;
+            waiter.look_behind(ending, &first, regions.as_deref()).await
+        });
+        // A repeat gets no answer in a pause, and the last pause never ends.
+        match select(repeated, pin!(self.recorded_success(issued, sent_to))).await {
+            Either::Left((ending, _)) => ending?,
+            Either::Right((Some(found), _)) => Ok(Ending::Answered(found)),
+            Either::Right((None, repeated)) => repeated.await?,
+        }
+    }
+
+    async fn recorded_success(
+        &self,
+        issued: &Issued,
+        sent_to: Option<&[RegionId]>,
+    ) -> Option<Finding> {
+        let inquiry = Inquiry::new(self.client.world(), issued, sent_to, Tick::NEVER);
+        let consulted = consult_folder(&self.client, inquiry, self.recording.clone()?).await;
+        match consulted.ok()?.1.showing() {
+            Showing::Answered(found @ (_, Ok(_))) => Some(found),
+            _ => None,
+        }
     }
 
     /// A retirement of format 8 is not sent again, since nothing is left of a retired entity to keep

@@ -101,6 +101,19 @@ pub fn consult(recording: &Recording, inquiries: &mut [Inquiry]) -> Result<()> {
     Ok(())
 }
 
+/// The same for one, off the runtime's thread. What it has read counts even if it then fails.
+pub async fn consult_folder(
+    client: &Client,
+    mut inquiry: Inquiry,
+    folder: PathBuf,
+) -> Result<(Result<()>, Inquiry)> {
+    let world = client.world().clone();
+    let read = move |inquiry: &mut _| {
+        consult(&Recording::open(&world, &folder)?, slice::from_mut(inquiry))
+    };
+    Ok(spawn_blocking(move || (read(&mut inquiry), inquiry)).await?)
+}
+
 /// Looks in the recording, and then asks the servers. It fails if a block that might hold the answer
 /// is with neither.
 pub async fn find_answer(
@@ -110,11 +123,7 @@ pub async fn find_answer(
 ) -> Result<Option<Finding>> {
     let mut consulted = Ok(());
     if let Some(folder) = recording {
-        let world = client.world().clone();
-        let read = move |inquiry: &mut _| {
-            consult(&Recording::open(&world, &folder)?, slice::from_mut(inquiry))
-        };
-        (consulted, inquiry) = spawn_blocking(move || (read(&mut inquiry), inquiry)).await?;
+        (consulted, inquiry) = consult_folder(client, inquiry, folder).await?;
     }
     if inquiry.found.is_some() {
         return Ok(inquiry.found);
