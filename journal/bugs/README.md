@@ -1101,3 +1101,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
 - [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row lost to an earlier one, through a distant gateway with a slow clock
 - [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
+- [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
