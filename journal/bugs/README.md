@@ -1102,3 +1102,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row lost to an earlier one, through a distant gateway with a slow clock
 - [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
 - [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
+- [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed

@@ -14,7 +14,7 @@ use baton_protocol::{
 };
 use baton_setup::{Draft, WorldFolder};
 
-use crate::{Progress, check_addresses, progress::check_quorums};
+use crate::{Progress, Reports, check_addresses, progress::check_quorums};
 
 pub const REFUSED: &str = "the amendment is refused";
 
@@ -24,6 +24,9 @@ const SURVEY_GAP: Duration = Duration::from_millis(250);
 const BLOCK_PATIENCE: Duration = Duration::from_secs(3);
 /// A sound server on an ordinary link answers well within this time.
 const BRIEF_SURVEY: Duration = Duration::from_secs(2);
+/// A survey does not wait for a server whose handshake has failed. A sound one is dialled again, and
+/// answers, well within this time.
+const REDIAL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Submitter<'a> {
     pub client: &'a Client,
@@ -36,9 +39,27 @@ pub struct Submitter<'a> {
 impl Submitter<'_> {
     /// Asks every server how it is.
     pub fn survey(&self) -> Result<Vec<(ServerId, Option<Report>)>> {
-        let reports = self.client.survey(self.timeout)?;
-        ensure!(reports.iter().any(|(_, report)| report.is_some()), "no server answers");
-        Ok(reports)
+        self.survey_until(|_| true)
+    }
+
+    /// Asks again for a while, if the reports do not suffice and some are missing.
+    fn survey_until(
+        &self,
+        suffice: impl Fn(&Reports) -> bool,
+    ) -> Result<Vec<(ServerId, Option<Report>)>> {
+        let deadline = Instant::now() + self.timeout.min(REDIAL_PATIENCE);
+        loop {
+            let reports = self.client.survey(self.timeout)?;
+            let answers = reports.iter().filter(|(_, report)| report.is_some()).count();
+            if answers == reports.len()
+                || (answers > 0 && suffice(&reports))
+                || Instant::now() >= deadline
+            {
+                ensure!(answers > 0, "no server answers");
+                return Ok(reports);
+            }
+            thread::sleep(SURVEY_GAP);
+        }
     }
 
     /// Returns once the last step is enacted. Each waits until the groups have made the one before, and
@@ -155,19 +176,21 @@ impl Submitter<'_> {
     /// A survey that does not wait for a few silent servers, if the amendment can do without them.
     fn survey_for(&self, step: &Draft) -> Result<Vec<(ServerId, Option<Report>)>> {
         let (world, mut patience) = (self.client.world(), BRIEF_SURVEY / 4);
-        while 2 * patience < self.timeout {
-            let reports = self.client.survey(patience)?;
+        let suffice = |reports: &Reports| {
             let is_silent =
                 |id: &&ServerId| reports.iter().any(|(it, report)| it == *id && report.is_none());
-            if world.edition().groups().all(|it| it.iter().filter(is_silent).count() <= world.f())
-                && check_quorums(world, &step.amendment, &reports, |_| None).is_ok()
-                && check_addresses(world, step, &reports).is_ok()
-            {
+            world.edition().groups().all(|it| it.iter().filter(is_silent).count() <= world.f())
+                && check_quorums(world, &step.amendment, reports, |_| None).is_ok()
+                && check_addresses(world, step, reports).is_ok()
+        };
+        while 2 * patience < self.timeout {
+            let reports = self.client.survey(patience)?;
+            if suffice(&reports) {
                 return Ok(reports);
             }
             patience *= 2;
         }
-        self.survey()
+        self.survey_until(suffice)
     }
 
     /// That of a block which the region commits while we wait.

@@ -31,11 +31,16 @@ impl Write for Outflow {
 
 impl Relay {
     pub fn new(from: u16, to: u16) -> Self {
+        Self::after_failures(0, from, to)
+    }
+
+    /// It hangs up on so many connections before it passes any on.
+    pub fn after_failures(failures: usize, from: u16, to: u16) -> Self {
         let listener = TcpListener::bind(("127.0.0.1", from)).unwrap();
         let relay = Self { open: Arc::new(Mutex::new(Some(Vec::new()))), is_mute: Arc::default() };
         let (open, is_mute) = (relay.open.clone(), relay.is_mute.clone());
         thread::spawn(move || {
-            for near in listener.incoming().flatten() {
+            for near in listener.incoming().flatten().skip(failures) {
                 let Ok(far) = TcpStream::connect(("127.0.0.1", to)) else { continue };
                 let Some(open) = &mut *open.lock().unwrap() else { return };
                 for ends in [[&near, &far], [&far, &near]] {
