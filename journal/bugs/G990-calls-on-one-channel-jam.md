@@ -35,3 +35,5 @@ The windows were not summed over connections, which was [G1042](G1042-waiting-ta
 
 **Tests.** `test_large_tables_on_one_channel_wait_their_turn`, `bodies_that_share_a_link_are_not_refused_for_the_time_that_they_took_to_fill_the_memory` and `a_slow_body_is_not_refused_for_the_sake_of_its_own_callers_others`. Each was seen to fail without the fix.
 `idle_connections_leave_a_new_one_a_window_for_each_call` is expected to fail. It shows the cause of what is left. The jam itself is a race, so no test of it could be sure to fail.
+
+**A wider case.** A tester of the clients had two Python threads each load 30 MB for a halted region, on one connection with the shared window. A third thread's command for a sound region waited 7.4 s, until the first batches timed out. Format 9 has it too.

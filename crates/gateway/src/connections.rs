@@ -24,6 +24,7 @@ use crate::{
     guard::Channel,
     intake::Caller,
     memory,
+    turnstile::Turnstile,
 };
 
 /// How long the requests that are in hand get to finish.
@@ -92,7 +93,7 @@ async fn converse(
         .max_concurrent_streams(CALLS_MAX)
         .initial_stream_window_size(call)
         .initial_connection_window_size(all);
-    let app = AddExtension::new(app, Caller::default());
+    let app = AddExtension::new(AddExtension::new(app, Caller::default()), Turnstile::default());
     let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
     let mut connection = pin!(connection);
     let ended = match stopping.run_until_cancelled(connection.as_mut()).await {
