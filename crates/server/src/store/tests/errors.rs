@@ -156,6 +156,16 @@ fn rot_is_found_though_nobody_reads() {
     }
 }
 
+#[test]
+fn a_checkpoint_that_rotted_before_a_start_is_found_at_once() {
+    let rig = in_use();
+    rig.rot(&checkpoint_name(WEST, Height(6)), 20);
+    let mut rig = rig.on(rig.disk.after_power_loss());
+    assert!(!rig.store.lacks_history(WEST));
+    (0..10).for_each(|_| rig.store.scrub());
+    assert!(rig.store.lacks_history(WEST) && !rig.store.lacks_history(EAST));
+}
+
 /// Regions take their checkpoints at different ticks, so their events share pages.
 #[test]
 fn a_power_cut_during_a_replay_takes_no_events_that_a_checkpoint_covers() {
