@@ -1103,3 +1103,5 @@ The ids are those of [the older faults](../older-faults.md).
 - [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
 - [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
 - [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed
+- [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
+- [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start did not notice a rotten checkpoint

@@ -23,3 +23,7 @@ No other lie does so, since a new link would clear what `wedge` or `hoard` leave
 **Cost.** Junk that is left over from `grind` no longer adds to the next attack. That had happened only by chance, and then kept the attacker too far behind to lead.
 
 **Tests.** `the_junk_that_is_still_queued_when_a_grind_ends_is_dropped_with_its_links`, which was seen to fail without the fix, and `no_link_is_closed_after_another_siege`.
+
+**A second reader** could not refute the cause, and found the test as strict for every promise. The attacker voted again 0.3 to 0.9 s after `grind`, against 0.8 to 21 s before, in five runs each, and the attacks did as much.
+An honest server voted again within 2.2 s of each of six kinds of bad link or lack of CPU. No longer covered is that a server which has sent junk recovers on the same connection.
+One lead is by reading only: a mate that has not heard of an amendment drops a newcomer's request in silence too.
