@@ -117,22 +117,23 @@ The ids are those of [the older faults](../older-faults.md).
 
 ### Still to do
 
-- **Lost data and wrong answers with a fix left to try:** B1001 and B1003, which have had no real attempt; K87, M831; the rest of K4 (R1021), K10, M713, M832, B743, R1000 and T1004.
-  By their files these need a new format or protocol: K7, K15, K18, K30, B1002, A21, K1, and B732 in a branch.
+- **Lost data and wrong answers with a fix left to try:** K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102.
+  By their files these need a new format or protocol: K7, K15, K18, K30, B1002, M832, A21, K1, and B732 in a branch.
 - **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
 - The fixes of G809, G955 and G1041 were withdrawn, and so was a part of M713's (C1001).
-- **Open parts with no test of their own:** G990's later connections, R1000's cloned volume, R1021's limits, M832 in a pause and after a second replacement, B732 in a branch.
+- **Open parts with no test of their own:** T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
   Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
 - **Clients' records.** At `68561e21`, 51 seeds with 248,269 acknowledged commands showed G1030 and G1001. After the last fixes, 48 seeds at `29cecb76` and 8 at `850b6bb9` had 307,605 acknowledged commands and 37,341 applied rows.
   None was lost or answered wrongly, and one seed showed G1002. They lost no disk beside a liar, and killing a process loses no unsynced write.
-- **Not run on the last code:** 100,000 seeds, and the standard scenarios other than `field` and `field-feeds`. No tester has tried S1020's fix, or the second of G1042.
+  At `c9ae4b2d`, 25 more runs with f = 1 to 3 had 268,972 acknowledged commands and 192,558 verdicts of handoffs, and none broke ownership, durability, order or a read. Not every timeout in them was traced. The witness held in eight more seeds.
+- **Not run on the last code:** 100,000 seeds, and the standard scenarios other than `field` and `field-feeds`. A tester tried S1020's fix in eleven ways, and it held. No liar of the lab lures a reader, so G1000 has not been shown on real processes.
 - **`make planted`** [caught 605 of 609](../planted.md) at `68561e21`. The other four are mended, and it has not run whole since.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
 - **Under a load of several hundred,** four tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
   `test_tables_that_wait_their_turn_take_little_memory` peaked at 634 to 660 MB of its 700.
 - **Tests that nobody has seen fail without their fix,** though most of their scripts did: A800, B714, B727, B730, B731, B733, B735, B736, B741, B801, B809, G730, G740, G743, G744, G800, G802, G803, G806, G808, K11, K14, K30, K31, K70, M536, M801, M802, M830, O82, O83,
-  R709, R710, R716, R717, R719, R723, R802, R1021, T804, T805, and most second fixes. The second fix of R702, three second fixes of the gateway, and R1004's text have no test.
+  R709, R710, R716, R717, R719, R723, R802, T804, T805, and most second fixes. The second fix of R702, three second fixes of the gateway, and R1004's text have no test.
 - **Files of unreleased builds.** A `recorder.place`, an empty `keys/changed-…` and TAK's tombstones that `cf6b6b27` wrote are not understood any more. No release wrote them.
 - **Leads:**
   - After a kill, K29's fix may count an outage as 20 s longer than it was. Once in 13 runs, the status was not well 15 s after a change of address.
@@ -141,6 +142,10 @@ The ids are those of [the older faults](../older-faults.md).
   - A report for a rider once ended as `unknown` with one server down, perhaps by G1001. The DIS feed once had a gap of 2 s for a sound region.
   - The tag `(1:100)` is read as GDAL's list of `100`, and a null in a list of tags as the tag `None`. `['O'Brien', 'b']` is refused. Names that were saved as `7.0` or `NA` stay so.
   - If all servers die while `record --until` waits for checkpoints, it exits with 0 and does not say that some are missing. So does a new recording that begins after its `--until`, with a warning.
+  - Reports on three gateways once ended as `unknown` within 0.2 s, as a slowdown was decided 0.7 s late. A script for it did not repeat that.
+  - A table with no tick whose call had timed out stood against its caller's next in 2 rounds of 280. A report from before a removal once moved the key's new entity, when it was sent 12,000 ticks later.
+  - A gateway whose key was retired answered `unknown` with no ticket. On links of 250 and 400 KB/s, a gateway took over 30 s to recover from a cut, and tickets stayed open for a minute.
+  - Two CSV files from Excel that are joined with `cat` are refused for the second byte order mark.
 - **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch. T901 has three more. A gateway that shows only the next planned pause (M902).
 
 ## Consensus and old disks
@@ -1066,9 +1071,9 @@ The ids are those of [the older faults](../older-faults.md).
 - [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
 - [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second (**open**)
 - [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
-- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late (**open**)
+- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late (fixed within the limits of B732)
 - [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again (**open**)
-- [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now (**open**)
+- [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
 - [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample
 - [G1021](G1021-two-ports-used-up-the-files.md): Idle connections at a gateway's two ports shut out a controller
 - [G1022](G1022-a-replays-regions-had-the-last-steward.md): A replay's `regions.geojson` named a steward before its time, and had no closures
@@ -1095,7 +1100,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [W1100](W1100-a-grind-outlasted-its-end.md): The junk of `grind` outlasted the attack, and kept its own server from catching up
 - [T1100](T1100-a-second-header-was-skipped.md): A second header with a further column was skipped, and a row played without its cue
 - [T1101](T1101-a-pandas-index-was-lost.md): An index of evenly spaced numbers was lost from Parquet
-- [T1102](T1102-a-call-sign-lost-its-zeros.md): A call sign that a workbook showed as `007` loaded as `7`
+- [T1102](T1102-a-call-sign-lost-its-zeros.md): A call sign that a workbook showed as `007` loaded as `7` (**open** in `.xls`)
 - [T1103](T1103-an-exports-box-dropped-half-a-world.md): An export's box left out what was east of the date line
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
 - [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
