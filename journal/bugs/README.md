@@ -1110,3 +1110,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed
 - [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
 - [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start did not notice a rotten checkpoint
+- [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
