@@ -26,3 +26,6 @@ In made-up time, `a_packet_that_was_left_unread_is_dated_alike_whenever_the_brid
 The first was expected to fail, and once passed by luck, which failed CI. It took the first truck that the world showed, and two races could make that the right one.
 A bridge that wakes may report the older event before it reads the one that waited. And a signal takes effect after it is sent, so the bridge might read the event before it stopped.
 The test now waits until the bridge has stopped, and for the second event's own altitude.
+
+**Attacked.** Phones with known errors of up to 8 s either way were exact after a stall of 10 s. A new phone that was 8 s slow was 80 m ahead, which is the cost above.
+A stall at speed 5, over a pause and a resume at speed 1, put a track 80 m ahead too: all the ticks were taken to have run at the last speed. Each now counts at its own. The test is `each_tick_has_run_for_as_long_as_its_own_speed_gave_it`.

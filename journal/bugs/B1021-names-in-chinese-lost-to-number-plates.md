@@ -10,6 +10,6 @@
 
 **Fix.** The length is in bytes again. To pass over attributes that are no text is enough for G1020.
 
-**Cost.** A plate of three Greek or Cyrillic letters counts as much as "Engine", as it did before G1020's fix. A tester showed that on real processes, and [K17](K17-named-cars-crowded-out-engines.md) has its fix.
+**Cost.** A plate of three Greek or Cyrillic letters counts as much as "Engine", as it did before G1020's fix. That is a case of K17, which a tester showed on real processes. [K17](K17-named-cars-crowded-out-engines.md) says what was tried.
 
 **Tests.** `test_a_sample_keeps_engines_among_cars_that_are_named_by_number_plates`, whose case in Chinese was seen to fail without the fix.

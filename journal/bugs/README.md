@@ -120,7 +120,7 @@ The ids are those of [the older faults](../older-faults.md).
 - **Lost data and wrong answers with a fix left to try:** K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102.
   By their files these need a new format or protocol: K7, K15, K18, K30, B1002, M832, A21, K1, and B732 in a branch.
 - **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
-- The fixes of G809, G955 and G1041 were withdrawn, and so was a part of M713's (C1001).
+- The fixes of B1001, B1002, G809, G955 and G1041 were withdrawn, and so were parts of M713's (C1001) and K17's.
 - **Open parts with no test of their own:** T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
   Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
@@ -1071,7 +1071,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
 - [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second (**open**)
 - [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
-- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late (fixed within the limits of B732)
+- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late (**open**)
 - [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again (**open**)
 - [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
 - [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample

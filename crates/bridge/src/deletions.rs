@@ -4,8 +4,6 @@
 //! a key of its own, which never has an entity, and that key is removed. Its home then keeps a
 //! tombstone, which is renewed until the event is stale. A removal from tick 0 asks for it, since
 //! only a tombstone supersedes that.
-//!
-//! The greeting may also be a move that came late. That gets a tombstone too, under another key.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -15,7 +13,7 @@ use std::{
 };
 
 use baton_client::{KeyRow, Statement};
-use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityKey, RegionId, Tick, World};
+use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityKey, Tick, World};
 
 /// With twelve renewals each, so many take under half of what the default `records_max` gives. More
 /// are renewed less often, and take no more.
@@ -32,32 +30,18 @@ pub struct EventId {
 impl EventId {
     /// The row that is superseded if the event's marker was deleted.
     pub fn question(&self, world: &World) -> KeyRow {
-        question(self.own_key(world))
+        KeyRow { key: self.own_key(world), statement: Statement::Removal(Tick(0)) }
     }
 
     /// It has the marker's home. So while a question gets no answer, the marker could get no entity.
     fn own_key(&self, world: &World) -> EntityKey {
-        self.key_at(world, "deleted", self.key.digest().home(world.regions().len()))
-    }
-
-    /// Its home is where the move leads. So while a question gets no answer, the move could not be made.
-    pub fn late_key(&self, world: &World, leads_to: RegionId) -> EntityKey {
-        self.key_at(world, "late", leads_to)
-    }
-
-    fn key_at(&self, world: &World, fate: &str, wanted: RegionId) -> EntityKey {
         let home = |key: &EntityKey| key.digest().home(world.regions().len());
-        let bridge = self.key.split('/').next().unwrap_or_default();
+        let (wanted, bridge) = (home(&self.key), self.key.split('/').next().unwrap_or_default());
         let first = BuildHasherDefault::<DefaultHasher>::new().hash_one(self);
-        let key = |step| format!("{bridge}/{fate}/{:016x}", first.wrapping_add(step)).parse();
+        let key = |step| format!("{bridge}/deleted/{:016x}", first.wrapping_add(step)).parse();
         let mut keys = (0..).map(|step| key(step).expect("a bridge's name is short"));
         keys.find(|key| home(key) == wanted).expect("each region is some key's home")
     }
-}
-
-/// The row that is superseded if the key has a tombstone.
-pub fn question(key: EntityKey) -> KeyRow {
-    KeyRow { key, statement: Statement::Removal(Tick(0)) }
 }
 
 pub struct Deletions {
@@ -79,13 +63,9 @@ impl Deletions {
     }
 
     pub fn keep(&mut self, world: &World, event: EventId, expires: Duration) {
-        self.keep_key(event.own_key(world), expires);
-    }
-
-    pub fn keep_key(&mut self, key: EntityKey, expires: Duration) {
         if self.kept.len() < TOMBSTONES_MAX {
             let tombstone = Tombstone { expires, renewed: None, rests_until: Duration::ZERO };
-            self.kept.entry(key).or_insert(tombstone);
+            self.kept.entry(event.own_key(world)).or_insert(tombstone);
         }
     }
 

@@ -16,10 +16,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Dropped, Heard,
-    deletions::{EventId, question},
+    deletions::EventId,
     metrics::Metrics,
     stalls::{STALL, Stalls, Wait},
-    stopwatch::Stopwatch,
+    stopwatch::{Stopwatch, run_between},
     tracks::Tracks,
 };
 
@@ -138,13 +138,11 @@ impl Inlet {
         self.client.time().unix_us - then.elapsed().as_micros() as i64
     }
 
-    /// The wall time for which the exercise's clock has run since then, at its present speed.
+    /// The wall time for which the exercise's clock has run since then.
     pub fn run_since(&self, then: Instant) -> Duration {
         let (schedule, tick_hz) = (self.client.schedule(), self.client.world().tick_hz());
-        let [first, last] =
-            [then, Instant::now()].map(|it| Beat::at(&schedule, tick_hz, self.unix_us(it)));
-        let run_s = f64::from(last.tick.since(first.tick)) / f64::from(tick_hz) / last.speed;
-        Duration::try_from_secs_f64(run_s).unwrap_or_default().min(then.elapsed())
+        let [first, last] = [then, Instant::now()].map(|it| schedule.tick_at(self.unix_us(it)));
+        run_between(&schedule, tick_hz, first, last).min(then.elapsed())
     }
 
     fn now(&self) -> Duration {
@@ -189,25 +187,13 @@ impl Inlet {
             for event in tracks.deletions.take_questions() {
                 tokio::spawn(self.clone().ask_if_deleted(event));
             }
-            for (event, key) in tracks.take_doubts() {
-                tokio::spawn(self.clone().ask_if_late(event, key));
-            }
         }
     }
 
     /// With no answer the marker stays, since a lost fire is worse than one too many.
     async fn ask_if_deleted(self: Arc<Self>, event: EventId) {
-        let is_deleted = self.has_tombstone(event.question(self.client.world())).await;
-        lock(&self.tracks).on_answer(event, is_deleted, self.now());
-    }
-
-    async fn ask_if_late(self: Arc<Self>, event: EventId, key: EntityKey) {
-        let tombstone = self.has_tombstone(question(key.clone())).await.then_some(key);
-        lock(&self.tracks).end_doubt(&event, tombstone);
-    }
-
-    async fn has_tombstone(&self, question: KeyRow) -> bool {
-        loop {
+        let question = event.question(self.client.world());
+        let is_deleted = loop {
             match self.client.report(vec![question.clone()], 0, QUESTION_TIME).await {
                 Ok(tally) if tally.failures.iter().all(|it| it.1 == RowFailure::Unknown) => {
                     break tally.superseded > 0;
@@ -216,7 +202,8 @@ impl Inlet {
                 // It has had no effect, as when a pause overtakes it.
                 _ => sleep(RETRY).await,
             }
-        }
+        };
+        lock(&self.tracks).on_answer(event, is_deleted, self.now());
     }
 
     async fn report(self: Arc<Self>, rows: Vec<KeyRow>) {

@@ -41,8 +41,6 @@ pub struct Tracks {
     order: Order,
     /// Until then, a key with no track may have an entity that an earlier bridge left.
     has_adopted_all: bool,
-    /// Moves that an earlier bridge may have found late, with the keys to ask by.
-    doubts: Vec<(EventId, EntityKey)>,
     /// That of the last beat.
     speed: f64,
     /// Until then, newer packets than the one just heard may be unread, so its thing does not expire.
@@ -65,14 +63,6 @@ struct Track {
     /// What a server may repeat, and until when: the last live event that was taken, and the last
     /// that has come late since.
     repeated: [Option<(u64, Duration)>; 2],
-    /// The key and the expiry of a tombstone that is still to be kept, for a move that came late.
-    late_move: Option<(EntityKey, Duration)>,
-    /// Whether the world has the sighting. Until then, a move that came late is better than none.
-    is_told: bool,
-    /// The sighting is not told, since an earlier bridge may have told a newer one.
-    is_withheld: bool,
-    /// Whether an earlier bridge left it an entity.
-    is_adopted: bool,
     /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
     owes_removal: bool,
     /// Whether its last row has set its entity moving.
@@ -94,7 +84,6 @@ impl Tracks {
             all: HashMap::new(),
             order,
             has_adopted_all: false,
-            doubts: Vec::new(),
             speed: 1.0,
             caught_up: Duration::ZERO,
         }
@@ -112,7 +101,7 @@ impl Tracks {
         let (act, digest) = event.map(|it| (it.act, it.digest)).unzip();
         if self.order.is_late(&key, stamp, now) {
             if let Some((digest, seen)) = digest.zip(sighting) {
-                self.note_late(EventId { key, digest }, &seen, act == Some(Act::Mark), now);
+                self.note_late(EventId { key, digest }, &seen, now);
             }
             return Err(Dropped::Late);
         }
@@ -145,19 +134,12 @@ impl Tracks {
             let lifetime = seen.lifetime.max(self.caught_up.saturating_sub(now));
             let seen = Sighting { age: seen.age + waited, lifetime, ..seen };
             let track = self.all.entry(key.clone()).or_default();
-            track.see(seen.clone(), digest, now);
-            if let Some(event) = digest.filter(|_| is_new).map(|digest| EventId { key, digest })
-                && self.deletions.ask(event.clone())
+            track.see(seen, digest, now);
+            if let Some(digest) = digest.filter(|_| is_new)
+                && self.deletions.ask(EventId { key, digest })
+                && !is_followed
             {
-                track.due = track.due.filter(|_| is_followed);
-                let may_have_entity = (is_followed || may_be_left) && !track.owes_removal;
-                if act == Some(Act::Mark)
-                    && may_have_entity
-                    && let Some(key) = late_key(&self.world, &event, &seen)
-                {
-                    track.is_withheld = true;
-                    self.doubts.push((event, key));
-                }
+                track.due = None;
             }
         } else if is_followed || (has_room && may_be_left) {
             let track = self.all.entry(key).or_default();
@@ -170,18 +152,12 @@ impl Tracks {
     }
 
     /// A late event changes nothing here, but it is the one that its server will repeat.
-    fn note_late(&mut self, event: EventId, seen: &Sighting, is_move: bool, now: Duration) {
+    fn note_late(&mut self, event: EventId, seen: &Sighting, now: Duration) {
         if seen.lifetime.is_zero() || report(&self.world, seen, 0.0, Tick(0), 1.0).is_err() {
             return;
         }
         match self.all.get_mut(&event.key).filter(|it| it.expires.is_some()) {
-            Some(track) => {
-                track.repeated[1] = Some((event.digest, now + seen.lifetime));
-                if is_move && track.digest != Some(event.digest) {
-                    let key = late_key(&self.world, &event, seen);
-                    track.late_move = key.map(|key| (key, now + seen.lifetime));
-                }
-            }
+            Some(track) => track.repeated[1] = Some((event.digest, now + seen.lifetime)),
             None => self.deletions.keep(&self.world, event, now + seen.lifetime),
         }
     }
@@ -199,29 +175,11 @@ impl Tracks {
         }
     }
 
-    pub fn take_doubts(&mut self) -> Vec<(EventId, EntityKey)> {
-        mem::take(&mut self.doubts)
-    }
-
-    /// The world has a tombstone if an earlier bridge found this move late.
-    pub fn end_doubt(&mut self, event: &EventId, tombstone: Option<EntityKey>) {
-        let Some(track) = self.all.get_mut(&event.key).filter(|it| it.digest == Some(event.digest))
-        else {
-            return;
-        };
-        match tombstone.zip(track.expires) {
-            Some((key, stale)) => self.deletions.keep_key(key, stale),
-            None => track.is_withheld = false,
-        }
-    }
-
     /// Takes on an entity that an earlier bridge left. A thing that was heard of and has no track is gone.
     pub fn adopt(&mut self, key: EntityKey, expires: Duration) {
         let expires = if self.order.knows(&key) { Duration::ZERO } else { expires };
         let left = Track { expires: Some(expires), ..Track::default() };
-        let track = self.all.entry(key).or_insert(left);
-        track.is_adopted = true;
-        track.stop_waiting();
+        self.all.entry(key).or_insert(left).stop_waiting();
     }
 
     /// Gives back time for which the clock has turned out to have stood still. Nor was a thing silent
@@ -280,10 +238,8 @@ impl Tracks {
         }
     }
 
-    /// A marker that has no entity gets one, even from a move that came late.
     pub fn finish_adopting(&mut self) {
         self.has_adopted_all = true;
-        self.all.values_mut().for_each(|track| track.is_withheld &= track.is_adopted);
     }
 
     /// Each call needs another tick than the last, since only a later tick supersedes.
@@ -301,15 +257,11 @@ impl Tracks {
                     self.deletions.keep(&self.world, EventId { key: key.clone(), digest }, stale);
                 }
             }
-            if let Some((key, stale)) = track.late_move.take_if(|_| track.is_told) {
-                self.deletions.keep_key(key, stale);
-            }
             let is_due = track.due.is_some_and(|due| due <= now)
                 || track.last_said > Some(beat.tick)
                 || (track.is_moving
                     && (track.has_coasted(now) || track.last_said.is_some_and(is_outdated)));
-            let statement =
-                (is_due && !track.is_withheld).then(|| track.say(&self.world, now, beat))??;
+            let statement = is_due.then(|| track.say(&self.world, now, beat))??;
             Some(KeyRow { key: key.clone(), statement })
         };
         self.all.iter_mut().filter_map(row).collect()
@@ -322,7 +274,6 @@ impl Tracks {
         if track.last_said <= track.said_before {
             track.due.get_or_insert(now + retry);
         }
-        track.is_told = track.due.is_none() && !track.owes_removal;
         if matches!(row.statement, Statement::Removal(_)) {
             if track.sighting.is_some() {
                 (track.owes_removal, track.due) = (false, Some(now));
@@ -354,7 +305,6 @@ impl Track {
         (self.digest, self.repeated) = (digest, [digest.map(|it| (it, now + seen.lifetime)), None]);
         (self.expires, self.sighting) = (Some(now + seen.lifetime), Some((seen, now)));
         self.waited_since = None;
-        (self.late_move, self.is_told, self.is_withheld) = (None, false, false);
         if !self.owes_removal {
             self.due = Some(now);
         }
@@ -369,7 +319,6 @@ impl Track {
 
     fn end(&mut self, now: Duration) {
         (self.expires, self.sighting, self.digest) = (None, None, None);
-        (self.late_move, self.is_withheld) = (None, false);
         if !mem::replace(&mut self.owes_removal, true) {
             self.due = Some(now);
         }
@@ -388,11 +337,6 @@ impl Track {
         let Sighting { kind, label, .. } = seen;
         Some(Statement::Position { report, kind, attributes: Attributes::default(), label })
     }
-}
-
-fn late_key(world: &World, event: &EventId, seen: &Sighting) -> Option<EntityKey> {
-    let at = report(world, seen, 0.0, Tick(0), 1.0).ok()?.at;
-    Some(event.late_key(world, world.region_at(at)?))
 }
 
 fn tick_of(statement: &Statement) -> Option<Tick> {

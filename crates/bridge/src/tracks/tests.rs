@@ -483,66 +483,14 @@ fn an_event_is_expected_at_its_own_time_and_the_error_that_its_clock_has_shown()
     }
 }
 
-/// A new bridge that has been greeted with a marker that was not late, and what it asks the world.
+/// A new bridge that has been greeted with a marker, and what it asks the world.
 fn greeted() -> (Tracks, EventId) {
     let mut tracks = tracks();
     let stamp = EventStamp { sent_us: 0, came_us: 9, linked_us: 9, digest: 0, act: Act::Mark };
     let seen = Sighting { lifetime: 2_500 * SECOND, ..sighting(&tracks, 20) };
     tracks.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO).unwrap();
     let event = tracks.deletions.take_questions().remove(0);
-    tracks.end_doubt(&event, None);
     (tracks, event)
-}
-
-/// The same, for a marker that was not deleted, and has an entity that is adopted first or last.
-fn greeted_with_a_move(is_adopted: [bool; 2]) -> (Tracks, EventId, EntityKey) {
-    let mut tracks = tracks();
-    is_adopted[0].then(|| tracks.adopt(key(), 300 * SECOND));
-    assert!(is_taken(&mut tracks, Act::Mark, (99, 200, LIVE)));
-    is_adopted[1].then(|| tracks.adopt(key(), 300 * SECOND));
-    let (event, key) = tracks.take_doubts().remove(0);
-    tracks.on_answer(event.clone(), false, SECOND);
-    (tracks, event, key)
-}
-
-#[test]
-fn a_late_move_gets_a_tombstone_once_the_world_has_the_newer_one() {
-    let (mut earlier, (.., asked)) = (tracks(), greeted_with_a_move([false; 2]));
-    assert!(is_taken(&mut earlier, Act::Mark, (100, 100, LIVE)));
-    earlier.on_answer(EventId { key: key(), digest: 100 }, false, SECOND);
-    earlier.finish_adopting();
-    let newer = rows(&mut earlier, 100).remove(0);
-    for repeated in [(99, 101, LIVE), (100, 101, LIVE)] {
-        assert!(!is_taken(&mut earlier, Act::Mark, repeated));
-    }
-    assert_eq!(tombstones(&mut earlier, 101), []);
-    confirm(&mut earlier, &newer);
-    assert_eq!(tombstones(&mut earlier, 102), [asked]);
-}
-
-#[test]
-fn a_greeting_that_was_late_is_withheld_only_from_a_marker_that_has_an_entity() {
-    for is_adopted in [[true, false], [false, true], [false, false]] {
-        for is_late in [false, true] {
-            let (mut tracks, event, key) = greeted_with_a_move(is_adopted);
-            assert_eq!(rows(&mut tracks, 201), []);
-            tracks.end_doubt(&event, is_late.then(|| key.clone()));
-            tracks.finish_adopting();
-            let is_withheld = is_late && is_adopted.contains(&true);
-            assert_eq!(rows(&mut tracks, 202).is_empty(), is_withheld);
-            assert_eq!(tombstones(&mut tracks, 203).contains(&key), is_late);
-        }
-    }
-}
-
-#[test]
-fn a_marker_whose_greeting_is_withheld_is_still_moved_and_deleted() {
-    for good_s in [LIVE, None] {
-        let (mut tracks, event, key) = greeted_with_a_move([true, false]);
-        tracks.end_doubt(&event, Some(key));
-        assert!(is_taken(&mut tracks, Act::Mark, (201, 201, good_s)));
-        assert_eq!(rows(&mut tracks, 202)[0] == removal(202), good_s.is_none());
-    }
 }
 
 #[test]

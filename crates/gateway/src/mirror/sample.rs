@@ -24,8 +24,7 @@ const SORTS: usize = 32;
 
 /// A hash of an entity's type, or else of the letters that begin its name. Types come first, and then
 /// longer words, since number plates and generated ids begin with any number of short ones.
-/// A character of over two bytes counts as three letters, since a whole word of Chinese has no more
-/// characters than a plate.
+/// Their length is in bytes, since a whole word of Chinese has no more characters than a plate.
 type Sort = (Reverse<usize>, u64);
 
 type Rank = (Reverse<Priority>, bool, u64);
@@ -77,8 +76,7 @@ fn sort(entity: &Entity) -> Option<Sort> {
     }
     let name = label.name.as_deref().or_else(|| str::from_utf8(&entity.attributes).ok())?;
     let word = name.split(|it: char| it.is_ascii() && !it.is_ascii_alphabetic()).next()?;
-    let letters = word.chars().map(|it| if it.len_utf8() > 2 { 3 } else { 1 }).sum();
-    (!word.is_empty()).then(|| (Reverse(letters), FxBuildHasher.hash_one(word)))
+    (!word.is_empty()).then(|| (Reverse(word.len()), FxBuildHasher.hash_one(word)))
 }
 
 impl Sample {
