@@ -8,6 +8,7 @@
 mod batches;
 mod census;
 mod drafting;
+mod edges;
 mod retirements;
 mod searches;
 mod shortages;
@@ -380,6 +381,7 @@ impl Reporter {
             // One that waits only for the block of a recent tick is no sign of a backlog.
             let is_recent = out.time.tick.since(it.dates.certified) <= CERTIFIED_LAG_TICKS;
             out.is_running
+                && it.dates.entry <= out.time.tick
                 && !out.commander.has_sent(**id)
                 && !(is_recent && out.commander.is_held(**id))
         });
@@ -561,7 +563,11 @@ impl Reporter {
                 let waits_its_turn = region.is_some_and(|it| served.contains(&(track.agency, it)));
                 let awaits_room = matches!(track.standing, Standing::Reserved(_))
                     && sweeps.is_on((track.agency, track.home(world)));
-                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room {
+                let report = track.wishes.first().and_then(Statement::report);
+                let awaits_entry =
+                    out.is_running && report.is_some_and(|it| edges::entry(&it, world) > now);
+                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room || awaits_entry
+                {
                     track.wishes.rows().for_each(|row| batches.on_progress(row, out.now.steady));
                 }
                 if !awaits_room {

@@ -7,6 +7,7 @@ use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, World, encoded
 use super::{
     Dispatch,
     batches::{Batches, RowId},
+    edges,
     statement::Statement,
     track::{Outgoing, Standing, Track},
     tracks::{Lane, Slot, Tracks},
@@ -73,6 +74,8 @@ pub(super) struct Dates {
     pub not_before: Tick,
     /// It is not signed until its region has certified this tick.
     pub certified: Tick,
+    /// The tick in which its reports enter the world, if they must wait for that. No other row waits with them.
+    pub entry: Tick,
 }
 
 #[derive(Default)]
@@ -122,26 +125,46 @@ pub(super) fn take_rows(
             }
             _ => {}
         }
-        let (row, not_before) = track.take_row(now, world);
-        let dates =
-            Dates { not_before: not_before.max(clear), certified: track.wishes.needs_certified() };
+        let (mut row, not_before) = track.take_row(now, world);
+        let on_line = fit_to_world(&mut row, now, world);
+        let dates = Dates {
+            not_before: not_before.max(clear).max(on_line),
+            certified: track.wishes.needs_certified(),
+            entry: if on_line > now.next() { on_line } else { Tick(0) },
+        };
         rows.push(((row, dates), (slot, track.wishes.lead().map(|it| it.row))));
     }
     waiting.into_iter().for_each(|slot| tracks.change(slot, world, Track::wake));
     rows
 }
 
+/// Stops a row's report at the edge, if it has got there. Returns the first tick that may play it.
+fn fit_to_world(row: &mut Outgoing, now: Tick, world: &World) -> Tick {
+    let report = match row {
+        Outgoing::Report(_, report) => Some(report),
+        Outgoing::Step(KeyStep::Create(creation)) => creation.report.as_mut(),
+        Outgoing::Step(_) => None,
+    };
+    let Some(report) = report else { return Tick(0) };
+    let Some((stopped, since)) = edges::stopped_by(report, now.next(), world) else {
+        return edges::entry(report, world);
+    };
+    *report = stopped;
+    since
+}
+
 pub(super) fn draft(mut rows: Vec<Taken>) -> Vec<Draft> {
     // Steps must come first, and ids pack best in rising order.
-    rows.sort_by_key(|((row, _), _)| match row {
-        Outgoing::Step(KeyStep::Renew(it)) => (0, Some(it.id)),
-        Outgoing::Step(_) => (0, None),
-        Outgoing::Report(id, _) => (1, Some(*id)),
+    rows.sort_by_key(|((row, dates), _)| match row {
+        Outgoing::Step(KeyStep::Renew(it)) => (dates.entry, 0, Some(it.id)),
+        Outgoing::Step(_) => (dates.entry, 0, None),
+        Outgoing::Report(id, _) => (dates.entry, 1, Some(*id)),
     });
     let mut drafts = Vec::<Draft>::new();
     for ((row, dates), (slot, lead)) in rows {
-        if drafts.last().is_none_or(|last| last.bytes >= BULLETIN_BYTES_FULL) {
-            drafts.push(Draft::default());
+        let has_room = |it: &Draft| it.bytes < BULLETIN_BYTES_FULL && it.dates.entry == dates.entry;
+        if !drafts.last().is_some_and(has_room) {
+            drafts.push(Draft { dates, ..Draft::default() });
         }
         let draft = drafts.last_mut().expect("there is one");
         draft.dates.not_before = draft.dates.not_before.max(dates.not_before);

@@ -1,8 +1,11 @@
 //! Dead reckoning: whether a report says enough that the last one did not.
 
-use baton_protocol::{COAST_SECONDS, FULL_TURN, PositionReport, Tick};
+use baton_protocol::{COAST_SECONDS, FULL_TURN, PositionReport, Tick, World};
 
-use super::tuning::{HEADING_TOLERANCE, REFRESH_SECONDS};
+use super::{
+    edges,
+    tuning::{HEADING_TOLERANCE, REFRESH_SECONDS},
+};
 
 /// Whether going on from `last` is closer than `tolerance` millimetres to `new`, both now and
 /// a second later. The second test keeps a stop or a turn from being left out.
@@ -10,8 +13,9 @@ pub(super) fn foretells(
     last: &PositionReport,
     new: &PositionReport,
     tolerance: u32,
-    (now, tick_hz): (Tick, u32),
+    (now, world): (Tick, &World),
 ) -> bool {
+    let tick_hz = world.tick_hz();
     let ticks = new.fix.tick.since(last.fix.tick);
     let gap_after = |seconds: u32| {
         let then = now.max(new.fix.tick).plus(seconds * tick_hz);
@@ -35,7 +39,10 @@ pub(super) fn foretells(
         }
         (last, new) => last == new,
     };
+    // At the world's edge the entity stops, though its line goes on.
+    let goes_on = edges::stopped_by(last, now.max(new.fix.tick).plus(tick_hz), world).is_none();
     ticks < REFRESH_SECONDS * tick_hz
+        && goes_on
         && is_level
         && is_straight
         && gap_after(0).max(gap_after(1)) < f64::from(tolerance).powi(2)

@@ -213,7 +213,7 @@ impl Track {
         let is_foretold = |wish: &Wish| {
             let both = self.applied.zip(wish.statement.report());
             both.is_some_and(|((last, _), new)| {
-                foretells(&last, &new, wish.tolerance, (now, tick_hz))
+                foretells(&last, &new, wish.tolerance, (now, world))
             })
         };
         if let Some((last, applied)) = self.applied

@@ -1,6 +1,7 @@
 //! Position reports and keys, against real regions.
 
 mod backlogs;
+mod edges;
 mod order;
 mod outages;
 mod refusals;

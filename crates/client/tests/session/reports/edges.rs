@@ -1,0 +1,92 @@
+//! A reported entity keeps to its line where that crosses the world's edge.
+
+use baton_protocol::{Motion, Point};
+
+use super::*;
+
+/// A vehicle at `x_m` and `y_m`, with this velocity in m/s.
+fn flying(key: &str, (x_m, y_m): (i32, i32), (east, north): (i32, i32), tick: Tick) -> KeyRow {
+    let mut row = parked(key, 0, tick);
+    if let Statement::Position { report, .. } = &mut row.statement {
+        report.at = Point { x: 1_000 * x_m, y: 1_000 * y_m };
+        report.velocity = Velocity { x: 1_000 * east, y: 1_000 * north };
+    }
+    row
+}
+
+/// Where the last report that the west has played puts its entity at this tick.
+fn place(bench: &Bench, tick: Tick) -> Point {
+    let motion = |(_, event)| match event {
+        Event::Reported(it) => Some(it.motion),
+        _ => None,
+    };
+    let last: Motion = bench.groups[WEST.index()].events().filter_map(motion).last().unwrap();
+    last.position(tick, bench.fixture.world.tick_hz())
+}
+
+#[test]
+fn an_entity_that_is_reported_ahead_as_it_enters_the_world_is_where_its_report_puts_it() {
+    let ways = [((1, 50), (20, 0)), ((30, 2), (20, 20)), ((30, 99), (-5, -20)), ((0, 50), (1, 0))];
+    for ((at, velocity), is_new) in ways.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut bench = bench();
+        (!is_new).then(|| bench.report([parked("a", 10, bench.tick())]));
+        let tick = bench.tick().plus(35);
+        assert_eq!(counts(bench.report([flying("a", at, velocity, tick)])), [1, 0, 0]);
+        assert_eq!(place(&bench, tick), Point { x: 1_000 * at.0, y: 1_000 * at.1 });
+    }
+}
+
+#[test]
+fn a_report_that_waits_to_enter_the_world_holds_up_no_other() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, bench.tick()), parked("b", 10, bench.tick())]);
+    let entry = bench.tick().plus(38);
+    let waiting = bench.begin_report(US, vec![moving("a", 0, 20, entry)], 0);
+    for _ in 0..2 {
+        assert_eq!(counts(bench.report([parked("b", 20, bench.tick().plus(5))])), [1, 0, 0]);
+    }
+    assert!(bench.tick().plus(20) < entry && bench.last_word(waiting).is_none());
+    assert_eq!(counts(bench.tally(waiting)), [1, 0, 0]);
+}
+
+#[test]
+fn a_report_that_waits_to_enter_the_world_gets_on_meanwhile() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, bench.tick())]);
+    let (rows, timeout) = (vec![moving("a", 0, 20, bench.tick().plus(40))], 1_500);
+    let timeout = Duration::from_millis(timeout);
+    let ticket = bench.ask(|session, now| session.report(now, US, rows, 0, timeout)).unwrap();
+    assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+}
+
+#[test]
+fn a_late_report_stops_its_entity_where_its_line_has_met_the_edge() {
+    for is_new in [true, false] {
+        let mut bench = bench();
+        (!is_new).then(|| bench.report([parked("a", 10, Tick(1))]));
+        bench.run_ticks(200);
+        assert_eq!(counts(bench.report([flying("a", (80, 10), (-5, -5), Tick(40))])), [1, 0, 0]);
+        assert_eq!(place(&bench, bench.tick()), Point { x: 70_000, y: 0 });
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue G1101")]
+fn so_does_one_whose_line_meets_the_edge_while_it_is_on_its_way() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, Tick(1))]);
+    bench.uplink_ms = 1_000;
+    assert_eq!(counts(bench.report([flying("a", (80, 2), (-5, -5), bench.tick())])), [1, 0, 0]);
+    let stop = place(&bench, bench.tick());
+    assert!(stop.x.abs_diff(78_000) <= 250, "known issue G1101: it has slid along the edge");
+}
+
+#[test]
+fn a_report_is_not_left_out_for_a_line_that_its_entity_will_leave_at_the_edge() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, Tick(1))]);
+    let first = bench.tick();
+    bench.report([flying("a", (10, 1), (10, -1), first)]);
+    let ticket = bench.begin_report(US, vec![flying("a", (30, 0), (10, 0), first.plus(40))], 5_000);
+    assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+}
