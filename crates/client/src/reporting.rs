@@ -9,6 +9,7 @@ mod batches;
 mod census;
 mod drafting;
 mod edges;
+mod rebounds;
 mod retirements;
 mod searches;
 mod shortages;
@@ -266,9 +267,11 @@ impl Reporter {
                 }
                 Notice::HadKey { id, key } => retirements.on_key(id, key),
                 Notice::Released { id, to } if world.has_region(to) => {
-                    searches.on_sighting(id, (to, tick), tracks, world)
+                    searches.on_sighting(id, (block.region(), Some(to), tick), tracks, world)
                 }
-                Notice::Here(id) => searches.on_sighting(id, (block.region(), tick), tracks, world),
+                Notice::Here(id) => {
+                    searches.on_sighting(id, (block.region(), None, tick), tracks, world)
+                }
                 _ => {}
             }
         });
@@ -308,9 +311,8 @@ impl Reporter {
                     track.on_ended(id, reply.is_some_and(|it| errand.is_voided_by(it)));
                 }
                 if (track.agency, track.activity) != (id.agency, Activity::Sent(id.number)) {
-                    if let (Errand::Report(id, tick), None) = (errand, reply) {
-                        track.on_applied_unawaited((id, tick), lead, on.batches);
-                    }
+                    let gets_on = track.on_unawaited((id.number, lead), errand, reply, on);
+                    track.has_got_on = track.has_got_on.max(gets_on);
                     return;
                 }
                 track.activity = Activity::Idle;
@@ -324,8 +326,7 @@ impl Reporter {
                     Some(reply) => track.on_reply(reply, on),
                     None => track.on_applied(on),
                 };
-                let gets_on = matches!(next, Next::GoOn | Next::WaitItsTurn);
-                track.has_got_on = track.has_got_on.max(Some(gets_on));
+                track.has_got_on = track.has_got_on.max(Some(next.gets_on()));
                 match next {
                     Next::GoOn | Next::TryAgain => {}
                     Next::Seek => searches.begin(track),
@@ -341,7 +342,12 @@ impl Reporter {
         let found =
             census.ids.iter().zip(replies).filter(|(_, (_, reply))| *reply != RowReply::NotHere);
         for id in Vec::from_iter(found.map(|(id, _)| *id)) {
-            self.searches.on_sighting(id, (block.region(), tick), &mut self.tracks, &self.world);
+            self.searches.on_sighting(
+                id,
+                (block.region(), None, tick),
+                &mut self.tracks,
+                &self.world,
+            );
         }
     }
 

@@ -33,6 +33,8 @@ pub(super) enum Errand {
     Creation(EntityId),
     /// Of this entity and from this tick, or else of a free key.
     Removal(Option<(EntityId, Tick)>),
+    /// Asks whether this entity is live, which is all that a spawn needs.
+    Find(EntityId),
     /// A step that does nothing of what a caller has asked for.
     Preparation,
 }
@@ -46,12 +48,13 @@ impl Errand {
                 Self::Removal(Some((*id, *tick)))
             }
             KeyStep::Unbind { id: None, .. } => Self::Removal(None),
+            KeyStep::Find(id) => Self::Find(*id),
             _ => Self::Preparation,
         }
     }
 
     pub fn can_act(self) -> bool {
-        self != Self::Preparation
+        !matches!(self, Self::Find(_) | Self::Preparation)
     }
 
     /// Whether this reply shows that it has not acted.

@@ -51,11 +51,11 @@ impl Searches {
         track.activity = Activity::Idle;
     }
 
-    /// A block says that the entity is in this region, or on its way there.
+    /// A block of this region says that the entity is there, or on its way to another.
     pub fn on_sighting(
         &mut self,
         id: EntityId,
-        (region, tick): (RegionId, Tick),
+        (region, to, tick): (RegionId, Option<RegionId>, Tick),
         tracks: &mut Tracks,
         world: &World,
     ) {
@@ -65,7 +65,7 @@ impl Searches {
         let Some(slot) = tracks.of_id(id) else { return };
         tracks.change(slot, world, |track| {
             // A row that is on its way to the wrong region is harmless, so nothing waits for its reply.
-            if track.on_sighting(region, tick) || track.activity == Activity::Seeking {
+            if track.on_sighting(region, to, tick) || track.activity == Activity::Seeking {
                 track.activity = Activity::Idle;
             }
         });

@@ -12,6 +12,8 @@ use baton_protocol::{
 
 use super::{
     batches::{Batches, Ending, RowId},
+    drafting::Errand,
+    rebounds::Rebounds,
     retirements::{Retirement, Retirements},
     statement::{KeyHolder, Rank, RowFailure, Statement, horizon},
     steps::Steps,
@@ -64,6 +66,10 @@ pub(super) enum Next {
 }
 
 impl Next {
+    pub fn gets_on(&self) -> bool {
+        matches!(self, Self::GoOn | Self::WaitItsTurn)
+    }
+
     fn behind(retirement: &Retirement) -> Self {
         if retirement.gets_on { Self::WaitItsTurn } else { Self::Rest }
     }
@@ -119,6 +125,7 @@ pub(super) struct Track {
     seen: Tick,
     /// How many more times that region may lack it.
     tries: u8,
+    rebounds: Rebounds,
     /// The next step takes effect after this tick, so that no tick has two of the key's entities,
     /// even if their regions are not level.
     after: Tick,
@@ -148,6 +155,7 @@ impl Track {
             removed_until: Tick(0),
             seen: Tick(0),
             tries: 0,
+            rebounds: Rebounds::default(),
             after: Tick(0),
             reached: None,
             sent: Sent::default(),
@@ -302,17 +310,37 @@ impl Track {
         Next::GoOn
     }
 
-    /// The same for a report that it had stopped waiting for, since the entity seemed to be elsewhere.
-    pub fn on_applied_unawaited(
+    /// Takes the reply to a row that it had stopped waiting for, since the entity seemed to be elsewhere.
+    /// One that keeps moving may give no other. Says whether it has got on, if the row was for its entity.
+    pub fn on_unawaited(
         &mut self,
-        (id, tick): (EntityId, Tick),
-        row: Option<RowId>,
-        batches: &mut Batches,
-    ) {
-        if self.id() == Some(id) {
-            self.applied = None;
-            self.reach(Some(Rank { tick, is_removal: false }), (row, None), batches);
-        }
+        (bulletin, lead): (u64, Option<RowId>),
+        errand: Errand,
+        reply: Option<RowReply>,
+        on: &mut Occasion,
+    ) -> Option<bool> {
+        let (id, rank) = match errand {
+            Errand::Report(id, tick) => (id, Some(Rank { tick, is_removal: false })),
+            Errand::Removal(Some((id, tick))) => (id, Some(Rank { tick, is_removal: true })),
+            Errand::Find(id) => (id, None),
+            _ => return None,
+        };
+        self.id().filter(|it| *it == id)?;
+        let next = match (reply, rank) {
+            (None, _) => {
+                self.applied = None;
+                self.reach(rank, (lead, None), on.batches);
+                Next::GoOn
+            }
+            (Some(RowReply::Superseded), Some(rank)) => {
+                self.wishes.reach(rank, (None, Some(bulletin)), on.batches);
+                Next::GoOn
+            }
+            (Some(RowReply::Live), None) => self.grant_spawns(id, false, (bulletin, lead), on),
+            (Some(RowReply::Busy | RowReply::Removed(_)), _) => Next::GoOn,
+            _ => Next::TryAgain,
+        };
+        Some(next.gets_on())
     }
 
     /// Its renewal has got no reply, so the entity is on the course that foretells its reports.
@@ -414,16 +442,7 @@ impl Track {
             // A renewal has found it on another course.
             RowReply::Live if rank.is_some() => self.applied = None,
             RowReply::Created | RowReply::Live => {
-                let is_new = reply == RowReply::Created;
-                let holder = KeyHolder { id, is_new, tick: on.tick, block: on.block.clone() };
-                let retirement = on.retirements.first_from(id, on.tick);
-                let last = retirement.map(|it| it.after);
-                self.wishes.grant_spawns(&holder, (bulletin, lead, last), on.batches);
-                if let (Some(earlier), Some(Statement::Spawn(_))) =
-                    (retirement, self.wishes.first())
-                {
-                    return Next::behind(earlier);
-                }
+                return self.grant_spawns(id, reply == RowReply::Created, (bulletin, lead), on);
             }
             RowReply::Superseded => {
                 let proof = (None, Some(bulletin));
@@ -435,7 +454,8 @@ impl Track {
                 return self.on_end_of_entity(id, removal_before(revives_from), on);
             }
             RowReply::Crossing(to) if on.world.has_region(to) => {
-                self.expect_in(to);
+                let region = self.rebounds.on_miss((on.block.region(), to));
+                self.expect_in(region);
                 return Next::TryAgain;
             }
             _ if self.tries == 0 => return Next::Seek,
@@ -445,6 +465,24 @@ impl Track {
             }
         }
         Next::GoOn
+    }
+
+    /// The reply to this bulletin shows the key's entity live.
+    fn grant_spawns(
+        &mut self,
+        id: EntityId,
+        is_new: bool,
+        (bulletin, lead): (u64, Option<RowId>),
+        on: &mut Occasion,
+    ) -> Next {
+        let holder = KeyHolder { id, is_new, tick: on.tick, block: on.block.clone() };
+        let retirement = on.retirements.first_from(id, on.tick);
+        let last = retirement.map(|it| it.after);
+        self.wishes.grant_spawns(&holder, (bulletin, lead, last), on.batches);
+        match (retirement, self.wishes.first()) {
+            (Some(earlier), Some(Statement::Spawn(_))) => Next::behind(earlier),
+            _ => Next::GoOn,
+        }
     }
 
     fn on_end_of_entity(&mut self, id: EntityId, removal: Option<Rank>, on: &mut Occasion) -> Next {
@@ -481,15 +519,23 @@ impl Track {
         (self.reached, self.after) = (removal, self.after.max(tick));
     }
 
-    /// Takes a block's word on where the entity is from this tick on. Returns whether it has moved.
-    pub fn on_sighting(&mut self, region: RegionId, tick: Tick) -> bool {
+    /// Takes a region's word that it has the entity from this tick on, or has released it to another.
+    /// Returns whether its rows now go elsewhere.
+    pub fn on_sighting(&mut self, region: RegionId, to: Option<RegionId>, tick: Tick) -> bool {
         let Standing::At(_, known) = self.standing else { return false };
-        let is_news = tick >= self.seen;
-        if is_news {
-            self.seen = tick;
-            self.expect_in(region);
+        if tick < self.seen {
+            return false;
         }
-        is_news && region != known
+        let region = match to {
+            Some(to) => self.rebounds.on_release((region, to), tick),
+            None => {
+                self.rebounds.on_entry(region, tick);
+                region
+            }
+        };
+        self.seen = tick;
+        self.expect_in(region);
+        region != known
     }
 
     pub fn follow(&mut self, id: EntityId, world: &World) {

@@ -26,6 +26,8 @@ pub const IDLE_REVIEWS_MAX: u16 = 300;
 pub const STALL_SEARCH_REVIEWS: u32 = 8;
 /// How often a region may lack an entity that was released to it, before that is sought elsewhere.
 pub const ARRIVAL_TRIES: u8 = 3;
+/// How many rows in a row may find a refused entity gone again, before they follow it.
+pub const REBOUND_TRIES: u8 = 4;
 /// How long a `Board` waits for a vehicle that was reported beyond a border. It does for ten borders or more.
 pub const JOURNEY_TICKS: u32 = 20;
 

@@ -1,6 +1,7 @@
 //! Position reports and keys, against real regions.
 
 mod backlogs;
+mod borders;
 mod edges;
 mod order;
 mod outages;
@@ -369,32 +370,4 @@ fn a_new_client_moves_a_keys_entity_while_its_home_is_halted() {
     bench.restart();
     assert_eq!(counts(bench.report([parked(&key, 20, bench.tick())])), [1, 0, 0]);
     assert_eq!(bench.owners(), [WEST]);
-}
-
-#[test]
-fn a_vehicle_at_a_slow_and_closed_border_takes_reports_on_its_own_side() {
-    report_at_a_closed_border(90, "it never tried to cross");
-}
-
-#[test]
-#[should_panic(expected = "known issue G1002")]
-fn a_vehicle_that_a_slow_neighbour_keeps_refusing_takes_reports() {
-    report_at_a_closed_border(150, "known issue G1002: no row waits for it to come back");
-}
-
-fn report_at_a_closed_border(x_m: i32, failure: &str) {
-    for start in (100..200).step_by(10) {
-        let mut bench = bench();
-        let kinds = baton_protocol::Kinds::from_iter([Kind::Vehicle]);
-        bench.send(Order::Close { region: MIDDLE, kinds });
-        bench.finish();
-        bench.report([parked("a", 90, bench.tick())]);
-        (bench.group(MIDDLE).border_ticks, bench.uplink_ms) = (50, 1_200);
-        bench.report([parked("a", x_m, bench.tick())]);
-        bench.run_ticks(start);
-        let ticket = bench.begin_report(US, vec![parked("a", x_m + 1, bench.tick())], 0);
-        bench.run_ticks(300);
-        assert!(bench.last_word(ticket).is_some(), "{failure}");
-        assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
-    }
 }
