@@ -1,14 +1,21 @@
-# G1001. A command misses the rider of a vehicle that a slow neighbour keeps refusing
+# G1001. A command missed the rider of a vehicle that a closed border keeps refusing
 
-**State:** open
+**State:** fixed. Refusals that outlast a copy's wait are [G163](G163-free-for-only-a-moment.md)
 
-**Found by.** A tester of the core, on real processes.
+**Found by.** Two testers of the core, on real processes.
 
-**How it showed.** A bus stood at a closed border, at speed 10, and the neighbour's servers were paused for up to 0.4 s at a time. With a timeout of 3 s, about half the commands for its rider ended as `unknown`, and none for the bus. They applied later, once each. Format 9 has it too.
+**How it showed.** A bus stood at a closed border, at speed 10, and the neighbour's servers were paused for up to 0.4 s at a time. With a timeout of 3 s, about half the commands for its rider ended as `unknown`, and none for the bus. They applied later, once each.
+With no fault, from a gateway 160 ms away, no command reached the rider at all: each call was held for five minutes of the exercise, and ended as `expired`. Format 9 misses the rider too.
 
-**Cause.** A summary names the vehicle that leaves, and the vehicle that is back from a refusal, but in neither case its riders. So a client hears of a rider's return only by a search, and never sends a copy to wait for the next. Each copy races the 20 ticks for which the rider is live.
+**Cause.** A summary names the vehicle that leaves, and the vehicle that is back from a refusal, but in neither case its riders. So a client never sent a copy to wait for a rider in the source.
+Each pinned copy raced the 20 ticks for which the rider is live, and always lost if the round trip was longer. The copies that waited did so in the neighbour.
 
-**Tried.** Taking an answer that the rider is crossing as a dated release, so that its next sighting at the source counts as a refusal. On real processes, 13 of 60 commands were still `unknown`, against 6 of 20.
+**Tried first.** Taking an answer that the rider is crossing as a dated release, so that its next sighting at the source counts as a refusal. On real processes, 13 of 60 commands were still `unknown`, against 6 of 20.
 A notice of such riders would treat them as their vehicle is, but summaries are hashed into blocks.
 
-**Tests.** `the_rider_of_such_a_vehicle_is_commanded_in_time` is expected to fail. `a_vehicle_that_a_slow_neighbour_keeps_refusing_is_commanded_in_time` is its control.
+**Fix.** Two things prove a return that no notice has shown: a search that finds the entity back in the source of its release, and `Missed` for a pinned copy in a region that had it before the pin. After either, copies wait for it in that region (`Pursuit::unseen_return`).
+That ends when a wait runs out, when a block or a search shows the entity elsewhere, or with a catch 70 ticks later. Only the choice of a route has changed, and a copy still ends by its own region's word alone.
+
+**Cost.** A command for a rider whose vehicle has just been let in may first wait 70 ticks in the source, or for the source's return if that halts meanwhile.
+
+**Tests.** `the_rider_of_such_a_vehicle_is_commanded_in_time` and `a_distant_client_commands_the_rider_of_a_refused_vehicle` were seen to fail without the fix. `commands_follow_a_refused_rider_in_order_when_the_border_opens` guards the order.
