@@ -1,6 +1,6 @@
 # G1101. A late report slides its entity along the world's edge
 
-**State:** fixed, but for the time that a report takes from its gateway to its region
+**State:** open
 
 **Found by.** A tester of the clients, in a fuzz of reports.
 
@@ -8,9 +8,8 @@
 
 **Cause.** That of [G1100](G1100-reported-ahead-at-the-edge.md): a region brings a place that is outside the world back in by each axis alone.
 
-**Fix.** If a report's line has left the world when its row leaves, the client sends one from the same tick that stands where the line left.
+**Tried.** If a report's line had left the world when its row left, the client sent one from the same tick that stood where the line left. In made-up time that put the entity in the right place.
+It failed the simulator's `two_clients_that_report_the_same_keys_leave_one_entity_for_each_with_its_newest_report`, whose judge demands that each `Reported` follow from a caller's own row by the region's rule. It was taken out, and the judge left as it is:
+a line that leaves while its row is on the way would still slide, so the judge would have had to accept both places. The whole fix is a new rule in the region, and so a new format.
 
-**What is left.** A line that leaves while the row is on its way still slides, by what the entity covers along the edge in the rest of that time: usually a tick or two, and more if the region stalls meanwhile.
-The client cannot know which tick will play a row, and stopping entities that are only near the edge would put them there too soon. The rest needs a new rule in the region, and so a new format.
-
-**Tests.** `a_late_report_stops_its_entity_where_its_line_has_met_the_edge` was seen to fail without the fix. `so_does_one_whose_line_meets_the_edge_while_it_is_on_its_way` is expected to fail.
+**Test.** `a_late_report_stops_its_entity_where_its_line_has_met_the_edge` is expected to fail.

@@ -128,8 +128,8 @@ pub(super) fn take_rows(
             }
             _ => {}
         }
-        let (mut row, not_before) = track.take_row(now, world);
-        let on_line = fit_to_world(&mut row, now, world);
+        let (row, not_before) = track.take_row(now, world);
+        let on_line = entry_of(&row, world);
         let dates = Dates {
             not_before: not_before.max(clear).max(on_line),
             certified: track.wishes.needs_certified(),
@@ -141,19 +141,14 @@ pub(super) fn take_rows(
     rows
 }
 
-/// Stops a row's report at the edge, if it has got there. Returns the first tick that may play it.
-fn fit_to_world(row: &mut Outgoing, now: Tick, world: &World) -> Tick {
+/// The first tick that may play a row's report, if it has one.
+fn entry_of(row: &Outgoing, world: &World) -> Tick {
     let report = match row {
         Outgoing::Report(_, report) => Some(report),
-        Outgoing::Step(KeyStep::Create(creation)) => creation.report.as_mut(),
+        Outgoing::Step(KeyStep::Create(creation)) => creation.report.as_ref(),
         Outgoing::Step(_) => None,
     };
-    let Some(report) = report else { return Tick(0) };
-    let Some((stopped, since)) = edges::stopped_by(report, now.next(), world) else {
-        return edges::entry(report, world);
-    };
-    *report = stopped;
-    since
+    report.map_or(Tick(0), |it| edges::entry(it, world))
 }
 
 pub(super) fn draft(mut rows: Vec<Taken>) -> Vec<Draft> {

@@ -8,7 +8,7 @@ use baton_protocol::{
     encoded_len,
 };
 
-use super::{edges, tuning::BULLETIN_BYTES_FULL};
+use super::tuning::BULLETIN_BYTES_FULL;
 use crate::{Error, Failure, Receipt};
 
 /// One row of a batch: what its agency now says of one key.
@@ -67,7 +67,6 @@ impl Statement {
     pub(super) fn postpone(&mut self, to: Tick, world: &World) {
         match self {
             Self::Position { report, .. } if report.fix.tick < to => {
-                *report = edges::stopped_by(report, to, world).map_or(*report, |(it, _)| it);
                 (report.at, report.fix.tick) = (report.motion_from(to, world).from, to);
             }
             Self::Removal(tick) => *tick = to.max(*tick),

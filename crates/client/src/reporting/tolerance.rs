@@ -40,7 +40,7 @@ pub(super) fn foretells(
         (last, new) => last == new,
     };
     // At the world's edge the entity stops, though its line goes on.
-    let goes_on = edges::stopped_by(last, now.max(new.fix.tick).plus(tick_hz), world).is_none();
+    let goes_on = !edges::is_stopped_by(last, now.max(new.fix.tick).plus(tick_hz), world);
     ticks < REFRESH_SECONDS * tick_hz
         && goes_on
         && is_level
