@@ -1111,3 +1111,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
 - [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start did not notice a rotten checkpoint
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
+- [G1100](G1100-reported-ahead-at-the-edge.md): An entity that was reported ahead as it entered the world ran ahead of its line
+- [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge
+- [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
