@@ -1,18 +1,21 @@
-# G1121. A later row lost to an earlier one, through a distant gateway with a slow clock
+# G1121. A later row loses to an earlier one, through a distant gateway with a slow clock
 
-**State:** fixed
+**State:** open
 
 **Found by.** A tester of the clients, on real processes. Format 9 has it too.
 
 **How it showed.** A gateway was 200 ms from the servers, and its clock was 0.3 s slow. A caller reported through a near gateway, had its answer, and then reported or removed the same key through the distant one. All 20 later rows were `superseded`, with no error.
 
-**Cause.** A gateway dated a row with no tick by its own clock, held within the servers' bounds. Those are a round trip wide, so the date could be before that of a row which had been confirmed already.
+**Cause.** A gateway dates a row with no tick by its own clock, held within the servers' bounds. Those are a round trip wide, so the date can be before that of a row which had been confirmed already.
 
-**Fix.** It dates the row by the latest time that the servers' clocks can have shown at the call. It hands the row on once its own time has got there, so the rules for outages and pauses see nothing new.
+**Tried, and withdrawn.** The gateway dated a row by the latest time that the servers' clocks could have shown. That cured the case, but a tester of the fix showed two worse ones, both with right clocks.
+When a queue on its link cleared, a gateway's dates went back by up to 2 s, so an earlier call undid a later, confirmed one, 3 times of 3.
+And a distant gateway's rows were dated late, so a row that was sent 100 ms later through a near one lost 9 times of 10. Dates that never go back would cure only the first.
 
-**Not chosen.** To do so only if the clock is outside the bounds. One that is slow by less cannot be told from a right one, and loses rows all the same.
-To send a superseded row again with a later date. A gateway's own later row must still win, and the answer does not say whose row won.
+**Why no date will do.** A clock that is slow by less than the way to the servers cannot be told from a right one on a link that is slower one way. So any rule dates some such gateway's rows early, or some sound one's late.
 
-**Cost.** A distant gateway with a right clock now dates such rows late by the way to the servers, so a car at 30 m/s is shown 0.5 m behind at a round trip of 30 ms. The call takes that much longer too. A row that names its tick is unaffected.
+**Not tried.** To send a superseded row again with a later date. A gateway's own later row must still win, and the answer does not say whose row won.
 
-**Test.** `a_distant_client_knows_the_most_by_which_its_time_can_be_behind`, which was seen to fail without the allowance. It does not cover the gateway's use of it. The tester's script does, and lost none of 20 rows in two runs.
+**To avoid it,** keep the gateway's clock right, or send each key through one gateway. It did not show at 150 ms each way or less.
+
+**Test.** `a_distant_client_with_a_slow_clock_is_not_a_tick_behind` is expected to fail.

@@ -120,7 +120,7 @@ The ids are those of [the older faults](../older-faults.md).
 - **Lost data and wrong answers with a fix left to try:** K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102.
   By their files these need a new format or protocol: K7, K15, K18, K30, B1002, M832, A21, K1, and B732 in a branch.
 - **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
-- The fixes of B1001, B1002, G809, G955 and G1041 were withdrawn, and so were parts of M713's (C1001) and K17's.
+- The fixes of B1001, B1002, G809, G955, G1041 and G1121 were withdrawn, and so were parts of M713's (C1001) and K17's.
 - **Open parts with no test of their own:** T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
   Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
@@ -1104,7 +1104,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [T1103](T1103-an-exports-box-dropped-half-a-world.md): An export's box left out what was east of the date line
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
 - [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
-- [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row lost to an earlier one, through a distant gateway with a slow clock
+- [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock (**open**)
 - [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
 - [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
 - [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed

@@ -182,10 +182,6 @@ impl Clock {
         Time { tick: self.schedule().tick_at(unix_us), unix_us, phase, clock_error }
     }
 
-    pub fn lag_max(&self, machine: Now) -> Duration {
-        self.bounds.map_or(Duration::ZERO, |bounds| bounds.beyond(bounds.hold(machine)))
-    }
-
     /// The question to send to a connected server, if one is due, and when the next will be.
     pub fn poll(
         &mut self,

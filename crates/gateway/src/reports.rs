@@ -1,10 +1,9 @@
 //! Position reports, removals and spawns with a key. All of them may safely be sent again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use baton_client::{RowFailure, Tally, Terms};
 use baton_protocol::Tick;
-use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Gateway,
@@ -73,12 +72,7 @@ impl Gateway {
             // It is never before an answer that the caller may have had.
             let answered = client.newest_answer();
             client.confirm_fresh_time(self.timeout).await?;
-            // Nor is it before one from another gateway, so we go by the latest time that it may have been.
-            let latest = called + client.time_lag_max();
-            if latest > Instant::now() {
-                sleep_until(latest).await;
-            }
-            let waited = latest.elapsed();
+            let waited = called.elapsed();
             return Ok(client.time().earlier(&client.schedule(), waited).tick.max(answered));
         }
         Ok(self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?.tick)

@@ -82,12 +82,6 @@ impl Bounds {
         Some(Self { earliest: earliest[(count - 1) / 2], latest: latest[count / 2], ..first })
     }
 
-    /// The most by which the servers' clocks can be ahead of this reading.
-    pub fn beyond(self, now: Now) -> Duration {
-        let latest = self.at(now.steady).latest.saturating_sub(SLACK_US);
-        Duration::from_micros(latest.saturating_sub(now.unix_us).max(0) as u64)
-    }
-
     /// Clamps the wall clock's reading to the bounds. A reading that is far outside them is
     /// worthless, so the middle of the bounds is used instead.
     pub fn hold(self, now: Now) -> Now {
