@@ -19,3 +19,6 @@ An event list's `number` is read as before, since a list that is under way must 
 
 **Tests.** `a_call_sign_is_not_stripped_of_what_its_format_shows`. It was seen to fail without the fix.
 `a_call_sign_in_an_old_workbook_is_not_stripped_of_what_its_format_shows` is expected to fail.
+
+**Attacked.** The first fix also refused 13 of 27 formats that add nothing, such as `[$-409]General` and `[Blue]0`. Colours, locales and spaces no longer count: `a_colour_a_locale_or_a_space_adds_nothing_to_a_number`.
+Of 399 files from seven programs, none loaded wrongly that had loaded rightly.
