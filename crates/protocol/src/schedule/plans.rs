@@ -27,11 +27,12 @@ impl Schedule {
         self.named_speeds(unix_us, is_change)
     }
 
-    /// The speeds that are named for after this time, and that the `next` schedule lacks at their times.
+    /// The speeds that are named for after this time, and that the `next` schedule no longer has.
     pub fn speeds_called_off_by(&self, next: &Self, unix_us: i64) -> Vec<SpeedChange> {
+        let kept = Vec::from_iter(next.named_speeds(unix_us, |_| true));
         let is_kept = |it: &SpeedChange| {
             let is_it = |span: &Span| (span.from_us, span.speed) == (it.from_us, it.speed);
-            next.speed_for(it.from_us) == it.speed || next.spans.iter().any(is_it)
+            kept.contains(it) || next.spans.iter().any(is_it)
         };
         self.named_speeds(unix_us, |_| true).filter(|it| !is_kept(it)).collect()
     }

@@ -413,7 +413,6 @@ fn a_resumes_speed_is_said_to_be_called_off_just_when_it_is_not_played() {
     // At 0.1x the first tick takes half a second, so the last pause cuts the whole span off.
     for (named, change, change_us, is_played) in [
         (Speed::REAL, Resume(Some(fast)), DAWN + 20 * S, false),
-        (Speed::REAL, Resume(None), DAWN + 20 * S, true),
         (slow, Pause, at_us - S / 4, false),
         (slow, Pause, at_us + S / 4, true),
     ] {
@@ -427,4 +426,15 @@ fn a_resumes_speed_is_said_to_be_called_off_just_when_it_is_not_played() {
         let said = before.speeds_called_off_by(&after, DAWN + 12 * S);
         assert_eq!(said, Vec::from_iter(unplayed), "{change:?}");
     }
+}
+
+/// A later change could otherwise leave the world at another speed, with no word of the plan.
+#[test]
+fn a_planned_speed_is_said_to_be_called_off_though_the_world_takes_it_at_once() {
+    let (mut log, speed) = (Log::running(), Speed::times(5.0).unwrap());
+    log.decide(1, ClockChange::Speed(speed), 100);
+    let before = &log.entry.schedule;
+    let after = before.changed(ClockChange::Speed(speed), DAWN + 20 * S).unwrap();
+    let planned = SpeedChange { from_us: DAWN + 100 * S, speed };
+    assert_eq!(before.speeds_called_off_by(&after, DAWN + 12 * S), [planned]);
 }
