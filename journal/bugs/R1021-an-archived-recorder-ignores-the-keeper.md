@@ -18,7 +18,8 @@ On real processes, a replacement left a gap from tick 938 to 8000 before and non
 A longer wait for the checkpoint would let a liar do the same. To believe one server's checkpoint after a single change of seats seems sound, but would loosen a guard of every client.
 The checkpoint is still tried first, since the parts may have been moved away for damage.
 
-**Cost.** With a silent server, such a gap is marked up to 15 s later. A recorder cannot tell an archive from parts that are lost, so in that case only its warning and the audit show that the ticks until the next checkpoint cannot be read.
+**Cost.** With a silent server, such a gap is marked up to 15 s later. A recorder cannot tell an archive from parts that are lost, so in that case only its warning says that the ticks until the next checkpoint cannot be read.
+The audit then exits with 0, and names the tick from which it has checked, as for any folder whose first parts are elsewhere. In a tester's two runs, 7,300 and 11,500 ticks came before that one. An export of them is refused.
 
 **What is left.** After two changes of a region's seats, retired keys could have certified its old blocks, so each needs f+1 witnesses. A recorder then gives up the ticks that one server alone has, with or without its parts.
 The cure is the one that [S1001](S1001-one-replica-alone-has-outlived-history.md) describes, which was not built.

@@ -142,15 +142,15 @@ impl Intake {
         Ok(())
     }
 
-    /// A connection goes on sending until its window is full, and we keep that while its bodies wait. So
-    /// no more may wait than would fit once again in the memory that is left, which is half of it.
+    /// A connection goes on sending until its window is full, and we keep that while its bodies wait. On
+    /// slow links those windows are all still empty, so they must fit in half of the memory that is left.
     fn join_line(&self, caller: &Caller) -> Result<()> {
         let mut line = self.line.lock().expect("counting does not panic");
         line.retain(|it| it.waiting.receiver_count() > 0);
         if line.iter().any(|it| it.waiting.same_channel(&caller.waiting)) {
             return Ok(());
         }
-        if line.len() as u64 * u64::from(SHARED_BYTES) > (self.memory_left)() {
+        if line.len() as u64 * u64::from(SHARED_BYTES) > (self.memory_left)() / 2 {
             let problem = format!("{} connections are waiting to send batches", line.len());
             return Err(Code::Exhausted.because(format!("{problem}: try again later")));
         }

@@ -84,7 +84,7 @@ async fn a_slow_body_is_not_refused_for_the_sake_of_its_own_callers_others() {
 
 #[tokio::test(start_paused = true)]
 async fn no_more_connections_wait_than_the_memory_has_windows_for() {
-    let intake = Intake { memory_left: || 10 * u64::from(SHARED_BYTES), ..Intake::new() };
+    let intake = Intake { memory_left: || 20 * u64::from(SHARED_BYTES), ..Intake::new() };
     for _ in 0..2 {
         // It has all the memory and the right of way, for a second.
         let full = intake.receive(&Caller::default(), mebibytes(BYTES_MAX / MIB + 1), |_| 0).await;
