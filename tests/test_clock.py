@@ -213,12 +213,15 @@ def test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped(
     assert interrupted.tick <= stopped + 1
     assert refusal(gateway, "/v1/command", {"retire": {"id": truck}}) == (409, "interrupted")
     again = next(update for update in watch if update.reset)
-    assert (again.tick, list(again.entities)) == (interrupted.tick, [truck])
+    # The servers may have been killed in the midst of a block, of which only some knew at first.
+    assert interrupted.tick <= again.tick <= director.clock.time().tick <= stopped + 1
+    assert list(again.entities) == [truck]
     watch.close()
 
     def is_shown_fresh():
-        shown = gateway.json("/v1/entities.geojson")
-        return (shown["tick"], shown["stale"], len(shown["features"])) == (interrupted.tick, [], 1)
+        shown, reached = gateway.json("/v1/entities.geojson"), director.clock.time().tick
+        assert reached <= stopped + 1
+        return (shown["tick"], shown["stale"], len(shown["features"])) == (reached, [], 1)
 
     eventually(is_shown_fresh, "the map's picture to go back")
     assert director.clock.resume().tick < stopped + 200

@@ -117,8 +117,8 @@ The ids are those of [the older faults](../older-faults.md).
 
 ### Still to do
 
-- **Lost data and wrong answers with a fix left to try:** K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102.
-  By their files these need a new format or protocol: K7, K15, K18, K30, B1002, M832, A21, K1, and B732 in a branch.
+- **Lost data and wrong answers with a fix left to try:** K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102; G1121's second try.
+  By their files these need a new format or protocol: K7, K15, K18, K30, B1002, G1101, M832, A21, K1, and B732 in a branch.
 - **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
 - The fixes of B1001, B1002, G809, G955, G1041 and G1121 were withdrawn, and so were parts of M713's (C1001) and K17's.
 - **Open parts with no test of their own:** T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
@@ -1067,7 +1067,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
 - [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
 - [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
-- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a slow neighbour keeps refusing (**open**)
+- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a slow neighbour keeps refusing
 - [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
 - [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second (**open**)
 - [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
@@ -1112,5 +1112,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start did not notice a rotten checkpoint
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
 - [G1100](G1100-reported-ahead-at-the-edge.md): An entity that was reported ahead as it entered the world ran ahead of its line
-- [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge
+- [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge (**open**)
 - [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
+- [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last

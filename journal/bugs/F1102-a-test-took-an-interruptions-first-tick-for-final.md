@@ -1,0 +1,14 @@
+# F1102. A test took the first tick that an interruption named for its last
+
+**State:** fixed, in the test
+
+**Found by.** A run of CI on a busy machine.
+
+**How it showed.** `test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped` was told of an interruption at tick 2, and its watch then began again at tick 3.
+
+**Cause.** The servers were killed in the midst of a block. Each interrupts the clock at the furthest frontier that it knows, as [the manual](../../docs/clock.md#how-it-works) says, so the tick moves up when the others learn of that block. It must, or a block that may have been acknowledged would be lost.
+At `c9ae4b2d` and speed 10, a gateway named two ticks in 4 outages of 48. The second was one or two after the first.
+
+**Fix.** The watch must begin again between the tick that was first named and the one that is named now, and the map must show the latter. Neither may be over a tick after the kill. Where the tick does not move, that is the same test.
+
+**Cost.** None.
