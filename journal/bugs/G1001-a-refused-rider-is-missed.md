@@ -18,4 +18,15 @@ That ends when a wait runs out, when a block or a search shows the entity elsewh
 
 **Cost.** A command for a rider whose vehicle has just been let in may first wait 70 ticks in the source, or for the source's return if that halts meanwhile.
 
+A tester of the clients measured that on real processes. Twelve buses stood at a closed border, and each one's rider got a stream of `set` from a far gateway. The border opened, and once all had crossed, two servers of the source alone were paused for 25 s.
+
+| | With the fix | Before it |
+| --- | --- | --- |
+| 150 ms away, speed 4, a halt 0.55 s after the opening | In two runs, 1 and 3 riders had one command `unknown` after 12.2 s | None in two runs. The longest took 1.0 s |
+| 600 ms away, speed 1, a halt 2 s after it | 2 and 1 riders, after 14 s | None in two runs. The longest took 2.6 s |
+| No halt | All applied. The longest took 1.8 s at speed 4, and 7.0 s at speed 1 | 0.8 s and 2.7 s |
+
+From 150 ms or less at speed 1 there was no difference. Nothing was lost, doubled or out of order, and the rider's later commands went through. `Pursuit::route` prefers `unseen_return`, so a copy waits in the source, and only that region's word ends it.
+This widens known issue K45. The fix stays, since the old bug needed no fault and lasted as long as the closure.
+
 **Tests.** `the_rider_of_such_a_vehicle_is_commanded_in_time` and `a_distant_client_commands_the_rider_of_a_refused_vehicle` were seen to fail without the fix. `commands_follow_a_refused_rider_in_order_when_the_border_opens` guards the order.

@@ -88,7 +88,7 @@ struct Flight {
     region: RegionId,
     cargo: Cargo,
     dates: Dates,
-    /// When it was made, or was last seen to wait only for its turn.
+    /// When it was made, or was last seen to wait only for its turn or its entry.
     since: Moment,
 }
 
@@ -525,6 +525,12 @@ impl Reporter {
             }
             if out.commander.stalled_for(out.now, *id).is_some() {
                 self.stalls.insert(*region, earlier.get(region).map_or(0, |reviews| reviews + 1));
+            } else if out.is_running && dates.entry > out.time.tick {
+                // The wait is of our own choosing. Made anew from newer rows, it might never enter.
+                *since = out.now.steady;
+                for row in cargo.rows() {
+                    self.tracks.get(row.slot).into_iter().for_each(|it| it.has_got_on = Some(true));
+                }
             }
             // Made anew, it would lose its place in the line.
             if served.contains(&(id.agency, *region)) && dates.not_before <= out.time.tick {
@@ -569,11 +575,7 @@ impl Reporter {
                 let waits_its_turn = region.is_some_and(|it| served.contains(&(track.agency, it)));
                 let awaits_room = matches!(track.standing, Standing::Reserved(_))
                     && sweeps.is_on((track.agency, track.home(world)));
-                let report = track.wishes.first().and_then(Statement::report);
-                let awaits_entry =
-                    out.is_running && report.is_some_and(|it| edges::entry(&it, world) > now);
-                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room || awaits_entry
-                {
+                if track.has_got_on.take().unwrap_or(waits_its_turn) || awaits_room {
                     track.wishes.rows().for_each(|row| batches.on_progress(row, out.now.steady));
                 }
                 if !awaits_room {

@@ -1,8 +1,9 @@
 //! A reported entity keeps to its line where that crosses the world's edge.
 
-use baton_protocol::{Motion, Point};
+use baton_protocol::{Motion, Point, Speed};
 
 use super::*;
+use crate::fake::TICK_MS;
 
 /// A vehicle at `x_m` and `y_m`, with this velocity in m/s.
 fn flying(key: &str, (x_m, y_m): (i32, i32), (east, north): (i32, i32), tick: Tick) -> KeyRow {
@@ -59,6 +60,43 @@ fn a_report_that_waits_to_enter_the_world_gets_on_meanwhile() {
         let timeout = Duration::from_millis(1_100);
         let ticket = bench.ask(|session, now| session.report(now, US, rows, 0, timeout)).unwrap();
         assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
+    }
+}
+
+/// Twice a second for 30 s, reports a key at the edge and 38 ticks ahead, so that each row's line enters later
+/// than the last one's. Returns the tallies of the calls of the first `seconds`, which must have ended by then.
+fn stream_at_the_edge(bench: &mut Bench, timeout: Duration, seconds: u64) -> Vec<Tally> {
+    let tickets = Vec::from_iter((0..60).map(|_| {
+        let rows = vec![moving("a", 0, 20, bench.tick().plus(38))];
+        let ticket = bench.ask(|session, now| session.report(now, US, rows, 0, timeout)).unwrap();
+        bench.run_ms(500);
+        ticket
+    }));
+    let early = &tickets[..2 * seconds as usize];
+    assert!(early.iter().all(|it| bench.last_word(*it).is_some()), "a call still waits");
+    early.iter().map(|it| bench.tally(*it)).collect()
+}
+
+#[test]
+fn a_stream_of_reports_that_wait_to_enter_the_world_is_applied_at_a_slow_speed() {
+    let mut bench =
+        Bench::new(row(3, Vec::new(), |_| {})).at_speed(Speed::times(0.25).unwrap(), 4 * TICK_MS);
+    bench.run_ticks(20);
+    bench.report([parked("a", 10, bench.tick())]);
+    let tallies = stream_at_the_edge(&mut bench, TIMEOUT, 12);
+    assert!(tallies.into_iter().map(|it| counts(it)[0]).sum::<usize>() >= 2);
+}
+
+#[test]
+fn a_stream_of_reports_that_wait_to_enter_the_world_ends_as_unknown_in_a_halt() {
+    for timeout_s in [3, 12] {
+        let mut bench = bench();
+        bench.report([parked("a", 10, bench.tick())]);
+        bench.group(WEST).is_stalled = true;
+        for tally in stream_at_the_edge(&mut bench, Duration::from_secs(timeout_s), 27 - timeout_s)
+        {
+            assert_eq!(tally.failures, [(0, RowFailure::Unknown)]);
+        }
     }
 }
 
