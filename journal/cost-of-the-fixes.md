@@ -249,3 +249,17 @@ The same runs at `89a650e8`, which has the third fix of [G902](bugs/G902-a-row-f
 
 A report's p99 is 4 to 48 ms longer than in the table above. Those that are superseded were presumably overtaken by their key's next row while they waited. That was not traced.
 `field-feeds` misses its bound of 300 ms for a report, as `066d6f8d` does on this machine.
+
+## Riders, edges and calls that time out
+
+The same runs at `8eb7c8cf`, which has the fixes of G1001, G1100, G1102 and M1100. Every audit passed. These scenarios use no gateway, so G1122 and G1123 have their own costs in their files.
+
+| | `field`, before | after | `field-feeds`, before | after |
+| --- | --- | --- | --- | --- |
+| handoff | 60, 53, 55 | 95, 96, 95 | 94, 91, 90 | 101, 99, 100 |
+| transfer | 110, 103, 105 | 145, 146, 145 | 141, 126, 128 | 150, 148, 149 |
+| command | 171, 167, 166 | 187, 182, 189 | 191, 192, 189 | 212, 213, 212 |
+| report | | | 377, 326, 328 | 373, 349, 358 |
+| reports superseded, of 1,500,000 | | | 0, 0, 0 | 58, 68, 95 |
+
+They show no cost beyond that of the table above.

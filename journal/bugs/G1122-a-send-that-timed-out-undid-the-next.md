@@ -14,8 +14,9 @@ After a long stall the old one also applied over five minutes after its call.
 **Not chosen.** To issue commands in the order of their streams. One whose body is slow would hold up all after it.
 
 **Not covered.** A caller that sends its next command on another connection, while the old one still holds the first. A gateway cannot tell that from two callers.
-A later `SendMany` or table does not pass the turnstile. It could overtake only a call whose task stalls between the look and the issue.
+An earlier batch or table is [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md). A later one does not pass the turnstile. It could overtake only a call whose task stalls between the look and the issue.
 
 **Cost.** With 200 calls in hand on one channel, 3,670 to 3,920 commands a second, against 3,700 to 3,950, in three runs each. Of two runs beside other tests, one gave 2,750 against 3,480.
+On a gateway that snapshots keep busy, a tester had 37 to 55% of the rate on one channel, since each command waits for a round of the scheduler. The old command won none of that tester's 175 rounds.
 
 **Test.** `test_a_send_that_has_timed_out_does_not_undo_the_next`, which was seen to fail without the fix. The tester's three cases pass: 0 of 40, 0 of 40, and no late command.

@@ -117,16 +117,17 @@ The ids are those of [the older faults](../older-faults.md).
 
 ### Still to do
 
-- **Lost data and wrong answers with a fix left to try:** K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102; G1121's second try.
+- **Lost data and wrong answers with a fix left to try:** the rest of G1123; K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102; G1121's second try.
   By their files these need a new format or protocol: K7, K15, K18, K30, B1002, G1101, M832, A21, K1, and B732 in a branch.
 - **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
 - The fixes of B1001, B1002, G809, G955, G1041 and G1121 were withdrawn, and so were parts of M713's (C1001) and K17's.
-- **Open parts with no test of their own:** T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
+- **Open parts with no test of their own:** the rest of G1123, which is a race. T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
   Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
 - **Clients' records.** At `68561e21`, 51 seeds with 248,269 acknowledged commands showed G1030 and G1001. After the last fixes, 48 seeds at `29cecb76` and 8 at `850b6bb9` had 307,605 acknowledged commands and 37,341 applied rows.
   None was lost or answered wrongly, and one seed showed G1002. They lost no disk beside a liar, and killing a process loses no unsynced write.
   At `c9ae4b2d`, 25 more runs with f = 1 to 3 had 268,972 acknowledged commands and 192,558 verdicts of handoffs, and none broke ownership, durability, order or a read. Not every timeout in them was traced. The witness held in eight more seeds.
+  At `566489e4`, 23 more had 380,032 acknowledged commands. Four of those were undone by G1123, and nothing else broke ownership, durability, order or a read. Two runs halted as O30 says. The witness held in five more seeds.
 - **Not run on the last code:** 100,000 seeds, and the standard scenarios other than `field` and `field-feeds`. A tester tried S1020's fix in eleven ways, and it held. No liar of the lab lures a reader, so G1000 has not been shown on real processes.
 - **`make planted`** [caught 605 of 609](../planted.md) at `68561e21`. The other four are mended, and it has not run whole since.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
@@ -145,6 +146,7 @@ The ids are those of [the older faults](../older-faults.md).
   - Reports on three gateways once ended as `unknown` within 0.2 s, as a slowdown was decided 0.7 s late. A script for it did not repeat that.
   - A table with no tick whose call had timed out stood against its caller's next in 2 rounds of 280. A report from before a removal once moved the key's new entity, when it was sent 12,000 ticks later.
   - A gateway whose key was retired answered `unknown` with no ticket. On links of 250 and 400 KB/s, a gateway took over 30 s to recover from a cut, and tickets stayed open for a minute.
+  - Three spawns once applied about 6,600 ticks after their call, through a gateway that had been frozen twice for 30 s at a high speed. Python's `report` through a distant gateway is dated about 8 ticks later than HTTP's.
   - Two CSV files from Excel that are joined with `cat` are refused for the second byte order mark.
 - **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch. T901 has three more. A gateway that shows only the next planned pause (M902).
 
@@ -1115,3 +1117,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge (**open**)
 - [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
 - [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
+- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command

@@ -32,7 +32,7 @@ impl Gateway {
         let bytes = table.encoded_len() + row_bytes * table.row_count().min(ROWS_MAX);
         let (memory, gateway) = (self.memory_for_batch(bytes, Some(0)).await?, self.clone());
         drop(share);
-        let (reply, places, mut failures) = blocking(move || {
+        let (hand_over, places, mut failures) = blocking(move || {
             let Rows { rows, tolerance_mm } = table.rows(gateway.world(), now)?;
             let terms = Terms { tolerance_mm, timeout: gateway.timeout, called: now, are_undated };
             let (mut good, mut places, mut failures) =
@@ -46,11 +46,15 @@ impl Gateway {
                     Err(why) => failures.add(place, why),
                 }
             }
-            let reply = gateway.client()?.report_on(good, terms);
-            // The rows keep their memory until they end, even if their caller hangs up.
-            Result::<_>::Ok((tokio::spawn(async move { (reply.await, memory) }), places, failures))
+            let hand_over = move || {
+                let reply = gateway.client()?.report_on(good, terms);
+                // The rows keep their memory until they end, even if their caller hangs up.
+                Result::<_>::Ok(tokio::spawn(async move { (reply.await, memory) }))
+            };
+            Result::<_>::Ok((hand_over, places, failures))
         })
         .await?;
+        let reply = self.issuing.in_turn(hand_over).await?;
         let (tally, _memory) = reply.await.expect("waiting for a tally does not panic");
         let Tally { applied, left_out, superseded, failures: late, .. } = tally?;
         late.into_iter().for_each(|(row, why)| failures.add(places[row], why.into()));

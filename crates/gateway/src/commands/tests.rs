@@ -68,8 +68,13 @@ async fn a_batch_waits_for_room_until_those_before_it_have_ended_though_nobody_r
 #[tokio::test]
 async fn a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once() {
     let gateway = Gateway::new(client(), Duration::from_secs(1));
-    _ = gateway.clone().send_many(full_batch(&gateway)).now_or_never();
     let room = &gateway.room_for_commands;
+    // It is handed on at its second poll, so one that is dropped before that takes no room.
+    _ = gateway.clone().send_many(full_batch(&gateway)).now_or_never();
+    assert_eq!(room.available_permits(), UNANSWERED_MAX);
+    let mut call = Box::pin(gateway.clone().send_many(full_batch(&gateway)));
+    (0..2).for_each(|_| drop(call.as_mut().now_or_never()));
+    drop(call);
     assert_eq!(room.available_permits(), UNANSWERED_MAX - COMMANDS_MAX);
     let all = timeout(Duration::from_secs(60), room.acquire_many(UNANSWERED_MAX as u32)).await;
     assert!(all.is_ok(), "the room was never given back");

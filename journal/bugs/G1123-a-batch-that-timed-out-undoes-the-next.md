@@ -1,0 +1,23 @@
+# G1123. A batch or table that has timed out undoes its caller's next command
+
+**State:** fixed in most cases, and open for the rest
+
+**Found by.** A tester who checked clients' records, in three mixed loads. Format 9 has it too.
+
+**How it showed.** A batch passed its caller's deadline, with or without a stall of the gateway. Only then did the caller send another command, which was answered as applied. With batches of 5,000, the old one then undid it in a third to all of the rounds.
+With tables of 10,000 rows, an old removal retired an entity that a later spawn had confirmed in 4 rounds of 35, and an old report stopped a truck that had since been driven in 2 of 39.
+
+**Cause.** A batch or table is handed to the client on a thread, which goes on after its caller has hung up. A later call could be issued meanwhile. [G1122](G1122-a-send-that-timed-out-undid-the-next.md)'s fix covers only single commands.
+
+**Fix.** Batches and tables are handed over one at a time, and a single command waits for those that are in line. Each waits once more when its turn has come, so that a call which has been given up ends there. A table is decoded before it takes its turn.
+
+**Rerun.** Batches: 0 of 408 rounds, over gRPC and HTTP. Without that last wait it was 5 of 313. Removals: 0 of 141, with and without it.
+
+**What is left.** Over HTTP/1, the next call comes on a new connection, and can be issued before the gateway has noticed that the old one is closed. A batch of one that was sent during a stall still won in 1 round of 58.
+The old report still stopped the truck in 4 rounds of 78, and in 7 of 68 without the last wait. That is no better than before, and was not traced. A `SendMany` learns of its reset through two tasks, which leaves a short time too.
+
+**Cost.** A command can wait while the batches and tables before it are handed over. That was not timed.
+
+**Tests.** `a_later_call_waits_for_a_batch_that_goes_on_without_its_caller`, which was seen to fail without the turn.
+`a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once` now hangs up at the second poll, which is the one that hands the batch on, and also checks that a hang-up at the first takes no room.
+What is left has no test: it is a race that a test cannot force from outside, so one that is expected to fail would sometimes pass.
