@@ -16,6 +16,7 @@ mod names;
 mod number;
 mod player;
 mod playhead;
+mod reader;
 mod report;
 mod syntax;
 mod turn;

@@ -25,6 +25,8 @@ use crate::{
 };
 
 const TIME_PATIENCE: Duration = Duration::from_secs(1);
+/// For a recording. By default there is one for each core, and glibc reserves 64 MiB of addresses for each.
+const READING_THREADS: usize = 2;
 
 /// Play a Master Scenario Events List: each row once, at its exercise time or on a controller's word
 #[derive(clap::Args)]
@@ -68,6 +70,10 @@ pub struct Inject {
 
 impl Inject {
     pub fn run(self) -> Result<ExitCode> {
+        if self.recording.is_some() {
+            // It fails if there is a pool already, which will do.
+            _ = rayon::ThreadPoolBuilder::new().num_threads(READING_THREADS).build_global();
+        }
         let (world, key) = self.identity.credentials()?;
         let agency = agency_with(&world, &key)?;
         let (_, home) = self.identity.world()?;

@@ -11,8 +11,9 @@ use tokio::{
     time::timeout,
 };
 
-use super::inquiry::{
-    Finding, Inquiry, Showing, consult_folder, find_answer, is_only_copy, may_hide_success,
+use super::{
+    inquiry::{Finding, Inquiry, Showing, find_answer, is_only_copy, may_hide_success, reader_of},
+    reader::Reader,
 };
 
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
@@ -28,10 +29,15 @@ pub enum Ending {
 #[derive(Clone)]
 pub struct Waiter {
     pub client: Arc<Client>,
-    pub recording: Option<PathBuf>,
+    recording: Option<Arc<Reader<Inquiry>>>,
 }
 
 impl Waiter {
+    pub fn new(client: Arc<Client>, recording: Option<PathBuf>) -> Result<Self> {
+        let reader = recording.map(|folder| reader_of(&client, folder)).transpose()?;
+        Ok(Self { client, recording: reader.map(Arc::new) })
+    }
+
     /// For a command that this run has sent.
     pub async fn await_answer(
         &self,
@@ -119,7 +125,7 @@ impl Waiter {
         sent_to: Option<&[RegionId]>,
     ) -> Option<Finding> {
         let inquiry = Inquiry::new(self.client.world(), issued, sent_to, Tick::NEVER);
-        let consulted = consult_folder(&self.client, inquiry, self.recording.clone()?).await;
+        let consulted = self.recording.as_ref()?.consult(inquiry).await;
         match consulted.ok()?.1.showing() {
             Showing::Answered(found @ (_, Ok(_))) => Some(found),
             _ => None,
@@ -178,7 +184,7 @@ impl Waiter {
         until: Tick,
     ) -> Result<Option<Finding>> {
         let inquiry = Inquiry::new(self.client.world(), issued, sent_to, until);
-        find_answer(&self.client, inquiry, self.recording.clone()).await
+        find_answer(&self.client, inquiry, self.recording.as_deref()).await
     }
 
     async fn present(&self) -> Result<Tick> {

@@ -1,13 +1,14 @@
 //! Finding what came of a command that an earlier run had sent, in the certified blocks.
 
-use std::{collections::BTreeMap, path::PathBuf, slice};
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::Result;
 use baton_audit::{Recording, vouched_blocks};
 use baton_client::{Client, Error, Issued};
 use baton_protocol::*;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::task::spawn_blocking;
+
+use super::reader::Reader;
 
 /// The tick of a final answer, and the answer.
 pub type Finding = (Tick, Result<Option<EntityId>, Rejection>);
@@ -101,17 +102,10 @@ pub fn consult(recording: &Recording, inquiries: &mut [Inquiry]) -> Result<()> {
     Ok(())
 }
 
-/// The same for one, off the runtime's thread. What it has read counts even if it then fails.
-pub async fn consult_folder(
-    client: &Client,
-    mut inquiry: Inquiry,
-    folder: PathBuf,
-) -> Result<(Result<()>, Inquiry)> {
+/// Does the same on a thread of its own.
+pub fn reader_of(client: &Client, folder: PathBuf) -> Result<Reader<Inquiry>> {
     let world = client.world().clone();
-    let read = move |inquiry: &mut _| {
-        consult(&Recording::open(&world, &folder)?, slice::from_mut(inquiry))
-    };
-    Ok(spawn_blocking(move || (read(&mut inquiry), inquiry)).await?)
+    Reader::start(move |inquiries| consult(&Recording::open(&world, &folder)?, inquiries))
 }
 
 /// Looks in the recording, and then asks the servers. It fails if a block that might hold the answer
@@ -119,11 +113,11 @@ pub async fn consult_folder(
 pub async fn find_answer(
     client: &Client,
     mut inquiry: Inquiry,
-    recording: Option<PathBuf>,
+    recording: Option<&Reader<Inquiry>>,
 ) -> Result<Option<Finding>> {
     let mut consulted = Ok(());
-    if let Some(folder) = recording {
-        (consulted, inquiry) = consult_folder(client, inquiry, folder).await?;
+    if let Some(reader) = recording {
+        (consulted, inquiry) = reader.consult(inquiry).await?;
     }
     if inquiry.found.is_some() {
         return Ok(inquiry.found);

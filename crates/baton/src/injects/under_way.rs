@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use super::ending::Ending;
 
-/// For searches, and for reading a recording. Each of those ends by itself.
+/// For searches, each of which ends by itself.
 const BLOCKING_THREADS_MAX: usize = 256;
 
 pub struct UnderWay {
