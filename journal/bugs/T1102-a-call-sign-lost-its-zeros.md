@@ -22,3 +22,5 @@ An event list's `number` is read as before, since a list that is under way must 
 
 **Attacked.** The first fix also refused 13 of 27 formats that add nothing, such as `[$-409]General` and `[Blue]0`. Colours, locales and spaces no longer count: `a_colour_a_locale_or_a_space_adds_nothing_to_a_number`.
 Of 399 files from seven programs, none loaded wrongly that had loaded rightly.
+The second fix still refused a space in quotes or a no-break space, and took `[>=100]0;000` for plain, since it read only the first section. A number is now judged by the first section whose condition it meets.
+`a_quoted_space_adds_nothing_to_a_number` and `a_number_is_judged_by_the_section_whose_condition_it_meets` were seen to fail without that.
