@@ -339,6 +339,37 @@ fn commands_follow_a_refused_rider_in_order_when_the_border_opens() {
     }
 }
 
+#[test]
+fn a_distant_client_commands_a_bus_that_shuttles_across_an_open_border() {
+    command_on_a_shuttle(TRUCK, "no copy has lain in wait for it");
+}
+
+#[test]
+#[should_panic(expected = "known issue G1103")]
+fn a_distant_client_commands_the_rider_of_such_a_bus() {
+    command_on_a_shuttle(EntityId(1), "known issue G1103: every copy comes after it has left");
+}
+
+/// Entity 1 rides the truck, which stays in each region for less than a round trip.
+fn command_on_a_shuttle(entity: EntityId, failure: &str) {
+    for (stay_ticks, start) in [10, 16].into_iter().flat_map(|n| [200, 207].map(|at| (n, at))) {
+        let person = Entity { kind: Kind::Person, ..vehicle(99, 1, Plan::Stop) };
+        let both = vec![vehicle(99, 10, Plan::Stop), person];
+        let mut bench = Bench::new(row(2, both, |_| {})).at_speed_10();
+        let plan = Plan::Patrol(beside_border(-250 * stay_ticks), beside_border(250 * stay_ticks));
+        let board = bench.send(Order::Entity(EntityId(1), Action::Board { vehicle: TRUCK })).id;
+        bench.finish();
+        let drive = bench.send(Order::Entity(TRUCK, Action::Drive { plan, speed: 10_000 })).id;
+        bench.finish();
+        assert_eq!(applied_for(&bench, board.client), [board, drive]);
+        bench.uplink_ms = 150;
+        bench.run_ticks(start);
+        let id = bench.send(set(entity)).id;
+        bench.run_ticks(2_000);
+        assert!(bench.answers().any(|it| it.id == id && it.result.is_ok()), "{failure}");
+    }
+}
+
 /// Entity 1 rides the truck, which drives into the middle.
 fn bus_at_a_closed_border(adjust: fn(Bench) -> Bench) -> Bench {
     let person = Entity { kind: Kind::Person, ..vehicle(50, 1, Plan::Stop) };
