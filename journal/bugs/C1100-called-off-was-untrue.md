@@ -12,7 +12,7 @@
 
 **Cost.** None.
 
-**Test.** `a_resumes_speed_is_said_to_be_called_off_just_when_it_is_not_played`, which was seen to fail without the fix. The tester's three cases and their controls pass on real processes.
+**Test.** `a_resumes_speed_is_said_to_be_called_off_if_it_is_dropped_and_not_if_it_stays`, which was seen to fail without the fix. The tester's three cases and their controls pass on real processes.
 
 **Attacked.** The first fix took a plan for kept if the new schedule had its speed at its time. So `speed 5` dropped a planned 5 unsaid, and a later change left the world at another speed.
 The test is `a_planned_speed_is_said_to_be_called_off_though_the_world_takes_it_at_once`.

@@ -15,3 +15,5 @@ At `c9ae4b2d` and speed 10, a gateway named two ticks in 4 outages of 48. The se
 
 **Second reader.** One who did not write the change found it right, and as strict, by reading. A watch begins again at the tick that its gateway has at that moment, which may have moved up. Both ticks are still bound by the kill, the truck must still be there, and the map must show the clock's own tick.
 One race is left that the old test had too, and that has not been seen. If the watch begins again and the tick then moves, both before the test first sees the interruption, the watch's tick is below the one that the test takes for the first.
+
+As that reader proposed, a watch that has begun again before the tick moved up is now read on to it.

@@ -407,7 +407,7 @@ fn a_change_calls_off_a_plan_for_the_very_same_time() {
 }
 
 #[test]
-fn a_resumes_speed_is_said_to_be_called_off_just_when_it_is_not_played() {
+fn a_resumes_speed_is_said_to_be_called_off_if_it_is_dropped_and_not_if_it_stays() {
     let [slow, fast] = [0.1, 5.0].map(|it| Speed::times(it).unwrap());
     let at_us = DAWN + 100 * S;
     // At 0.1x the first tick takes half a second, so the last pause cuts the whole span off.
