@@ -16,8 +16,13 @@ With tables of 10,000 rows, an old removal retired an entity that a later spawn 
 **What is left.** Over HTTP/1, the next call comes on a new connection, and can be issued before the gateway has noticed that the old one is closed. A batch of one that was sent during a stall still won in 1 round of 58.
 The old report still stopped the truck in 4 rounds of 78, and in 7 of 68 without the last wait. That is no better than before, and was not traced. A `SendMany` learns of its reset through two tasks, which leaves a short time too.
 
-**Cost.** A command can wait while the batches and tables before it are handed over. That was not timed.
+**Cost.** A command can wait while the batches and tables before it are handed over. A tester timed test builds over HTTP/1, three times each, against one that lacks G1122's fix too. A gateway with CPU to spare was as fast as before.
+One that snapshots kept busy on one core took 191 to 261 batches of one command a second, against 1,098 to 1,399, and 240 to 290 small tables against 1,085 to 1,282. Beside 450 small tables a second, its slowest single command took 4.7 s, against 0.6. No call failed.
+The turn is presumably held over a round of the busy scheduler. Python's calls are batches, and were not timed.
 
 **Tests.** `a_later_call_waits_for_a_batch_that_goes_on_without_its_caller`, which was seen to fail without the turn.
 `a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once` now hangs up at the second poll, which is the one that hands the batch on, and also checks that a hang-up at the first takes no room.
 What is left has no test: it is a race that a test cannot force from outside, so one that is expected to fail would sometimes pass.
+
+**Attacked.** The old batch won none of 166 more rounds over gRPC. Slow, unread and hung-up callers, and those of a halted region, held no other up for over 0.4 s. That tester found the changed test as strict.
+No test checks that a single command waits, or that a table takes its turn: only the scripts do.

@@ -129,7 +129,7 @@ The ids are those of [the older faults](../older-faults.md).
   At `c9ae4b2d`, 25 more runs with f = 1 to 3 had 268,972 acknowledged commands and 192,558 verdicts of handoffs, and none broke ownership, durability, order or a read. Not every timeout in them was traced. The witness held in eight more seeds.
   At `566489e4`, 23 more had 380,032 acknowledged commands. Four of those were undone by G1123, and nothing else broke ownership, durability, order or a read. Two runs halted as O30 says. The witness held in five more seeds.
 - **Not run on the last code:** 100,000 seeds, and the standard scenarios other than `field` and `field-feeds`. A tester tried S1020's fix in eleven ways, and it held. No liar of the lab lures a reader, so G1000 has not been shown on real processes.
-- **Mended after their testers had left,** and rerun only with those testers' scripts: T1102's third fix, T1104's second, and G1100's second.
+- **Mended after their testers had left,** and rerun only with those testers' scripts: T1102's third fix, T1104's second, and G1100's second. At `836c85e1`, the 66 documented steps of format 9 worked. The stored worlds of formats 8 and 9 opened at `566489e4`.
 - **`make planted`** [caught 605 of 609](../planted.md) at `68561e21`. The other four are mended, and it has not run whole since.
 - The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
 - **Under a load of several hundred,** four tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
