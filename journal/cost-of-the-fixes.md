@@ -252,7 +252,7 @@ A report's p99 is 4 to 48 ms longer than in the table above. Those that are supe
 
 ## Riders, edges and calls that time out
 
-The same runs at `8eb7c8cf`, which has the fixes of G1001, G1100, G1102 and M1100. Every audit passed. These scenarios use no gateway, so G1122 and G1123 have their own costs in their files.
+The same runs at `8eb7c8cf`, which has the fixes of G1100 and G1102, and those of G1001 and M1100 that were later withdrawn. Every audit passed. These scenarios use no gateway, so G1122 and G1123 have their own costs in their files.
 
 | | `field`, before | after | `field-feeds`, before | after |
 | --- | --- | --- | --- | --- |

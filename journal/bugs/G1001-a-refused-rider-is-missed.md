@@ -1,6 +1,6 @@
-# G1001. A command missed the rider of a vehicle that a closed border keeps refusing
+# G1001. A command misses the rider of a vehicle that a closed border keeps refusing
 
-**State:** fixed. Refusals that outlast a copy's wait are [G163](G163-free-for-only-a-moment.md)
+**State:** open
 
 **Found by.** Two testers of the core, on real processes.
 
@@ -13,20 +13,8 @@ Each pinned copy raced the 20 ticks for which the rider is live, and always lost
 **Tried first.** Taking an answer that the rider is crossing as a dated release, so that its next sighting at the source counts as a refusal. On real processes, 13 of 60 commands were still `unknown`, against 6 of 20.
 A notice of such riders would treat them as their vehicle is, but summaries are hashed into blocks.
 
-**Fix.** Two things prove a return that no notice has shown: a search that finds the entity back in the source of its release, and `Missed` for a pinned copy in a region that had it before the pin. After either, copies wait for it in that region (`Pursuit::unseen_return`).
-That ends when a wait runs out, when a block or a search shows the entity elsewhere, or with a catch 70 ticks later. Only the choice of a route has changed, and a copy still ends by its own region's word alone.
+**Tried, and withdrawn.** Two things prove a return that no notice has shown: a search that finds the entity back in the source of its release, and `Missed` for a pinned copy in a region that had it before the pin. After either, copies waited for it in that region.
+On real processes all 18 commands then applied, in under 1.3 s. But if the source halted just after the border had opened, 1 to 3 riders of 12 had a command end as `unknown`, where none did before.
+And the outsider broke C4 in one run of four: under siege, 16 copies were `Missed` for an entity that had long been live in their region. By reading, such copies went on being sent to wait after the chase was over, and came after their `until`. That was not traced.
 
-**Cost.** A command for a rider whose vehicle has just been let in may first wait 70 ticks in the source, or for the source's return if that halts meanwhile.
-
-A tester of the clients measured that on real processes. Twelve buses stood at a closed border, and each one's rider got a stream of `set` from a far gateway. The border opened, and once all had crossed, two servers of the source alone were paused for 25 s.
-
-| | With the fix | Before it |
-| --- | --- | --- |
-| 150 ms away, speed 4, a halt 0.55 s after the opening | In two runs, 1 and 3 riders had one command `unknown` after 12.2 s | None in two runs. The longest took 1.0 s |
-| 600 ms away, speed 1, a halt 2 s after it | 2 and 1 riders, after 14 s | None in two runs. The longest took 2.6 s |
-| No halt | All applied. The longest took 1.8 s at speed 4, and 7.0 s at speed 1 | 0.8 s and 2.7 s |
-
-From 150 ms or less at speed 1 there was no difference. Nothing was lost, doubled or out of order, and the rider's later commands went through. `Pursuit::route` prefers `unseen_return`, so a copy waits in the source, and only that region's word ends it.
-This widens known issue K45. The fix stays, since the old bug needed no fault and lasted as long as the closure.
-
-**Tests.** `the_rider_of_such_a_vehicle_is_commanded_in_time` and `a_distant_client_commands_the_rider_of_a_refused_vehicle` were seen to fail without the fix. `commands_follow_a_refused_rider_in_order_when_the_border_opens` guards the order.
+**Tests.** `the_rider_of_such_a_vehicle_is_commanded_in_time` is expected to fail.

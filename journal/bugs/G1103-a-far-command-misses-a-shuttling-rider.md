@@ -9,7 +9,7 @@ Such a call is held whatever its timeout, for five minutes of the exercise, and 
 It takes stays that are no longer than about the round trip: at speed 1 and 300 ms, the longest call took 2.9 s.
 
 **Cause.** This was read from the code and the blocks. No notice shows a rider's release, so only the answer `Crossing` counts as a move (`Pursuit::on_obstacle`). Copies that come so late are answered `Missed` or `NotHere`, so no chase begins and no copy lies in wait.
-The fix of [G1001](G1001-a-refused-rider-is-missed.md) needs an arrival that no notice has shown, and here each is shown. Those arrivals also count as progress, which holds the caller.
+The withdrawn fix of [G1001](G1001-a-refused-rider-is-missed.md) needs an arrival that no notice has shown, and here each is shown. Those arrivals also count as progress, which holds the caller.
 
 **Tried.** No fix was tried, for lack of time. A likely one is to count an arrival as a move when the entity was last known to be live elsewhere.
 

@@ -42,9 +42,6 @@ pub(super) struct Pursuit {
     refusal: Option<Route>,
     /// The last such guess that has proved wrong, unless the entity has come that way since.
     disproved: Option<Route>,
-    /// The way to wait for it in a region to which it has come back with no notice of that, as the rider of a
-    /// refused vehicle does, and when it was there. A pinned copy may never be in time for so short a stay.
-    unseen_return: Option<(Route, Tick)>,
     /// Whether a block has shown its last release, so that we know when that was.
     is_release_dated: bool,
     /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
@@ -78,7 +75,6 @@ impl Pursuit {
             escapes: 0,
             refusal,
             disproved: None,
-            unseen_return: None,
             is_release_dated: false,
             progress,
         }
@@ -119,19 +115,15 @@ impl Pursuit {
 
     /// Whether copies that wait by this route still have a prospect.
     pub fn may_come_by(&self, route: Route, played: Tick) -> bool {
-        if let Some((way_back, _)) = self.unseen_return {
-            return way_back.region == route.region;
-        }
         let is_its_way =
             self.refusal.map_or(self.disproved != Some(route), |way_back| way_back == route);
         self.is_chasing(played) && is_its_way
     }
 
     /// The last tick for which a copy should wait, unless the entity crosses again meanwhile.
-    pub fn ambush_ends(&self, played: Tick) -> Tick {
+    pub fn ambush_ends(&self) -> Tick {
         let lap = self.stay_ticks.min(RESTLESS_TICKS) * STAYS_PER_LAP;
-        let from = if self.unseen_return.is_some() { played } else { self.moved_at };
-        from.plus(lap.max(AMBUSH_TICKS))
+        self.moved_at.plus(lap.max(AMBUSH_TICKS))
     }
 
     /// Where a new run of copies may go in this send.
@@ -143,8 +135,7 @@ impl Pursuit {
         };
         let ambush = self.refusal.or(way_in.map(|_| Route { region, awaits: way_in }));
         let pinned = (self.is_located && send >= self.not_before).then_some(Route::to(region));
-        let way_back = self.unseen_return.map(|(route, _)| route);
-        way_back.or(ambush.filter(|_| self.is_chasing(played))).or(pinned)
+        ambush.filter(|_| self.is_chasing(played)).or(pinned)
     }
 
     /// Starts a search, if one is needed and its time has come.
@@ -198,10 +189,6 @@ impl Pursuit {
             }
             Lead::Live(region, _) if self.holder() == Some(region) => {}
             Lead::Live(region, tick) => {
-                let is_back = self.place.source() == Some(region) && tick > self.moved_at;
-                let way_back = Route { region, awaits: Some(self.place.region) };
-                self.unseen_return =
-                    (is_back && !self.is_release_dated).then_some((way_back, tick));
                 self.is_located = true;
                 self.on_entry(Place::live(region, tick));
             }
@@ -242,7 +229,7 @@ impl Pursuit {
 
     /// Takes a place that a block has shown, or that the caller has hinted at.
     pub fn on_news(&mut self, place: Place, send: u64) {
-        (self.is_located, self.search, self.unseen_return) = (place.is_live(), None, None);
+        (self.is_located, self.search) = (place.is_live(), None);
         if place.is_live() {
             self.on_entry(place);
             (self.misses, self.not_before, self.moved_at) = (0, 0, place.tick);
@@ -260,7 +247,6 @@ impl Pursuit {
     pub fn on_caught(&mut self, (route, pin): (Route, Tick), tick: Tick) {
         self.on_answer(tick);
         (self.has_given_up, self.escapes) = (false, 0);
-        self.unseen_return.take_if(|(_, returned)| tick.since(*returned) >= AMBUSH_TICKS);
         // Each crossing wastes a round trip's copies, so a catch late in a short stay ends no chase.
         let is_early = tick.since(pin).saturating_mul(ROUND_TRIPS_PER_STAY) <= self.stay_ticks;
         if route.awaits.is_none() && is_early {
@@ -301,13 +287,8 @@ impl Pursuit {
         let has_left = self.holder() == Some(route.region) && self.place.tick < tick;
         match why {
             Obstacle::Missed if route.awaits.is_some() => {
-                self.unseen_return.take_if(|(way_back, _)| way_back.region == route.region);
                 self.moves = 0;
                 return;
-            }
-            // It was there before the pin, and has come in since. Any way in ends a wait, so none is named.
-            Obstacle::Missed if has_left && self.place.tick < pin => {
-                self.unseen_return = Some((Route { awaits: Some(route.region), ..route }, tick));
             }
             Obstacle::Crossing(to) if is_news || has_left => {
                 self.is_located = false;
@@ -344,7 +325,6 @@ impl Pursuit {
             self.forget_refusal();
         }
         self.disproved.take_if(|route| *route == way_in);
-        self.unseen_return.take_if(|(route, _)| Some(route.region) != place.source());
         self.move_to(place);
     }
 
@@ -370,7 +350,6 @@ impl Pursuit {
     fn guess(&mut self, region: RegionId) {
         if self.holder() != Some(region) {
             self.place = Place { region, basis: Basis::Guess, ..self.place };
-            self.unseen_return = None;
         }
         self.is_located = true;
     }

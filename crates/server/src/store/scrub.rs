@@ -31,7 +31,7 @@ impl Store {
     /// Reads a little more, if a scrub is due or under way. Call it after [`Store::age`].
     pub fn scrub(&mut self) {
         let (now, enough) = (self.index.horizons.run_length(), self.reads() + SCRUB_BYTES);
-        if now >= self.scrub.last_read + SCRUB_EVERY {
+        if self.scrub.left.is_empty() && now >= self.scrub.last_read + SCRUB_EVERY {
             self.scrub.left = self.all_history();
         }
         while self.reads() < enough
@@ -43,23 +43,15 @@ impl Store {
         }
     }
 
-    /// A start reads all the blocks, but only the checkpoints that it loads.
-    pub(super) fn begin_scrub_of_checkpoints(&mut self) {
-        self.scrub.left = self.checkpoints().collect();
-    }
-
     fn all_history(&self) -> Vec<Unread> {
-        let blocks = self.index.regions.iter().filter_map(|(&region, stored)| {
-            Some(Unread::Blocks { region, first: Height(0), last: stored.blocks.last()?.0 })
-        });
-        blocks.chain(self.checkpoints()).collect()
-    }
-
-    fn checkpoints(&self) -> impl Iterator<Item = Unread> {
-        self.index.regions.iter().flat_map(|(&region, stored)| {
-            let whole = move |&height| Unread::Chunks(ChunkRequest { region, height, offset: 0 });
-            stored.written.keys().map(whole)
-        })
+        let mut all = Vec::new();
+        for (&region, stored) in &self.index.regions {
+            let blocks = |last| Unread::Blocks { region, first: Height(0), last };
+            let chunks = |height| Unread::Chunks(ChunkRequest { region, height, offset: 0 });
+            all.extend(stored.blocks.last().map(|(last, _)| blocks(*last)));
+            all.extend(stored.written.keys().copied().map(chunks));
+        }
+        all
     }
 
     /// Reads one block or chunk, and returns what follows it.
