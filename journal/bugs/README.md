@@ -117,11 +117,11 @@ The ids are those of [the older faults](../older-faults.md).
 
 ### Still to do
 
-- **Lost data and wrong answers with a fix left to try:** the rest of G1123; K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102; G1121's second try.
+- **Lost data and wrong answers with a fix left to try:** G1130, which has had no attempt; the rest of G1123; K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102; G1121's second try.
   By their files these need a new format or protocol: K7, K15, K18, K30, B1002, G1101, M832, A21, K1, and B732 in a branch.
 - **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
 - The fixes of B1001, B1002, G809, G955, G1001, G1041, G1121 and M1100 were withdrawn, and so were parts of M713's (C1001) and K17's.
-- **Open parts with no test of their own:** the rest of G1123, which is a race. T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
+- **Open parts with no test of their own:** G1130, and the rest of G1123, which is a race. T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
 - **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
   Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
 - **Clients' records.** At `68561e21`, 51 seeds with 248,269 acknowledged commands showed G1030 and G1001. After the last fixes, 48 seeds at `29cecb76` and 8 at `850b6bb9` had 307,605 acknowledged commands and 37,341 applied rows.
@@ -1120,3 +1120,4 @@ The ids are those of [the older faults](../older-faults.md).
 - [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
 - [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command (**open** in part)
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border (**open**)
+- [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state (**open**)
