@@ -64,6 +64,8 @@ pub enum Clause {
     Format10,
     /// Retires the key of a server that has no seat. Any other is retired by the loss of its last.
     Retire(ServerId),
+    /// Blocks are played by the rules of format 11 from now on. Only an older world needs it.
+    Format11,
 }
 
 /// What agencies sign.
@@ -88,9 +90,12 @@ impl Amendment {
     /// that. The council enacts it by itself.
     pub fn upgrading(world: &World, edition: &Edition) -> Option<Self> {
         let lacks_crews = world.is_older_than_its_council() && !edition.has_crews();
-        let crews = lacks_crews.then_some(Clause::Crews);
-        let rules = (!edition.plays_format10()).then_some(Clause::Format10);
-        let clauses = Vec::from_iter(crews.into_iter().chain(rules));
+        let lacking = [
+            lacks_crews.then_some(Clause::Crews),
+            (!edition.plays_format10()).then_some(Clause::Format10),
+            (!edition.plays_format11()).then_some(Clause::Format11),
+        ];
+        let clauses = Vec::from_iter(lacking.into_iter().flatten());
         (!clauses.is_empty()).then(|| Self::to(edition, clauses))
     }
 

@@ -88,7 +88,7 @@ impl Amendment {
                 let is_known = region.index() < edition.groups().len();
                 Some([is_known.then(|| edition.steward(*region)), Some(*agency)])
             }
-            Clause::Crews | Clause::Format10 => Some([None, None]),
+            Clause::Crews | Clause::Format10 | Clause::Format11 => Some([None, None]),
             Clause::Admit(_) | Clause::Quotas { .. } | Clause::Expel { .. } => None,
         });
         let concerned = concerned.collect::<Option<Vec<_>>>()?;

@@ -49,10 +49,10 @@ fn give(crews: &mut Crews, server: u16, bill: Bill) {
 }
 
 #[test]
-fn a_world_of_format_9_takes_up_format_10_by_itself() {
+fn a_world_of_format_9_takes_up_our_format_by_itself() {
     let mut crews = Crews::with(|charter| charter.format = Format(9));
     crews.run_ms(10_000);
-    assert!(crews.node(0).world().edition().plays_format10());
+    assert!(crews.node(0).world().edition().plays_format11());
     assert_eq!(crews.entry(7).enacted, EditionId(1));
     assert_eq!([HOME, BORDERING].map(|it| crews.replica(0, it).edition), [EditionId(1); 2]);
     crews.assert_level();
