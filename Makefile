@@ -1,5 +1,5 @@
-.PHONY: build guided web map demo bench bench-readers planted mutants fuzz outsider witness test test-venv test-build \
-	test-lints test-docs test-product test-planted test-web test-simulated test-processes test-clients test-bridges test-witness test-outsider
+.PHONY: build guided web map demo bench bench-readers planted planted-check bug-index mutants fuzz outsider witness test test-venv test-build \
+	test-lints test-docs test-product test-web test-simulated test-processes test-clients test-bridges test-witness test-outsider
 
 # `make build PROFILE=dist` builds for a package, into target/dist.
 PROFILE = release
@@ -140,8 +140,12 @@ planted:
 		$(if $(TREES),--trees $(TREES)) $(if $(RESUME),--resume) "$(BUG)"
 
 # Builds nothing: every planted bug must still fit the source, and every test that it names exist.
-test-planted:
+# It is no part of `make test`, since it fails whenever code moves. Run it before `make planted`.
+planted-check:
 	python3 -m lab.planted.plant --check
+
+bug-index:
+	python3 -m lab.suite.bug_index
 
 # Mutation testing: `make mutants [CRATES="group server"] [FILES="catch_up.rs chain/*.rs"] [ITERATE=1]
 # [JOBS=4]`. See lab/mutants/run.py. Needs Python 3.11 and cargo-mutants.

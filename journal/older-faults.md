@@ -1,6 +1,6 @@
 # Older ways in which Baton failed, at 066d6f8d
 
-A reader gathered these from the journal, the documents and the tests. [The list of bugs](bugs/README.md#state) says what has become of each.
+A reader gathered these from the journal, the documents and the tests. [The list of bugs](bugs-at-format-10.md#older-faults) says what has become of each.
 
 Everything here was **read. Nothing was built or run.** "Code read" marks the few rows that were also checked in the source; the rest rely on the journal and the documents.
 

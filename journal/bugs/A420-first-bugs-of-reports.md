@@ -1,5 +1,7 @@
 # A420 to A422. The first bugs of position reports
 
+**State:** fixed
+
 None was released. The tests are in `crates/client/tests/session/reports.rs`.
 
 | | what went wrong | found by | fix | test |

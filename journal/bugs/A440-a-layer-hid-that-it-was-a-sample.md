@@ -1,5 +1,7 @@
 # A440: A GeoJSON layer did not say that it was a sample
 
+**State:** fixed
+
 With `limit`, `/v1/entities.geojson` left entities out, and nothing in the answer showed it. TAK's feed and the map's view both said so.
 It was found by reading, while samples were given priorities.
 

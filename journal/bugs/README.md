@@ -1,238 +1,124 @@
 # One file for each bug
 
-Each file says how a bug showed, what caused it, how it was fixed, what the fix cost and which tests show it. Its part *Attacked* says what a second reader tried.
-Its line *Found by* says who found the bug: a reader, or the checker or test that showed it. Where nobody wrote that down, it says so.
-A bug's name is a letter for its area and a number. It is fixed unless its line says otherwise, and [the README](../../README.md#known-issues) describes what is left.
-Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
+Each file says how a bug showed, what caused it, how it was fixed and which tests show it.
+A bug's name is a letter for its area and a number. Bugs from before `b7cb232` are together in
+[bugs.md](../bugs.md), and [another page](../bugs-at-format-10.md) has the leads that were
+open at format 10.
 
-## State
+`make bug-index` writes this page from each file's title and its line `**State:**`. Do not edit it.
 
-[The README](../../README.md#known-issues) lists the open bugs, worst first. It marks those that have no test. K83, K88, K92, K93 and R905 are open too, in the tests alone.
-[Found in format 9](#found-in-format-9) lists all that was found at `066d6f8d` or in its fixes. A find in a fix is often in that fix's own file.
+## Open, wholly or in part
 
-### The first testers' finds at 066d6f8d
+- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means
+- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out
+- [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
+- [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted
+- [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
+- [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
+- [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints
+- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew
+- [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link
+- [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars
+- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late
+- [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again
+- [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited
+- [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
+- [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions
+- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives
+- [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly
+- [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff
+- [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32
+- [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK`
+- [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
+- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a closed border keeps refusing
+- [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
+- [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
+- [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge
+- [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
+- [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock
+- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
+- [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state
+- [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities
+- [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks
+- [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold
+- [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times
+- [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id
+- [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
+- [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause
+- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
+- [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
+- [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
+- [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding
+- [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
+- [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
+- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
+- [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
+- [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
+- [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
+- [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice
+- [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
+- [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
+- [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
+- [K44](K44-two-dead-seats-stop-every-region.md): Two dead seats of the council stop every region
+- [K45](K45-a-command-waits-for-its-copy.md): A command waits for an unreadable region that has its copy
+- [K46](K46-two-slow-runs-that-were-not-traced.md): Two slow runs that were not traced (K46 and K50)
+- [K48](K48-no-seat-changes-in-a-pause.md): In a pause, no seat changes, no lost disk rejoins and no doubt ends
+- [K49](K49-short-of-cpu.md): Short of CPU, a crew stalls for longer than its bound
+- [K51](K51-a-halted-home-blocks-its-keys.md): A halted region blocks its share of all new keys and removals
+- [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
+- [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute
+- [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds
+- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
+- [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds
+- [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
+- [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined
+- [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced
+- [K85](K85-a-bad-leader-lasts-longer.md): A slow or censoring leader lasts two to six blocks longer than in format 8
+- [K87](K87-commands-after-a-gap-or-a-start.md): Commands end as unknown after a gap, and a first command is slower
+- [K88](K88-the-simulator-demands-less.md): The simulator demands less than in format 8
+- [K92](K92-tests-that-need-an-idle-machine.md): The outsider's and the demo's tests fail on a busy machine
+- [K93](K93-gaps-in-the-outside-checks.md): The outside checks excused too much, and left faults out
+- [K94](K94-expected-failures-went-with-no-fix.md): Expected failures were removed with no fix
+- [K95](K95-checks-never-run.md): Some checks have never been run
+- [L9](L9-full-link-deposes.md): An attack that filled a small link deposed an honest leader
+- [L61](L61-halted-for-a-mate-on-a-small-link.md): A group with f liars halted until a mate on a small link had caught up
+- [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it
+- [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands
+- [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
+- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment
+- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past
+- [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
+- [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat
+- [M832](M832-evidence-that-readers-refuse.md): After a change of seats, readers refuse a true proof of a false block or a fork
+- [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
+- [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start does not notice a rotten checkpoint
+- [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
+- [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack
+- [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked
+- [R30](R30-links-below-the-least.md): An agency and its server can fill a link that is smaller than a world needs
+- [R707](R707-restart-overruns-budget.md): After a restart, a data folder passed its budget
+- [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group
+- [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful
+- [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s
+- [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gave back a key that the first had changed
+- [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
+- [R902](R902-a-moved-recording-was-called-at-risk.md): A recording that had been moved was called at risk
+- [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
+- [R1000](R1000-a-copy-at-the-same-path.md): A copy at the same path hid its original's death
+- [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill
+- [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
+- [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
+- [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
 
-| the testers' names for it | bug | state |
-| --- | --- | --- |
-| command_applies_twice, applied_command_called_expired | G700 | fixed |
-| kept_tick_called_gone, kept_tick_called_gone_after_rot | G701 | fixed |
-| liars_stop_gateways_clock | G702 | fixed |
-| watch_keeps_relabelled_entity | G703 | fixed |
-| find_by_name_gives_another_name, find_by_name_needs_unnamed_region | G704 | fixed |
-| admitted_agency_unknown_to_send, python_frame_loses_new_agency, rekey_locks_out_other_machine | G705 | fixed |
-| offer_blocks_own_name | G706 | fixed |
-| view_token_cannot_look_up | G707 | fixed |
-| priority_crowds_out_agency | G708 | fixed |
-| raised_quota_stops_commands, lowered_quota_starves_gateway | G709 | fixed |
-| admitted_agency_cannot_command | G710 | fixed |
-| unread_views_fill_gateway | G711 | fixed |
-| gateway_aborts_under_ulimit | G712 | fixed |
-| expelled_gateway_says_unknown | G730 | fixed |
-| python_unavailable_took_effect | G731 | fixed |
-| refused_report_applies_later, paused_removal_takes_effect, refused_rows_take_effect | G732 | fixed |
-| keyed_spawn_gets_removed_id, old_keyed_spawn_wins | G733 | fixed |
-| keyed_spawn_overtakes_retire | G734 | fixed |
-| first_report_loses_kind_and_label | G735 | fixed |
-| tolerance_drops_report | G736 | fixed |
-| removal_leaves_spawned_entity | G737 | fixed |
-| large_fleet_never_appears, keyed_spawns_time_out_in_turn | G738 | fixed |
-| killed_removal_leaks_quota | G739 | fixed |
-| grpc_reports_fill_gateway, reports_overrun_memory_limit | G740 | fixed |
-| bad_word_fails_whole_batch | G741 | fixed |
-| relocate_loses_history | M700 | fixed |
-| relocate_drops_recorders_ticks_unwarned | M701 | fixed |
-| slow_newcomer_halts_council | M702 | fixed, but for M717 |
-| status_passes_stopped_region | M703 | fixed |
-| countersigned_pause_names_wrong_groups | M704 | fixed |
-| carried_change_called_refused | M705 | fixed |
-| refused_approval_is_enacted | M706 | fixed |
-| pause_drops_planned_speed | M707 | fixed |
-| stopped_relocation_is_forgotten | M708 | fixed |
-| late_speed_change_leaps | M713 | fixed unless some seats had seen its quorum in time. That part is **open** |
-| liar_backdates_change | M714 | fixed, but for 0.1 s for each round |
-| silent_leaders_stall_busy_group, wiped_leaders_stall_busy_group | O83 | fixed for wiped seats. Silent ones cost 5 to 8 s, and were 18. **Open** |
-| dead_recorder_with_same_path_unwarned | R700 | fixed |
-| dead_recorder_of_five_unwarned | R701 | fixed |
-| recorder_forgets_archived_parts | R702 | fixed |
-| truncated_part_passes_audit | R704 | fixed |
-| branch_silent_about_cut | R705 | fixed |
-| history_dropped_below_budget | R706 | fixed |
-| restart_overruns_history_budget | R707 | **open** |
-| branch_revives_removed_key | R708 | fixed |
-| custody_wrong_after_gap | R709 | fixed |
-| late_upgrade_calls_founding_forged | R710 | fixed |
-| export_denies_admitted_agency | R711 | fixed |
-| killed_world_runs_after_upgrade | R712 | fixed |
-| old_rot_halts_group | R713 | fixed, but for the newest segment |
-| renamed_folder_halts_group | R714 | **open** |
-| late_init_disks_never_starts | R715 | fixed |
-| slow_return_replays_all_history | R716 | fixed |
-| numeric_name_commands_another_entity | T700 | fixed |
-| merged_header_drops_the_cue_column | T701 | fixed |
-| cue_sets_off_another_row | T702 | fixed |
-| list_saved_as_csv_plays_rows_twice | T703 | fixed |
-| uncalculated_formulas_play_at_once | T704 | fixed |
-| geoarrow_crs_is_ignored | T705 | fixed |
-| thousands_point_read_as_decimal | T706 | fixed |
-| branch_refuses_list_with_a_name, branch_refuses_event_list_with_names | T707 | fixed |
-| admitted_agency_cannot_use_names | T708 | fixed |
-| recording_cannot_settle_an_unknown_row | T710 | fixed |
-| halted_region_holds_up_the_whole_list | T712 | fixed |
-| sumo_hangs_on_sigterm | B700 | fixed |
-| tak_marker_lost_in_halt, tak_late_after_outage | B701 | fixed |
-| removal_in_pause_lost | B702 | fixed |
-| deletion_after_restart_lost | B703 | fixed |
-| sumo_ends_early_after_load_state | B704 | fixed |
-| sumo_ahead_after_outage | B705 | fixed |
-| sumo_stalls_on_halted_region | B706 | fixed, but for B740 |
-| tak_drop_track_ignored | B707 | fixed |
-| tak_deleted_marker_returns, overtaken_packet_wins | B708 | fixed, but for B732, B744 and B800 |
-| dis_marking_cut | B709 | fixed |
-| dis_start_not_sent | B710 | fixed |
-| cot_stale_at_resume | B711 | fixed |
-| the map's ten faults, and six smaller ones | B712 to B722 | fixed, but for B743 |
-| three smaller faults of the map: "standing" at a dead border, a vehicle drawn inside a region that refused it, and a gap with `--with` | B802 to B804 | fixed |
-| ordinary files that were refused or misread | T709, T717, T901 | fixed. A short row of CSV is refused, with the cause |
-| a run of CI that hung, and nginx | B700, T711 | fixed |
-| a stampede at f = 2 that did not drain | L900 | **open**. That this is its cause is inferred |
-| three seeds that aborted a server | S700 | fixed |
-| seeds 909101113, 10909100412 and 909101356, and those with unanswered commands while agencies change | R30, O31, M501, G709 | traced in K83. The first two are R30, which is **open** |
+## Not bugs, or not reproduced
 
-### Older faults
+- [K13](K13-a-halted-front-region.md): A world is called interrupted when its furthest region halts
+- [K16](K16-counts-and-stale-regions.md): Stale regions show retired entities, and counts can be off by those that cross
+- [K42](K42-groups-stood-in-storms-at-f-2.md): In the storms after sieges at f = 2, groups stood for 25 s
+- [K90](K90-causes-that-are-only-inferred.md): Failures of the outside checks whose causes are only inferred
+- [K91](K91-failures-never-explained.md): Older failures that were never explained
 
-The ids are those of [the older faults](../older-faults.md).
-
-| state | ids |
-| --- | --- |
-| fixed | G176, L561, M501, O31, O70, O71, K2, K3, K6, K8, K9, K11, K12 (M715), K14, K19, K20 (M536), K29, K31, K41, K47, K53, K64, K70's export, K80 (B700, T711), K81 (S701), K84, K86, K100 |
-| fixed in part | A21, A23, G163, L404, R70, K1, K4, K5 (not if every disk has rotted), K7, K10, K17, K22, K23, K28 (not run under systemd), K30, K32, K55 (T710), K63, K89 (not the witness) |
-| fixed in the documents | K66 |
-| not a bug | K13, K16 |
-| open, with a proof that a second reader upheld | K21, K34, K40 with a dead mate, K51 for new keys, K68 |
-| open, with an argument that a fix needs a new format or protocol, which nobody has checked | K15, K18, and the rest of A21, K1, K7 and K30 |
-| open, with a way to a fix in its file | O30, R714, K45, the rest of K51 |
-| open, with a file and no fix built | G303, L531, R30, K24 to K27, K33, K35, K43, K44, K46, K48, K50, K52, K54, K61, K67, K83, K85, K87, K88, K92, K93, K95 |
-| not reproduced | K42, K82 (perhaps G903). K90 and K91 were only read |
-| left, since they need speed or features | K49, K60, K62, K65, K69, the rest of K70 |
-
-### Still to do
-
-- **Lost data and wrong answers with a fix left to try:** G1130, which has had no attempt; the rest of G1123; K87, M831; the rest of K4, R1021, K10, M713, B743, R1000, T1004 and T1102; G1121's second try.
-  By their files these need a new format or protocol: K7, K15, K18, K30, B1002, G1101, M832, A21, K1, and B732 in a branch.
-- **Halts with no fix built:** O30, R714, M717, M1020, C621, R725, R713's newest segment, S1001, S1002, K44, K45, K48, K51.
-- The fixes of B1001, B1002, G809, G955, G1001, G1041, G1121 and M1100 were withdrawn, and so were parts of M713's (C1001) and K17's.
-- **Open parts with no test of their own:** G1130, and the rest of G1123, which is a race. T1004 in a workbook that was saved again, or beyond a column's range. T1104's row that a recording shows as rejected, which waits for the world to play. R1021's wait for a checkpoint while a server is dead, which is by reading.
-- **Seeds.** Of about 14,800 new ones, twelve failed: G950, G951, G952, S900, two of R30, and six halts of O30 that the simulated operators end since G956. 1100002000909100441 once left a command unanswered, and is not traced.
-  Of 16,200 more at `68561e21`, six failed: S1000, two of S1001, two of S1002, and one that fits G303. Of 7,400 at `2c51e85b`, seven failed: two of S1020, two of S1002, two of R30, and S1030. None forked or lost anything.
-- **Clients' records.** At `68561e21`, 51 seeds with 248,269 acknowledged commands showed G1030 and G1001. After the last fixes, 48 seeds at `29cecb76` and 8 at `850b6bb9` had 307,605 acknowledged commands and 37,341 applied rows.
-  None was lost or answered wrongly, and one seed showed G1002. They lost no disk beside a liar, and killing a process loses no unsynced write.
-  At `c9ae4b2d`, 25 more runs with f = 1 to 3 had 268,972 acknowledged commands and 192,558 verdicts of handoffs, and none broke ownership, durability, order or a read. Not every timeout in them was traced. The witness held in eight more seeds.
-  At `566489e4`, 23 more had 380,032 acknowledged commands. Four of those were undone by G1123, and nothing else broke ownership, durability, order or a read. Two runs halted as O30 says. The witness held in five more seeds.
-- **Not run on the last code:** 100,000 seeds, and the standard scenarios other than `field` and `field-feeds`. A tester tried S1020's fix in eleven ways, and it held. No liar of the lab lures a reader, so G1000 has not been shown on real processes.
-- **Mended after their testers had left,** and rerun only with those testers' scripts: T1102's third fix, T1104's second, and G1100's second. At `836c85e1`, the 66 documented steps of format 9 worked. The stored worlds of formats 8 and 9 opened at `566489e4`.
-- **`make planted`** [caught 605 of 609](../planted.md) at `68561e21`. The other four are mended, and it has not run whole since.
-- The witness stalls single groups, but did not find G700 at `066d6f8d`. The simulator plays no admission in two steps, nor an upgrade to format 10.
-- **Under a load of several hundred,** four tests of late recorders can give up ([R905](R905-two-tests-needed-a-quick-machine.md)).
-  `test_tables_that_wait_their_turn_take_little_memory` peaked at 634 to 660 MB of its 700.
-- **Tests that nobody has seen fail without their fix,** though most of their scripts did: A800, B714, B727, B730, B731, B733, B735, B736, B741, B801, B809, G730, G740, G743, G744, G800, G802, G803, G806, G808, K11, K14, K30, K31, K70, M536, M801, M802, M830, O82, O83,
-  R709, R710, R716, R717, R719, R723, R802, T804, T805, and most second fixes. The second fix of R702, three second fixes of the gateway, and R1004's text have no test.
-- **Files of unreleased builds.** A `recorder.place`, an empty `keys/changed-…` and TAK's tombstones that `cf6b6b27` wrote are not understood any more. No release wrote them.
-- **Leads:**
-  - After a kill, K29's fix may count an outage as 20 s longer than it was. Once in 13 runs, the status was not well 15 s after a change of address.
-  - An `unknown` removal once took its entity after a later `drive`, before G900's fix. A table that waits for a gateway's memory across a resume may count as from the new run (G1040).
-  - Twenty calls once failed 7 to 16 s after a cut, and twelve runs did not repeat it. Finds once timed out 6 to 9 s after a cut of two minutes. A row with no tick was once `out_of_range` around an outage.
-  - A report for a rider once ended as `unknown` with one server down, perhaps by G1001. The DIS feed once had a gap of 2 s for a sound region.
-  - The tag `(1:100)` is read as GDAL's list of `100`, and a null in a list of tags as the tag `None`. `['O'Brien', 'b']` is refused. Names that were saved as `7.0` or `NA` stay so.
-  - If all servers die while `record --until` waits for checkpoints, it exits with 0 and does not say that some are missing. So does a new recording that begins after its `--until`, with a warning.
-  - Reports on three gateways once ended as `unknown` within 0.2 s, as a slowdown was decided 0.7 s late. A script for it did not repeat that.
-  - A table with no tick whose call had timed out stood against its caller's next in 2 rounds of 280. A report from before a removal once moved the key's new entity, when it was sent 12,000 ticks later.
-  - A gateway whose key was retired answered `unknown` with no ticket. On links of 250 and 400 KB/s, a gateway took over 30 s to recover from a cut, and tickets stayed open for a minute.
-  - Three spawns once applied about 6,600 ticks after their call, through a gateway that had been frozen twice for 30 s at a high speed. Python's `report` through a distant gateway is dated about 8 ticks later than HTTP's.
-  - Two CSV files from Excel that are joined with `cat` are refused for the second byte order mark.
-- **Leads that reading showed to be no bug:** the player's count of f servers only decides when it asks for the time. A grandparent's `unknown` row stays unknown in a branch of a branch. T901 has three more. A gateway that shows only the next planned pause (M902).
-
-## Consensus and old disks
-
-- [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
-- [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks
-- [C3](C3-two-liars-draw-a-replica-on.md): Two liars halt a group of seven for good
-- [C4](C4-two-replicas-locked-in-turn.md): Two liars keep a group of seven from committing by locking two replicas in turn
-- [C5](C5-a-block-beyond-a-pause.md): A lying leader holds its region still through a step, or short of a pause
-- [C6](C6-a-halt-takes-ever-more.md): A halted region takes ever more time and memory
-- [C7](C7-slow-to-resume.md): After a long halt, a healed group takes ten seconds and more to resume
-- [C8](C8-three-liars-of-ten.md): Three liars of ten hand the lead round among themselves
-- [C9](C9-slow-when-a-liar-relents.md): A halted group is slow to go on when its liar relents
-- [C10](C10-old-block-holds-up-a-resume.md): A long block that had waited out a pause held up the resume
-- [C11](C11-a-connected-server-that-never-votes.md): A halted group waits out the round of a server that is connected and never votes
-- [C12](C12-a-short-list-behind-long-ones.md): A liar's refusal ended round 0 while a mate waited for a short list
-- [C13](C13-blame-without-a-probe.md): A replica blamed its leader for its own full link, without having probed
-- [C14](C14-loan-on-a-fast-clock.md): On a fast clock, a late echo used up the leader's loan several times too quickly
-- [C15](C15-an-outline-that-was-asked-for.md): A replica that had caught up found a fresh block stale
-- [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
-- [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
-- [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
-- [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks
-- [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine
-- [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead
-- [C30](C30-a-retired-proof-of-a-fork.md): A proof of a fork that was retired on its way halted a sound group
-- [C31](C31-an-old-disk-behind-a-slow-clock.md): An old disk went unnoticed if the clock was behind its numbers
-- [C32](C32-lost-requests-for-blocks.md): A group waited for a replica whose requests for blocks were lost
-- [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
-- [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
-- [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
-- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
-- [C42](C42-a-dead-mates-clock.md): A dead mate's last clock reading counted for ever, so one wrong clock halted its group
-- [L400](L400-a-fetch-across-a-merge-stopped-the-server.md): A server that fetched blocks across a merge stopped
-- [L401](L401-batches-without-proof-after-a-split.md): After a split a leader proposed batches that it could not prove
-- [L403](L403-a-region-short-of-a-pause.md): A region whose part ended early never got to a pause
-- [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it (**open**)
-- [L405](L405-a-newcomer-was-not-shown-the-split.md): A newcomer was not shown the block that seated it
-- [L406](L406-a-leaver-with-some-siblings-never-asked.md): A leaver that kept only some siblings never found out that it had left
-- [L407](L407-a-closing-that-only-a-liar-could-prove.md): A chain halted for good at a closing whose certificate only a liar held
-- [L408](L408-a-merge-behind-a-dead-newcomer.md): An upgraded world's regions stood still while one of their crew waited for a newcomer
-
-## Storage and health
-
-- [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
-- [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
-- [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
-- [S4](S4-history-lost-with-disks.md): Replacing disks or servers in turn lost the kept blocks
-- [S5](S5-waiting-for-lost-blocks.md): A client waited for blocks that no server had
-- [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
-- [S7](S7-never-catching-up.md): At a high speed, a server that was cut off never caught up
-- [S8](S8-all-downloads-at-once.md): A new disk downloaded all its checkpoints at once, and finished none
-- [S9](S9-recording-after-a-power-cut.md): A power cut made a whole recording unreadable
-- [S10](S10-restarts-never-trim.md): A server that restarted often never trimmed its disk
-- [S11](S11-checkpoints-pile-up.md): Checkpoints that waited for the disk piled up without limit
-- [S12](S12-an-outage-aged-the-log.md): Blocks were trimmed straight after an outage, before a client could read them
-- [S13](S13-read-errors-taken-for-absence.md): Other read errors were taken for absence or rot
-- [S14](S14-events-after-a-failed-sync.md): Events whose sync had failed were lost in a later power cut
-- [S15](S15-rot-never-mended.md): Rot in a checkpoint or a logged block was never mended
-- [S16](S16-giving-up-on-a-gap.md): A server gave up on its history too soon, or never
-- [S17](S17-ok-without-a-seat.md): A newcomer said `ok` before it had its seat
-- [S18](S18-lost-events-of-an-old-seat.md): A start warned of lost events that nobody was owed
-- [S19](S19-a-replay-tore-older-events.md): A power cut during a start took events that were durable
-- [S20](S20-no-mate-writes-the-newest-checkpoint.md): A new disk cannot catch up while all its mates' disks are too slow for the checkpoints
-- [S21](S21-status-0-just-after-a-cut.md): `baton status` exited with 0 just after a cut that left the connections open
-- [S22](S22-too-short-a-run-to-trim.md): A server that dies a moment after each start never trims its disk
-- [S30](S30-a-liars-offers-take-every-turn.md): A liar's old checkpoints take every turn among the offers
-- [S31](S31-a-crash-loop-beside-a-halted-region.md): A server that keeps dying never trims its disk if a region is halted, or it has lost a seat
-- [S40](S40-a-flood-from-many-addresses.md): A flood from many addresses kept out members whose addresses were not known
-- [S41](S41-a-stranger-used-up-the-open-files.md): A stranger could stop a server by using up its open files
-- [S42](S42-ok-with-a-hung-disk.md): A server whose disk had hung said that it was healthy
-- [S43](S43-rot-that-no-client-has-met.md): A rotted block was not fetched again unless a client had asked for it
-- [S44](S44-a-repaired-server-crashed-on-its-own-stamp.md): A repaired server crashed for ever on a stamp that it had made as a liar
-- [S45](S45-a-start-looked-like-a-flood.md): A server took its first few connections for a flood
-- [S46](S46-a-syn-that-ends-a-handshake.md): A stranger could pass the filter of knocks, and so have every member left out
-- [S47](S47-rot-side-by-side.md): Blocks that had rotted side by side were not fetched again
-- [S48](S48-compaction-beside-rot.md): Compaction dropped rotted blocks, and the server said that it lacked none
-- [S49](S49-a-row-of-rot-dropped-one-by-one.md): Compaction dropped a row of rotted blocks one by one
-- [S60](S60-disks-that-others-could-read.md): Other users of a machine could read a server's disk
-- [S61](S61-new-folders-not-synced.md): A power cut could take away a new folder, and the keys in it
-- [S500](S500-a-window-that-did-not-grow.md): A border's window did not grow on an empty link
-- [S501](S501-lateness-made-more-work.md): Being late made more work
-
-## Hostile agencies and colluders
+## Fixed
 
 - [A1](A1-frames-of-empty-items.md): One server took its peers' threads with frames of empty items
 - [A2](A2-a-block-that-no-client-can-get.md): One agency made a block that no client could be sent
@@ -254,9 +140,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [A18](A18-a-liar-slowed-a-mates-backfill.md): A liar made a mate pay for a whole long block with each piece
 - [A19](A19-set-aside-is-not-listed.md): Snapshots and exports omitted an entity that was set aside
 - [A20](A20-one-command-in-two-regions.md): One command retired a forgery in one region and the real entity in another
-- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means (**fixed in part**) (**open**)
 - [A22](A22-guests-beyond-both-quotas.md): Guests who have used up their host's spare room keep its vehicles out
-- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**fixed in part**) (**open**)
 - [A30](A30-a-detour-to-a-halted-region.md): A retirement went to a region that had long been halted, and waited for it
 - [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters
 - [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands
@@ -275,57 +159,124 @@ The ids are those of [the older faults](../older-faults.md).
 - [A70](A70-records-refill-too-fast.md): A small `records_max` refilled many times as fast as it says
 - [A71](A71-a-replaced-client-runs-on.md): After the clock was set back, the player's old client could run on for good
 - [A400](A400-checkpoints-held-up-the-start.md): A recorder's later checkpoints kept other regions from beginning
-- [A450](A450-a-fork-between-two-recordings.md): The audit passed two recordings that held the two sides of a fork
-- [A451](A451-names-as-people-type-them.md): A name could be dropped from a load, or match no filter
-- [A420](A420-first-bugs-of-reports.md) to A422: The first bugs of position reports
+- [A420](A420-first-bugs-of-reports.md): The first bugs of position reports
 - [A440](A440-a-layer-hid-that-it-was-a-sample.md): A GeoJSON layer did not say that it was a sample
 - [A441](A441-the-audit-ignored-a-spawns-extras.md): The audit passed a plain spawn whose entity had a key
-
-## Leaders
-
-- [L1](L1-two-liars-of-ten.md): Two liars of ten pass the lead to and fro
-- [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region
-- [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever
-- [L4](L4-no-echo.md): A leader that echoed no probe held every command back for 0.8 s
-- [L5](L5-patience-kept.md): A leader that stayed slightly in debt could be 200 ms late for ever
-- [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
-- [L7](L7-room-one-commit-ahead.md): A leader dropped a forwarded list, and was deposed as a censor
-- [L8](L8-slow-replica-blames.md): A replica that was slow itself found the leader's next block late
-- [L9](L9-full-link-deposes.md): An attack that filled a small link deposed an honest leader (**fixed in part**: the rest is known issue R30)
-- [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
-- [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
-- [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
-- [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders
-- [L14](L14-loan-deposed-honest.md): One agency could use up an honest leader's loan
-- [L15](L15-under-the-loan.md): A leader that held up every block a little was never charged
-- [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
-- [L20](L20-many-short-lists.md): Many short lists deposed an honest leader
-- [L21](L21-quorum-left-to-a-slow-mate.md): Liars can leave the quorum to a distant mate, and the leader is blamed
-- [L30](L30-batches-forwarded-again-and-again.md): Mates filled a leader's link with the same batches again and again
-- [L31](L31-forwards-to-a-mate-that-is-behind.md): A replica that was behind was kept so by what its mates forwarded
-- [L32](L32-a-long-wait-in-a-group-of-ten.md): A lying leader held a group of ten up for 2.3 s
-- [L33](L33-an-outage-before-the-first-tick.md): The simulator knew of no outage before the first tick
-- [L34](L34-a-refusal-that-no-replica-heard.md): A replica waited for chunks that its mates had refused
-- [L35](L35-a-refusal-outran-a-distant-vote.md): One liar's vote for no block outran a distant mate's vote
-- [L36](L36-a-last-batch-forwarded-in-vain.md): A stream's last batch stayed out if its forwarded copies were lost
-- [L37](L37-a-refusal-that-renewed-itself.md): One replica's refusal renewed itself, and a liar slowed every height for good
-- [L38](L38-waited-for-twice.md): A liar that seemed distant was waited for twice at one height
-- [L39](L39-a-slow-leader-kept-in-its-seat.md): A liar that seems distant keeps a slow leader in its seat, and its region behind
-- [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it
-- [L41](L41-refusals-in-turns.md): A leader had its mates refuse in turns, and each was overruled
-- [L42](L42-a-censor-that-fell-for-lateness.md): The drill of a censor passed without the check for censorship
-- [L50](L50-a-refusal-renewed-by-long-lists.md): A liar renewed an honest replica's refusal for good, with long lists
-- [L51](L51-a-silent-leader-among-mates-that-pause.md): A silent leader was never replaced while its mates paused again and again
-- [L52](L52-a-small-lateness-counted-twice.md): A small, steady lateness counts twice, and an honest leader is deposed on a fast clock
-- [L60](L60-blamed-for-what-a-mate-dropped.md): A mate that had dropped the leader's messages blamed the leader for the delay
-- [L530](L530-a-liar-took-the-lead-back-from-its-heir.md): A liar could take the lead straight back from its heir
-- [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands (**open**)
-- [L560](L560-a-proven-liar-was-named-heir.md): A proven liar was named as heir
-- [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead
-- [L61](L61-halted-for-a-mate-on-a-small-link.md): A group with f liars halted until a mate on a small link had caught up (**open**: a case of known issue R30)
-
-## Clients, the gateway and the tools
-
+- [A450](A450-a-fork-between-two-recordings.md): The audit passed two recordings that held the two sides of a fork
+- [A451](A451-names-as-people-type-them.md): A name could be dropped from a load, or match no filter
+- [A700](A700-a-vehicle-that-is-turned-back-stays-held.md): A vehicle that is turned back as it reaches a held border never leaves it
+- [A701](A701-a-command-starts-from-a-place-never-reached.md): A command in the tick of a report starts from a place that its entity never reaches
+- [A702](A702-a-border-puts-off-a-report.md): A report's 15 s of motion are put off while its entity waits at a border
+- [A800](A800-a-borrowers-invitation-outlasted-the-loan.md): A borrower's invitation outlasted the loan
+- [B700](B700-sumo-hung-when-stopped.md): `baton-sumo` said that it had stopped, and did not exit
+- [B701](B701-a-bridge-repeated-old-rows.md): What a bridge heard in a halt or an outage was lost or late
+- [B702](B702-a-removal-was-overwritten.md): A removal was forgotten if its id was used again
+- [B703](B703-a-deletion-after-a-restart.md): A restarted bridge dropped the deletion of a marker that it had not heard
+- [B704](B704-sumo-ended-early-from-a-saved-state.md): From a saved state, `baton-sumo` ended early and removed cars that were driving
+- [B705](B705-sumo-ran-on-in-an-outage.md): After an outage, SUMO's traffic was wrong for a minute
+- [B706](B706-a-halted-region-stalled-sumo.md): One halted group stalled SUMO's reports in the sound regions
+- [B707](B707-drop-track-was-ignored.md): Cursor-on-Target's way to cancel a track was ignored
+- [B708](B708-an-older-packet-won.md): An older packet beat a newer one, and a deleted marker came back
+- [B709](B709-a-marking-lost-its-last-sign.md): A DIS marking lost its last signs
+- [B710](B710-start-was-not-sent.md): A simulator that came up after the DIS bridge got no Start/Resume
+- [B711](B711-markers-were-stale-at-a-resume.md): The first Cursor-on-Target round after a resume could be stale when it was sent
+- [B712](B712-the-card-named-the-wrong-commander.md): The map named the wrong commander of a lent or inherited entity
+- [B713](B713-a-replay-hid-a-closure.md): A zoomed-out replay showed a closed region as open
+- [B714](B714-a-card-outlived-a-jump.md): After a jump in a replay, a card showed another time's entity
+- [B715](B715-a-refused-search-was-silence.md): The map took a refused search for a silent gateway
+- [B716](B716-a-backdrop-broke-the-labels.md): A backdrop with a place that is not on earth broke the map's labels
+- [B717](B717-the-map-dropped-a-planned-speed.md): The map's Pause called off a planned speed without asking
+- [B718](B718-unloaded-regions-were-live.md): The map called regions live that the gateway had not loaded
+- [B719](B719-the-map-guessed-the-time.md): The map showed tick 0 when its gateway did not know the time
+- [B720](B720-density-looked-exact.md): The map's count for a density looked exact
+- [B721](B721-curly-quotes-hid-the-form.md): A token in curly quotes left the map without its form
+- [B722](B722-smaller-faults-of-the-map.md): Six smaller faults of the map
+- [B723](B723-a-busy-gateway-ended-sumo.md): A busy gateway ended `baton-sumo`
+- [B724](B724-two-dis-bridges-shared-ids.md): Two agencies' DIS bridges sent different entities under one id
+- [B725](B725-a-bundle-with-no-lengths.md): A DIS bundle whose lengths were zero lost all but its first PDU
+- [B726](B726-the-feeds-gave-wrong-headings.md): DIS kept a report's heading after a `Drive`, and Cursor-on-Target never gave it
+- [B727](B727-a-frame-hid-loans.md): Python's data frame showed no loan
+- [B728](B728-sumo-never-ended-with-a-long-id.md): `baton-sumo` never ended if a car's id was too long for a key
+- [B729](B729-a-greeting-by-the-wrong-clock.md): A TAK bridge whose machine's clock was ahead dropped the server's greeting
+- [B730](B730-a-greeting-moved-a-track-back.md): A TAK event that was heard again moved its entity back
+- [B731](B731-a-silent-track-raced.md): A change of speed did not reach a track that was heard over 15 s ago
+- [B733](B733-a-slow-phone-was-ignored.md): A deletion or a move from a TAK phone with a slow clock was lost
+- [B734](B734-unread-tak-events-were-lost.md): A TAK bridge that started in a pause, before the servers, lost events
+- [B735](B735-a-greeted-track-overshot.md): After a new link, a TAK track went on for more than 15 s
+- [B736](B736-a-fast-phones-marker-came-back.md): A deleted marker from a phone whose clock was ahead came back with a new link
+- [B737](B737-a-stopped-entity-turns-back.md): An entity that is driven and then stopped faces as it was last reported
+- [B738](B738-from-now-in-an-outage.md): `baton-sumo --from-now` in an outage began the traffic late
+- [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early
+- [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
+- [B745](B745-a-new-link-throws-a-track-ahead.md): After a new link, a slow phone's track is thrown ahead
+- [B746](B746-a-departed-thing-stays.md): A thing that left the world while the bridge was down stays
+- [B801](B801-the-gateways-service-kept-a-retired-key.md): The gateway's service kept a retired key
+- [B802](B802-standing-at-a-dead-border.md): A vehicle at a dead region's border was "standing" on its card
+- [B803](B803-drawn-inside-a-closed-region.md): A vehicle was drawn inside a region that refused it
+- [B804](B804-a-gap-in-a-recorded-region.md): A replay's header named a gap in a region that had the tick
+- [B805](B805-a-busy-page-blamed-the-gateway.md): A busy page said that the gateway had stopped answering
+- [B806](B806-a-stalled-bridge-removed-things.md): A bridge that was stalled removed things that had never been silent
+- [B807](B807-the-feed-and-wall-time.md): TAK's markers expired in a pause with the servers off, and their speed ignored the clock's
+- [B809](B809-a-steered-entity-drove-backwards.md): A reported entity that was steered kept its old heading
+- [B820](B820-a-slow-phones-deletion-was-lost.md): A slow TAK phone's deletion was lost
+- [B821](B821-a-stalled-tak-bridge-gave-new-ids.md): A stalled TAK bridge gave its things new entities
+- [B822](B822-a-held-up-event-was-taken-for-a-slow-clock.md): One held-up event was taken for a slow clock
+- [B823](B823-a-missed-pause-threw-tracks-ahead.md): A pause that a stalled bridge missed threw its tracks ahead
+- [B824](B824-the-gateways-service-stayed-down.md): The gateway's service stayed down if its new key came late
+- [B825](B825-resting-viewers-were-never-exact.md): Five resting viewers of a large replay were never counted exactly
+- [B826](B826-a-saved-state-was-read-by-its-name.md): `baton-sumo` died on a saved state that SUMO reads
+- [B830](B830-a-replay-named-an-expelled-commander.md): A replay named an expelled agency as commander
+- [B831](B831-a-test-of-sumo-ignored-the-worlds-edge.md): A test of SUMO expected a car beyond the world's edge
+- [B900](B900-a-missed-resume-left-tracks-behind.md): A resume that a stalled bridge missed left its tracks behind
+- [B901](B901-a-rider-kept-its-own-altitude.md): A rider went out to DIS and TAK at its own old altitude
+- [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander
+- [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
+- [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
+- [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
+- [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
+- [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown
+- [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
+- [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks
+- [C3](C3-two-liars-draw-a-replica-on.md): Two liars halt a group of seven for good
+- [C4](C4-two-replicas-locked-in-turn.md): Two liars keep a group of seven from committing by locking two replicas in turn
+- [C5](C5-a-block-beyond-a-pause.md): A lying leader holds its region still through a step, or short of a pause
+- [C6](C6-a-halt-takes-ever-more.md): A halted region takes ever more time and memory
+- [C7](C7-slow-to-resume.md): After a long halt, a healed group takes ten seconds and more to resume
+- [C8](C8-three-liars-of-ten.md): Three liars of ten hand the lead round among themselves
+- [C9](C9-slow-when-a-liar-relents.md): A halted group is slow to go on when its liar relents
+- [C10](C10-old-block-holds-up-a-resume.md): A long block that had waited out a pause held up the resume
+- [C11](C11-a-connected-server-that-never-votes.md): A halted group waits out the round of a server that is connected and never votes
+- [C12](C12-a-short-list-behind-long-ones.md): A liar's refusal ended round 0 while a mate waited for a short list
+- [C13](C13-blame-without-a-probe.md): A replica blamed its leader for its own full link, without having probed
+- [C14](C14-loan-on-a-fast-clock.md): On a fast clock, a late echo used up the leader's loan several times too quickly
+- [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk
+- [C15](C15-an-outline-that-was-asked-for.md): A replica that had caught up found a fresh block stale
+- [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
+- [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
+- [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
+- [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks
+- [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine
+- [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead
+- [C30](C30-a-retired-proof-of-a-fork.md): A proof of a fork that was retired on its way halted a sound group
+- [C31](C31-an-old-disk-behind-a-slow-clock.md): An old disk went unnoticed if the clock was behind its numbers
+- [C32](C32-lost-requests-for-blocks.md): A group waited for a replica whose requests for blocks were lost
+- [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
+- [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
+- [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
+- [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
+- [C42](C42-a-dead-mates-clock.md): A dead mate's last clock reading counted for ever, so one wrong clock halted its group
+- [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
+- [C801](C801-a-wide-council-loses-a-pause.md): Trusted disks can lose a wide council's confirmed pause
+- [C802](C802-a-trusted-disk-ignores-a-rejoined-mate.md): A trusted disk does not follow a mate that has just rejoined
+- [C803](C803-status-names-no-doubtful-survivor.md): After lost disks, status does not name a doubtful survivor
+- [C804](C804-a-trusted-server-keeps-status-at-3.md): After the procedure for lost disks, status keeps exiting with 3
+- [C900](C900-a-new-disk-cannot-find-its-mates.md): A new disk did not rejoin once all its mates had been replaced or moved
+- [C901](C901-a-doubtful-vote-convicted-its-server.md): A doubtful vote convicted an honest server
+- [C1000](C1000-a-called-off-speed-takes-effect.md): After a pause had moved up, the world took a speed that was called off
+- [C1001](C1001-a-dropped-polka-halts-the-council.md): A seat that dropped an overdue polka could halt the council
+- [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
+- [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed
+- [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
 - [G1](G1-outage-command.md): A command from a long outage undid a later one
 - [G2](G2-expired-row.md): `baton inject` played an expired row after a later one
 - [G3](G3-row-overtakes.md): A late `baton inject` let a row overtake one that names `@1`
@@ -367,14 +318,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [G65](G65-map-hides-what-is-set-aside.md): The map hid entities that were set aside
 - [G66](G66-far-time-wraps.md): A time that was far too late was taken for a near one
 - [G67](G67-up-dies-of-its-own-log.md): `baton up` stopped all its servers if it could not tell of one
-- [G230](G230-a-map-that-was-lying-about.md): The gateway served any `web/dist` near its program
-- [G231](G231-unsent-and-unknown.md): Python called a command unknown that had reached no gateway
-- [G232](G232-a-feed-cut-short.md): TAK was cut short in silence, and lost the few among the many
-- [G233](G233-streams-and-standards.md): The gateway's streams stalled, and it strayed from other people's standards
-- [G234](G234-what-the-map-hid.md): The map hid things, or said what was no longer so
-- [G260](G260-commands-behind-nginx.md): Behind nginx, each of Python's commands took ten seconds
-- [G261](G261-one-dead-server-and-the-buttons.md): One dead server stopped the map's clock buttons, and the advice was wrong
-- [G262](G262-watches-that-begin-at-once.md): Hundreds of watches that began at once ended a gateway under `ulimit -v`
 - [G68](G68-old-gateway-takes-the-link.md): A gateway that was stopping removed the next one's link to its tokens
 - [G69](G69-cot-without-a-region.md): `/v1/cot` left out a region that it could not reach, and did not say so
 - [G70](G70-impostor-on-the-other-loopback.md): Another user could answer for `localhost` while the gateway ran
@@ -402,28 +345,36 @@ The ids are those of [the older faults](../older-faults.md).
 - [G106](G106-missing-attributes-erased-them.md): A `set` with no attributes erased them, and a `Find` with no id gave entity 0
 - [G115](G115-a-false-reason-for-unknown.md): A gateway that was cut off said that the clock had been set back
 - [G116](G116-a-column-named-twice.md): The second of two columns of one name was passed over
-- [G140](G140-custody-of-a-frozen-copy.md): A custody named an owner for an entity that was gone before the recording began
-- [G141](G141-a-branch-and-a-row-under-way.md): A branch gave up the rows that were under way when the player stopped
-- [G142](G142-rows-dated-by-an-old-schedule.md): After an outage, `baton inject` sent every row of the missed time at once
+- [G120](G120-born-past-a-pause.md): An entity that was born past a pause was said never to have existed
+- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes
+- [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
+- [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
+- [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
+- [G128](G128-a-source-that-says-it-is-behind.md): A reader waited for a source that said it was far behind
 - [G130](G130-a-retired-entity-comes-back.md): A retired entity came back in watches and pictures, as crossing
 - [G131](G131-ghosts-of-another-readers-region.md): A read of one region showed entities that had left it, with nothing stale
 - [G132](G132-stale-for-good-after-one-stall.md): After one stall, a gateway on a fast clock or a long link called its regions stale for good
+- [G140](G140-custody-of-a-frozen-copy.md): A custody named an owner for an entity that was gone before the recording began
+- [G141](G141-a-branch-and-a-row-under-way.md): A branch gave up the rows that were under way when the player stopped
+- [G142](G142-rows-dated-by-an-old-schedule.md): After an outage, `baton inject` sent every row of the missed time at once
 - [G145](G145-a-place-misread.md): A place was misread if it was an array, or had four numbers that disagreed
 - [G146](G146-a-hidden-pause.md): A planned pause was hidden once its resume was planned, and a planned catch-up was never shown
 - [G147](G147-map-across-the-date-line.md): The map of a world across the date line was empty
 - [G148](G148-a-box-in-two-pieces.md): A box that covered the world in two pieces left one out
 - [G149](G149-a-tick-after-the-pause.md): A snapshot of a tick that would not come blamed sound regions
 - [G150](G150-a-planned-speed-called-off.md): A change of speed called off a later one, and no document said so
+- [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
+- [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
 - [G160](G160-density-without-those-crossing.md): The map's density left out every entity that was crossing
 - [G161](G161-a-slow-region-drags-a-watch.md): A slow region held back a watch of sound regions without bound
-- [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions (**fixed in part**: the rest is known issue A21)
-- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives (**open**)
 - [G164](G164-a-link-lost-under-the-camera.md): The map ignored a link that was opened while it wrote its camera
 - [G165](G165-gone-in-a-stale-region.md): A Python watch called living entities `gone` when it began again while their region was stale
 - [G166](G166-two-restarts-in-a-pause.md): A Python watch gave up at once at the second restart of its gateway in one pause
 - [G167](G167-a-step-calls-off-a-resume.md): A step called off a planned resume, or the agreed start, and no document said so
 - [G168](G168-a-mended-row-stays-skipped.md): A row that had been skipped was never played after it was mended
 - [G169](G169-regions-across-the-date-line.md): A region across the date line went round the wrong side of the globe
+- [G175](G175-a-find-waits-for-other-crossings.md): An entity could not be found while another was crossing to a dead region
+- [G176](G176-a-checkpoint-too-slow-for-a-client.md): A client never gets a checkpoint that takes too long on its link
 - [G180](G180-parked-for-good.md): A watch never saw a loaded entity set off
 - [G181](G181-no-last-tick-before-the-night.md): In a pause whose resume was planned, a watch never got the last tick
 - [G182](G182-a-cue-before-every-time.md): After the player was down, an earlier timed row undid a later cued one
@@ -437,31 +388,170 @@ The ids are those of [the older faults](../older-faults.md).
 - [G203](G203-a-backlog-costs-every-tick.md): A backlog of commands cost work in every tick
 - [G204](G204-two-packing-tags.md): Two tags of packed commands changed their meaning, and logs of format 8 did not replay
 - [G205](G205-a-wait-for-another-agencys-entity.md): A command for another agency's restless entity was never answered
+- [G230](G230-a-map-that-was-lying-about.md): The gateway served any `web/dist` near its program
+- [G231](G231-unsent-and-unknown.md): Python called a command unknown that had reached no gateway
+- [G232](G232-a-feed-cut-short.md): TAK was cut short in silence, and lost the few among the many
+- [G233](G233-streams-and-standards.md): The gateway's streams stalled, and it strayed from other people's standards
+- [G234](G234-what-the-map-hid.md): The map hid things, or said what was no longer so
+- [G260](G260-commands-behind-nginx.md): Behind nginx, each of Python's commands took ten seconds
+- [G261](G261-one-dead-server-and-the-buttons.md): One dead server stopped the map's clock buttons, and the advice was wrong
+- [G262](G262-watches-that-begin-at-once.md): Hundreds of watches that began at once ended a gateway under `ulimit -v`
 - [G280](G280-a-wait-called-off-stops-the-player.md): Calling off a wait stopped an event list's player
 - [G281](G281-a-batch-behind-a-halted-region.md): A batch for a sound region waited behind those for a halted one
 - [G282](G282-a-repeat-that-the-journal-lacked.md): A retirement from format 8 applied, and was reported as rejected
 - [G300](G300-a-turn-that-ran-away.md): A snapshot waited for a trailing stream, in a world that sped up or had long ticks
 - [G301](G301-awaited-where-it-never-returns.md): A wanderer was awaited where it never came again
 - [G302](G302-an-expiry-that-was-never-told.md): A command that had expired was never answered while its entity kept crossing
-- [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly (**open**)
 - [G304](G304-a-wait-restarted-by-another-region.md): A change of the clock restarts the wait for a lying leader in a region that it does not retime
 - [G305](G305-a-leader-deposed-at-a-pause.md): An honest leader was deposed at a pause
 - [G400](G400-a-retirement-across-the-upgrade.md): A retirement that was under way in format 8 could take both entities of a forged id
 - [G401](G401-the-forgery-that-keeps-an-entity-out.md): A client that followed an entity took the forgery in its destination for it
 - [G500](G500-dis-parameters.md): One datagram could end a DIS bridge
-- [G125](G125-a-region-left-behind.md): An entity could not be commanded while a region that it had left was down
-- [G126](G126-a-moved-server-called-unreachable.md): `baton status` called a server unreachable that had only moved
-- [G127](G127-tries-in-step-at-speed.md): In a fast world, a command's tries fell in step with its entity's crossings
-- [G128](G128-a-source-that-says-it-is-behind.md): A reader waited for a source that said it was far behind
-- [G120](G120-born-past-a-pause.md): An entity that was born past a pause was said never to have existed
-- [G121](G121-sixty-four-sends.md): After 64 runs of `baton send`, an entity took no new client's command for five minutes
-- [G155](G155-running-before-the-resume.md): In a pause that a region had run past, a gateway said `running` once a resume was planned
-- [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
-- [G175](G175-a-find-waits-for-other-crossings.md): An entity could not be found while another was crossing to a dead region
-- [G176](G176-a-checkpoint-too-slow-for-a-client.md): A client never gets a checkpoint that takes too long on its link
-
-## Members and the clock
-
+- [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
+- [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
+- [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
+- [G703](G703-a-watch-kept-a-relabelled-entity.md): A watch by label kept an entity that had lost that label
+- [G704](G704-a-find-by-name-read-twice.md): A find by name gave an entity with another name, or needed a region that it did not name
+- [G705](G705-unknown-before-any-server-was-asked.md): An agency or a key was called unknown before any server was asked
+- [G706](G706-an-offer-made-a-name-ambiguous.md): Another agency could stop commands by name
+- [G707](G707-the-view-token-could-not-look-up.md): The view token could not look up a ticket
+- [G708](G708-a-large-sample-lost-an-agencys-share.md): One agency's priorities pushed another below its share of a large sample
+- [G709](G709-lists-went-by-the-wrong-quotas.md): A change of quotas stopped or starved an agency's commands
+- [G710](G710-an-admitted-agency-waited-for-its-server.md): An admitted agency that brought a server could not command until that had started
+- [G711](G711-unread-views-filled-a-gateway.md): Views that nobody read stayed in a gateway's memory
+- [G712](G712-a-large-region-aborted-a-limited-gateway.md): Under `ulimit -v`, a large region aborted the gateway
+- [G713](G713-a-find-failed-for-its-handoffs.md): A find failed because its handoffs took too long to read
+- [G714](G714-larger-limit-refused-a-region.md): Under a larger `ulimit -v`, a region that fitted was not loaded
+- [G715](G715-unread-views-aborted-a-limited-gateway.md): Under `ulimit -v`, unread views aborted the gateway
+- [G716](G716-cosigning-kept-old-keys.md): A gateway signed with other agencies' old keys after a rekey
+- [G718](G718-loaded-region-outgrows-the-limit.md): Under `ulimit -v`, a loaded region that grows aborts the gateway
+- [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
+- [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
+- [G732](G732-a-refused-row-took-effect.md): Reports and removals that were refused took effect
+- [G733](G733-a-spawn-was-answered-from-old-knowledge.md): A spawn with a key got a removed entity, or an older spawn's
+- [G734](G734-a-spawn-overtook-a-retirement.md): A spawn with a key overtook its client's retirement
+- [G735](G735-a-first-report-lost-its-kind.md): A first report lost its kind and label
+- [G736](G736-a-tolerance-dropped-a-report.md): A tolerance dropped a report, though the entity was far away or gone
+- [G737](G737-a-removal-left-a-spawned-entity.md): A removal succeeded and left a spawned entity
+- [G738](G738-a-large-fleet-never-appeared.md): Rows timed out for waiting their turn, so a large fleet never appeared
+- [G739](G739-a-killed-removal-leaked-quota.md): A removal that a crash cut short used up `entities_max` for good
+- [G740](G740-tables-overran-a-gateways-memory.md): Tables of reports took gigabytes of a gateway's memory
+- [G741](G741-one-bad-word-refused-a-batch.md): Over HTTP, one unknown word refused a whole batch
+- [G742](G742-an-older-row-undid-a-left-out-report.md): An older row undid a report that was left out
+- [G743](G743-a-report-after-a-retirement-was-lost.md): A report straight after a confirmed retirement was superseded
+- [G744](G744-a-stalled-gateway-dated-a-report-ahead.md): A gateway that had missed a pause dated a report ahead
+- [G745](G745-an-empty-plan-stopped-an-entity.md): Over gRPC, a drive with an empty plan stopped its entity
+- [G746](G746-a-table-over-quota-took-minutes.md): A table that was far over its quota took minutes to be refused
+- [G747](G747-another-gateways-older-row-beats-a-left-out-report.md): Another gateway's older row undoes a report that was left out
+- [G748](G748-a-keyed-spawn-has-no-ticket.md): A spawn with a key that ends as unknown has no ticket
+- [G749](G749-a-tolerance-missed-a-rival-at-birth.md): A tolerance missed what was done in the block of an entity's birth
+- [G750](G750-reports-starved-behind-commands.md): Reports never got their turn behind a backlog of commands
+- [G751](G751-a-dated-removal-left-a-spawned-entity.md): A removal from a tick just past left a spawned entity
+- [G752](G752-a-dated-removal-leaves-anothers-spawn.md): A removal from a past tick leaves an entity that another gateway spawned
+- [G753](G753-a-retirement-overtakes-a-spawn-of-a-freed-key.md): A retirement overtakes a spawn, if another gateway frees the key
+- [G800](G800-an-old-removal-took-an-entity-in-a-branch.md): In a branch, an old removal took the key's next entity
+- [G801](G801-a-tolerance-misplaced-a-late-report.md): A tolerance left out a late report, though the last one had run out
+- [G802](G802-callers-at-once-aborted-a-gateway.md): Under `ulimit -v`, callers that came at once aborted a gateway
+- [G803](G803-unread-grpc-answers-had-no-bound.md): gRPC's single answers were outside the budget for unread ones
+- [G804](G804-an-unknown-command-undid-a-report.md): A command that was unknown undid a later report
+- [G805](G805-a-board-after-a-report-was-refused.md): A `board` straight after a report was refused
+- [G806](G806-a-branch-forgot-a-removal-dated-ahead.md): A branch forgot a removal that was dated after its tick
+- [G807](G807-an-unknown-removal-undid-a-spawn.md): A removal that was unknown undid a later spawn
+- [G808](G808-a-ticket-stayed-open.md): The ticket of a command for a long-retired entity stayed open
+- [G810](G810-a-report-ends-an-unknown-label.md): A report ends an unknown label or offer too
+- [G811](G811-an-unknown-move-holds-up-other-reports.md): One unknown move holds up a gateway's other reports for that region
+- [G900](G900-an-unknown-row-undid-a-command.md): A row that was unknown undid a later command
+- [G901](G901-an-unknown-retirement-swallowed-a-report.md): A retirement that was unknown swallowed a later report
+- [G902](G902-a-row-from-an-outage-undid-a-later-one.md): A row from an outage undid one from after the resume
+- [G903](G903-unknown-while-every-region-kept-up.md): A command was unknown while every region kept up
+- [G904](G904-a-call-to-stop-waiting-shut-a-window.md): A call to stop waiting could hold up all of a client's commands for a region
+- [G905](G905-parts-of-a-table-raced.md): Python's parts of one table raced, and entities lost their kinds and labels
+- [G906](G906-a-report-with-no-key-succeeded.md): A report with no key succeeded, and was dropped
+- [G907](G907-an-offer-counted-a-borrowed-namesake.md): An offer by name counted a borrowed namesake
+- [G950](G950-a-reader-chases-the-oldest-block.md): Beside a silent replica, a reader that has lost its place keeps losing it
+- [G951](G951-one-queues-search-ends-anothers.md): Two queues for one entity keep each other from finding it
+- [G952](G952-the-judge-missed-a-cut-in-quotas.md): The simulator's judge missed an amendment that cut a budget after the healing
+- [G953](G953-null-refuses-a-table.md): One `null` among the names refuses a whole JSON table
+- [G954](G954-python-drops-an-index-and-a-mask.md): Python's `report` ignores an index of ticks, and NumPy's masks
+- [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
+- [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
+- [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good
+- [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample
+- [G1021](G1021-two-ports-used-up-the-files.md): Idle connections at a gateway's two ports shut out a controller
+- [G1022](G1022-a-replays-regions-had-the-last-steward.md): A replay's `regions.geojson` named a steward before its time, and had no closures
+- [G1030](G1030-a-watch-keeps-a-departed-entity.md): A watch shows a truck as free in a current region that it left long ago
+- [G1031](G1031-empty-cells.md): Some empty cells are refused, and one becomes data
+- [G1032](G1032-no-ticks-are-taken-for-now.md): JSON's `"tick": []` is taken for now
+- [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md): A row that still waited at the resume undid a later one
+- [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md): Tables that waited their turn ran the gateway out of memory
+- [G1100](G1100-reported-ahead-at-the-edge.md): An entity that was reported ahead as it entered the world ran ahead of its line
+- [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
+- [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
+- [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
+- [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
+- [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
+- [K5](K5-rot-waits-for-a-reader.md): Rot was noticed only by a reader
+- [K6](K6-a-trusted-disk-proposes-twice.md): A trusted disk could propose twice, and so halt its group
+- [K8](K8-ditto-marks-swallowed-a-faulty-row.md): Two ditto marks swallowed a faulty row
+- [K9](K9-a-cue-was-dated-by-a-wrong-clock.md): A branch dated a cue by a wrong clock
+- [K11](K11-the-audit-spoke-of-a-tick-that-it-lacked.md): The audit spoke of a tick that it had not seen
+- [K14](K14-a-replay-followed-one-side-of-a-fork.md): A replay followed one side of a fork in silence
+- [K19](K19-two-untried-cases-of-changed-rosters.md): Two cases of changed rosters had never been tried
+- [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played
+- [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
+- [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
+- [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
+- [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
+- [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
+- [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
+- [K84](K84-a-planted-loss-of-locks-escaped.md): No test caught a compaction that loses the siblings' locks
+- [K86](K86-the-witness-passed-a-halt.md): The witness vouched for disks, and so passed a halt
+- [K89](K89-the-simulator-lacks-the-defaults.md): The simulator never ran with the default counter or history budget
+- [K100](K100-trusted-disks-lose-blocks.md): After `trust-disk`, acknowledged blocks were lost while every server said `ok`
+- [L1](L1-two-liars-of-ten.md): Two liars of ten pass the lead to and fro
+- [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region
+- [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever
+- [L4](L4-no-echo.md): A leader that echoed no probe held every command back for 0.8 s
+- [L5](L5-patience-kept.md): A leader that stayed slightly in debt could be 200 ms late for ever
+- [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
+- [L7](L7-room-one-commit-ahead.md): A leader dropped a forwarded list, and was deposed as a censor
+- [L8](L8-slow-replica-blames.md): A replica that was slow itself found the leader's next block late
+- [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
+- [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
+- [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
+- [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders
+- [L14](L14-loan-deposed-honest.md): One agency could use up an honest leader's loan
+- [L15](L15-under-the-loan.md): A leader that held up every block a little was never charged
+- [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
+- [L20](L20-many-short-lists.md): Many short lists deposed an honest leader
+- [L21](L21-quorum-left-to-a-slow-mate.md): Liars can leave the quorum to a distant mate, and the leader is blamed
+- [L30](L30-batches-forwarded-again-and-again.md): Mates filled a leader's link with the same batches again and again
+- [L31](L31-forwards-to-a-mate-that-is-behind.md): A replica that was behind was kept so by what its mates forwarded
+- [L32](L32-a-long-wait-in-a-group-of-ten.md): A lying leader held a group of ten up for 2.3 s
+- [L33](L33-an-outage-before-the-first-tick.md): The simulator knew of no outage before the first tick
+- [L34](L34-a-refusal-that-no-replica-heard.md): A replica waited for chunks that its mates had refused
+- [L35](L35-a-refusal-outran-a-distant-vote.md): One liar's vote for no block outran a distant mate's vote
+- [L36](L36-a-last-batch-forwarded-in-vain.md): A stream's last batch stayed out if its forwarded copies were lost
+- [L37](L37-a-refusal-that-renewed-itself.md): One replica's refusal renewed itself, and a liar slowed every height for good
+- [L38](L38-waited-for-twice.md): A liar that seemed distant was waited for twice at one height
+- [L39](L39-a-slow-leader-kept-in-its-seat.md): A liar that seems distant keeps a slow leader in its seat, and its region behind
+- [L40](L40-mates-kept-waiting-in-turns.md): A leader that keeps its mates waiting in turns is not charged for it
+- [L41](L41-refusals-in-turns.md): A leader had its mates refuse in turns, and each was overruled
+- [L42](L42-a-censor-that-fell-for-lateness.md): The drill of a censor passed without the check for censorship
+- [L50](L50-a-refusal-renewed-by-long-lists.md): A liar renewed an honest replica's refusal for good, with long lists
+- [L51](L51-a-silent-leader-among-mates-that-pause.md): A silent leader was never replaced while its mates paused again and again
+- [L52](L52-a-small-lateness-counted-twice.md): A small, steady lateness counts twice, and an honest leader is deposed on a fast clock
+- [L60](L60-blamed-for-what-a-mate-dropped.md): A mate that had dropped the leader's messages blamed the leader for the delay
+- [L400](L400-a-fetch-across-a-merge-stopped-the-server.md): A server that fetched blocks across a merge stopped
+- [L401](L401-batches-without-proof-after-a-split.md): After a split a leader proposed batches that it could not prove
+- [L403](L403-a-region-short-of-a-pause.md): A region whose part ended early never got to a pause
+- [L405](L405-a-newcomer-was-not-shown-the-split.md): A newcomer was not shown the block that seated it
+- [L406](L406-a-leaver-with-some-siblings-never-asked.md): A leaver that kept only some siblings never found out that it had left
+- [L407](L407-a-closing-that-only-a-liar-could-prove.md): A chain halted for good at a closing whose certificate only a liar held
+- [L408](L408-a-merge-behind-a-dead-newcomer.md): An upgraded world's regions stood still while one of their crew waited for a newcomer
+- [L530](L530-a-liar-took-the-lead-back-from-its-heir.md): A liar could take the lead straight back from its heir
+- [L560](L560-a-proven-liar-was-named-heir.md): A proven liar was named as heir
+- [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead
 - [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
 - [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
 - [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated
@@ -494,7 +584,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [M33](M33-signing-for-a-strangers-key.md): An agency signed for a server in its name whose key another had
 - [M34](M34-slow-resume.md): A long recording could not be resumed in time
 - [M35](M35-forged-head-remembered.md): A replica that was shown a forged head never voted again
-- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (the rest is **a limit**) (**open**)
 - [M37](M37-leaver-not-told.md): A leaver that led was not told that its newcomer was ready
 - [M40](M40-branch-from-forged-recording.md): A branch believed a recording that retired keys had forged
 - [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
@@ -529,13 +618,10 @@ The ids are those of [the older faults](../older-faults.md).
 - [M135](M135-a-catch-up-for-later.md): A catch-up took no notice of its time
 - [M136](M136-a-group-with-no-neighbour-up.md): A group that returns while all its neighbours are down stands still in a world that runs
 - [M137](M137-two-outages-count-as-one.md): Two short outages with one block between them count as one
+- [M145](M145-up-leaves-out-a-leaver.md): `baton up` did not start a leaver that still had its vote
+- [M146](M146-status-reads-the-wrong-roster.md): `baton status` read a group by a roster that did not sit yet
+- [M147](M147-no-resume-with-a-leaver.md): A resume was refused though a quorum of the sitting roster had stopped
 - [M148](M148-a-second-replacement-too-large.md): A server with very many regions cannot be replaced if its group has changed before
-- [M240](M240-a-dead-group-cut-off-the-lease.md): A dead group kept the lease and every pause from the groups beyond it
-- [M241](M241-a-backdated-entry-made-a-leap.md): One lying seat could make the clock leap by backdating its entry
-- [M242](M242-a-slow-group-stops-within-its-lease.md): A group that is far behind the clock stops within its lease if the council is silent
-- [M260](M260-advice-that-needs-the-council.md): With the council down, `baton clock` advised commands that need it
-- [M261](M261-a-council-that-sat-through-an-outage.md): An outage of every region was played if the council had sat through it
-- [M262](M262-honest-servers-logged-as-liars.md): After a power cut, each server's log said that its mates had equivocated
 - [M160](M160-a-recorder-that-was-down.md): A recorder that was down for some minutes lost history for good, and nothing warned
 - [M161](M161-cues-lost-or-reordered.md): A branch lost cues, and `cp -r` reordered them
 - [M162](M162-another-worlds-recording.md): The audit passed another world's recording, failed a true one, and claimed too much
@@ -546,11 +632,14 @@ The ids are those of [the older faults](../older-faults.md).
 - [M167](M167-a-name-with-an-ipv6-address.md): A server whose name had an IPv6 address was unreachable, and a late address stopped it for good
 - [M168](M168-tools-that-misinform.md): Four tools said what was not so
 - [M169](M169-a-false-offer-holds-up-surveys.md): One liar made `baton amend submit` take 20 s
-- [M145](M145-up-leaves-out-a-leaver.md): `baton up` did not start a leaver that still had its vote
-- [M146](M146-status-reads-the-wrong-roster.md): `baton status` read a group by a roster that did not sit yet
-- [M147](M147-no-resume-with-a-leaver.md): A resume was refused though a quorum of the sitting roster had stopped
 - [M220](M220-a-vote-taken-for-a-pause.md): A seat of the council took each of its own votes for a pause of its server
 - [M221](M221-a-wait-called-off-for-ever.md): A command never caught an entity that patrolled over a border
+- [M240](M240-a-dead-group-cut-off-the-lease.md): A dead group kept the lease and every pause from the groups beyond it
+- [M241](M241-a-backdated-entry-made-a-leap.md): One lying seat could make the clock leap by backdating its entry
+- [M242](M242-a-slow-group-stops-within-its-lease.md): A group that is far behind the clock stops within its lease if the council is silent
+- [M260](M260-advice-that-needs-the-council.md): With the council down, `baton clock` advised commands that need it
+- [M261](M261-a-council-that-sat-through-an-outage.md): An outage of every region was played if the council had sat through it
+- [M262](M262-honest-servers-logged-as-liars.md): After a power cut, each server's log said that its mates had equivocated
 - [M280](M280-a-director-that-raced-itself.md): The simulator's director sent a rival to its own motion
 - [M281](M281-an-excuse-from-servers-with-no-seat.md): Servers with no seat switched off one of the simulator's checks
 - [M282](M282-paused-before-the-regions-had-heard.md): A client said `paused` before any honest server had heard of the pause
@@ -563,9 +652,63 @@ The ids are those of [the older faults](../older-faults.md).
 - [M534](M534-no-heartbeat-in-a-halt.md): The DIS bridge sent no heartbeats for a halted region
 - [M535](M535-a-phone-from-the-future.md): A phone whose clock was ahead left an entity for as much longer
 - [M536](M536-keys-lost-after-a-rekey.md): After `rekey --card`, no branch of that agency's passed `baton check`
-
-## Recovery
-
+- [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
+- [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
+- [M702](M702-a-slow-newcomer-halts-the-council.md): A slow newcomer halts the council, and then the world
+- [M703](M703-status-passes-a-stopped-region.md): `baton status` exits with 0 while a region stands still
+- [M704](M704-a-countersigned-pause-names-the-wrong-groups.md): A countersigned pause names no group and then moves, or names them all
+- [M705](M705-a-carried-change-is-called-refused.md): A change of the clock that was carried is called refused
+- [M706](M706-a-refused-approval-is-enacted.md): The last `approve` says "refused", and its signature is then used
+- [M707](M707-a-pause-drops-a-planned-speed.md): A pause drops a planned change of speed, and nothing says so
+- [M708](M708-a-stopped-relocation-is-forgotten.md): A stopped `relocate` is forgotten when one server restarts
+- [M709](M709-a-moved-server-that-is-down-is-called-whole.md): "Every group is whole" while a server with a new address is down
+- [M710](M710-an-outage-undoes-a-speed.md): An outage undoes a change of speed
+- [M711](M711-a-planned-resume-undoes-a-speed.md): A planned resume undoes a later change of speed
+- [M712](M712-a-split-council-passes-status.md): The council has no quorum, and `baton status` exits with 0
+- [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
+- [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final
+- [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
+- [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
+- [M800](M800-a-late-entry-can-still-get-out.md): Putting off a late change could move one that was confirmed
+- [M801](M801-status-passes-a-group-that-missed-a-pause.md): `baton status` passed a group that played through a pause
+- [M802](M802-a-missed-pause-lengthened-a-commands-life.md): A missed pause lengthened a command's life
+- [M803](M803-a-leap-moves-a-planned-speed.md): A leap moves a planned change of speed
+- [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
+- [M833](M833-documents-on-history-and-addresses.md): The documents disagreed on how much history is kept, and on how an address changes
+- [M900](M900-a-branch-loses-the-foundings-lease.md): A branch of an upgraded world lost its lease
+- [M901](M901-an-old-draft-gets-an-unclear-refusal.md): A draft for the clock of format 8 got an unclear refusal
+- [M902](M902-only-the-first-plan-is-shown.md): `baton clock` showed nothing after the first planned pause
+- [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
+- [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
+- [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
+- [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
+- [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
+- [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
+- [O4](O4-history-lost-from-outside.md): Replacing each disk as soon as the last said `ok` lost the recent ticks
+- [O5](O5-overrun-pause.md): "Now" lacked the writes of a group that had missed a pause
+- [O6](O6-ended-pause.md): A gateway that was cut off served a pause that had ended as "now"
+- [O7](O7-rows-in-outage.md): Rows that fell due in an outage were never played
+- [O8](O8-send-unknown.md): `baton send` reported failure for a command that then applied
+- [O9](O9-status-0-while-cut-off.md): `baton status` exited with 0 while a server was cut off
+- [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range
+- [O11](O11-outdated-pause.md): A client refused a command as paused on answers that told of a resume
+- [O12](O12-old-checkpoint-for-a-verdict.md): A liar's old checkpoint of a neighbour made a snapshot fail as out of range
+- [O13](O13-half-finished-block.md): After a late pause, reads of "now" timed out until the resume
+- [O14](O14-played-tick-yet-to-come.md): A gateway said that a tick which had been acknowledged was yet to come
+- [O15](O15-outage-between-inspections.md): The simulator's judge took a true interruption for a false one
+- [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting
+- [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
+- [O21](O21-an-arrival-taken-for-a-refusal.md): A client took a late notice of an arrival for a refusal, and waited for the wrong neighbour
+- [O31](O31-a-late-client-never-catches-a-circling-entity.md): A client whose copies take a second never catches an entity that circles a corner
+- [O50](O50-the-command-line-shows-no-keys.md): The command line shows no key, altitude or heading
+- [O51](O51-a-late-pause-names-a-tick-that-has-passed.md): A pause that the council decides late names a tick that the regions have passed
+- [O60](O60-a-checkpoint-beyond-the-last-block.md): The audit skipped a checkpoint that lay beyond the last block
+- [O70](O70-clocks-set-back-put-the-world-ahead.md): Clocks that are set back put the world ahead for good
+- [O71](O71-a-proven-liar-leads-after-a-failed-heir.md): A proven liar leads when an heir fails, though a clean seat could
+- [O72](O72-the-witness-missed-an-admission.md): The witness took an admission that it had never proposed for enacted
+- [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent
+- [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
+- [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max`
 - [R1](R1-batches-of-a-closed-roster.md): A group halted for good on batches that only a closed roster had proven
 - [R2](R2-trimmed-head.md): After a long cut, a client stopped reading a region
 - [R3](R3-leaver-missed-resume.md): A server that was being replaced never heard of a schedule
@@ -574,7 +717,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
 - [R7](R7-an-old-request-to-rejoin.md): An old request to rejoin costs its seat every round of a height
 - [R8](R8-not-started.md): A running world was called "not started"
-- [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked (**fixed in part**: the rest is known issue R30)
 - [R10](R10-old-departure.md): An old departure kept commands and searches astray
 - [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
 - [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
@@ -582,7 +724,6 @@ The ids are those of [the older faults](../older-faults.md).
 - [R16](R16-one-block-proves-nothing.md): After a stall, a stream asked for one block that it could not believe alone
 - [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
 - [R20](R20-long-turns-after-a-full-link.md): After a full link, a silent replica got a long turn
-- [R30](R30-links-below-the-least.md): An agency and its server can fill a link that is smaller than a world needs (**fixed in part**) (**open**)
 - [R40](R40-simulator-cut-off-its-observer.md): The simulator cut off clients that it holds to be connected
 - [R41](R41-retired-keys-tell-the-time.md): Retired keys that answered first told a new reader the time
 - [R42](R42-held-answers-fill-memory.md): A liar could fill a new client's memory
@@ -621,45 +762,94 @@ The ids are those of [the older faults](../older-faults.md).
 - [R135](R135-a-command-taken-for-lost-beside-a-fork.md): Beside a fork, the audit takes a command that applied for lost
 - [R140](R140-an-acceptance-with-an-empty-bucket.md): The audit passed an acceptance that `records_max` forbids
 - [R141](R141-colluders-halt-before-they-fork.md): The simulator failed a seed whose colluders had halted their own region
-
-## Found from outside, and what "now" is
-
-- [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
-- [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
-- [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
-- [O4](O4-history-lost-from-outside.md): Replacing each disk as soon as the last said `ok` lost the recent ticks
-- [O5](O5-overrun-pause.md): "Now" lacked the writes of a group that had missed a pause
-- [O6](O6-ended-pause.md): A gateway that was cut off served a pause that had ended as "now"
-- [O7](O7-rows-in-outage.md): Rows that fell due in an outage were never played
-- [O8](O8-send-unknown.md): `baton send` reported failure for a command that then applied
-- [O9](O9-status-0-while-cut-off.md): `baton status` exited with 0 while a server was cut off
-- [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range
-- [O11](O11-outdated-pause.md): A client refused a command as paused on answers that told of a resume
-- [O12](O12-old-checkpoint-for-a-verdict.md): A liar's old checkpoint of a neighbour made a snapshot fail as out of range
-- [O13](O13-half-finished-block.md): After a late pause, reads of "now" timed out until the resume
-- [O14](O14-played-tick-yet-to-come.md): A gateway said that a tick which had been acknowledged was yet to come
-- [O15](O15-outage-between-inspections.md): The simulator's judge took a true interruption for a false one
-- [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting
-- [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
-- [O21](O21-an-arrival-taken-for-a-refusal.md): A client took a late notice of an arrival for a refusal, and waited for the wrong neighbour
-- [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old (open)
-- [O31](O31-a-late-client-never-catches-a-circling-entity.md): A client whose copies take a second never catches an entity that circles a corner (open)
-- [O50](O50-the-command-line-shows-no-keys.md): The command line shows no key, altitude or heading
-- [O51](O51-a-late-pause-names-a-tick-that-has-passed.md): A pause that the council decides late names a tick that the regions have passed
-- [O60](O60-a-checkpoint-beyond-the-last-block.md): The audit skipped a checkpoint that lay beyond the last block
-- [O70](O70-clocks-set-back-put-the-world-ahead.md): Clocks that are set back put the world ahead for good (open)
-- [O71](O71-a-proven-liar-leads-after-a-failed-heir.md): A proven liar leads when an heir fails, though a clean seat could
-- [O72](O72-the-witness-missed-an-admission.md): The witness took an admission that it had never proposed for enacted
-
-## Setting up, overload and the map
-
-- [T1](T1-map-names-the-wrong-liar.md): The map names an innocent agency as the liar
-- [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended
 - [R400](R400-busy-servers-lose-their-links.md): A busy server had its links closed as silent
 - [R420](R420-port-freed-before-the-disk.md): A stopping server freed its port before its disk, again
 - [R421](R421-a-checkpoint-recorded-twice.md): A sound recording could not be exported after a checkpoint that it held twice
 - [R422](R422-changed-between-two-releases.md): A watch missed a change between a refusal and the next release
 - [R500](R500-slices-for-a-chain-to-come.md): Slices for regions that had yet to merge were dropped
+- [R700](R700-recorders-with-one-path.md): Two recorders with the same path hid each other's death
+- [R701](R701-fifth-recorder-forgotten.md): With five recorders, the dead one was the one that was forgotten
+- [R702](R702-archived-parts-forgotten.md): A recorder whose parts were archived hid its gap
+- [R703](R703-new-seats-know-no-recorder.md): `relocate` dropped a late recorder's ticks, and nothing said so
+- [R704](R704-half-a-part-passes.md): A finished part that had lost its second half passed the audit
+- [R705](R705-branch-silent-about-cut.md): `baton branch` never said that its recording was cut short
+- [R706](R706-budget-counts-plain-checkpoints.md): Servers dropped history at an eighth of their budget
+- [R708](R708-branch-revives-removed-key.md): In a branch, an old report brought a removed entity back
+- [R709](R709-custody-after-a-gap.md): `baton custody` misreported the far side of a gap
+- [R710](R710-true-founding-called-forged.md): A late server could not be upgraded, since the true founding was called forged
+- [R711](R711-export-denies-admitted-agency.md): `baton export --agency` said that an admitted agency did not exist
+- [R712](R712-killed-world-runs-after-upgrade.md): A killed world that was upgraded quickly ran off by itself
+- [R715](R715-late-init-disks.md): Servers that were started before `init-disks` could not be mended by it
+- [R716](R716-slow-return-replays-history.md): A returning server replayed all history while its group waited
+- [R717](R717-readers-follow-one-side-of-a-fork.md): `custody`, `export` and `branch` followed one side of a fork in silence
+- [R718](R718-upgrade-hides-old-disk.md): `baton upgrade` hid an old disk from its counter
+- [R719](R719-card-restores-retired-key.md): `branch --card` gave a retired key its agency back
+- [R720](R720-recorder-ignores-retired-key.md): A recorder whose key was retired stayed alive, and recorded nothing
+- [R721](R721-recorder-dead-before-start.md): A recorder that died before the first tick was never warned of
+- [R722](R722-rerun-recorder-denies-gap.md): A recorder that was run again denied its gap
+- [R723](R723-custody-denies-entity-in-gap.md): `baton custody` denied an entity that had lived in a gap
+- [R724](R724-export-blames-lender.md): An export gave a borrower's commands to the lender
+- [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
+- [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it
+- [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged
+- [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card
+- [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
+- [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
+- [R803](R803-a-finished-recorder-may-leave-its-place.md): A finished recorder left its place behind
+- [R901](R901-a-quiet-region-had-few-checkpoints.md): A large, quiet region had a checkpoint only every 16 minutes
+- [R903](R903-custody-named-an-expelled-commander.md): Custody named an expelled agency as commander
+- [R904](R904-a-branch-got-an-old-address.md): A branch gave a server the address that it had left
+- [R1001](R1001-ending-an-archived-recording.md): Ending a recording whose parts were archived put a gap in it
+- [R1002](R1002-a-late-recorder-kept-few-checkpoints.md): A recorder that caught up kept almost no checkpoints
+- [R1003](R1003-rot-in-a-copy-of-the-notes.md): The audit passed a part whose copy of the notes had rotted
+- [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
+- [R1020](R1020-joined-recordings-lose-their-times.md): Recordings of format 9 lost their wall times when read together
+- [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
+- [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
+- [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
+- [S4](S4-history-lost-with-disks.md): Replacing disks or servers in turn lost the kept blocks
+- [S5](S5-waiting-for-lost-blocks.md): A client waited for blocks that no server had
+- [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
+- [S7](S7-never-catching-up.md): At a high speed, a server that was cut off never caught up
+- [S8](S8-all-downloads-at-once.md): A new disk downloaded all its checkpoints at once, and finished none
+- [S9](S9-recording-after-a-power-cut.md): A power cut made a whole recording unreadable
+- [S10](S10-restarts-never-trim.md): A server that restarted often never trimmed its disk
+- [S11](S11-checkpoints-pile-up.md): Checkpoints that waited for the disk piled up without limit
+- [S12](S12-an-outage-aged-the-log.md): Blocks were trimmed straight after an outage, before a client could read them
+- [S13](S13-read-errors-taken-for-absence.md): Other read errors were taken for absence or rot
+- [S14](S14-events-after-a-failed-sync.md): Events whose sync had failed were lost in a later power cut
+- [S15](S15-rot-never-mended.md): Rot in a checkpoint or a logged block was never mended
+- [S16](S16-giving-up-on-a-gap.md): A server gave up on its history too soon, or never
+- [S17](S17-ok-without-a-seat.md): A newcomer said `ok` before it had its seat
+- [S18](S18-lost-events-of-an-old-seat.md): A start warned of lost events that nobody was owed
+- [S19](S19-a-replay-tore-older-events.md): A power cut during a start took events that were durable
+- [S20](S20-no-mate-writes-the-newest-checkpoint.md): A new disk cannot catch up while all its mates' disks are too slow for the checkpoints
+- [S21](S21-status-0-just-after-a-cut.md): `baton status` exited with 0 just after a cut that left the connections open
+- [S22](S22-too-short-a-run-to-trim.md): A server that dies a moment after each start never trims its disk
+- [S30](S30-a-liars-offers-take-every-turn.md): A liar's old checkpoints take every turn among the offers
+- [S31](S31-a-crash-loop-beside-a-halted-region.md): A server that keeps dying never trims its disk if a region is halted, or it has lost a seat
+- [S40](S40-a-flood-from-many-addresses.md): A flood from many addresses kept out members whose addresses were not known
+- [S41](S41-a-stranger-used-up-the-open-files.md): A stranger could stop a server by using up its open files
+- [S42](S42-ok-with-a-hung-disk.md): A server whose disk had hung said that it was healthy
+- [S43](S43-rot-that-no-client-has-met.md): A rotted block was not fetched again unless a client had asked for it
+- [S44](S44-a-repaired-server-crashed-on-its-own-stamp.md): A repaired server crashed for ever on a stamp that it had made as a liar
+- [S45](S45-a-start-looked-like-a-flood.md): A server took its first few connections for a flood
+- [S46](S46-a-syn-that-ends-a-handshake.md): A stranger could pass the filter of knocks, and so have every member left out
+- [S47](S47-rot-side-by-side.md): Blocks that had rotted side by side were not fetched again
+- [S48](S48-compaction-beside-rot.md): Compaction dropped rotted blocks, and the server said that it lacked none
+- [S49](S49-a-row-of-rot-dropped-one-by-one.md): Compaction dropped a row of rotted blocks one by one
+- [S60](S60-disks-that-others-could-read.md): Other users of a machine could read a server's disk
+- [S61](S61-new-folders-not-synced.md): A power cut could take away a new folder, and the keys in it
+- [S500](S500-a-window-that-did-not-grow.md): A border's window did not grow on an empty link
+- [S501](S501-lateness-made-more-work.md): Being late made more work
+- [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
+- [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
+- [S800](S800-one-server-denies-an-interruption.md): One server denies an interruption that begins just before a pause
+- [S900](S900-a-lying-newcomer-silences-itself.md): The lab's liar took another's votes for its own, and so stopped voting
+- [S1000](S1000-a-removal-of-nothing-left-a-row-in-doubt.md): A removal that found its entity gone left an older report in doubt
+- [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar
+- [T1](T1-map-names-the-wrong-liar.md): The map names an innocent agency as the liar
+- [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended
 - [T3](T3-earlier-load.md): One agency could put back another's earlier load
 - [T4](T4-forged-branch.md): The clerk could forge genesis by calling the world a branch
 - [T5](T5-not-brought-up-to-an-interruption.md): After an overload, a region is not brought up to the tick of the interruption
@@ -683,6 +873,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [T27](T27-a-parents-key-in-a-branch.md): A branch's new server could get a key that its parent had retired
 - [T28](T28-replacing-a-spare.md): Replacing a spare did not retire its key
 - [T29](T29-a-second-submission.md): A refused second submission seemed to take back the first
+- [T30](T30-unknown-though-nothing-was-sent.md): `baton send` called the outcome unknown though it had sent nothing
 - [T33](T33-a-watch-from-before-a-branch.md): `baton watch --from` a tick before a branch silently began later
 - [T34](T34-an-outdated-draft.md): A draft whose number had been taken was said to be ready to submit
 - [T40](T40-a-files-own-metadata.md): A load ignored what its file said of itself
@@ -693,10 +884,42 @@ The ids are those of [the older faults](../older-faults.md).
 - [T60](T60-what-a-workbook-shows.md): A workbook's time of day, and its merged cells, were misread
 - [T61](T61-what-leniency-let-in.md): The lenient reader of tables dropped rows and shifted cells
 - [T62](T62-a-list-after-a-change-of-steward.md): A change of steward stopped the old steward's whole event list
-- [T30](T30-unknown-though-nothing-was-sent.md): `baton send` called the outcome unknown though it had sent nothing
-
-## Found by the outside checkers, or in them
-
+- [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
+- [T701](T701-a-merged-header-lost-its-column.md): A name that was merged over two rows of a header lost its column
+- [T702](T702-a-cue-set-off-another-row.md): A cue set off a row that nobody had cued
+- [T703](T703-rows-played-twice-from-csv.md): A workbook's rows were played again once it was saved as CSV
+- [T704](T704-formulas-that-were-never-calculated.md): Formulas that were never calculated were read as 0, or as empty
+- [T705](T705-geoarrows-coordinate-system.md): A coordinate system in GeoArrow's metadata was ignored
+- [T706](T706-a-point-for-thousands.md): `1.200` was read as 1.2 in CSV with commas
+- [T707](T707-a-branch-refused-its-parents-list.md): A branch refused a list that had retired or renamed what it named
+- [T708](T708-an-admitted-agencys-names.md): An admitted agency could not use names in its list
+- [T709](T709-ordinary-files-were-refused.md): Ordinary files were refused
+- [T710](T710-a-recording-could-not-settle-an-unknown-row.md): A row that was once unknown could not be settled from a recording
+- [T711](T711-a-hung-test-held-the-whole-run.md): A test that hung held the whole run, and a fresh machine lacked nginx
+- [T712](T712-a-halted-region-holds-up-a-list.md): One halted region holds up the rows for all the others
+- [T713](T713-a-branch-retired-another-entity.md): A branch retired another entity than its parent did
+- [T714](T714-a-load-replaced-another-world.md): A load replaced another world's file
+- [T715](T715-a-quotation-after-a-space.md): A quoted cell after a space was split
+- [T716](T716-a-ticked-cue-played-by-itself.md): A row that was ticked under `On cue` played by itself
+- [T717](T717-three-silent-readings.md): A duration in days, a second sheet and a misspelt property passed in silence
+- [T800](T800-a-damaged-recording-hid-an-answer.md): A damaged recording made a row unknown, though the servers had its answer
+- [T801](T801-a-report-showed-a-skipped-row-as-waiting.md): In a branch with no journal, `--report` called a row waiting that would be skipped
+- [T802](T802-a-row-that-was-put-off-played-at-once.md): A row that was put off in an outage played at its old time
+- [T803](T803-a-list-was-refused-for-an-old-edition.md): A list, a bridge and a feed were refused for an agency that had been admitted
+- [T804](T804-check-failed-after-an-admission.md): `baton check` failed a world of `baton init` after an admission
+- [T805](T805-a-restarted-player-played-a-row-early.md): A player that was restarted in an outage played rows before their time
+- [T900](T900-an-old-cue-with-no-row.md): An old cue whose row had left the list set off a later one
+- [T901](T901-more-ordinary-files.md): More ordinary files were refused
+- [T1000](T1000-printed-lists-of-tags.md): Other programs' lists of tags were garbled
+- [T1001](T1001-decomposed-accents-shortened-a-name.md): Accents that were saved apart shortened a name
+- [T1003](T1003-merges-that-overlap-values.md): pandas' merged cells in .ods overwrote other rows
+- [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second
+- [T1100](T1100-a-second-header-was-skipped.md): A second header with a further column was skipped, and a row played without its cue
+- [T1101](T1101-a-pandas-index-was-lost.md): An index of evenly spaced numbers was lost from Parquet
+- [T1102](T1102-a-call-sign-lost-its-zeros.md): A call sign that a workbook showed as `007` loaded as `7`
+- [T1103](T1103-an-exports-box-dropped-half-a-world.md): An export's box left out what was east of the date line
+- [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
+- [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
 - [W1](W1-witness-passed-unchecked.md): The witness passed records that it had not checked
 - [W2](W2-outsider-missed-a-liar.md): The outsider excused a proven liar for too long
 - [W3](W3-restarted-mates-forget-stamps.md): Mates that restart forget an old disk's stamps, though their logs hold them
@@ -726,398 +949,7 @@ The ids are those of [the older faults](../older-faults.md).
 - [W58](W58-a-test-needed-a-quick-disk.md): A test needed its servers to keep up with 1,000 ticks a second
 - [W59](W59-drills-held-each-other-up.md): The drills held each other up on a machine with many cores
 - [W80](W80-a-slow-liar-was-excused.md): The outsider passed a run in which a slow liar kept the lead
-
-## Found in format 9
-
-- [A700](A700-a-vehicle-that-is-turned-back-stays-held.md): A vehicle that is turned back as it reaches a held border never leaves it
-- [A701](A701-a-command-starts-from-a-place-never-reached.md): A command in the tick of a report starts from a place that its entity never reaches
-- [A702](A702-a-border-puts-off-a-report.md): A report's 15 s of motion are put off while its entity waits at a border
-- [A800](A800-a-borrowers-invitation-outlasted-the-loan.md): A borrower's invitation outlasted the loan
-- [B700](B700-sumo-hung-when-stopped.md): `baton-sumo` said that it had stopped, and did not exit
-- [B701](B701-a-bridge-repeated-old-rows.md): What a bridge heard in a halt or an outage was lost or late
-- [B702](B702-a-removal-was-overwritten.md): A removal was forgotten if its id was used again
-- [B703](B703-a-deletion-after-a-restart.md): A restarted bridge dropped the deletion of a marker that it had not heard
-- [B704](B704-sumo-ended-early-from-a-saved-state.md): From a saved state, `baton-sumo` ended early and removed cars that were driving
-- [B705](B705-sumo-ran-on-in-an-outage.md): After an outage, SUMO's traffic was wrong for a minute
-- [B706](B706-a-halted-region-stalled-sumo.md): One halted group stalled SUMO's reports in the sound regions
-- [B707](B707-drop-track-was-ignored.md): Cursor-on-Target's way to cancel a track was ignored
-- [B708](B708-an-older-packet-won.md): An older packet beat a newer one, and a deleted marker came back
-- [B709](B709-a-marking-lost-its-last-sign.md): A DIS marking lost its last signs
-- [B710](B710-start-was-not-sent.md): A simulator that came up after the DIS bridge got no Start/Resume
-- [B711](B711-markers-were-stale-at-a-resume.md): The first Cursor-on-Target round after a resume could be stale when it was sent
-- [B712](B712-the-card-named-the-wrong-commander.md): The map named the wrong commander of a lent or inherited entity
-- [B713](B713-a-replay-hid-a-closure.md): A zoomed-out replay showed a closed region as open
-- [B714](B714-a-card-outlived-a-jump.md): After a jump in a replay, a card showed another time's entity
-- [B715](B715-a-refused-search-was-silence.md): The map took a refused search for a silent gateway
-- [B716](B716-a-backdrop-broke-the-labels.md): A backdrop with a place that is not on earth broke the map's labels
-- [B717](B717-the-map-dropped-a-planned-speed.md): The map's Pause called off a planned speed without asking
-- [B718](B718-unloaded-regions-were-live.md): The map called regions live that the gateway had not loaded
-- [B719](B719-the-map-guessed-the-time.md): The map showed tick 0 when its gateway did not know the time
-- [B720](B720-density-looked-exact.md): The map's count for a density looked exact
-- [B721](B721-curly-quotes-hid-the-form.md): A token in curly quotes left the map without its form
-- [B722](B722-smaller-faults-of-the-map.md): Six smaller faults of the map
-- [B723](B723-a-busy-gateway-ended-sumo.md): A busy gateway ended `baton-sumo`
-- [B724](B724-two-dis-bridges-shared-ids.md): Two agencies' DIS bridges sent different entities under one id
-- [B725](B725-a-bundle-with-no-lengths.md): A DIS bundle whose lengths were zero lost all but its first PDU
-- [B726](B726-the-feeds-gave-wrong-headings.md): DIS kept a report's heading after a `Drive`, and Cursor-on-Target never gave it
-- [B727](B727-a-frame-hid-loans.md): Python's data frame showed no loan
-- [B728](B728-sumo-never-ended-with-a-long-id.md): `baton-sumo` never ended if a car's id was too long for a key
-- [B729](B729-a-greeting-by-the-wrong-clock.md): A TAK bridge whose machine's clock was ahead dropped the server's greeting
-- [B730](B730-a-greeting-moved-a-track-back.md): A TAK event that was heard again moved its entity back
-- [B731](B731-a-silent-track-raced.md): A change of speed did not reach a track that was heard over 15 s ago
-- [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted (**fixed for a deletion that a bridge has heard, and open for one while none runs**)
-- [B733](B733-a-slow-phone-was-ignored.md): A deletion or a move from a TAK phone with a slow clock was lost
-- [B734](B734-unread-tak-events-were-lost.md): A TAK bridge that started in a pause, before the servers, lost events
-- [B735](B735-a-greeted-track-overshot.md): After a new link, a TAK track went on for more than 15 s
-- [B736](B736-a-fast-phones-marker-came-back.md): A deleted marker from a phone whose clock was ahead came back with a new link
-- [B737](B737-a-stopped-entity-turns-back.md): An entity that is driven and then stopped faces as it was last reported
-- [B738](B738-from-now-in-an-outage.md): `baton-sumo --from-now` in an outage began the traffic late
-- [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early
-- [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one (**fixed in part**) (**open**)
-- [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
-- [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event (**fixed, but for B800**)
-- [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints (**fixed for a replay that stands, and open while it plays**)
-- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew (**open, and no rule can close it without losing deletions**)
-- [B745](B745-a-new-link-throws-a-track-ahead.md): After a new link, a slow phone's track is thrown ahead
-- [B746](B746-a-departed-thing-stays.md): A thing that left the world while the bridge was down stays
-- [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link (**open, and no rule can close it**)
-- [B801](B801-the-gateways-service-kept-a-retired-key.md): The gateway's service kept a retired key
-- [B802](B802-standing-at-a-dead-border.md): A vehicle at a dead region's border was "standing" on its card
-- [B803](B803-drawn-inside-a-closed-region.md): A vehicle was drawn inside a region that refused it (**fixed for closed and stopped regions**)
-- [B804](B804-a-gap-in-a-recorded-region.md): A replay's header named a gap in a region that had the tick
-- [B805](B805-a-busy-page-blamed-the-gateway.md): A busy page said that the gateway had stopped answering
-- [B806](B806-a-stalled-bridge-removed-things.md): A bridge that was stalled removed things that had never been silent
-- [B807](B807-the-feed-and-wall-time.md): TAK's markers expired in a pause with the servers off, and their speed ignored the clock's
-- [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars (**open**)
-- [B809](B809-a-steered-entity-drove-backwards.md): A reported entity that was steered kept its old heading
-- [B820](B820-a-slow-phones-deletion-was-lost.md): A slow TAK phone's deletion was lost
-- [B821](B821-a-stalled-tak-bridge-gave-new-ids.md): A stalled TAK bridge gave its things new entities
-- [B822](B822-a-held-up-event-was-taken-for-a-slow-clock.md): One held-up event was taken for a slow clock
-- [B823](B823-a-missed-pause-threw-tracks-ahead.md): A pause that a stalled bridge missed threw its tracks ahead
-- [B824](B824-the-gateways-service-stayed-down.md): The gateway's service stayed down if its new key came late
-- [B825](B825-resting-viewers-were-never-exact.md): Five resting viewers of a large replay were never counted exactly
-- [B826](B826-a-saved-state-was-read-by-its-name.md): `baton-sumo` died on a saved state that SUMO reads
-- [B830](B830-a-replay-named-an-expelled-commander.md): A replay named an expelled agency as commander
-- [B831](B831-a-test-of-sumo-ignored-the-worlds-edge.md): A test of SUMO expected a car beyond the world's edge
-- [C14](C14-what-is-kept-on-disk.md): The manual disagreed about what a gateway and a bridge keep on disk (**fixed, in the manual**)
-- [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited (**open**)
-- [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
-- [C801](C801-a-wide-council-loses-a-pause.md): Trusted disks can lose a wide council's confirmed pause
-- [C802](C802-a-trusted-disk-ignores-a-rejoined-mate.md): A trusted disk does not follow a mate that has just rejoined
-- [C803](C803-status-names-no-doubtful-survivor.md): After lost disks, status does not name a doubtful survivor
-- [C804](C804-a-trusted-server-keeps-status-at-3.md): After the procedure for lost disks, status keeps exiting with 3 (**fixed, by withdrawing the fix of M831**)
-- [G700](G700-a-command-applied-twice.md): A command that was sent once applied twice
-- [G701](G701-a-kept-tick-was-called-gone.md): A tick that f+1 servers kept was called gone
-- [G702](G702-liars-of-two-groups-stopped-a-clock.md): One liar in each of two groups stopped a gateway's clock, and set it back
-- [G703](G703-a-watch-kept-a-relabelled-entity.md): A watch by label kept an entity that had lost that label
-- [G704](G704-a-find-by-name-read-twice.md): A find by name gave an entity with another name, or needed a region that it did not name
-- [G705](G705-unknown-before-any-server-was-asked.md): An agency or a key was called unknown before any server was asked
-- [G706](G706-an-offer-made-a-name-ambiguous.md): Another agency could stop commands by name
-- [G707](G707-the-view-token-could-not-look-up.md): The view token could not look up a ticket
-- [G708](G708-a-large-sample-lost-an-agencys-share.md): One agency's priorities pushed another below its share of a large sample
-- [G709](G709-lists-went-by-the-wrong-quotas.md): A change of quotas stopped or starved an agency's commands
-- [G710](G710-an-admitted-agency-waited-for-its-server.md): An admitted agency that brought a server could not command until that had started
-- [G711](G711-unread-views-filled-a-gateway.md): Views that nobody read stayed in a gateway's memory
-- [G712](G712-a-large-region-aborted-a-limited-gateway.md): Under `ulimit -v`, a large region aborted the gateway
-- [G713](G713-a-find-failed-for-its-handoffs.md): A find failed because its handoffs took too long to read
-- [G714](G714-larger-limit-refused-a-region.md): Under a larger `ulimit -v`, a region that fitted was not loaded
-- [G715](G715-unread-views-aborted-a-limited-gateway.md): Under `ulimit -v`, unread views aborted the gateway
-- [G716](G716-cosigning-kept-old-keys.md): A gateway signed with other agencies' old keys after a rekey
-- [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff (**fixed in part**) (**open**)
-- [G718](G718-loaded-region-outgrows-the-limit.md): Under `ulimit -v`, a loaded region that grows aborts the gateway
-- [G730](G730-no-effect-was-guessed-from-the-error.md): Callers guessed from an error whether a request had had an effect
-- [G731](G731-python-called-a-lost-table-refused.md): Python called a table refused that had taken effect
-- [G732](G732-a-refused-row-took-effect.md): Reports and removals that were refused took effect
-- [G733](G733-a-spawn-was-answered-from-old-knowledge.md): A spawn with a key got a removed entity, or an older spawn's
-- [G734](G734-a-spawn-overtook-a-retirement.md): A spawn with a key overtook its client's retirement
-- [G735](G735-a-first-report-lost-its-kind.md): A first report lost its kind and label
-- [G736](G736-a-tolerance-dropped-a-report.md): A tolerance dropped a report, though the entity was far away or gone
-- [G737](G737-a-removal-left-a-spawned-entity.md): A removal succeeded and left a spawned entity
-- [G738](G738-a-large-fleet-never-appeared.md): Rows timed out for waiting their turn, so a large fleet never appeared
-- [G739](G739-a-killed-removal-leaked-quota.md): A removal that a crash cut short used up `entities_max` for good
-- [G740](G740-tables-overran-a-gateways-memory.md): Tables of reports took gigabytes of a gateway's memory
-- [G741](G741-one-bad-word-refused-a-batch.md): Over HTTP, one unknown word refused a whole batch
-- [G742](G742-an-older-row-undid-a-left-out-report.md): An older row undid a report that was left out
-- [G743](G743-a-report-after-a-retirement-was-lost.md): A report straight after a confirmed retirement was superseded
-- [G744](G744-a-stalled-gateway-dated-a-report-ahead.md): A gateway that had missed a pause dated a report ahead
-- [G745](G745-an-empty-plan-stopped-an-entity.md): Over gRPC, a drive with an empty plan stopped its entity
-- [G746](G746-a-table-over-quota-took-minutes.md): A table that was far over its quota took minutes to be refused
-- [G747](G747-another-gateways-older-row-beats-a-left-out-report.md): Another gateway's older row undoes a report that was left out
-- [G748](G748-a-keyed-spawn-has-no-ticket.md): A spawn with a key that ends as unknown has no ticket
-- [G749](G749-a-tolerance-missed-a-rival-at-birth.md): A tolerance missed what was done in the block of an entity's birth
-- [G750](G750-reports-starved-behind-commands.md): Reports never got their turn behind a backlog of commands
-- [G751](G751-a-dated-removal-left-a-spawned-entity.md): A removal from a tick just past left a spawned entity
-- [G752](G752-a-dated-removal-leaves-anothers-spawn.md): A removal from a past tick leaves an entity that another gateway spawned
-- [G753](G753-a-retirement-overtakes-a-spawn-of-a-freed-key.md): A retirement overtakes a spawn, if another gateway frees the key
-- [G800](G800-an-old-removal-took-an-entity-in-a-branch.md): In a branch, an old removal took the key's next entity
-- [G801](G801-a-tolerance-misplaced-a-late-report.md): A tolerance left out a late report, though the last one had run out
-- [G802](G802-callers-at-once-aborted-a-gateway.md): Under `ulimit -v`, callers that came at once aborted a gateway
-- [G803](G803-unread-grpc-answers-had-no-bound.md): gRPC's single answers were outside the budget for unread ones
-- [G804](G804-an-unknown-command-undid-a-report.md): A command that was unknown undid a later report
-- [G805](G805-a-board-after-a-report-was-refused.md): A `board` straight after a report was refused
-- [G806](G806-a-branch-forgot-a-removal-dated-ahead.md): A branch forgot a removal that was dated after its tick
-- [G807](G807-an-unknown-removal-undid-a-spawn.md): A removal that was unknown undid a later spawn
-- [G808](G808-a-ticket-stayed-open.md): The ticket of a command for a long-retired entity stayed open
-- [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32 (**open**)
-- [G810](G810-a-report-ends-an-unknown-label.md): A report ends an unknown label or offer too
-- [G811](G811-an-unknown-move-holds-up-other-reports.md): One unknown move holds up a gateway's other reports for that region
-- [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities (**fixed in part**) (**open**)
-- [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
-- [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
-- [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks (**open**)
-- [K5](K5-rot-waits-for-a-reader.md): Rot was noticed only by a reader
-- [K6](K6-a-trusted-disk-proposes-twice.md): A trusted disk could propose twice, and so halt its group
-- [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold (**open**)
-- [K8](K8-ditto-marks-swallowed-a-faulty-row.md): Two ditto marks swallowed a faulty row
-- [K9](K9-a-cue-was-dated-by-a-wrong-clock.md): A branch dated a cue by a wrong clock
-- [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times (**open**)
-- [K11](K11-the-audit-spoke-of-a-tick-that-it-lacked.md): The audit spoke of a tick that it had not seen
-- [K13](K13-a-halted-front-region.md): A world is called interrupted when its furthest region halts (**not a bug**)
-- [K14](K14-a-replay-followed-one-side-of-a-fork.md): A replay followed one side of a fork in silence
-- [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id (**open**)
-- [K16](K16-counts-and-stale-regions.md): Stale regions show retired entities, and counts can be off by those that cross (**not a bug**)
-- [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars (**fixed up to 32 sorts, and open beyond**)
-- [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause (**open**)
-- [K19](K19-two-untried-cases-of-changed-rosters.md): Two cases of changed rosters had never been tried
-- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port (**open**)
-- [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port (**fixed in part**) (**open**)
-- [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities (**open**)
-- [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding (**open**)
-- [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client (**open**)
-- [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood (**open**)
-- [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played
-- [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap (**fixed for a running clock. The rest is open, and has no test**)
-- [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
-- [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left (**open**)
-- [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats (**open**)
-- [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice (**open**)
-- [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked (**open**)
-- [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act (**open**)
-- [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
-- [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s (**open, and not reproduced**)
-- [K44](K44-two-dead-seats-stop-every-region.md): Two dead seats of the council stop every region (**open**)
-- [K45](K45-a-command-waits-for-its-copy.md): A command waits for an unreadable region that has its copy (**open**)
-- [K46](K46-two-slow-runs-that-were-not-traced.md): Two slow runs that were not traced (K46 and K50) (**open**)
-- [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
-- [K48](K48-no-seat-changes-in-a-pause.md): In a pause, no seat changes, no lost disk rejoins and no doubt ends (**open**)
-- [K51](K51-a-halted-home-blocks-its-keys.md): A halted region blocks its share of all new keys and removals (**open**)
-- [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
-- [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined (**open**)
-- [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
-- [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced (**open, for five seeds that do not fail at `066d6f8d`**)
-- [K84](K84-a-planted-loss-of-locks-escaped.md): No test caught a compaction that loses the siblings' locks
-- [K85](K85-a-bad-leader-lasts-longer.md): A slow or censoring leader lasts two to six blocks longer than in format 8 (**open**)
-- [K86](K86-the-witness-passed-a-halt.md): The witness vouched for disks, and so passed a halt
-- [K87](K87-commands-after-a-gap-or-a-start.md): Commands end as unknown after a gap, and a first command is slower (**open**)
-- [K88](K88-the-simulator-demands-less.md): The simulator demands less than in format 8 (**open, in the simulator alone**)
-- [K89](K89-the-simulator-lacks-the-defaults.md): The simulator never ran with the default counter or history budget
-- [K92](K92-tests-that-need-an-idle-machine.md): The outsider's and the demo's tests fail on a busy machine (**open, in the tests alone**)
-- [K93](K93-gaps-in-the-outside-checks.md): The outside checks excused too much, and left faults out (**open, in the outside checks alone**)
-- [K94](K94-expected-failures-went-with-no-fix.md): Expected failures were removed with no fix (**fixed, but for one planted bug**)
-- [K100](K100-trusted-disks-lose-blocks.md): After `trust-disk`, acknowledged blocks were lost while every server said `ok`
-- [M700](M700-relocate-loses-history.md): `relocate` destroys a busy region's recent history
-- [M701](M701-relocate-drops-a-recorders-ticks.md): `relocate` throws away the ticks that a late recorder needs
-- [M702](M702-a-slow-newcomer-halts-the-council.md): A slow newcomer halts the council, and then the world
-- [M703](M703-status-passes-a-stopped-region.md): `baton status` exits with 0 while a region stands still
-- [M704](M704-a-countersigned-pause-names-the-wrong-groups.md): A countersigned pause names no group and then moves, or names them all
-- [M705](M705-a-carried-change-is-called-refused.md): A change of the clock that was carried is called refused
-- [M706](M706-a-refused-approval-is-enacted.md): The last `approve` says "refused", and its signature is then used
-- [M707](M707-a-pause-drops-a-planned-speed.md): A pause drops a planned change of speed, and nothing says so
-- [M708](M708-a-stopped-relocation-is-forgotten.md): A stopped `relocate` is forgotten when one server restarts
-- [M709](M709-a-moved-server-that-is-down-is-called-whole.md): "Every group is whole" while a server with a new address is down
-- [M710](M710-an-outage-undoes-a-speed.md): An outage undoes a change of speed
-- [M711](M711-a-planned-resume-undoes-a-speed.md): A planned resume undoes a later change of speed
-- [M712](M712-a-split-council-passes-status.md): The council has no quorum, and `baton status` exits with 0
-- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past (**open**)
-- [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
-- [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final
-- [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
-- [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it (**open**)
-- [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
-- [M800](M800-a-late-entry-can-still-get-out.md): Putting off a late change could move one that was confirmed (**fixed, by withdrawing the fix of M713**)
-- [M801](M801-status-passes-a-group-that-missed-a-pause.md): `baton status` passed a group that played through a pause
-- [M802](M802-a-missed-pause-lengthened-a-commands-life.md): A missed pause lengthened a command's life (**fixed, but for a command that has a copy outstanding when the news comes**)
-- [M803](M803-a-leap-moves-a-planned-speed.md): A leap moves a planned change of speed
-- [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
-- [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat (**open**)
-- [M832](M832-evidence-that-readers-refuse.md): After a change of seats, readers refuse a true proof of a false block or a fork (**open**)
-- [M833](M833-documents-on-history-and-addresses.md): The documents disagreed on how much history is kept, and on how an address changes
-- [O80](O80-a-search-needs-a-shunned-server.md): A search for an entity stalls while one server is shunned and another is silent
-- [O81](O81-a-report-counted-for-anothers-effect.md): A report counts as applied when another from its tick is
-- [O82](O82-the-outsider-counts-ended-waits.md): The outsider counts the ends of waits against `commands_max`
-- [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack (**open**)
-- [R700](R700-recorders-with-one-path.md): Two recorders with the same path hid each other's death
-- [R701](R701-fifth-recorder-forgotten.md): With five recorders, the dead one was the one that was forgotten
-- [R702](R702-archived-parts-forgotten.md): A recorder whose parts were archived hid its gap
-- [R703](R703-new-seats-know-no-recorder.md): `relocate` dropped a late recorder's ticks, and nothing said so
-- [R704](R704-half-a-part-passes.md): A finished part that had lost its second half passed the audit
-- [R705](R705-branch-silent-about-cut.md): `baton branch` never said that its recording was cut short
-- [R706](R706-budget-counts-plain-checkpoints.md): Servers dropped history at an eighth of their budget
-- [R707](R707-restart-overruns-budget.md): After a restart, a data folder passed its budget (**open**)
-- [R708](R708-branch-revives-removed-key.md): In a branch, an old report brought a removed entity back
-- [R709](R709-custody-after-a-gap.md): `baton custody` misreported the far side of a gap
-- [R710](R710-true-founding-called-forged.md): A late server could not be upgraded, since the true founding was called forged
-- [R711](R711-export-denies-admitted-agency.md): `baton export --agency` said that an admitted agency did not exist
-- [R712](R712-killed-world-runs-after-upgrade.md): A killed world that was upgraded quickly ran off by itself
-- [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group (**open**)
-- [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful (**open**)
-- [R715](R715-late-init-disks.md): Servers that were started before `init-disks` could not be mended by it
-- [R716](R716-slow-return-replays-history.md): A returning server replayed all history while its group waited
-- [R717](R717-readers-follow-one-side-of-a-fork.md): `custody`, `export` and `branch` followed one side of a fork in silence
-- [R718](R718-upgrade-hides-old-disk.md): `baton upgrade` hid an old disk from its counter
-- [R719](R719-card-restores-retired-key.md): `branch --card` gave a retired key its agency back
-- [R720](R720-recorder-ignores-retired-key.md): A recorder whose key was retired stayed alive, and recorded nothing
-- [R721](R721-recorder-dead-before-start.md): A recorder that died before the first tick was never warned of
-- [R722](R722-rerun-recorder-denies-gap.md): A recorder that was run again denied its gap
-- [R723](R723-custody-denies-entity-in-gap.md): `baton custody` denied an entity that had lived in a gap
-- [R724](R724-export-blames-lender.md): An export gave a borrower's commands to the lender
-- [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s (**open**)
-- [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
-- [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it
-- [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged
-- [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card
-- [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
-- [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gives back a key that the first has changed (**open**)
-- [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
-- [R803](R803-a-finished-recorder-may-leave-its-place.md): A finished recorder may leave its place behind
-- [S700](S700-a-task-of-an-unknown-agency.md): A task of an unknown agency aborted a server
-- [S701](S701-a-planted-wipe-escaped.md): The planted bug "voting straight after a wipe" escaped the simulator
-- [S800](S800-one-server-denies-an-interruption.md): One server denies an interruption that begins just before a pause
-- [T700](T700-a-call-sign-commands-another-entity.md): A call sign that is a number commanded another entity
-- [T701](T701-a-merged-header-lost-its-column.md): A name that was merged over two rows of a header lost its column
-- [T702](T702-a-cue-set-off-another-row.md): A cue set off a row that nobody had cued
-- [T703](T703-rows-played-twice-from-csv.md): A workbook's rows were played again once it was saved as CSV
-- [T704](T704-formulas-that-were-never-calculated.md): Formulas that were never calculated were read as 0, or as empty
-- [T705](T705-geoarrows-coordinate-system.md): A coordinate system in GeoArrow's metadata was ignored
-- [T706](T706-a-point-for-thousands.md): `1.200` was read as 1.2 in CSV with commas
-- [T707](T707-a-branch-refused-its-parents-list.md): A branch refused a list that had retired or renamed what it named
-- [T708](T708-an-admitted-agencys-names.md): An admitted agency could not use names in its list
-- [T709](T709-ordinary-files-were-refused.md): Ordinary files were refused
-- [T710](T710-a-recording-could-not-settle-an-unknown-row.md): A row that was once unknown could not be settled from a recording
-- [T711](T711-a-hung-test-held-the-whole-run.md): A test that hung held the whole run, and a fresh machine lacked nginx
-- [T712](T712-a-halted-region-holds-up-a-list.md): One halted region holds up the rows for all the others
-- [T713](T713-a-branch-retired-another-entity.md): A branch retired another entity than its parent did
-- [T714](T714-a-load-replaced-another-world.md): A load replaced another world's file
-- [T715](T715-a-quotation-after-a-space.md): A quoted cell after a space was split
-- [T716](T716-a-ticked-cue-played-by-itself.md): A row that was ticked under `On cue` played by itself
-- [T717](T717-three-silent-readings.md): A duration in days, a second sheet and a misspelt property passed in silence
-- [T800](T800-a-damaged-recording-hid-an-answer.md): A damaged recording made a row unknown, though the servers had its answer
-- [T801](T801-a-report-showed-a-skipped-row-as-waiting.md): In a branch with no journal, `--report` called a row waiting that would be skipped
-- [T802](T802-a-row-that-was-put-off-played-at-once.md): A row that was put off in an outage played at its old time
-- [T803](T803-a-list-was-refused-for-an-old-edition.md): A list, a bridge and a feed were refused for an agency that had been admitted
-- [T804](T804-check-failed-after-an-admission.md): `baton check` failed a world of `baton init` after an admission
-- [T805](T805-a-restarted-player-played-a-row-early.md): A player that was restarted in an outage played rows before their time
 - [W900](W900-a-limit-that-began-late.md): The lab's limit on CPU began late on a busy machine
-- [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders (**open**)
-- [B900](B900-a-missed-resume-left-tracks-behind.md): A resume that a stalled bridge missed left its tracks behind
-- [B901](B901-a-rider-kept-its-own-altitude.md): A rider went out to DIS and TAK at its own old altitude
-- [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander
-- [M900](M900-a-branch-loses-the-foundings-lease.md): A branch of an upgraded world lost its lease
-- [M901](M901-an-old-draft-gets-an-unclear-refusal.md): A draft for the clock of format 8 got an unclear refusal
-- [M902](M902-only-the-first-plan-is-shown.md): `baton clock` showed nothing after the first planned pause
-- [G900](G900-an-unknown-row-undid-a-command.md): A row that was unknown undid a later command
-- [G901](G901-an-unknown-retirement-swallowed-a-report.md): A retirement that was unknown swallowed a later report
-- [G902](G902-a-row-from-an-outage-undid-a-later-one.md): A row from an outage undid one from after the resume
-- [G903](G903-unknown-while-every-region-kept-up.md): A command was unknown while every region kept up
-- [G904](G904-a-call-to-stop-waiting-shut-a-window.md): A call to stop waiting could hold up all of a client's commands for a region
-- [G905](G905-parts-of-a-table-raced.md): Python's parts of one table raced, and entities lost their kinds and labels
-- [G906](G906-a-report-with-no-key-succeeded.md): A report with no key succeeded, and was dropped
-- [G907](G907-an-offer-counted-a-borrowed-namesake.md): An offer by name counted a borrowed namesake
-- [C900](C900-a-new-disk-cannot-find-its-mates.md): A new disk did not rejoin once all its mates had been replaced or moved
-- [C901](C901-a-doubtful-vote-convicted-its-server.md): A doubtful vote convicted an honest server
-- [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good (**open**)
-- [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute (**open**)
-- [S900](S900-a-lying-newcomer-silences-itself.md): The lab's liar took another's votes for its own, and so stopped voting
-- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once (**open**)
-- [K42](K42-groups-stood-in-storms-at-f-2.md): In the storms after sieges at f = 2, groups stood for 25 s
-- [K49](K49-short-of-cpu.md): Short of CPU, a crew stalls for longer than its bound (**open**)
-- [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds (**open**)
-- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state (**open**)
-- [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds (**open**)
-- [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
-- [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds (**open**)
-- [K90](K90-causes-that-are-only-inferred.md): Failures of the outside checks whose causes are only inferred
-- [K91](K91-failures-never-explained.md): Older failures that were never explained
-- [K95](K95-checks-never-run.md): Some checks have never been run
-- [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle (**open**)
-- [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
-- [R901](R901-a-quiet-region-had-few-checkpoints.md): A large, quiet region had a checkpoint only every 16 minutes
-- [R902](R902-a-moved-recording-was-called-at-risk.md): A recording that had been moved was called at risk (**open**)
-- [R903](R903-custody-named-an-expelled-commander.md): Custody named an expelled agency as commander
-- [R904](R904-a-branch-got-an-old-address.md): A branch gave a server the address that it had left
-- [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine (**open**)
-- [T900](T900-an-old-cue-with-no-row.md): An old cue whose row had left the list set off a later one
-- [T901](T901-more-ordinary-files.md): More ordinary files were refused
-- [G950](G950-a-reader-chases-the-oldest-block.md): Beside a silent replica, a reader that has lost its place keeps losing it
-- [G951](G951-one-queues-search-ends-anothers.md): Two queues for one entity keep each other from finding it
-- [G952](G952-the-judge-missed-a-cut-in-quotas.md): The simulator's judge missed an amendment that cut a budget after the healing
-- [G953](G953-null-refuses-a-table.md): One `null` among the names refuses a whole JSON table
-- [G954](G954-python-drops-an-index-and-a-mask.md): Python's `report` ignores an index of ticks, and NumPy's masks
-- [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK` (**open**)
-- [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
 - [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once
-- [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other (**open**)
-- [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
-- [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good
-- [C1000](C1000-a-called-off-speed-takes-effect.md): After a pause had moved up, the world took a speed that was called off
-- [R1000](R1000-a-copy-at-the-same-path.md): A copy at the same path hid its original's death (**open**)
-- [R1001](R1001-ending-an-archived-recording.md): Ending a recording whose parts were archived put a gap in it
-- [R1002](R1002-a-late-recorder-kept-few-checkpoints.md): A recorder that caught up kept almost no checkpoints
-- [R1003](R1003-rot-in-a-copy-of-the-notes.md): The audit passed a part whose copy of the notes had rotted
-- [T1000](T1000-printed-lists-of-tags.md): Other programs' lists of tags were garbled
-- [T1001](T1001-decomposed-accents-shortened-a-name.md): Accents that were saved apart shortened a name
-- [T1003](T1003-merges-that-overlap-values.md): pandas' merged cells in .ods overwrote other rows
-- [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
-- [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
-- [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
-- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a slow neighbour keeps refusing (**open**)
-- [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
-- [T1004](T1004-three-hours-from-pandas.md): Three hours from pandas were an eighth of a second (**open**)
-- [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
-- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late (**open**)
-- [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again (**open**)
-- [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
-- [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample
-- [G1021](G1021-two-ports-used-up-the-files.md): Idle connections at a gateway's two ports shut out a controller
-- [G1022](G1022-a-replays-regions-had-the-last-steward.md): A replay's `regions.geojson` named a steward before its time, and had no closures
-- [G1030](G1030-a-watch-keeps-a-departed-entity.md): A watch shows a truck as free in a current region that it left long ago
-- [G1031](G1031-empty-cells.md): Some empty cells are refused, and one becomes data
-- [G1032](G1032-no-ticks-are-taken-for-now.md): JSON's `"tick": []` is taken for now
-- [S1000](S1000-a-removal-of-nothing-left-a-row-in-doubt.md): A removal that found its entity gone left an older report in doubt
-- [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats (**open**)
-- [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide (**open**)
-- [C1001](C1001-a-dropped-polka-halts-the-council.md): A seat that dropped an overdue polka could halt the council
-- [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
-- [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
-- [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown
-- [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment (**open**)
-- [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md): A row that still waited at the resume undid a later one
-- [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report (**open**)
-- [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md): Tables that waited their turn ran the gateway out of memory
-- [R1020](R1020-joined-recordings-lose-their-times.md): Recordings of format 9 lost their wall times when read together
-- [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill (**open**)
 - [W1000](W1000-the-witness-waited-for-its-own-liar.md): The witness waited in vain for exit code 0 after its own liar was convicted
-- [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough (**open**)
-- [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar
-- [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing (**open**)
 - [W1100](W1100-a-grind-outlasted-its-end.md): The junk of `grind` outlasted the attack, and kept its own server from catching up
-- [T1100](T1100-a-second-header-was-skipped.md): A second header with a further column was skipped, and a row played without its cue
-- [T1101](T1101-a-pandas-index-was-lost.md): An index of evenly spaced numbers was lost from Parquet
-- [T1102](T1102-a-call-sign-lost-its-zeros.md): A call sign that a workbook showed as `007` loaded as `7` (**open** in `.xls`)
-- [T1103](T1103-an-exports-box-dropped-half-a-world.md): An export's box left out what was east of the date line
-- [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
-- [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
-- [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock (**open**)
-- [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
-- [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
-- [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed
-- [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
-- [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start does not notice a rotten checkpoint (**open**)
-- [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
-- [G1100](G1100-reported-ahead-at-the-edge.md): An entity that was reported ahead as it entered the world ran ahead of its line
-- [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge (**open**)
-- [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
-- [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
-- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command (**open** in part)
-- [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border (**open**)
-- [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state (**open**)

@@ -5,7 +5,7 @@
     make planted BUG="one seat"        those with these words in their name
     make planted JOBS=10 TREES=5       on ten cores, five bugs at once (4 to 7 GB of disk each)
     make planted RESUME=1              skips the bugs that the log has as caught
-    make test-planted                  builds nothing; checks that every bug still fits the source
+    make planted-check                 builds nothing; checks that every bug still fits the source
 
 A bug says what must catch it: ordinary tests, the simulator, or both.
 

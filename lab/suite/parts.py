@@ -33,7 +33,6 @@ class Part:
 PARTS = {
     "map": Part(),
     "test-venv": Part(),
-    "test-planted": Part(yields=True),
     "test-build": Part(needs=("map",)),
     "test-web": Part(needs=("map",), yields=True),
     "test-lints": Part(needs=("test-build", "test-venv"), yields=True),
