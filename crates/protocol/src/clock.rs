@@ -4,6 +4,7 @@
 //! state of the clock, so the newest is all that anyone needs. A `frontier` tells the council how far
 //! the regions have got, and `state` is what a server or a client goes by.
 
+mod annex;
 mod certified;
 mod council;
 mod entry;
@@ -16,6 +17,7 @@ mod signatures;
 mod state;
 
 pub use self::{
+    annex::Annex,
     certified::{CertifiedEntry, EntryProof},
     council::{COUNCIL, COUNCIL_SEATS_MAX, Council},
     entry::{Agenda, ClockEntry, Decision},

@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Act, AgencyId, Amendment, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
+    Act, AgencyId, Amendment, Annex, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
     EditionId, Frontier, Hash, Hashable, Height, Lease, Phase, Round, SPANS_MAX, Schedule,
     ScheduleError, ServerId, Sightings, SignedMotion, Tick, Vote, VoteKind, World,
 };
@@ -24,7 +24,8 @@ const NOTICE_US: i64 = 100_000;
 const LATE_US_MAX: i64 = 10_000_000;
 const RENEWALS_PER_OUTAGE: u32 = 6;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Its encoding is beside its [`Annex`].
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClockEntry {
     /// The edition whose council has voted on it, and the one whose council votes on the next.
     pub edition: EditionId,
@@ -55,6 +56,7 @@ pub struct ClockEntry {
     pub act: Option<Arc<Act>>,
     /// The nonces of servers that may have forgotten their votes in the council.
     pub rejoins: Vec<(ServerId, Hash)>,
+    pub annex: Annex,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,7 +65,7 @@ pub struct Decision {
     pub refusal: Option<ScheduleError>,
 }
 
-/// What a proposer puts before the council. The next entry follows from it.
+/// What a proposer puts before the council. The next entry follows from it. It is never stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Agenda {
     pub time_us: i64,
@@ -107,6 +109,7 @@ impl ClockEntry {
             enacted: EditionId::FIRST,
             act: None,
             rejoins: Vec::new(),
+            annex: Annex::default(),
         }
     }
 

@@ -438,3 +438,19 @@ fn a_planned_speed_is_said_to_be_called_off_though_the_world_takes_it_at_once() 
     let planned = SpeedChange { from_us: DAWN + 100 * S, speed };
     assert_eq!(before.speeds_called_off_by(&after, DAWN + 12 * S), [planned]);
 }
+
+#[test]
+fn an_entry_with_an_empty_annex_has_the_bytes_of_format_10_and_no_others() {
+    let it = ClockEntry { rejoins: vec![(ServerId(3), Hash([7; 32]))], ..Log::running().entry };
+    let head = encode(&(
+        (it.edition, it.next_edition, it.height, it.time_us, &it.schedule, &it.signers),
+        (it.catch_up_us, it.furthest, it.reached, it.leased, it.level_max, it.lease),
+        (it.motions, it.decision, it.enacted, &it.act),
+    ));
+    let stored = [head.clone(), encode(&it.rejoins)].concat();
+    assert_eq!(encode(&it), stored);
+    assert_eq!(decode::<ClockEntry>(&stored).unwrap(), it);
+
+    let marked = [head, encode(&(u32::MAX, Annex::default(), &it.rejoins))].concat();
+    assert!(decode::<ClockEntry>(&marked).is_err());
+}
