@@ -10,8 +10,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::{
     Gateway, Role,
     error::{Code, Error, Result},
+    gateway::Shared,
     guard::refusal,
-    http::Shared,
     routes::Access,
 };
 

@@ -1,8 +1,10 @@
 //! The messages of `proto/`, and the conversions between them and the protocol's own types.
 
 mod cells;
+pub mod clock;
 pub mod columns;
 pub mod incoming;
+pub mod json;
 pub mod labels;
 mod optional_hex;
 pub mod outgoing;

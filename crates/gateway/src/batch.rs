@@ -4,7 +4,7 @@
 //! batch's commands are counted before any is decoded, and each is then turned into the protocol's
 //! compact order before the next is decoded.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use baton_client::{KeyRow, Statement};
 use baton_protocol::Order;
@@ -15,22 +15,14 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     Gateway, Role,
-    api::{self, command, incoming, reports},
+    api::{self, command, incoming, json::from_json, reports},
     error::{Code, Error, Result},
-    http::from_json,
+    limits::{COMMAND_BYTES_MAX, COMMANDS_MAX, TURN_TIME},
     work::blocking,
 };
 
-pub const COMMANDS_MAX: usize = 10_000;
-/// The most that one command may take. The longest route takes far less, however it is written.
-pub const COMMAND_BYTES_MAX: usize = 256 << 10;
 /// About what a command and then its answer take in memory, apart from its attributes and its route.
 const ANSWER_BYTES: usize = 512;
-/// How long a batch waits for its turn. Those ahead of it may take minutes under the least budget.
-pub const TURN_TIME: Duration = Duration::from_secs(600);
-/// How long a caller may keep the gateway waiting, for a batch or to take its answers, before it must
-/// give up what others are waiting for.
-pub const CALLER_GRACE: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub enum Instruction {

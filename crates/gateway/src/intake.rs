@@ -14,9 +14,9 @@ use tokio::{
 };
 
 use crate::{
-    batch::{CALLER_GRACE, COMMAND_BYTES_MAX, TURN_TIME},
     call_window::SHARED_BYTES,
     error::{Code, Error, Result},
+    limits::{CALLER_GRACE, COMMAND_BYTES_MAX, TURN_TIME},
     memory,
     work::{GLANCE, Permits},
 };

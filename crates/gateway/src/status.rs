@@ -12,8 +12,7 @@ use baton_protocol::*;
 use tokio::sync::Mutex;
 
 use crate::{
-    api::{self, Health, outgoing},
-    clock,
+    api::{self, Health, clock, outgoing},
     error::Result,
 };
 

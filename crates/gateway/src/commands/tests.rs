@@ -6,6 +6,7 @@ use futures_util::FutureExt;
 use tokio::time::timeout;
 
 use super::*;
+use crate::limits::UNANSWERED_MAX;
 
 /// Of a world whose servers are all down.
 fn fixture() -> Fixture {
@@ -100,7 +101,7 @@ async fn a_retired_key_leaves_what_was_taken_in_doubt_and_has_the_rest_refused()
 async fn a_spawn_with_a_key_that_is_unknown_has_a_ticket() {
     let gateway = Gateway::new(client(), Duration::from_millis(100));
     let json = br#"{"spawn": {"kind": "person", "key": "a", "at": {"x_m": 5, "y_m": 5}}}"#;
-    let spawn = gateway.order(Role::Command, crate::http::from_json(json).unwrap());
+    let spawn = gateway.order(Role::Command, api::json::from_json(json).unwrap());
     let answer = told(gateway.await_answer(gateway.issue(spawn), Instant::now()).await);
     assert_eq!(answer.code, "unknown");
     let code = async || gateway.look_up(answer.ticket.as_ref().unwrap()).await.unwrap().code;

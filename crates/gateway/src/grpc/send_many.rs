@@ -18,9 +18,9 @@ use tonic::Status;
 use super::Replies;
 use crate::{
     Gateway, Role, api,
-    batch::{CALLER_GRACE, TURN_TIME},
     commands::Sent,
     error::{Code, Error, Result},
+    limits::{CALLER_GRACE, TURN_TIME},
 };
 
 /// A call's batches that may be unanswered at once. Beyond that its sender is held back.

@@ -14,16 +14,13 @@ use futures_util::TryStreamExt;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::{
-    request::Shared,
-    response::{joined, listed, streamed, to_json},
-};
+use super::response::{joined, listed, streamed, to_json};
 use crate::{
     Gateway,
     api::{self, outgoing},
     error::{Error, Result},
     filter::Filter,
-    gateway::{Origin, Present},
+    gateway::{Origin, Present, Shared},
     params::Params,
     work::heavy,
 };

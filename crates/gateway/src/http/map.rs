@@ -16,7 +16,6 @@ use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::request::Shared;
 use crate::{
     Gateway,
     api::{
@@ -26,7 +25,7 @@ use crate::{
     density::{Density, Survey},
     error::{Error, Result},
     filter::Filter,
-    gateway::Origin,
+    gateway::{Origin, Shared},
     mirror::{PATIENCE, Picture, nearly},
     params::Params,
     seen::Seen,

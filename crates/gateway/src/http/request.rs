@@ -1,21 +1,20 @@
-//! What a handler is given: the gateway, and the request's body.
+//! Receiving a request's body.
 
 use std::sync::Arc;
 
 use axum::{
-    extract::{FromRequest, Request, State},
+    extract::{FromRequest, Request},
     http::header::CONTENT_TYPE,
 };
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 
 use crate::{
     Gateway,
-    batch::COMMAND_BYTES_MAX,
+    api::json::from_json,
     error::{Code, Error, Result},
     intake::Arrival,
+    limits::COMMAND_BYTES_MAX,
 };
-
-pub type Shared = State<Arc<Gateway>>;
 
 /// A JSON body no longer than one command.
 pub struct Payload<T>(pub T);
@@ -37,11 +36,4 @@ pub async fn json_body(gateway: &Gateway, request: Request, limit: usize) -> Res
         return Err(Code::NotJson.because("send the header Content-Type: application/json"));
     }
     gateway.intake.receive_body(request, limit, |_| 0).await
-}
-
-pub fn from_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    let mut json = serde_json::Deserializer::from_slice(bytes);
-    let value = serde_path_to_error::deserialize(&mut json).map_err(Error::invalid)?;
-    json.end().map_err(Error::invalid)?;
-    Ok(value)
 }

@@ -8,8 +8,7 @@ use axum::{
 };
 use futures_util::{Stream, StreamExt, stream};
 
-use super::Shared;
-use crate::{answers::PART_BYTES, error::Result};
+use crate::{answers::PART_BYTES, error::Result, gateway::Shared};
 
 /// A response that is sent in parts. An error cuts the connection, so that part of an answer is
 /// never taken for all of it.

@@ -3,7 +3,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::{batch::COMMANDS_MAX, commands::tests::client};
+use crate::{commands::tests::client, limits::COMMANDS_MAX};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
