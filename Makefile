@@ -1,4 +1,4 @@
-.PHONY: build guided web map demo bench bench-readers planted planted-check bug-index mutants fuzz outsider witness test test-venv test-build \
+.PHONY: build package guided web map demo bench bench-readers planted planted-check bug-index mutants fuzz outsider witness test test-venv test-build \
 	test-lints test-docs test-product test-web test-simulated test-processes test-clients test-bridges test-witness test-outsider
 
 # `make build PROFILE=dist` builds for a package, into target/dist.
@@ -8,6 +8,14 @@ PROFILE = release
 build: map
 	cargo build --profile $(PROFILE) --locked --package baton
 	cargo build --profile $(PROFILE) --locked --package baton-lab
+
+# An archive and a Debian package in target/package, each with all that an agency installs. They need
+# Node, and Python's venv. `make package PROFILE=release` is four times as quick to build.
+package: PROFILE = dist
+package: web
+	@python3 -c 'import ensurepip' 2>/dev/null || { echo "The wheel needs Python 3.11 or later, with its venv"; exit 1; }
+	cargo build --profile $(PROFILE) --locked --package baton
+	python3 -m deploy.packaging $(or $(CARGO_TARGET_DIR),target)/$(PROFILE:dev=debug)/baton target/package
 
 # target/guided/baton, whose servers take 11 to 15% less CPU. It is not the default because it needs two
 # more builds, LLVM's tools, and 40 servers run as root. Use it where cores are short. See journal/cold-code.md.
@@ -27,7 +35,9 @@ web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src) $
 	cd web && npm run --silent build
 
 web/node_modules/.package-lock.json: web/package-lock.json
-	@command -v npm >/dev/null || { echo "Node is not installed: the map needs 20.19 or later"; exit 1; }
+	@found=$$(node --version 2>/dev/null); printf '%s\n' v20.19 "$$found" | sort -CV || \
+		{ echo "The map needs Node 20.19 or later, and this machine has $${found:-none}"; exit 1; }
+	@command -v npm >/dev/null || { echo "The map needs npm, which is not installed"; exit 1; }
 	cd web && npm ci --loglevel=error
 
 # With `CI=true`, a test that lacks a tool or a right fails, so that it cannot be skipped unnoticed.
@@ -56,9 +66,9 @@ test-lints: test-venv
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo clippy --package baton --locked -- -D warnings
 	@if test -e .venv/installed; then set -ex; \
-		.venv/bin/ruff check tests python lab/witness lab/suite lab/readers; \
-		.venv/bin/ruff format --check tests python lab/witness lab/suite lab/readers; \
-		.venv/bin/mypy --strict --explicit-package-bases lab/suite; \
+		.venv/bin/ruff check deploy tests python lab/witness lab/suite lab/readers; \
+		.venv/bin/ruff format --check deploy tests python lab/witness lab/suite lab/readers; \
+		.venv/bin/mypy --strict --explicit-package-bases lab/suite deploy; \
 		.venv/bin/mypy --strict --explicit-package-bases --ignore-missing-imports lab/readers; \
 		cd python; ../.venv/bin/mypy; \
 	fi
@@ -83,10 +93,13 @@ test-simulated test-processes test-outsider: test-build
 	python3 -m lab.suite.programs $(@:test-%=%)
 
 # Third-party clients against a running cluster. Each test that is skipped says what it lacks.
-# Only two files run at once, since their servers share a disk with those of `test-processes`.
+# Most of them wait for a world's clock. But only a few files run at once, since their servers share
+# a disk with those of `test-processes`, and their browsers draw on the CPU.
+CLIENT_FILES = $$(cores=$$(nproc); echo $$((cores >= 32 ? 5 : cores >= 16 ? 3 : 2)))
+
 test-clients: test-build test-venv
 	@if test -e .venv/installed; then \
-		.venv/bin/pytest -q -rsfE --durations 10 --numprocesses 2 --dist loadfile tests --ignore tests/bridges; \
+		.venv/bin/pytest -q -rsfE --durations 10 --numprocesses $(CLIENT_FILES) --dist loadfile tests --ignore tests/bridges; \
 	fi
 
 # Each bridge against programs that others wrote.

@@ -11,8 +11,8 @@ import pytest
 from playwright.sync_api import expect
 
 from conftest import BATON, MAP, PATIENCE_S, eventually, free_ports
+from operating import scrape
 from test_map import status_of
-from test_operating import scrape
 
 
 def close_region_0(world, gateway):

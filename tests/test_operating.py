@@ -7,27 +7,14 @@ import shutil
 import socket
 import subprocess
 import sys
-import urllib.request
 
 import pytest
 
 from conftest import BATON, PATIENCE_S, ROOT, Process, eventually, need
+from operating import check, scrape
 from stored_world import own_network
 
 DEPLOY = ROOT / "deploy"
-
-
-def check(program: str, *arguments: object, given: str = "") -> str:
-    line = [need(program), *map(str, arguments)]
-    done = subprocess.run(line, input=given, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
-    return done.stdout + done.stderr
-
-
-def scrape(url: str) -> str:
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(url, timeout=PATIENCE_S) as response:
-        return response.read().decode()
 
 
 @pytest.fixture(scope="module")

@@ -36,5 +36,9 @@ jobs:
       - run: rustup toolchain install
       - run: cargo install --locked cargo-deny --version 0.22.3
       - run: cargo deny --locked check licenses bans sources
-      # This is not in `.ci/run`, because it fetches a database that changes from day to day.
+      # These are not in `.ci/run`, because they fetch databases that change from day to day.
       - run: cargo deny --locked check advisories
+      - run: npm audit --omit dev
+        working-directory: web
+      - run: python3 -m venv .venv && .venv/bin/pip install pip-audit './python[sumo,examples]'
+      - run: .venv/bin/pip-audit

@@ -18,9 +18,10 @@ mod staging;
 mod view;
 mod world_path;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, sync::LazyLock};
 
 use baton_console::{Logs, output, stop};
+use baton_protocol::FORMAT;
 use clap::Parser;
 
 // This allocator uses a fifth less CPU than the system's: see `journal/allocator.md`.
@@ -29,13 +30,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// One shared world on many organisations' servers, which holds when some of them fail or lie.
 #[derive(Parser)]
-#[command(name = "baton", version, after_help = EXAMPLES)]
+#[command(name = "baton", version = VERSION.as_str(), after_help = EXAMPLES)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
     #[command(flatten)]
     logs: Logs,
 }
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!("{} (commit {}, format {FORMAT})", env!("CARGO_PKG_VERSION"), env!("BATON_COMMIT"))
+});
 
 const EXAMPLES: &str = "\
 A world on this machine:

@@ -29,7 +29,7 @@ pub fn embed(out: &Path) -> io::Result<()> {
         }
         Err(problem) => println!(
             "cargo::warning=this program will have no live map, because {problem}. \
-             With Node 20.19 or later, run `make web` and build again"
+             It takes Node 20.19 or later. With that, install again, or run `make web` and build again"
         ),
     }
     fs::write(out.join("map.rs"), format!("&[{table}]"))
@@ -65,7 +65,13 @@ fn built_map(web: &Path, out: &Path) -> io::Result<PathBuf> {
 fn npm(folder: &Path, arguments: &[&str]) -> io::Result<()> {
     let failed = |why| io::Error::other(format!("`npm {}` failed: {why}", arguments[0]));
     let ran = Command::new("npm").args(arguments).current_dir(folder).stdin(Stdio::null()).output();
-    let ran = ran.map_err(|error| failed(error.to_string()))?;
+    let ran = ran.map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => {
+            println!("cargo::rerun-if-env-changed=PATH");
+            io::Error::other("Node's `npm` is not installed")
+        }
+        _ => failed(error.to_string()),
+    })?;
     let said = String::from_utf8_lossy(&ran.stderr);
     let why = || said.lines().next().map_or(ran.status.to_string(), str::to_owned);
     if ran.status.success() { Ok(()) } else { Err(failed(why())) }
