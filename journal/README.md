@@ -145,6 +145,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [cold-code](cold-code.md): small savings, seven trials within one run, and the profile-guided build that beat them all.
 - [remaining-costs](remaining-costs.md): what a server pays once its regions share a chain, what each saving gained, and how far the roofline is.
 - [quick-loop](quick-loop.md): the tests run side by side, and fat link-time optimisation is only for packages.
+- [package](package.md): an archive and a Debian package, and why neither starts a service.
 - [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.
 - [machines](machines.md): real partitions and power cuts, on twelve machines.
 - [replay](replay.md): a recording feeds the gateway's mirror, and each request names its own time.
