@@ -201,6 +201,20 @@ fn one_whose_trail_ends_in_a_region_that_joined_late_is_kept_as_it_left_and_not_
     }
 }
 
+#[test]
+fn one_that_left_for_a_region_with_no_view_before_the_watch_began_is_not_gone() {
+    let story = Story { home_stalls: 3..25, ..Story::new().drive(5, HOME, THIRD) };
+    let mut table = Table::new(&story.history.fixture.world, story.filter(&[HOME, THIRD]));
+    let mut stage = Stage::default();
+
+    let (put, _) = table.take(&stage.advance(20, vec![story.deliver(HOME, 1)]));
+    assert_eq!(put.len(), 1, "home is stale, and still has the truck");
+    for tick in 21..=END {
+        let (_, gone) = table.take(&stage.advance(tick, vec![story.deliver(HOME, tick)]));
+        assert_eq!(gone, [], "at tick {tick}");
+    }
+}
+
 /// Colluders in the fourth region forge the truck's id, and retire it at tick 10.
 fn forged() -> Story {
     let story = Story::new();

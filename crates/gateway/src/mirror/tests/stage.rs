@@ -45,6 +45,8 @@ pub struct Delivery {
 #[derive(Default)]
 pub struct Stage {
     sheets: BTreeMap<RegionId, Option<SharedSheet>>,
+    /// The tick of its first picture, with which a watch would begin.
+    first: Option<Tick>,
 }
 
 impl Stage {
@@ -60,7 +62,8 @@ impl Stage {
             }
         }
         let sheets = self.sheets.values().flatten().cloned();
-        Picture::new(Tick(tick), Tick(0), sheets.map(|it| View::new(it, Tick(tick)).unwrap()))
+        let first = *self.first.get_or_insert(Tick(tick));
+        Picture::new(Tick(tick), first, sheets.map(|it| View::new(it, Tick(tick)).unwrap()))
     }
 }
 
