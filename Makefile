@@ -129,7 +129,7 @@ demo: build
 	target/$(PROFILE)/baton-lab demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
-# Those from `field` on imitate links with real packets, and need root: see docs/scenarios.md.
+# Those from `field` on imitate links with real packets, and need root: see scenarios/README.md.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
 	field field-stampede relief reinforcements field-siege field-rogue overrun brownout two-days \
 	field-f2 field-far field-feeds one-border starved bad-days

@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records a decision: the problem, the options with their measurements, and the choice. Entries are history, so they keep
-the words and paths of their time. The [glossary](../docs/glossary.md) translates the old words.
+the words and paths of their time. The [glossary](../docs/design/glossary.md) and [old words](old-words.md) translate them.
 
 ## Protocol
 
@@ -85,6 +85,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 ## Testing
 
 - [lab](lab.md): everything that tries to break the product is in `lab/`, and none of it is in `baton`.
+- [manual](manual.md): the manual was cut to under a third, and where each part that still holds went.
 - [audit](audit.md): the audit takes one census and then checks each event, and lets each region run at its own pace.
 - [drill](drill.md): a scenario's clients keep small records, and its figures are worked out afterwards.
 - [imitated-links](imitated-links.md): links of finite size carry real packets between network namespaces, and time themselves.
@@ -141,6 +142,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [baseline](baseline.md): d4a333e, and for the work on links 6e62f66, are the commits that later figures are compared with.
 - [cost-of-the-fixes](cost-of-the-fixes.md): scenarios before and after the fixes of a hundred bugs, and those of format 9.
 - [earlier-figures](earlier-figures.md): all that was measured before links had a size, the whole exercise included.
+- [figures-of-older-code](figures-of-older-code.md): the last figures for real links, recordings and the gateway.
 - [cores](cores.md): where the servers' CPU goes, and which savings were kept.
 - [cold-code](cold-code.md): small savings, seven trials within one run, and the profile-guided build that beat them all.
 - [remaining-costs](remaining-costs.md): what a server pays once its regions share a chain, what each saving gained, and how far the roofline is.

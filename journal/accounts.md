@@ -5,7 +5,7 @@
 Judging leaders had bred 46 bugs, and seven were open: C23, L21, L39, L40, L51, L52 and G305. A replica blamed its leader by refusing a block. With f liars, one honest refusal then fails the round,
 so every replica had to be right by itself, and needed an excuse for each delay that an honest leader can have. Each excuse served a liar too. `e413bbb5` has that design, and [its journal](judging-leaders.md) the reasons.
 
-[The new rule](../docs/leaders.md) charges all lateness, and moves the lead without a failed round.
+[The new rule](accounts.md) charges all lateness, and moves the lead without a failed round.
 
 ## What differs from the first plan
 
@@ -128,3 +128,109 @@ Each now allows no failed round, and no more lag than `89dbdb8d` has in the same
 | `a_restarted_replica_that_is_elected_leads_at_once` | It leads in neither case. So `a_leader_that_catches_up_as_fast_as_blocks_allow` ends two ticks later, and counts handovers. **Looser.** |
 
 Five planted bugs went with their rules: the excuse for claimed sizes, a replica's own lag, two of refusals that renew themselves, and the time of a full block.
+
+## The rules at format 10
+
+Nobody can tell a slow leader from a slow network. So Baton does not try: it makes a change of leader cheap, and excuses no delay.
+
+> **Each height is charged to its leader for how late it was. A leader that is over budget hands over.**
+
+Only progress depends on this page. Paths begin in [`crates/`](../crates), and figures are for a round trip of 30 ms.
+
+### Accounts
+
+Each server keeps its own (`group/src/accounts.rs`). A height costs the greatest of these:
+
+| what | costs |
+| --- | --- |
+| its proposal came later than *expected* | the time beyond 10 ms and a quarter of a round trip |
+| its first tick was committed later than the *usual lag* | the time beyond that |
+| it leaves out a forwarded input that the leader has not acknowledged | 50 ms |
+| it leaves out one that the leader has had, is unfair, or its round 0 failed | the whole budget |
+
+- A proposal is **expected** one hop after the leader could have sent it.
+- The **usual lag** is what distance alone explains: 108 ms, or 278 ms at a round trip of 70. A tick counts from the start of the leader's term at the earliest, and from 0.36 s after the clock has been changed.
+- Lateness is charged once for each 50 ms that the block's ticks span. A punctual height takes 2 ms off.
+- The **budget** is 60 ms (twice `leader_credit_ms`), plus twenty times the median cost of the last 32 heights. So if every leader is late, each lasts about twenty heights. It cannot grow within a term.
+
+### Handing over
+
+1. A server whose leader is over budget sends its mates a **complaint**, and goes on voting. A complaint counts for 20 s.
+2. Whoever hears f+1 mates complain joins them. Liars alone are too few.
+3. With f+1 complaints the leader names an **heir** in its next block's header. The heir proposes on top of that block, so no round fails.
+4. With 2f+1, a server refuses any block from two heights later on that names no heir. The round then fails, and [the next seat](accounts.md#when-a-round-fails) leads.
+
+The heir is the seat that has cost least in all, among those with a clean record that are near and whose precommits made the last quorum (`group/src/tenure.rs`).
+So the lead avoids a seat that is distant, starved or on a slow disk. A failed round adds 10 s to its proposer's total, so a liar that has clung to the lead
+is not named again until honest seats have cost as much. A block is refused if it names a proven liar, or one of the f-1 leaders before. A new block of a later round must name its own proposer, unless it ends at a pause:
+a leader's block may reach past a pause that it had yet to hear of, and the block that takes its place names it again.
+
+A leader hands over unasked if an amendment takes its seat in only some of its chain's regions, since the newcomer would be late with its first block.
+
+> **The bound.** Whatever a leader and its accomplices do, in any time T of its term most honest replicas are further behind than the usual lag for at most
+> **its budget, T/25, and the four heights** that it takes to be rid of it. Those can take 0.85 s each, or 1.55 s at f = 2.
+
+`lab/drill/tests/leaders/searching.rs` searches the delays that liars can give each kind of message to each mate, and holds every plot to that. Under overload the budget and
+the wait for each height are longer, so a liar then costs about as much as one honest seat does.
+
+> **In a calm world the lead does not move. Moving it from an honest leader fails no round, and delays no tick by more than one tick.**
+
+A leader that is silent for longer than the wait below has failed, whatever the reason. The price of the rule is handovers: about one for each twenty heights while a crew
+is overloaded, or while liars leave its quorum to a distant mate. An attacker can bring one about with a long list, and its own server may then be named.
+
+### When a round fails
+
+A failed round is dear, so this wait allows for whatever slowness the mates share (`group/src/watch.rs`, `group/src/consensus/judging.rs`). The leader is charged all the same.
+
+**What is measured.** Heartbeats give the *round trip* to the group, and the *delay* that queues add to it (`group/src/peers.rs`). They are too few to show a sudden change, so a replica
+that finds its leader overdue also sends a *probe*, which each mate echoes from behind its inputs (`group/src/probes.rs`). Each measure is that of the mate that completes a quorum.
+So f liars cannot raise it, nor bring it below what some honest mate shows.
+
+**The wait.** After a block is expected it gets an *allowance* of 10 ms, a quarter of the round trip, twice the delay, and twice the time by which probes are overdue. Then it gets a *credit*
+of 30 ms, a probe's round trip or eight delays, whichever is most. So no deadline comes while a quorum's echoes are missing.
+
+- A replica that lacks inputs adds a round trip, and a second for every 2 MB that the leader's link must carry if all its mates lack them. Missing commands count as 512 KB, or 384 KB from f = 3 on,
+  since their agency can fill that link from other regions. That comes to 0.8 s, 1.5 s at f = 2, and 0.58 f seconds from f = 3 on.
+- An heir that is further off than most mates gets the difference instead, up to that much.
+- A server is silent while it builds a block. If our own took over 0.3 s and its round failed, each later proposer at that height may be silent and late for twice as long: up to 2 s in round 1, and double that in each round after.
+  No other block counts, so a liar cannot bring this about.
+- Our own pause starts the wait afresh, up to five times in a round. So does a restart, or being a second behind, with half a second more.
+- In the first f rounds, queues and our pauses excuse a missing proposal for only 0.6 s, once a quorum and the proposer have echoed two probes in turn. If it withholds its echo, that is awaited for 0.6 s after the quorum's.
+  It also gets the time for which its heartbeats say that its own votes are held up, and from 1.2 s on the whole wait.
+- If we have missed the proposal, any mate that has it sends it with its echo.
+- A block that was built by the clock's previous schedule is waited for as long as 40 ticks last in real time. Any other that runs ahead of the clock is refused.
+- Each leader that fails within 2 s of another doubles the credit, up to five times. It halves again every 2 s.
+- Nobody waits for an input that an earlier block has held, nor for a leader that has been caught in a forgery.
+
+**Unequal distances.** A leader proposes a round trip ahead, or half of one in a group of four. But a distant mate's is longer, and a liar can lengthen anybody's to that by being slow to it.
+So a replica whose mates are not all equally far tells them its round trip (`group/src/distances.rs`). Round trips within an eighth of each other count as equal.
+
+- A replica proposes and prevotes for the longest round trip that f+1 mates have, if that is longer than its own. One of those is honest.
+- It expects a leader to plan only for the leader's own round trip, and for what 2f+1 of the leader's mates have. If the leader is honest, f+1 honest ones have told it that. If it lies, the other liars are too few to bring that below an honest member's.
+- It lets a leader plan for as much as f of the leader's mates have, which for the same reason is no more than an honest member's.
+- In round 0 it waits for votes as long as the furthest mate needs, leaving out the leader and f-1 others. Otherwise a liar's vote for no block would end the round before that mate's could come.
+  This and the wait for a mate that is still getting commands add 0.8 s at most to a height (1.5 s at f = 2).
+
+**The next seat.** The seats follow each other in a circle of more than f, so liars that let their rounds fail soon pass the lead to an honest one (`group/src/succession.rs`).
+A round in which 2f+1 have prevoted for no block ends there, without waiting for precommits. The next seat does not wait even for that: it proposes as it gives up, so its block
+arrives with the votes that end round 0. It never gets further ahead than that one round, so the votes that it repeats still let its mates follow.
+In a leader's first 10 s, the 2f-1 seats that led before it lose their rounds of the first lap, while another seat with a clean record could lead. So none gets the lead straight back by making its heir fail, and liars have at most 1, 4 or 8 terms in a row at f = 1, 2 or 3.
+A proven liar's round is given up at once, while some seat with a clean record could lead. A seat that has itself just failed does not count, for 10 s, so it is not waited for twice.
+No seat counts for 10 s once a proven liar has ended two heights within 20 s, each after a whole lap had failed.
+A replica with a clean record counts itself, so a server that has lied is shown the proof with the heartbeats.
+
+### Censorship
+
+When a block leaves out an input that has had time to reach the leader, the replica forwards it to the group, and then probes. The leader's echo is its receipt.
+A block that comes more than an allowance after that, and has room for the input but leaves it out, costs the whole budget (`group/src/mempool/wait.rs`).
+A block is **unfair**, and refused at once, if it repeats commands, exceeds an agency's share, or gives a region fewer ticks than its siblings though it has room.
+
+1. **A censor cannot choose when it is judged.** A block counts as arriving no sooner than an honest leader could have built it, and not before the previous height began.
+2. **Every honest replica that votes gets the input.** And f agencies cannot use up the rate at which a replica forwards another's.
+3. **It gains nothing by withholding its echo.** It is charged from a quorum's echoes on.
+4. **It has no other excuse.** Each agency has its own share of a block, and the leader keeps room for what each mate forwards (`group/src/mempool/room.rs`).
+
+So the input waits for about five blocks. An agency can also give commands to an honest leader alone, so that mates must ask for them. The leader then sends that agency's short lists with its
+proposals, and its [long lists rest](rate-limits.md#honest-messages-are-not-dropped).
+
+[`limits.md`](../docs/limits.md) has what a leader can do within its budget, and [the journal](accounts.md) the design that lost.

@@ -41,3 +41,29 @@ The test asks `where` again, as its servers start, beside the snapshots. The cos
 
 Once members could change, the first attempt took the newest edition that the maker knew. That depends on which amendments lie in the maker's folder, so two agencies would have got two ids.
 The edition now comes from the certified headers at the tick.
+
+## The finer rules at format 10
+
+The branch has its own id, and its file names its parent and the tick. Its ticks and its exercise time count on from there.
+Every entity is in it once, under its id, with its plan, its riders and its count of handoffs, and closed regions are still closed.
+An entity that was crossing is its destination's if that had accepted it, and otherwise waits at the border and asks again.
+One that is [set aside](../lab/spec/region.md#2-batches) still waits for its id.
+Its members are those of that tick. But no retired key gets its seats back: if the folder or the recording shows that one of those servers has been retired since, the branch
+has the members of the first amendment after which none is left, and says so. A steward that has no seat is replaced.
+The same goes for an agency's key that has been changed since, and for an agency that has been expelled. A retired key in a `--card` is passed over, and so is one that a forebear has retired or replaced.
+An agency's key that was changed in another branch with the same folder of keys is replaced too, unless this very branch has been made there before.
+So is a server whose seats went to another of its agency's there. Any other that was retired there is warned of.
+An agency that has not heard of that change needs a copy of the file `keys/changed-…` that the command names. Servers have their newest addresses.
+Commands that were still under way are not in it, and every agency's budgets start full.
+
+Each agency runs the same command on its own recording or on another's, and compares the id with the others. `baton check` fails for a branch that was made elsewhere, or from a `--world` that does not pass it. Recordings that cover the tick give the same id,
+wherever they begin, if their readers know of the same retirements (`baton amend status` sees to that). The new folder gets a link to the keys of `--world`. Stop the parent's servers first, since both use the same addresses.
+
+[`baton inject`](../docs/injects.md) in the new folder plays again the rows that had not applied by that tick. If the player had not seen a row's answer, the branch takes it from the recording.
+Cues that were given before that tick was due are passed on, and later ones are not.
+
+To play one moment a second time, give another `--name`: the same branch cannot have new disks twice.
+
+A branch is also the way out when a group has lost more than f disks for good. An agency that has lost its keys too moves its old card away and runs `baton enrol` again, with
+as many servers as the world lists for it, retired ones included, and everyone adds `--card` with its new card.
+That agency alone also adds `--keys-lost`, since it can no longer check the parent: it must compare the parent's id with the others first. If an amendment has given it its new key, it adds that id as `--parent` in place of the card. A card cannot give your own agency keys that it has not enrolled. If the audit has found a breach, branch before it.

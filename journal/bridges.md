@@ -53,3 +53,57 @@ A second run got 0.39 cores for the bridge, where it needs 0.66. It fell 30 s be
 ## Not built
 
 `.p12` files are not read, nor TAK's protobuf, nor a server without TLS. A label does not follow a change of callsign. No phone, no official TAK Server and no commercial DIS simulator was tried.
+
+## The finer rules at format 10
+
+**The clock.** The other side is taken to move in wall time, so a velocity that comes in is divided by the clock's speed. In a pause the newest packet of each thing is kept for the resume, and nothing times out.
+After a halt, an outage or a refusal, the bridge reports each thing's newest state until the world has it.
+An id that is used again after its removal gets a new entity.
+
+A bridge needs nothing on disk but its world and key, and may be killed at any moment. All that it saves is the world's [amendments](../docs/amending.md), if it may. When it is started again, or wakes from a stall, the things that it hears keep their entities.
+A packet that waited out a stall goes on from when it came. The kernel tells that of a PDU. A TAK event goes by its `time`, and the error that its clock has shown, if that falls within the stall.
+
+A multicast group also needs `--interface`, which is this machine's address on that network. To hear broadcasts, listen on the network's broadcast address, or on `0.0.0.0` if a simulator on this machine shares the port.
+
+| | in | out |
+| --- | --- | --- |
+| id | the key `dis/SITE:APPLICATION:ENTITY` | `--site` and `--application`, or 47728 and your agency's place in the world from 1, and a number that seldom changes with a restart |
+| marking | the name | the name's first 11 characters, with `?` for what is not ASCII |
+| type | An air platform is an aircraft, any other a vehicle, a life form a person, and smoke is fire. The type is one of the words on the right, or else as `1:2:13:0:0:0:0` | by a type of that form, or by `ambulance`, `fire engine`, `bus`, `truck`, `train`, `boat`, `helicopter`, `plane`, `drone` or `smoke`, or else by the kind. The force is neutral |
+| motion | Place, velocity, heading, and height above the ellipsoid. Acceleration, pitch and roll are not kept | The same, with the velocity times the clock's speed. A rider has its vehicle's altitude, and an entity with none is at `--ground-m` |
+| when | the newest in each tick | within 0.2 s of straying by 1 m or 3°, and at least every 5 s |
+| gone | when it is deactivated, or after 12 s of silence | it is sent as deactivated |
+
+When the bridge starts, and whenever the clock stops or starts, every simulator is sent Stop/Freeze or Start/Resume. In a pause entities are sent as frozen, and so are those of a region that is not being heard from.
+The bridge obeys no such PDU. It knows what a bridge has sent by the alternative type, which ends in `186:112`.
+
+**Out,** the events are those of the gateway's feed. Each has `opex="e"`, for an exercise, and since some servers drop that, its remarks begin with `EXERCISE.`
+
+**In,** the key is `tak/UID`, the name is the callsign, and the type is the event's. `point` gives the place and altitude, and `track` the course and speed.
+An entity is removed when its event is stale, which is no later for a sender whose clock is ahead, or when it is deleted with `t-x-d-d`. After a restart, one that is not heard of goes in five minutes.
+A thing goes on for 15 s of wall time from its event, and then stands. A deletion counts whatever its `time`, and a newer event counts even if it is stale when it comes.
+An event that the server repeats, as taky does to each new link, changes nothing. For a bridge that is started again, the world keeps a tombstone of each deleted marker, and the bridge asks for one before it shows a new thing. Both count against `records_max`.
+
+**Events count in the order in which they come,** whatever their phones' clocks say. One is `late` only if it has been heard before, or if it was overtaken.
+An event does not say which phone sent it, so the bridge takes these for overtaken:
+
+| event | its `time` is before that of the thing's last event, and |
+| --- | --- |
+| a position | by under 5 s. Or both are a machine's (`how="m-…"`, and not a fire), and came within 5 s |
+| one that went stale on its way | always |
+
+| type, for any affiliation | kind |
+| --- | --- |
+| `a-.-G`, `a-.-G-U…` | person |
+| `a-.-G-E…`, `a-.-S…`, `a-.-U…` | vehicle |
+| `a-.-A…` | aircraft |
+| `a-.-X-i-f…` | fire |
+
+### What an entity gets
+
+| | |
+| --- | --- |
+| key | `sumo/vehicle/ID` or `sumo/person/ID`. The bridge removes every other key of its agency that begins with `sumo/`, so give a second bridge another `--name` |
+| [label](../docs/labels.md) | Its name is SUMO's id, and its type the vehicle class, such as `bus`. Its priority is `low`, but for the classes `emergency`, `authority` and `army` |
+| place | By the network's projection. A network with none is put 100 m east and north of the world's corner. What leaves the world is removed until it comes back |
+| motion | SUMO's speed and angle, at every step. A report that the last one foretells within `--tolerance-m`, or 0.25 m, is left out |

@@ -548,7 +548,7 @@ These bugs were found before `b7cb232`, and each entry describes the code of its
   1000000007206, 1000000007281, 1000000007293, 1000000007338 and 1000000007974. None was a halt. In each, an attacker made heavy blocks, and one server with a link of 2 to 5 MB/s had fallen behind.
 - **Cause.** An answer of a megabyte took longer than its timeout, so the next mate was asked for the same, and all of them shared the link. Late answers were thrown away, or taken for a refusal of the
   next request. A replica was also sent batches that it had. [`requester.md`](requester.md#a-link-that-is-slower-than-the-timeout) has the designs and the figures.
-- **The test was wrong too,** in six of them: the link could not have carried even one copy of what the attacker caused. The simulator now measures that, and widens such a link ([`testing.md`](../docs/testing.md)).
+- **The test was wrong too,** in six of them: the link could not have carried even one copy of what the attacker caused. The simulator now measures that, and widens such a link ([`testing.md`](../docs/design/testing.md)).
 - **Tests.** `a_link_that_is_slower_than_the_timeout_is_not_filled_with_copies`, `an_answer_that_took_many_timeouts_is_taken_and_meanwhile_few_mates_are_asked`,
   `blocks_that_another_mate_gave_first_do_not_start_a_download`, `a_mate_is_not_given_the_batches_that_it_has`, `batches_that_have_yet_to_leave_are_not_sent_again_for_a_want`,
   `a_replica_that_is_behind_does_not_ask_a_neighbour_for_the_batches_that_its_blocks_hold`.
@@ -622,7 +622,7 @@ These bugs were found before `b7cb232`, and each entry describes the code of its
 - **Not the fix.** A shorter memory would take a standing queue for the route, and so would forgetting the minimum whenever slowing down does not help, since
   the queue may be a sibling server's.
 - **Fix.** A rise of more than any honest sender keeps, which stays level for a second, is the route. If that was wrong, the first shorter delay corrects it.
-  A rise of under 40 ms still slows large flows for 10 to 20 s, as [`limits.md`](../docs/limits.md#connections) says.
+  A rise of under 40 ms still slows large flows for 10 to 20 s, as [`limits.md`](../docs/limits.md) says.
 - **Test.** `a_longer_route_is_taken_for_a_queue_for_only_a_second`, on made-up delays. No drill changes a route.
 
 ## The test of the order of writes and syncs failed on a busy disk
@@ -636,7 +636,7 @@ These bugs were found before `b7cb232`, and each entry describes the code of its
 
 ## Open
 
-Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected to fail, and a line in [the README](../README.md#known-issues).
+Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected to fail, and a line in [the README](../docs/known-issues.md).
 
 ### The latest sweeps
 

@@ -11,7 +11,7 @@ nothing left to decide once it offers, and the destination may say no.
 
 A two-party atomic commit on certified streams. The source freezes the entity and appends a release to
 the border's stream. The destination's verdict is the commit point. The source settles when it reads
-the verdict. The rules are H1-H6 in [docs/region.md](../docs/region.md).
+the verdict. The rules are H1-H6 in [docs/region.md](../lab/spec/region.md).
 
 Each step rides in a block that the region commits anyway, and the block's commit certificate is
 the step's proof. So a crossing adds no consensus instance and no signature, and the entity is live at

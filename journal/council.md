@@ -80,3 +80,31 @@ The last two findings take more than f faults in a group, and were left. Nine of
 | 40 | Nothing commits before the start or in a pause, and no tick is committed before it is due. | A group that has missed a change goes by the schedule that it has, as far as its lease, and the clock is then levelled with it. | The first half was already so, with no bound. Levelling makes the other regions play ticks in a pause. |
 | 43 | The clock changes only with the signatures of f+1 agencies, and never changes the past; a change that is refused changes nothing. | but for levelling | Nobody signs a leap. It goes no further than a lease that was given before a signed change. |
 | 45 | A shorter or partial outage is caught up unasked. | unless it takes the council for longer than `lease_s` and `outage_s` together | Every region has then stood still for `outage_s`. |
+
+## The rules at format 10
+
+The **council** keeps the clock and the [amendments](amendments.md) in one ordered log, on the regions' own Tendermint driver. It has one server of each agency, taken from as few groups as possible.
+It bears f faults in each of those groups, and leaves out agencies where that takes it: five agencies have four seats.
+Each **entry** holds the clock's whole state, so everybody keeps only the newest, and checks its certificate. Entries pass between neighbours, and each server also has a link to one seat of each of the council's groups.
+
+The state has a **schedule**: spans, each with a wall time, a speed and a last tick. A pause is a schedule that ends. The oldest of 1,024 spans is forgotten.
+Four rules make the next entry (`crates/protocol/src/clock/entry.rs`):
+
+1. **Level.** If a **frontier**, which is any region's commit, polka or [seconded block](one-vote.md), is ahead of the schedule because it missed a change, the schedule leaps to it. It leaps only as far as a lease allowed before the last change.
+   The tick must be beyond the schedule's end, or one that a server had played when it heard of a change that put it off. So clocks that are set back make no leap.
+2. **Order.** A **motion** is a numbered change with its signatures. One of each number is carried or refused, for good. One that is over ten seconds late is refused. None changes a tick that was due.
+   If the council halts in mid-vote, the seats that have not locked on the change date it afresh when they go on.
+3. **Lapse.** The world is interrupted while the tick after the one that was reached has been due for `outage_s`. Each server also applies this rule itself, with the furthest frontier that it knows.
+4. **Lease.** Unless it is interrupted, each entry lets regions play for `lease_s` more (`--lease`, 600 by default). There are six entries in each `outage_s`.
+   The servers of a region that is behind sign **sightings**: times at which it was still committing. Those of f+1 mates count the tick that was due then as reached.
+
+So the council is not on the path of any tick. Without its quorum the clock cannot be changed, and regions stop when the lease ends.
+They go on by themselves when it is back, unless they have stood for `outage_s`. `baton status` and `baton clock` say `NO COUNCIL`, and
+[`baton trust-disk --council`](../docs/operating.md#a-group-has-lost-more-than-f-disks) revives one that has lost too many disks.
+
+In a group of four, a liar and one server with a fast clock can move a pause that has named their group. More than f colluders in a group can move a pause, or have an outage played, by up to a lease and three `outage_s`.
+
+### Speed
+
+Quotas and limits count ticks, so at 5x an agency may do five times as much in a second of wall time, and distant agencies' crossings are held sooner.
+A server's shares of its time and links keep to wall time. A world that cannot keep up falls behind the clock, and loses nothing.

@@ -139,3 +139,59 @@ The scenarios' other bounds were met, except these. The shortened runs also chec
   Its commands' p99 is about 10 ms worse than the release's.
 - `evacuation`, in one run: the commands' p99, at 81 (80).
 - `field-stampede`: the stampede's p50 (110) and p99 (220), as in the release. The stall under a censor was 490 (400), where the release had 210.
+
+## The rules at format 10
+
+The 3f+1 servers of a patch are its **crew**. They vote once for all of its regions, which so share a **chain** and are each other's **siblings**.
+Each region still has its own headers, checkpoints and certificates, so a handoff has two certificates, and a client reads only the regions that it wants.
+Paths begin in [`crates/`](../crates).
+
+### One block, many parts
+
+A block of the chain has one **part** for each sibling, which is that region's next block. No region may sit a block out, and parts that begin at one tick end at one tick.
+Votes name the root of a Merkle tree over the parts' headers. They bear the id and the height of the lowest region, the **anchor**.
+
+```text
+certificate of region 7 = its header + the path to the root + the anchor and its height + 2f+1 seals
+```
+
+The root of a tree with one leaf is that leaf. So a region with no sibling, a **solo** chain, votes and is certified exactly as in format 8.
+
+| once for a chain (`group/src/crew/`) | once for a region (`group/src/replica/`) |
+| --- | --- |
+| the leader, its watch and the timetable | the state, and its checkpoints |
+| Tendermint, and the logged votes | the mempool, and the check for censorship |
+| the seals, on each link and in each flush of the log | its part of a lock, and catching up |
+
+A server commits each part as soon as it has that part's inputs, and each replica catches up by itself. So some of its replicas may be ahead of others.
+It votes only while they are **level**, because a block that was built on a stale part would fork that region (`group/src/patch/mod.rs`).
+
+### Borders
+
+- **Between siblings a batch needs no proof.** Each server takes it from its own replica. A block may consume what its parent made even before that is committed, since it commits only afterwards. So these handoffs take one tick.
+- **Another crew gets one slice for each block** that has anything for it, with one certificate for all the borders (`group/src/courier/`).
+  A stream with over 32 KB unacknowledged travels in slices of its own, so that it holds up no other.
+- **Its leader gets each precommit too,** if the sender's mates are 16 ms or more apart. It puts the certificate together itself, which saves a hop.
+  Each sender can have it hold one such *early slice*, of at most 48 KB. If seals are withheld or lost, the certificate still follows the commit.
+- **A leader waits up to 10 ms for a certificate that is late** (`group/src/courier/arrivals.rs`), since its batches would otherwise lose a tick. After three such waits in vain it stops waiting for that one.
+  So 10 ms is all that a slow, halted or lying neighbour can add to a tick.
+- **A long batch from another crew waits until 2f mates hold it** (`group/src/mempool/holders.rs`). Its region ticks on meanwhile, and so do the siblings. A mate that forwards a batch gets it taken at once, so a liar cannot get a leader blamed for waiting. Those who hold it are sent only where it ends.
+
+### Short of CPU
+
+A crew that is behind puts all the ticks that are due in one block, so it pays for fewer heights. A block holds no more than its leader can execute in 300 ms, but may always hold 8 ticks (`group/src/stride.rs`).
+[The journal](short-of-cpu.md) has the cost of a tick against lateness.
+
+### Which regions are siblings
+
+Those that have had the same servers in the same seats in every edition so far, up to 32 on a chain (`protocol/src/edition/siblings.rs`).
+Siblings adopt an [amendment](amendments.md) in one block, once each one's newcomers are ready. If it gives them different seats, the chain splits there.
+A world that is [upgraded](../docs/upgrading.md) from format 8 begins with solo chains, which its council joins by one amendment.
+
+### The price
+
+- A bad leader holds up all of a chain's regions until it is replaced, and a server that lacks one region's state votes for none of the siblings.
+- One thread executes all the parts, so a hot region's work delays its siblings. They also wait for a long list of commands that only the leader was given.
+- Chains that have split are not joined again. A region that moves to another crew's servers stays on a chain of its own, and costs more.
+
+[The journal](crews.md) has the figures, and the designs that lost.

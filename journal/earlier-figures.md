@@ -9,7 +9,7 @@ It **does not run on one 32-core machine**.
 
 Unless it says otherwise, a figure is from a release build on one otherwise idle virtual machine (32 AMD EPYC cores, 128 GB, ext4),
 which ran the servers, the clients and the audit. Signatures, TLS and syncs were on. Each figure names the commit at which it was measured.
-[`scenarios.md`](../docs/scenarios.md#the-report) defines the terms. `journal/earlier-figures/plot.py` draws the plots from the CSVs beside it.
+[`scenarios.md`](../scenarios/README.md#the-report) defines the terms. `journal/earlier-figures/plot.py` draws the plots from the CSVs beside it.
 
 **Unless a section says otherwise, its figures are from before `0d66b11`, and do not describe the present code.** They predate the changes in the
 [changelog](../CHANGELOG.md), among them the quotas on bytes and motion, the new rate limits and the library's signature checks.
@@ -217,7 +217,7 @@ they were measured on 14 such machines, and add up to about 6 cores, 5 GB, 280 M
 ### On real links
 
 Twelve 4-core virtual machines, one for each agency, and the clients on a thirteenth. The round trip is 30 ms with 4 of jitter, each agency's link is capped both ways,
-and each sync takes 2 ms. Packets are of up to 60,000 bytes, and the machines' processors vary. The commands are [`baton-lab share --real-links` and `run`](../docs/scenarios.md#on-several-machines).
+and each sync takes 2 ms. Packets are of up to 60,000 bytes, and the machines' processors vary. The commands are [`baton-lab share --real-links` and `run`](../scenarios/README.md#on-several-machines).
 
 `field.toml`, at 100 Mbit/s, the baseline and `f1893fe` in turn:
 

@@ -2,7 +2,7 @@
 
 **The problem.** On real links `overrun` drained in time, but its bystanders' p99 lag was 696 to 1,488 ms, against a bound of 300. It was put down to the
 number of copies of the destination's blocks. That was one cause of five. We found them by logging each late block, each heavy block that a client got,
-each time that a replica gave up on a leader, and each server's queue and pace. [`docs/traffic.md`](../docs/traffic.md) describes what was built.
+each time that a replica gave up on a leader, and each server's queue and pace. [`docs/traffic.md`](traffic.md) describes what was built.
 
 ## The causes
 

@@ -43,3 +43,12 @@ The warning begins when the recorder is behind by half of the budget and by half
 Only the recorder's own agency gets exit code 3, or any agency could hold up the others' restarts.
 
 `status` first said `LOST` when a quorum lacked the next tick, since a client gives up then. A test showed a recorder that went on all the same: the fourth server still had the tick, and was asked first. It now takes all that answer.
+
+## The finer rules at format 10
+
+A server keeps old ticks until its data folder holds 1 GiB, and the last `keep_ticks` whatever they take. Each agency sets that for itself, with `--history-mib` or `BATON_HISTORY_MIB`.
+[Sizing](../docs/sizing.md#the-disk) says how long it lasts. A recorder can go on as long as f+1 servers of each group have its next tick. One is enough if it sends the ticks faster than the world makes them, so a large budget on an agency's own servers protects its recorder. A new disk, or a server that is given a region, learns of stopped recorders from f+1 of its mates. It fetches back to the oldest, as far as its budget allows, and says `restoring` until then.
+
+A recorder tells the servers how far it has got, and they remember that across restarts. Once half of their history is newer than that, `baton status` says
+`RECORDING AT RISK`, and later `RECORDING LOST`. For the recorder's own agency it then exits with 3, and the alert `BatonRecorderAtRisk` fires.
+A server has room for 256 recorders of an agency, with eight of each region. Beyond that it logs a warning, and keeps those that are furthest behind.

@@ -46,3 +46,19 @@ So a scan costs about 40 ns an entity, and no index was built. It would pay if p
 
 Looking a name up when its row is due would delay the row by a snapshot, find a misspelling only in mid-exercise, and could give another entity after a restart.
 So names are settled when the list is read, from its own spawns and from genesis. The cost is that a list cannot name what another program spawns.
+
+## The finer rules at format 10
+
+Text is trimmed, and each run of white space becomes one space. Control characters, and anything past a limit, are refused.
+An entity with no name goes by its attributes, if they are text: on one line, and cut to 64 characters.
+In `held_bytes_max` a label counts as its text in UTF-8, 16 bytes for each tag, and 80 more, or 32 if the entity has a key or a report.
+
+An entity must pass each test that is given. Text matches in any letter case, with `'` or `’`, and however its accents are encoded. A gateway takes up to 64 values for each test.
+
+A feed, a layer or a view with a `limit` may have to leave some out, and [says how many](../docs/gateway.md#geojson-and-cursor-on-target). The sample stays the same from one request to the next. It takes, in this order:
+
+1. `critical` and then `high`, with the agencies taking turns.
+2. `normal`. Each agency's entities of each kind get an equal share, up to 1,000, and those with a name or attributes get one more. Within a share, up to 32 types take turns, or without types the first words of names, the longest first. The rest goes to fire and aircraft, and then evenly to the others.
+3. `low`.
+
+No agency's priorities can push another below half of an equal share, not counting its `low` entities. To have only the important ones, give `min_priority`.

@@ -29,7 +29,7 @@ An entity's first two counters are now free, since `entities_max` bounds them (`
 **A. The rate follows the population** (`54c36b0`, removed in `05bee0b`). An agency gets a region's rates once more for each 8,192 entities that it has there. It is six lines.
 
 **B. One allowance for each patch** (`05bee0b`). The regions that have the same servers lend one allowance to whichever of the agency's budgets run low.
-They add up their claims through their streams, so it is replicated state and no leader has a say. [`region.md`](../docs/region.md#lending) has the rules.
+They add up their claims through their streams, so it is replicated state and no leader has a say. [`region.md`](../lab/spec/region.md#lending) has the rules.
 
 No run has a `quotas` key. The two builds are some commits apart, and B's releases an entity one tick ahead, so compare `transfer_ms` for B. Neither packs what it sends.
 B's plain `bloat` wrote to a real disk, and the other runs to memory.

@@ -34,3 +34,20 @@ at, all four servers said `ok` and held no evidence, for none of them had the lo
 **Found by reading.** `trust-disk` on a disk that had never been flushed wrote serial 1. The first mate to
 show a stamp from before the loss would then have exposed it as old, and undone the trust. A blank disk now
 takes its serial from the clock, as it does at a start.
+
+## Why trusting k − f disks is safe
+
+*Why the first row is safe.* A committed block has 2f+1 signers. Before signing, each wrote the block to its disk as its *lock*, which
+binds it to vote for no other block at that height. At most 2f are lost, so a survivor has that block, even if no one logged the commit and
+only a client saw it. The voters are now exactly 2f+1, so every quorum includes that survivor, and it will
+vote for no other block at that height. Trust one server more and a quorum could form without it, which is why a trusted server follows the survivors. A survivor
+with a lock on a block that was never committed does no harm: the group commits that block, or moves on.
+
+*Why the second is not.* The lost servers were a quorum by themselves, and may have committed blocks that
+the survivors never saw; no one can prove that they did not. With `--accept-loss` the group would then commit other blocks at
+those heights, which is a fork. An entity that it had released would be in two regions, its neighbours'
+streams may never match again, and its borders are severed if the fork is found. The servers may never find it,
+and all say `ok`: only a recording or a client that saw the lost blocks can tell. If `baton status` shows
+the survivors at an earlier tick than a recording or a client has for that region, expect exactly this.
+Unless the exercise can bear that loss, end the world instead: `baton export` the recording's last tick, and
+spawn those entities in a new one.

@@ -46,7 +46,7 @@ Those shares are from `perf`, with a quarter of `field.toml`, on a machine with 
 
 ## Figures
 
-[The manual](../docs/performance.md#reading-through-a-gateway) has those of `aec067f9`. The old reads, at `269953dc`, ran just before on the same quiet machine. There was time for only one run of each, and a second of the new small reads.
+[The manual](figures-of-older-code.md#reading-through-a-gateway) has those of `aec067f9`. The old reads, at `269953dc`, ran just before on the same quiet machine. There was time for only one run of each, and a second of the new small reads.
 
 | | before | after |
 | --- | --- | --- |

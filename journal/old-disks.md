@@ -88,3 +88,20 @@ So a snapshot of a *stopped* machine brings it back too. Distrusting it there ma
 | waits and counts of `voting` in `downloads.rs`, `history.rs` and `recovery.rs`, the simulator's judge, and two lines of the witness | `voting` | `voting` or `restoring`, which is what `voting` meant. M117's own test still waits for `voting` |
 | the simulator | no counter | a second store. Where a disk is rolled back or loses its tail, the counter is kept, lost or rolled back too |
 | the drills, the outsider and the witness | no counter | the default, with the same limits. Their faults leave the machine's memory alone, so it serves as a second store. It now exposes their old disks before a mate does. `old_disks.rs` covers its loss |
+
+## The finer rules at format 10
+
+| option of `baton serve` | when it is written | default | in the service |
+| --- | --- | --- | --- |
+| `--run-folder` | at each flush, with no sync | `/dev/shm/baton-UID` | `/run/baton` |
+| `--counter` | at a start and at a stop | the key's folder | `/var/lib/baton-counter` |
+
+Keep the `--counter` folder on another volume, and out of every snapshot of the data. On the data's own volume it vouches for nothing, so the server is doubtful after each reboot. If a folder cannot be written, the server warns, and is doubtful after a crash or after a reboot.
+It also holds a copy of the amendments, from which a new disk learns its mates' present keys and addresses.
+In a container, mount both from the host. A login session's end may empty `/dev/shm` (`RemoveIPC` in `logind.conf`).
+
+With `--second-store` the `--counter` folder is synced at each flush, so a power cut leaves no doubt and never needs an operator. It must be on another volume than the data,
+and [each vote then waits for two syncs](../docs/sizing.md#the-disk). It also stops a server whose machine was put back with its memory: start that one again.
+
+A copy is known by its files' times of birth. So a reboot, a new container on the same volume, a `chown`, or a `mv` within one file system is no copy.
+Nor is a snapshot of the whole volume, or a copy on a file system that records no births: [the counter](../docs/operating.md#the-counter) is for those.

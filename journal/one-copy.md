@@ -14,7 +14,7 @@ Each failure got a mechanism of its own: doubts, lingering rejections, recalls, 
 ## The rule
 
 A command has one copy outstanding. The copy is for one *stay* of its entity in one region. The next is made only when that region has certified that this one is dead:
-by an answer, by a tick past its list's life, or by the release that ends the stay. [The region's page](../docs/region.md#3-commands) has the tables.
+by an answer, by a tick past its list's life, or by the release that ends the stay. [The region's page](../lab/spec/region.md#3-commands) has the tables.
 
 - **The stay is named by a tick,** as `RetireSeen` did already: live without a break since before `valid_from`. Hops would not do, since a refused entity comes back with the same hops, and colluders choose them.
 - **A list is dated by its region's newest certified tick,** and at most 20 ticks beyond it. Nothing is signed for a region that has shown no block for a second.

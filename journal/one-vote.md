@@ -1,9 +1,9 @@
 # One vote among four
 
 **Problem.** Between agencies 30 ms apart, p99 handoff was 94 to 98 ms. From one leader's proposal to the next crew's, a batch took four hops: the proposal, the prevotes, the precommits and the slice.
-That is more than a tick, so each crossing between crews lost one. [Direct sending](../docs/crews.md) removes the last hop, and this removes the second. Neither gains a tick alone.
+That is more than a tick, so each crossing between crews lost one. [Direct sending](crews.md) removes the last hop, and this removes the second. Neither gains a tick alone.
 
-The rules are in [`docs/tendermint.md`](../docs/tendermint.md#one-vote-among-four), and their search in [one-vote-model](one-vote-model.md).
+The rules are in [`docs/tendermint.md`](one-vote.md), and their search in [one-vote-model](one-vote-model.md).
 
 ## Who votes at once
 

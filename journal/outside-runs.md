@@ -1,7 +1,7 @@
 # Runs of the outside checkers
 
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
-The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
+The commit is that of the `baton` under test. Promises are numbered as in [the list](../lab/promises.md). Add new runs at the end.
 
 The latest check had 20 runs of the witness on `2c51e85b`, all with gRPC, on a machine that had about three times as much work as cores. They had 959 faults and 184,114 acknowledged commands.
 15 held, and five ended early by [one error of the witness](bugs/W1000-the-witness-waited-for-its-own-liar.md). With that mended, those five held. None showed lost data or a wrong answer.
@@ -656,7 +656,7 @@ It is inferred that such late servers bore those pauses, as in [C23](bugs/C23-a-
 **L3.** 51 commands were not answered while the lies lasted. 50 were one client's, for one vehicle: [O21](bugs/O21-an-arrival-taken-for-a-refusal.md). The other was for another agency's restless entity: [G205](bugs/G205-a-wait-for-another-agencys-entity.md).
 
 **H5.** Region 1 had stood for 12 s, and was catching up in blocks of 40 ticks. At tick 1327 it answered `Missed` to a command for an entity that had been there since before tick 1081. The next copy had its true answer 0.4 s later.
-By [the region's rules](../docs/region.md#3-commands) that can only have been a waiting copy whose `until` had passed, which is answered so. A client can make one: it ends a wait 70 ticks after the last word of a crossing, and dates a list up to 20 ticks ahead.
+By [the region's rules](../lab/spec/region.md#3-commands) that can only have been a waiting copy whose `until` had passed, which is answered so. A client can make one: it ends a wait 70 ticks after the last word of a crossing, and dates a list up to 20 ticks ahead.
 The outsider is not shown copies, and allows `Missed` only of an entity that is absent or new. So this is inferred.
 Since `aeda9600` a client's wait lasts a long block beyond its list's date. The judge was not changed.
 

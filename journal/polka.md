@@ -18,7 +18,7 @@ They were first compared in a model of the timing, which gave wan.toml to within
 | votes sent to neighbours and clients | 120 | 301 | it gains one hop, for more bytes |
 | the chosen two, and precommits sent one hop early | 73 | 289 | a liar could show a tick 15 ms before it is due |
 
-Only the chosen design and the last were also prototyped. [`docs/tendermint.md`](../docs/tendermint.md#two-heights-in-flight) has its rules, and
+Only the chosen design and the last were also prototyped. [`docs/tendermint.md`](consensus-library.md#two-heights-in-flight) has its rules, and
 [model-checking](model-checking.md) the search that checks them. Alone (e83a317), it took wan.toml's p99 handoff from 195 to 132 ms and its tick lag
 from 83 to 32, in one run each on a loaded machine.
 

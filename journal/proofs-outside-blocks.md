@@ -51,7 +51,7 @@ Three runs of each, alternately, on an idle 32-core machine, with `--set duratio
 
 **Why 4.** It is as fast, and sends 60 MB/s less where links are the scarce thing. It also ended two other attacks. A
 proposal is now small, so a liar has no large block to send for a later height, and a replica never decodes a large
-message on one server's word. [`docs/liveness.md`](../docs/liveness.md) has the argument that it cannot be wedged.
+message on one server's word. [`docs/liveness.md`](rate-limits.md) has the argument that it cannot be wedged.
 
 **What it still costs.** An agency that gives its commands to the leader alone adds a round trip to that region's blocks.
 We thought of having the leader send an agency's commands unasked once followers had needed them. An attacker would simply

@@ -51,7 +51,7 @@ would use any number of cores, but needs a world in memory for each, and cannot 
 
 ## Measured
 
-[The page on performance](../docs/performance.md#recordings) has the figures from a quiet machine, at `8f1dcfa9`. The aim was an audit at 60 times real time on 16 cores, and it
+[The page on performance](figures-of-older-code.md#recordings) has the figures from a quiet machine, at `8f1dcfa9`. The aim was an audit at 60 times real time on 16 cores, and it
 **ran at 58**. Of its CPU, an eighth is the kernel's, and the rest of the profile is flat. The recording was meant to be an hour, and time ran out at 44 minutes.
 Signatures are about a twentieth of it.
 
@@ -106,3 +106,60 @@ GeoPandas 1.2 and GDAL 3.13 opened an export of 2 million entities, and one of e
 | The witness's full disk | The same verdicts, in two places for one. As before, nothing demands that the limit is met. |
 
 That reader also found [A450](bugs/A450-a-fork-between-two-recordings.md).
+
+## The finer rules at format 10
+
+It is a folder of compressed **parts**, each with its own index. A part holds up to an hour of one crew's regions, as in `crew-003.0000072000.5e1f09ab.part`,
+where the long number is a tick near its beginning. The parts called `notes` hold amendments, schedules and evidence: always keep those.
+The other parts have copies of the amendments and schedules that their blocks need. Those of format 9 have none. If their notes are missing, or those of a later run, those ticks get no wall times, and an audit that lacks an amendment exits with 3.
+A finished part never changes, so it can be copied or moved to an archive while the recorder runs.
+The folder may be moved while the recorder is stopped. A copy counts as another recording, also at the same path on another machine. Leave `recorder.place`, by which the recorder knows how far it had got. If the newest part of a crew is missing when it starts, it records those ticks again, as far as the servers have them. If most have dropped the tick where it stopped, it waits up to 10 s for a checkpoint from any one. Failing that it records the ticks after its last without one, and warns: until the next checkpoint, read them `--with` the archive.
+
+The recorder syncs once a second. After a crash, and while it is still running, the recording can be read up to
+the cut, and each command says that it is cut short (`"cut_short": true`). A power cut may garble what had not been synced, and `unread_bytes` says how much that is.
+Damage to anything that was synced, or the loss of its end, is an error that names the part. Move that part away, and the rest can be read, with a gap.
+To go on with a recording, after a stop or a crash, run the same command again.
+At its `--until` a recorder tells the servers that the recording is over, and waits up to `--timeout` for them to hear it. It also waits for the checkpoints that it still lacks.
+
+A recording of format 8 is one file, `entries.bin`. Every command reads it, but must first go through all of it. A recorder leaves it as it is, and goes on in parts beside it.
+
+The recorder does not see commands being sent, only their certified answers. So the audit of such a *passive*
+recording checks everything about entities, handoffs and chains of blocks. But it cannot check that each command which took
+effect was really sent, or that each command which was acknowledged is in the history. A recording made by `baton-lab run --record` covers those too.
+
+A passive recording also names each command only by its id. If an id takes effect twice, or out of order, either the servers replayed a
+command, or the agency signed different commands under one id, which honest servers apply. The audit cannot tell which. So it lists
+the agency under `reused ids`, and reports a violation only if it happened to one entity or region within one tick, which no honest server allows.
+If your agency is listed, and you know that its clients never reuse an id, then its commands have been replayed.
+
+`audit`, `custody`, `export` and `branch` all take `--with`, as often as you like. They read from the other folders whichever regions and ticks the first one lacks,
+and check that those continue its chains. To join recordings for good, copy their `.part` files into one folder. Each recorder needs a folder of its own.
+Where recordings overlap, one is replayed, and `audit` compares the others' headers with it. A certified rival is a fork, and `custody`, `export` and `branch` refuse the ticks from there on. If that region's seats have changed since, retired keys may have forged it, and `audit` exits with 3.
+
+A recorder waits for a region that is down. It can itself be down for as long as [any server of each group keeps history](../docs/operating.md#a-recorder-that-is-behind).
+If they have dropped ticks that it lacks, it marks a **gap**, goes on from their oldest checkpoint, and exits with 3 when it is stopped, as does each later run while the folder has a gap. Any agency's recording can fill the gap.
+
+| | with a gap | without some regions |
+| --- | --- | --- |
+| `audit` | checks both sides, lists the gap, and exits with 3 | checks the others, names those, and exits with 3 |
+| `custody` | shows both sides, lists the gap, and exits with 3 | refuses |
+| `export` | leaves those ticks out, and lists the gap | exports the `--regions` whose neighbours it has too |
+| `branch` | works at any tick outside it, and lists the gap | refuses |
+
+### A recording from someone else
+
+Whoever hands over a recording can begin it late, end it early, and leave out evidence. So each command says which ticks it has checked, and says nothing of the others.
+A block that is altered, or left out in between, is an error, unless you ask only for ticks before it, or after a later checkpoint. So is a severed border whose reason is not in the recording.
+
+They can also leave out the last changes of the clock, which moves wall times. A recorder therefore keeps the council's newest entry once a minute and when it stops, and that proves the times before it.
+`export` and a replay say after which tick the times are not proven. In JSON that is `times_proven_until`, or the audit's `clock.proven_until`. It is normally within a sixth of `outage_s` of the end, and in format 9 at the last change.
+
+They may also have the keys of servers that have been [replaced](amendments.md#old-keys), so your folder must [know every amendment](../docs/limits.md#retired-keys).
+If a region's blocks end in a roster that has been changed since, `custody`, `export` and `branch` stop one block earlier. If it has been changed twice, nothing vouches for them:
+`export` and `branch` refuse, and `audit` and `custody` exit with 3.
+
+None of that applies to your own recording. A recorder signs what it writes with its agency's key, and a signature is believed if that key is in the folder of `--world` and has not been changed since.
+Recordings of format 8 have no signatures, so read an old one of your own with `--its-own-world`.
+
+It checks every block in the recording, and says up to which tick every region is recorded. With `--json`, each proof includes its whole certified block.
+A loan that changed in a gap is shown with no proof. For an entity that was retired in one, `gone_by` is the first tick after the gap.

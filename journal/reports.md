@@ -70,3 +70,60 @@ One agency reported 60,000 cars every 0.6 s to 16 regions on four servers. The s
 The simulator demanded that a last batch get through once the world has recovered. In seed 10^18 + 10^10 + 13 a late motion paused the world while a new key was taking its steps, and the row rightly failed as paused.
 Now that batch is sent again until it gets through, and a batch that is refused whole is judged as a refused command is. Judging every refused row so failed 8 seeds of 70, since a batch ends with its slowest row, which may be long after the refusal.
 [A second reader](changed-tests-crews.md#the-simulators-judge) narrowed that excuse to a clock that has changed or stood since the batch was sent.
+
+## The finer rules at format 10
+
+Each column but `key` has a value for every row, or one for all. Python takes them by name, or from a data frame, a dict or a structured array.
+A frame's index counts as the columns that it names. A masked cell is empty, and so are `pd.NA` and JSON's `null`. A key, a place, a velocity or a tick may not be empty, but a lone `null` leaves its column out.
+
+| column | |
+| --- | --- |
+| `key` | A key that has no entity gets one |
+| `x_m` and `y_m`, or `lon` and `lat` | It must be in the world |
+| `tick` | When it was there. The default is now. It may be up to 2 s ahead, and then takes effect at once, worked back to now. If that place is outside the world, it takes effect when its line enters: the key's later rows and the call's answer wait too |
+| `vx_mps`, `vy_mps` | East and north. The default is 0 |
+| `altitude_m`, `heading_deg` | Optional: NaN or `null` is none. They are kept as they are given, to a millimetre and a hundredth of a degree |
+| `kind`, `attributes`, and [`name`, `type`, `priority`, `tags`](../docs/labels.md) | Only for a key that has no entity yet. Its first report counts, even if a newer supersedes that. The default is a vehicle |
+
+Entities that are read have `key`, `report_tick`, `altitude_m` and `heading_deg`, if they have them at all. An entity loses its reported heading when it is taken aboard, steered as it moves, or driven with any plan but `stop`.
+
+### What a report does
+
+- **The newest wins,** by its tick. One that is no newer than the entity's last is *superseded*, and so is one that a newer overtakes while it waits.
+- **An outage does not turn the order round.** A row is sent only once its region has certified the row's tick, unless you date it ahead. One that still waits when its time is given up ends as `unknown`. After a resume, the default tick is the first of the new run.
+- **The entity goes on** at its velocity for 15 s from the report's tick, and then stands. It stops at the edge of the world.
+  So a report ahead that would be worked back to outside the world takes effect in the tick in which its line enters, and is answered then. Other keys' rows do not wait with it.
+- **A report beyond a border moves it by handoffs,** one for each border on the way, in a tick or two each. It waits at a border that is closed or full, as any entity does. The report still counts as applied.
+- **With `tolerance_m`,** a report is *left out* if the last one puts the entity closer than that, now and a second later. It is sent all the same if the last is 5 s old, the altitude has changed by the tolerance, or the heading by over 3°.
+  The region is told only its tick, and checks that the entity still follows the last one. So a report is also sent after a handoff, or when a command or another gateway has moved or removed that entity.
+  One that is left out supersedes older rows, through any gateway, and leaves `report_tick` as it is.
+- Commands work on such an entity by its id. The next report undoes a `Drive`. It also overtakes a command of the same gateway that is `unknown` and would move or retire the entity: that applies first, or ends as `expired`.
+  If such a `retire` applies, the report is dated just after it, and makes a new entity. Nor does a row that is `unknown` undo that gateway's later command.
+  A `board` waits until 20 ticks after the same gateway has reported its vehicle beyond a border. A rider takes no reports until it alights.
+
+The answer comes when every row is certified or has failed. It counts the rows that were `applied`, `left_out` and `superseded`, and lists only the `failures`, with [their codes](../docs/gateway.md#errors).
+Python raises the first, unless you give `check=False`. While the clock stands still, rows fail as `paused`.
+A row with any code but `unknown` has had no effect, and never will. So one that a pause overtakes waits for the resume.
+Rows are `unknown` when none of the call's has got on for the gateway's `--timeout`. Waiting for their turn or their agency's budget counts as getting on, for up to five minutes.
+
+### One entity for each key
+
+**Any row may be sent again,** after any error or crash, through any of the agency's gateways. A key never has two entities.
+The same goes for a `spawn` that has a `key`: if the key has an entity, the answer has its id, and nothing changes. It keeps its order with a `retire` through the same gateway.
+
+A **removal** retires the key's entity, unless that has a later report. Only a report from a later tick, or a spawn, gives the key a new entity, with a new id.
+A report from over 6,000 ticks ago gives it none, and is `expired`. In a branch, so is a report or removal from before the parent spawned the key's entity. After a restart, a snapshot of your agency shows which keys are left to remove.
+
+Each key has a *home*: one region, chosen by its hash, that says which entity has it. So:
+
+- A new key takes four round trips, or about half a second. A gateway that has not met a key lately takes two to four.
+- While a region is halted or cut off, the keys whose home it is get no entities, and their removals are not confirmed. Those rows end as `unknown`. Reports go on for entities that the gateway already follows, and for reported ones that are in the region of the new report.
+- `retire` by id, or a removal that a crash cuts short, leaves the key at its home. When a home has no room for another under `entities_max`, the gateway first frees such keys, at most every five minutes. More than ten minutes after a retirement, freeing its key needs every region to answer.
+
+[A region's rules](../lab/spec/region.md#bulletins) have the steps, and the [journal](keys.md) the reasons.
+
+### Quotas
+
+A report costs 48 bytes of its agency's [budget for commands](../lab/spec/region.md#quotas), or 72 with an altitude and a heading. One that is left out costs 24. A new key costs about 900, once.
+So the default quotas carry 4,000 reports a second in each region, and 130,000 more in each patch. Beyond that, newer reports take the place of those that wait.
+`baton check --reports-per-s N` says what links they need, and `python/examples/report_rate.py` measures what a world takes.

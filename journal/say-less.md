@@ -2,7 +2,7 @@
 
 **The problem.** The evacuation sent 142 MB/s, and its busiest agency 117 Mbit/s. On twelve machines with links of 100 Mbit/s its p99 handoff was
 23 s. Of those bytes Merkle paths were 47, events 38, signatures 22, headers 11, votes and input hashes 8, stream heads 6, and commands, releases
-and verdicts 6. Each signature reached the same receiver 8.5 times. [Packing](../docs/packing.md) describes what was built.
+and verdicts 6. Each signature reached the same receiver 8.5 times. [Packing](say-less.md) describes what was built.
 
 ## Designs that lost before anything was built
 
@@ -71,7 +71,7 @@ A prevote or precommit takes 14 bytes before its share of a signature, where it 
 
 ## Summaries
 
-Two of every five copies of a block went to commanders, which dropped all but the answers and the crossings. They now read [summaries](../docs/packing.md#summaries) (`48d8cac`).
+Two of every five copies of a block went to commanders, which dropped all but the answers and the crossings. They now read [summaries](say-less.md#summaries) (`48d8cac`).
 On twelve real machines `field` then sent 14.0 MB/s to clients, where it had sent 18.1 and 17.8, and 32.7 MB/s in all, where it had sent 36.7 and 36.4. The busiest agency sent 24 Mbit/s, and not 28 or 29.
 The servers took 5.1 cores before and after. We had hoped for fewer, but hashing and packing the summaries seem to cost what the bytes save. The run after was 45 s long, and those before 15 s.
 
@@ -104,3 +104,56 @@ The simulator's test that every forgery is refused failed once, because it knew 
 Seed 3090814 failed on the way, with one command unanswered 16 s after the healing. No frame had been refused and no server shunned. Its agency's backlog had drained
 steadily, and the last command was then chasing an entity that kept crossing, with four answers of "try again" in the last 0.7 s. Packing had only changed the seed's
 timing, as later changes did again, so that it now passes. The chase was not changed.
+
+## The packed form at format 10
+
+Borsh is what Baton hashes, signs and charges quotas for. It is not what travels. Beneath it, **packing** leaves out whatever the
+other end can guess, work out or remember, which is about three quarters. Unpacking gives back exactly the value that was packed,
+true or forged, and that is then verified like anything else. So no promise depends on packing, and a certificate can still be
+passed on alone. The code is `protocol/src/packing.rs`, and [the journal](say-less.md) has the figures.
+
+### What is left out
+
+| | how | where |
+| --- | --- | --- |
+| Merkle paths | All the seals in a frame become one **multiproof** for each stamp. A server's votes for a mate are most of its tree, so little but the signature is left. | `multiproof.rs` |
+| hashes | One that follows from what is in the frame is worked out again: a header's hash of its events, a stream's head, the block that a proposal names. | `headers.rs`, `slices.rs` |
+| nodes of a crew's tree | One that follows from the other headers in a crew slice, or in a frame for a client, is only pointed at. | `paths.rs` |
+| repeats | Each connection has a **memory** of the last header, block hashes and stream heads of each region, and of its last 16 stamps. | `memory.rs` |
+| numbers | Each is given as its difference from a guess, in about as many bits as its field has lately needed. Places are given within their region. | `bits.rs`, `entities.rs` |
+
+A block's events are packed with no memory, so that one packing serves all subscribers.
+
+### Summaries
+
+A client that only commands has no use for most events. It reads each block's **summary** instead (`protocol/src/summary.rs`): the answers to commands,
+which agencies are throttled, and the ids of the entities that leave and arrive. A header's `changes` is the hash of two hashes, of the events and of the summary.
+So a summary with the first of those and the certificate is a proof by itself, and one who has the events works the summary out.
+
+The client chooses for each region. It reads whole blocks while a stream or a snapshot needs them, or if `Options::whole_receipts` is set.
+`Session::track` reads a region's summaries only to know where its entities go.
+
+### Frames
+
+A frame's first byte says whether it is **packed** or **plain** Borsh, and a reader takes either. A plain frame carries what is rare, such as a
+status or a chunk, and any message between servers of over 1 MiB.
+
+| direction | packed | memory |
+| --- | --- | --- |
+| server to server | votes, outlines, slices, blocks, commands and short requests | one for each connection |
+| server to client | blocks and summaries | one for each connection |
+| client to server | commands | none |
+
+A [heavy](traffic.md#two-connections) frame arrives out of turn, so it is packed with no memory.
+Both ends must see the other frames in the same order. So a message is packed at the last moment, below every queue from which it could be
+dropped. Frames are numbered, and a connection on which one is missing or cannot be unpacked is closed, and dialled again with empty memories.
+
+### What a hostile sender can do
+
+- **Expand.** A few bytes can stand for many. Each part is counted at its length in Borsh before it is allocated, and unpacking stops at
+  1 MiB in a server, where the sender's share pays for the unpacked length even if the frame is then refused. A client has no shares, so it
+  stops at 16 KiB and 32 times the frame's length, or at 16 MiB. A frame between servers also holds at most 4,096 envelopes.
+- **Send many empty items.** Batches, lists, ticks and events take time however short they are. So they are counted too, and the sender pays for their number if that
+  is dearer than their length. Unpacking stops at about three times the work of the longest frame.
+- **Fill the memory.** It holds 512 regions and 16 stamps at most, which is under a megabyte.
+- **Spoil the memory.** It only spoils its own connection. What comes out then fails to verify.

@@ -29,7 +29,7 @@ what a proposer names. A mate that has passed commands on will blame the leader,
 **What failed.** Each of these alone replaced no leader, and took the server to a quarter of a core at most: floods of `Fetch`, `FetchPast`, `Head`
 and `Nudge`; messages of 128,000 fields in three lanes; floods of `Follow` from the first tick, `Locate` and `Time`; full mempools and postdated commands; commands to all but
 the leader; and many small lists to the leader alone. None of them added a line to the logs. Reading found no way to have an honest server penalised, no
-false blame for censorship, and no hole in [`liveness.md`](../docs/liveness.md). The hostile server was always a mate, never only a neighbour, and told no lies as a leader.
+false blame for censorship, and no hole in [`liveness.md`](rate-limits.md). The hostile server was always a mate, never only a neighbour, and told no lies as a leader.
 
 **What was left open.** All the floods at once, aimed at one server, got an honest leader replaced once or twice in 10 s. [`floods.md`](floods.md) has the cause and the fix.
 

@@ -43,3 +43,27 @@ A load is all of `baton init --load`, and every run gave the same genesis.
 
 A tenth of each load takes a tenth of the time. The program has 20 more crates, most of them for workbooks.
 An export of 505,000 rows grew from 17.1 MB to 25.3, since it has each place again as well-known binary, which every reader of GeoParquet takes.
+
+## The finer rules at format 10
+
+- **Names** match in any letter case, and with spaces, hyphens or brackets for underscores: `To Lon`, `Depart (s)`. An exact name wins over another spelling. Two that fit equally well are refused.
+- **The header** may have up to 100 rows above it, such as a title. Empty rows and repeats of the header are skipped. A whole row above it is refused, and so is a second header that names a further column. A cell that is merged over several rows counts in each, except that `people` may not be merged.
+  Rows that are hidden or filtered out count too, as they do when a spreadsheet saves them as CSV. A row of CSV has a separator for each named column, even if its last cells are empty.
+  The header may have two rows, with groups of columns in the upper one. A column that has values and no name is listed by its letter, as `column C`.
+- **A formula** counts as the result that the workbook has saved, to the 15 digits that a spreadsheet shows. It is refused if the program that wrote it may not have worked it out.
+- **Numbers** may be text, with a decimal point or comma, and with marks for thousands. `1.200` is refused if neither the other numbers in text nor the column's range says which it is. `NA`, `N/A`, `NaN` and `null` stand for no number, and in a label for no type, priority or tags.
+- **A name, type or tag** that is a number in `.xlsx` or `.ods` is refused if its format adds to it, as in `007` or `7.10`: make it text.
+- **pandas' index** counts as a column in Parquet, if it has a name.
+- **Seconds** may also be written as `00:20:00` or `0 days 00:20:00`, or be a duration or an interval in Parquet, or a time in a workbook. That must show its seconds, and no AM or PM. In `.xls` it must be formatted as `[h]:mm:ss`.
+  pandas and Polars write a duration to a workbook as a bare number of days. A number that looks like one is refused: save that column as text.
+- **A geometry** is a point or a line, or a multipoint or multiline of one part. It is GeoJSON's own, GeoParquet's `primary_column`, or a column of Parquet's type for geometry.
+  Otherwise it is the column `geometry`, `geom`, `the_geom`, `wkb_geometry`, `wkt` or `wkb`, as well-known text or binary.
+- **Places** are in longitude and latitude on WGS 84. A file that declares another coordinate system is refused: convert it with `ogr2ogr -t_srs EPSG:4326 NEW OLD`.
+  Degrees on ETRS89, NAD83, NAD83(CSRS), GDA94, GDA2020, NZGD2000, SIRGAS 2000, JGD2011 and RGF93 are taken as they are, which is right to within 4 m.
+- **`lon` and `lat`** may be called `longitude`, `long` or `lng`, and `latitude`, or `X` and `Y` if no other column gives the place. `x_m` and `y_m` are metres from the origin. Degrees count if a row has both, since metres may be from another world's origin.
+
+A row with `heading_deg`, `turn_s` or `radius_m` must name its plan. A file with no `depart_s` is refused if it has a column like it, such as `departure` or `depart_min`.
+
+| `people` | a whole number. It may be called `population`, `pop`, `persons`, `residents` or `inhabitants` |
+
+Without `people`, each row is one person. Such a file is refused if it has another column of numbers, which may be the count. An `id` is not taken for one.

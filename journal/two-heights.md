@@ -17,7 +17,7 @@ The calm benchmark met its bounds, and so I took the cliff for a matter of longe
 | **prevote ahead, on a lock; propose ahead without a polka** | **about 31** | |
 | precommit ahead too, and stage three blocks | about 22 | The log would need two locks, and the region a deeper undo. It would help only beyond 55 ms. Not built. |
 
-Those times are sums of hops and syncs. [`docs/tendermint.md`](../docs/tendermint.md#two-heights-in-flight) has the rules.
+Those times are sums of hops and syncs. [`docs/tendermint.md`](consensus-library.md#two-heights-in-flight) has the rules.
 Both halves are needed: if the leader waits for the polka, its own cycle is still two hops and a sync.
 
 **What it gave,** on twelve real machines, one run each, against `4349f8a`:

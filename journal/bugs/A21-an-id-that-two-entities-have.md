@@ -2,7 +2,7 @@
 
 **State:** fixed in part
 
-**Since format 9.** With [one copy outstanding](../one-copy.md), a client follows an entity that it has seen by certified releases, and asks its last region before any other. What is left is [a limit](../../docs/limits.md#what-more-than-f-colluders-can-do-to-their-neighbours): a bare id, a last region that is silent, and the live picture. The rest of this file is of format 8, up to the verdict at its end.
+**Since format 9.** With [one copy outstanding](../one-copy.md), a client follows an entity that it has seen by certified releases, and asks its last region before any other. What is left is [a limit](../../docs/limits.md#what-more-than-f-colluders-can-do): a bare id, a last region that is silent, and the live picture. The rest of this file is of format 8, up to the verdict at its end.
 
 **Found by.** Not recorded.
 

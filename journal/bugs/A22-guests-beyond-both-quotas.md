@@ -11,7 +11,7 @@ Entities that are refused back into the region count towards it too.
 **Cause.** Three promises conflict, whatever the rule. Let a host carry one guest in, and retire the vehicle, again and again. The host is within its quotas each time.
 A guest leaves only by its own agency's command, and crosses only with its vehicle. So each time the region must do one of three things:
 
-- accept both. If it always does, one agency's share of its memory has no bound (promise 63 of [the list](../../docs/promise-list.md));
+- accept both. If it always does, one agency's share of its memory has no bound (promise 63 of [the list](../../lab/promises.md));
 - refuse both, and have the guest set down (promise 5);
 - refuse both and leave the guest aboard, so that the guest's quota holds up the host (promise 64).
 

@@ -10,7 +10,7 @@
 
 **Fix.** The liar's votes do look like those of an honest mate that got the proposal too late. But that mate's own wait is the one that must grow, and ours need not once we have its vote.
 So while a seat has been absent for a lap, two waits stay as short as in round 7 (`agreement/vote_set/waiting.rs`): that for votes, once every other seat has cast its own, and that for a proposer which has prevoted for no block in its own round.
-[The argument](../../docs/liveness.md#a-halt-for-want-of-a-vote) shows that an honest replica is in the end always waited for in full.
+[The argument](../rate-limits.md#a-halt-for-want-of-a-vote) shows that an honest replica is in the end always waited for in full.
 
 A replica may now leave the wait for prevotes early while a mate uses all of it. So the wait for precommits must outgrow that one alone: the three grow by 25, 75 and 125 ms a round, where they grew by 50, 50 and 100.
 A server that is connected and never votes was still waited for: [C11](C11-a-connected-server-that-never-votes.md).

@@ -23,7 +23,7 @@ The first guess was that the waits for a proposal and for prevotes grew too slow
 It may have been stopped as it built, so that time is also held to 2 s in round 1, and twice as much in each round after.
 
 A liar cannot bring this about or lengthen it. Executing another's block does not count, nor does anything at an earlier height. So an honest proposer's own round must have failed first.
-Each replica's waits change by a bounded amount, which the [argument for progress](../../docs/liveness.md) allows.
+Each replica's waits change by a bounded amount, which the [argument for progress](../rate-limits.md) allows.
 
 **Not built.** Keeping a block from one round to the next would spare its builder the work. But that block may be a lap old, and reach past a pause that has come since.
 

@@ -33,6 +33,6 @@ Not shown. In made-up time the lead never moved in 35 s, at f = 1 and 2, with ei
 | the leader: handovers, failed rounds | 0, 0 | 1, 0 | 1, 2 | 1, 4 | 0, 5 |
 | all four servers | 0, 0 | 0, 0 | 0, 0 | 1, 0 | 5, 0 |
 
-That is [the rule](../../docs/leaders.md), which excuses no delay. A drill's forty servers share one machine, so such hold-ups are the likely cause of its nine changes. That run was not traced.
+That is [the rule](../accounts.md), which excuses no delay. A drill's forty servers share one machine, so such hold-ups are the likely cause of its nine changes. That run was not traced.
 
 `a_leader_that_is_held_up_once_for_a_moment_keeps_the_lead` plays the hold-up of 80 ms, and is expected to fail.

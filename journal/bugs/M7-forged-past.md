@@ -8,7 +8,7 @@
 
 **Cause.** Any certificate from before a closing was believed.
 
-**Fix.** What a certificate proves depends on its roster's age ([members](../../docs/members.md#old-keys)).
+**Fix.** What a certificate proves depends on its roster's age ([members](../amendments.md#old-keys)).
 
 - A client holds an old block back until f+1 present replicas have sent it, or its child has come from a roster that is not outlived. Both rules are needed: the last block before a halt has no child.
   Only an open roster's block that has just fallen due is spared. That goes by the time: counted in ticks, the last blocks before a pause were spared all night.

@@ -10,7 +10,7 @@ A gateway beside servers that were cut off refused commands as `interrupted` whi
 **Cause.** The client took both from the clock, as any f+1 agencies told it. It needed no word from the region that it read.
 
 **Fix.** After a read has begun, 2f+1 replicas of each region say how far their precommits have gone, and "now" is no earlier. Snapshots and searches fail without that, and the other reads name the region as stale.
-A refusal takes the fresh word of 2f+1 servers of every group, and is otherwise `MayBeRunning`. [The argument](../../docs/now.md) is with the clock.
+A refusal takes the fresh word of 2f+1 servers of every group, and is otherwise `MayBeRunning`. [The argument](../client-time.md) is with the clock.
 
 **Cost.** The protocol has a new question, `Reach`. Each read of "now" takes a round trip more, and needs a quorum of its regions, in a pause too. A view of the map also waits for the tick.
 A client asks every server before it refuses a command, so `Session::send` returns that refusal as news, and no longer as its result. It says `unavailable` in place of `paused` while some group lacks a quorum.

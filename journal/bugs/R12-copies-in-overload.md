@@ -10,7 +10,7 @@ With 80% of the link taken it read at half speed, so a recording would have ende
 **Cause.** A stream guessed from time alone whether its replica was silent, slow or overloaded, and asked the others for blocks to find out. The copies of one race then looked like the next stall.
 
 **Fix.** Replicas race only while the stream is less than a second behind. Otherwise they are asked how far they are, which takes a few bytes, and the source is changed only on that evidence
-(`feed/inquiry.rs`; [the rules](../../docs/traffic.md)). The others' answers are the clock by which the source is judged, so an overload slows both alike and leaves nothing behind.
+(`feed/inquiry.rs`; [the rules](../traffic.md)). The others' answers are the clock by which the source is judged, so an overload slows both alike and leaves nothing behind.
 This took the place of the learned patience, the list of dawdlers and the rule for who owes a backlog.
 
 **Cost.** A stream that is over a second behind leaves a silent replica after half a second, where it took 20 ms if it had a budget. History that needs f+1 witnesses waits some 0.1 s for each.

@@ -9,7 +9,7 @@
 **Cause.** Each list crossed the link five times: the replica asked the proposer, then all mates for the whole block, and then fetched it. Once it was behind, each region's fetch timed out
 behind the others' answers, and was repeated. A leader also sent every mate whatever a liar forwarded. And only the quotas of each region bounded the first copy.
 
-**Fix.** [`liveness.md`](../../docs/liveness.md#one-agency-cannot-fill-a-mates-link) has the rules. A replica waits for long inputs that are on their way, unless f+1 mates are held up.
+**Fix.** [`liveness.md`](../rate-limits.md#one-agency-cannot-fill-a-mates-link) has the rules. A replica waits for long inputs that are on their way, unless f+1 mates are held up.
 A fetch is timed by all that the server is fetching. A leader names at most 0.5 MB a second of an agency's lists that a mate asks for and gets too late to vote on, and owes a forwarder no more than an honest one sends.
 Twelve of the 25 seeds passed with every variant that was tried, and 17 pass now.
 With one copy but no limit the test's replica was 23 ticks behind, and with a limit of 1 MB a second 53, since mates forward what a leader holds back.

@@ -10,6 +10,6 @@
 
 **Fix.** The first of each minute is always kept, as the manual says.
 
-**Cost.** A quiet region's recording grows by a checkpoint each minute. [Sizing](../../docs/sizing.md#recordings) already allowed for fetching that.
+**Cost.** A quiet region's recording grows by a checkpoint each minute. [Sizing](../../docs/sizing.md) already allowed for fetching that.
 
 **Tests.** `a_checkpoint_is_kept_once_the_blocks_since_the_last_outweigh_it`, in its last line. It was seen to fail without the fix.

@@ -10,7 +10,7 @@ One height took 175 ms. No round failed, and nothing was lost.
 **Cause.** The liar's agency gave the leader a list of 262 KB that its mates lacked. They asked for it, and six copies take 159 ms on that leader's link of 9.9 MB/s, or 126 ms on the 12.5 that the world needs.
 The leader's probe waited behind them. Its budget is 60 ms, so all complained, and it handed over two heights later. The agency's long lists rest only after they have held a block up.
 
-[Leaders](../../docs/leaders.md#handing-over) and [limits](../../docs/limits.md#by-what-it-sends) name such a handover as a price of [accounts](../accounts.md), and the judge allows it in a siege.
+[Leaders](../accounts.md#handing-over) and [limits](../../docs/limits.md) name such a handover as a price of [accounts](../accounts.md), and the judge allows it in a siege.
 But a calm can draw the same liar, and there the judge holds the world to promise 62.
 
 | thought through | why not |

@@ -8,7 +8,7 @@
 
 **Cause.** The document was wrong. No block records when it was committed, and a player may read the answer hours later, so the schedule's time is the only one that is the same in every report and export.
 
-**Fix.** [The document](../../docs/injects.md) says what the time is. The tick, which is what [promise 54](../../docs/promise-list.md) is about, was right.
+**Fix.** [The document](../../docs/injects.md) says what the time is. The tick, which is what [promise 54](../../lab/promises.md) is about, was right.
 
 **Cost.** None.
 

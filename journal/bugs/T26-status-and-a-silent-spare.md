@@ -14,4 +14,4 @@
 
 **Tests.** None are new, since no code has changed.
 
-**Attacked.** On real processes `baton status` exited with 0 while a spare was down. A server with a seat was then killed: the world went on, and the status was 3. Seats for the silent spare were refused. So [promise 39](../../docs/promise-list.md) is as strong as it was.
+**Attacked.** On real processes `baton status` exited with 0 while a spare was down. A server with a seat was then killed: the world went on, and the status was 3. Seats for the silent spare were refused. So [promise 39](../../lab/promises.md) is as strong as it was.

@@ -8,7 +8,7 @@
 
 **Cause.** The 2 is true of that run, which sent nothing. It cannot know of earlier ones, which any agency may have made. But no document said so.
 
-**Fix.** [The document](../../docs/operating.md#change-the-servers) and the command's help say that a refusal does not take back an earlier submission.
+**Fix.** [The document](../../docs/operating.md) and the command's help say that a refusal does not take back an earlier submission.
 
 **Cost.** None.
 

@@ -1,5 +1,5 @@
 """What truly happened: the subscribers' events, replayed by the handoff rules H1 to H6 of
-docs/region.md.
+lab/spec/region.md.
 """
 
 from bisect import bisect_right

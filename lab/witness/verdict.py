@@ -1,5 +1,5 @@
 """Checks a whole record, and says which promises broke. The numbers are those of
-docs/promise-list.md.
+lab/promises.md.
 """
 
 from collections import Counter, defaultdict

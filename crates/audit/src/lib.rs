@@ -1,7 +1,7 @@
 //! The checker that watches from outside. From what clients sent and received, and the world file
 //! alone, it establishes every entity's owner at every tick, and checks P1-P6 and H1-H6.
 //!
-//! It is written to `docs/region.md`, and shares no logic with the servers.
+//! It is written to `lab/spec/region.md`, and shares no logic with the servers.
 //!
 //! P1 is shown by induction, so a tick costs what changed in it. A census finds each entity in one
 //! region at the first tick. After that a region's entities change only by its certified events

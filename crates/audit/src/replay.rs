@@ -1,5 +1,5 @@
 //! One region's entities, rebuilt from its certified events. Each event is checked against
-//! `docs/region.md`, as far as that region's own history can tell. Whatever needs a neighbour's
+//! `lab/spec/region.md`, as far as that region's own history can tell. Whatever needs a neighbour's
 //! history or a client's records is passed out as [`Facts`].
 //!
 //! An event that breaks a rule is reported and then applied all the same, where it can be, so that

@@ -3,7 +3,7 @@
 //! A leader proposes one round trip before a tick is due, and its mates judge it by that. But each
 //! replica measures a round trip of its own: a distant one's is long, and a liar can lengthen another's
 //! by being slow to it. So they tell each other theirs. The leader plans for what f+1 mates have, and a
-//! mate holds it only to what f+1 honest ones must have told it. `docs/leaders.md` has the argument.
+//! mate holds it only to what f+1 honest ones must have told it. `docs/design/protocol.md` has the argument.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Whether the leader should hand over, and to whom. `docs/leaders.md` has the argument.
+//! Whether the leader should hand over, and to whom. `docs/design/protocol.md` has the argument.
 //!
 //! A server complains when the leader's account is over budget. With f+1 complaints the leader names
 //! another seat in its next block, so no round fails. With 2f+1, blocks that do not are refused.

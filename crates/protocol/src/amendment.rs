@@ -1,4 +1,4 @@
-//! Changing a world's members while it runs. `docs/members.md` has the whole design.
+//! Changing a world's members while it runs. `docs/design/protocol.md` has the whole design.
 //!
 //! An [`Amendment`] becomes a [`Bill`] when enough agencies have signed it. It is [`Enacted`] when
 //! the council has put it in an entry, so that no two amendments share a number. Every region then

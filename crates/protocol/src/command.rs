@@ -1,4 +1,4 @@
-//! What agencies tell a region to do, and what it answers. `docs/region.md` has the rules.
+//! What agencies tell a region to do, and what it answers. `lab/spec/region.md` has the rules.
 
 use std::sync::Arc;
 

@@ -1,5 +1,5 @@
 //! What a tick did. Applied in order to a region's entities, events give its entities after the
-//! tick, exactly. `docs/region.md` says when each happens.
+//! tick, exactly. `lab/spec/region.md` says when each happens.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

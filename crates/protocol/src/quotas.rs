@@ -3,7 +3,7 @@
 //! Work is priced in bytes, at about what it makes a replica write to its log. Each agency has two
 //! token buckets in each region, so that entities which have used up its budget for motion can
 //! still be told to stop. It also has one allowance for all the regions of a patch, which is lent
-//! to the buckets that run low. `docs/region.md` has the rules.
+//! to the buckets that run low. `lab/spec/region.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Position reports: "it was here, going this fast, at this tick". `docs/region.md` has the rules.
+//! Position reports: "it was here, going this fast, at this tick". `lab/spec/region.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

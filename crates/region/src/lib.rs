@@ -1,4 +1,4 @@
-//! The deterministic execution of one region, as `docs/region.md` specifies it.
+//! The deterministic execution of one region, as `lab/spec/region.md` specifies it.
 //!
 //! A [`Region`] stages a block, which gives its header and its events, and then commits it or
 //! stages another. It can also pin the staged block, and stage the next on top of it. There is no

@@ -1,4 +1,4 @@
-//! The handoff rules H1-H6 of `docs/region.md`, among three regions that all touch.
+//! The handoff rules H1-H6 of `lab/spec/region.md`, among three regions that all touch.
 //!
 //! A region is one correct machine with its own clock. A stream keeps all that was ever certified,
 //! and the network may offer any item of it at any time, again or never: that is loss, delay,

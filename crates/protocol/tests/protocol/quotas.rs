@@ -1,4 +1,4 @@
-//! The prices of `docs/region.md`. Regions and the audit share them, so only this can check them.
+//! The prices of `lab/spec/region.md`. Regions and the audit share them, so only this can check them.
 
 use baton_protocol::*;
 

@@ -1,4 +1,4 @@
-//! Each outcome in `docs/region.md`, and that a command takes effect once.
+//! Each outcome in `lab/spec/region.md`, and that a command takes effect once.
 
 use baton_protocol::{Kind::*, Obstacle::*, Outcome::*, Rejection::*, *};
 

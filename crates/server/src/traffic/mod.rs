@@ -1,4 +1,4 @@
-//! When a server reads, answers and sends. `docs/traffic.md` explains it all in one page.
+//! When a server reads, answers and sends. `journal/traffic.md` explains it all in one page.
 //!
 //! Nothing here drops a message. What cannot be dealt with now waits, and a link on which more waits
 //! than any honest member could cause is closed.

@@ -1,4 +1,4 @@
-//! The figures that `docs/limits.md` quotes for what an agency can do to commands and to leaders.
+//! The figures that `journal/floods.md` quotes for what an agency can do to commands and to leaders.
 //! Time is made up, so they are the same on every machine. `--nocapture` shows them.
 
 use std::{sync::Arc, time::Duration};

@@ -24,7 +24,7 @@ Examples:
 
 Exits with 0 if every promise held, 1 if one broke, 2 if the run could not be made or checked, and
 3 if the promises held but a handoff or a command never finished. A missed bound does not change that.
-docs/scenarios.md describes scenarios and reports.")]
+scenarios/README.md describes scenarios and reports.")]
 pub struct Run {
     #[command(flatten)]
     script: Script,

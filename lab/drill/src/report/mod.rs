@@ -1,4 +1,4 @@
-//! What a run found. The names are a public contract, set out in `docs/scenarios.md`.
+//! What a run found. The names are a public contract, set out in `scenarios/README.md`.
 
 mod feeds;
 mod latency;

@@ -1,4 +1,4 @@
-//! A scenario: a world, its traffic and what goes wrong. `docs/scenarios.md` describes each key.
+//! A scenario: a world, its traffic and what goes wrong. `scenarios/README.md` describes each key.
 //!
 //! Times are seconds from the end of the warm-up, and lengths are metres.
 

@@ -56,7 +56,7 @@ fn every_scenario_in_the_project_is_sound() {
 
 #[test]
 fn the_documented_example_is_sound() {
-    let page = include_str!("../../../../docs/scenarios.md");
+    let page = include_str!("../../../../scenarios/README.md");
     let (_, rest) = page.split_once("```toml\n").unwrap();
     let (example, _) = rest.split_once("```").unwrap();
     assert_eq!(Scenario::parse(Path::new("example"), example, &[]).unwrap().faults.len(), 1);

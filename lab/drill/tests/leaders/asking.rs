@@ -79,7 +79,7 @@ fn a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back() {
     assert!(results.as_flattened().iter().all(is_prompt), "{results:?}");
 }
 
-/// That is 0.4 and 1.2 MB a second for each leader, of which `docs/limits.md` allows 0.5.
+/// That is 0.4 and 1.2 MB a second for each leader, of which `journal/floods.md` allows 0.5.
 #[test]
 fn a_liar_that_asks_for_every_list_leaves_an_agency_half_a_megabyte_a_second() {
     for (list_bytes, least) in [(20_000, 95), (60_000, 40)] {

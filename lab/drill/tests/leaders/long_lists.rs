@@ -1,5 +1,5 @@
 //! Agencies send long lists, and one honest server has a small link that
-//! `docs/liveness.md` still calls sound.
+//! `docs/design/protocol.md` still calls sound.
 
 use std::{
     cell::{Cell, RefCell},

@@ -1,4 +1,4 @@
-//! A search over the delays that a leader can choose, for one that breaks the bound of `docs/leaders.md`.
+//! A search over the delays that a leader can choose, for one that breaks the bound of `docs/design/protocol.md`.
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 //! They grow with the round, in case the last ones were too short. But rounds also fail for want of a
 //! vote, and the group must then go on soon after that vote can be had. So a wait stays short if the votes
 //! show that more time would not help, and timeouts begin to grow anew when a seat comes back after an
-//! absence. `docs/liveness.md` says why every honest replica is still waited for long enough in the end.
+//! absence. `docs/design/protocol.md` says why every honest replica is still waited for long enough in the end.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -11,7 +11,7 @@ use baton_protocol::{
 use super::Step;
 use crate::promise::Promise;
 
-/// What `docs/region.md` charges for a list, with twice the bytes that are not its commands.
+/// What `lab/spec/region.md` charges for a list, with twice the bytes that are not its commands.
 const LIST_COST: i64 = 256 + 2 * 20;
 const COMMAND_COST: i64 = 64;
 /// A copy of a command may name an `after` that the first did not.

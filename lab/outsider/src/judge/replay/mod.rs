@@ -1,4 +1,4 @@
-//! Every region's events applied from genesis, all regions a tick at a time, by `docs/region.md`.
+//! Every region's events applied from genesis, all regions a tick at a time, by `lab/spec/region.md`.
 
 mod budgets;
 mod commands;

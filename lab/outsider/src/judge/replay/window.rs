@@ -1,4 +1,4 @@
-//! "The window" of `docs/region.md`, with its numbers as that page gives them.
+//! "The window" of `lab/spec/region.md`, with its numbers as that page gives them.
 
 use baton_protocol::World;
 
