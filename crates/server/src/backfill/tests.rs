@@ -44,7 +44,8 @@ impl Rig {
 
     /// A mate sends up to so many of the next blocks. Returns how many were kept.
     fn answer(&mut self, from: u16, region: RegionId, count: usize) -> usize {
-        let lacks = |it: &&CertifiedBlock| self.store.block(region, it.header().height).is_none();
+        let lacks =
+            |it: &&CertifiedBlock| self.store.history().block(region, it.header().height).is_none();
         let blocks = self.chains[region.index()].iter().rev().filter(lacks);
         let blocks = blocks.take(count).cloned().collect();
         let (sender, verifier) =
@@ -64,7 +65,7 @@ impl Rig {
         let end = self.now + time;
         while self.now < end {
             if let Some((mate, _)) = self.ask(REST, &[WEST]).filter(|it| refusers.contains(&it.0)) {
-                match self.store.gap(WEST).unwrap() {
+                match self.store.history().gap(WEST).unwrap() {
                     Gap::Below(_) => _ = self.answer(mate, WEST, 0),
                     Gap::Checkpoint(it) => {
                         let sender = (WEST, ServerId(mate));
@@ -75,9 +76,11 @@ impl Rig {
             let us = (&*self.fixture.world, ServerId(0));
             self.backfill.review(self.now, us, &mut self.store, |_| hears_all);
         }
-        let is_gone =
-            matches!(self.store.block_at(WEST, Tick(1)), Err(Unavailable::Trimmed { .. }));
-        (self.store.lacks_history(WEST), is_gone)
+        let is_gone = matches!(
+            self.store.history().block_at(WEST, Tick(1)),
+            Err(Unavailable::Trimmed { .. })
+        );
+        (self.store.history().lacks_history(WEST), is_gone)
     }
 
     /// West lacks only its genesis, and has asked mate 1 for it.
@@ -156,7 +159,7 @@ fn a_chunk_is_no_answer_to_a_request_for_blocks_nor_blocks_to_one_for_a_chunk() 
     rig.answer(1, WEST, 0);
     assert_eq!(rig.backfill.alarm(), rig.now + PATIENCE);
     rig.send_genesis(1);
-    assert!(rig.backfill.alarm() == rig.now + PAUSE && rig.store.gap(WEST).is_none());
+    assert!(rig.backfill.alarm() == rig.now + PAUSE && rig.store.history().gap(WEST).is_none());
 }
 
 #[test]
@@ -194,7 +197,7 @@ fn blocks_and_checkpoints_that_every_mate_lacks_are_soon_given_up_and_still_aske
     let mut rig = Rig::new(10);
     assert_eq!(rig.inquire(DOUBTFUL_AFTER / 2, &[1, 2, 3], true), (false, true));
     let (mate, _) = (0..1_000).find_map(|_| rig.ask(REST, &[WEST])).unwrap();
-    assert!(rig.answer(mate, WEST, 5) == 5 && rig.store.lacks_history(WEST));
+    assert!(rig.answer(mate, WEST, 5) == 5 && rig.store.history().lacks_history(WEST));
 }
 
 /// Mate 1 lies, mate 2 has a new disk too, and mate 3 has the only copy.
@@ -228,9 +231,9 @@ fn a_late_answer_to_an_earlier_question_is_no_refusal() {
 fn a_liar_cannot_make_a_mate_pay_for_a_whole_block_with_each_piece() {
     let Rig { store, mut backfill, now, .. } = Rig::new(2 * CHUNK_BYTES_MAX);
     let mut reads = |from: u16, height: u32, offset: usize| {
-        let (before, piece) = (store.reads(), (Height(height), offset as u64));
+        let (before, piece) = (store.history().reads(), (Height(height), offset as u64));
         let answer = backfill.piece_of(now, &store, (WEST, ServerId(from)), piece);
-        matches!(answer, Message::Piece(_)).then(|| store.reads() - before)
+        matches!(answer, Message::Piece(_)).then(|| store.history().reads() - before)
     };
     assert!(reads(1, TIP, 0) > Some(0));
     assert_eq!(reads(2, TIP + 1, 0), None);

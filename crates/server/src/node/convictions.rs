@@ -21,7 +21,7 @@ impl Node {
     pub(super) fn convict(&mut self, now: Moment, evidence: Evidence, servers: Vec<ServerId>) {
         let (offence, region) = (evidence.name(), evidence.region());
         let unix_us = self.own_epoch_us.saturating_add_unsigned(now.0);
-        if self.store.add_evidence(evidence.clone(), servers.clone(), unix_us) {
+        if self.store.proofs.add(&mut self.store.log, evidence.clone(), servers.clone(), unix_us) {
             tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
         }
         let liars = Vec::from_iter(servers.into_iter().filter(|it| self.peers.convict(*it)));
@@ -41,8 +41,9 @@ impl Node {
 
     /// Goes by the stored proofs that still stand. Call it at a start, and after an amendment.
     pub(super) fn review_convictions(&mut self) {
-        self.store.drop_lapsed_evidence();
-        self.peers.convict_only(self.store.convictions().flat_map(|(liars, _)| liars).copied());
+        self.store.proofs.drop_lapsed(&self.world);
+        self.peers
+            .convict_only(self.store.proofs.convictions().flat_map(|(liars, _)| liars).copied());
     }
 
     /// Sends the next few proofs that can wait. When there are none, it shows each mate that has lied
@@ -55,7 +56,7 @@ impl Node {
         }
         let count = self.untold.len().min(PROOFS_PER_HEARTBEAT);
         for (liar, contact) in Vec::from_iter(self.untold.drain(..count)) {
-            let proof = self.store.convictions().find(|(liars, _)| liars.contains(&liar));
+            let proof = self.store.proofs.convictions().find(|(liars, _)| liars.contains(&liar));
             if let Some(evidence) = proof.map(|(_, evidence)| evidence.clone()) {
                 self.show(contact, evidence);
             }
@@ -64,14 +65,14 @@ impl Node {
 
     /// Sends a contact one proof against each liar with which that contact shares a group.
     pub(super) fn remind_of_liars(&mut self, server: ServerId) {
-        if self.store.convictions().next().is_none() || !self.contacts.contains(&server) {
+        if self.store.proofs.convictions().next().is_none() || !self.contacts.contains(&server) {
             return;
         }
         let mut unproven = self.world.edition().mates_of(server);
-        let proofs = self
-            .store
-            .convictions()
-            .filter(|(liars, _)| liars.iter().filter(|liar| unproven.remove(*liar)).count() > 0);
+        let proofs =
+            self.store.proofs.convictions().filter(|(liars, _)| {
+                liars.iter().filter(|liar| unproven.remove(*liar)).count() > 0
+            });
         for evidence in Vec::from_iter(proofs.map(|(_, evidence)| evidence.clone())) {
             self.show(server, evidence);
         }

@@ -63,7 +63,9 @@ impl Node {
                 CouncilEffect::LogFence(fence) => {
                     self.store.append(COUNCIL, &LogRecord::Fence(fence));
                 }
-                CouncilEffect::LogVotes(votes) => self.store.keep_council_votes(votes),
+                CouncilEffect::LogVotes(votes) => {
+                    self.store.votes.keep_council_votes(&mut self.store.log, votes)
+                }
                 CouncilEffect::Sign(vote) => self.unsealed.logged.push(vote),
                 CouncilEffect::Commit(certified) => self.adopt(now, certified),
             }

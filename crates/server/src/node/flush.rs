@@ -45,8 +45,8 @@ impl Node {
     /// as soon as the shell has sent what it has.
     pub(super) fn flush(&mut self, now: Moment, out: &mut dyn Outlet) -> Result<bool, ServerError> {
         // A disk that does not keep up stops the server here, before the log fills its memory.
-        let is_full = self.store.unflushed_bytes() >= UNFLUSHED_BYTES_MAX;
-        if is_full || !self.store.is_syncing() {
+        let is_full = self.store.log.unflushed_bytes() >= UNFLUSHED_BYTES_MAX;
+        if is_full || !self.store.log.is_syncing() {
             self.end_flush()?;
         }
         let unsealed = &mut self.unsealed;
@@ -57,14 +57,14 @@ impl Node {
             // Put off a sync on this thread for one step, so that the shell looks at the sockets
             // once more. What needs no sync then leaves before it, and votes that have come
             // meanwhile share it.
-            let is_slow = self.store.is_slow();
+            let is_slow = self.store.log.is_slow();
             unsealed.yielded = !(is_slow || unsealed.yielded || unsealed.must_flush);
             if unsealed.yielded {
                 return Ok(true);
             }
             (unsealed.flushing_since, unsealed.must_flush) = (Some(now), false);
             unsealed.flushing.append(&mut unsealed.logged);
-            self.store.count_uptime(now);
+            self.store.retention.horizons.count_uptime(now);
             self.store.begin_flush(self.sequence_numbers.next())?;
             if !is_slow {
                 self.end_flush()?;
@@ -76,7 +76,7 @@ impl Node {
     }
 
     fn end_flush(&mut self) -> Result<(), ServerError> {
-        self.store.end_flush()?;
+        self.store.log.end_flush()?;
         self.unsealed.flushing_since = None;
         self.unsealed.ready.append(&mut self.unsealed.flushing);
         Ok(())
@@ -87,10 +87,11 @@ impl Node {
     /// hold a stamp whose number our disk lacks.
     fn seal(&mut self, now: Moment, out: &mut dyn Outlet) -> bool {
         let votes = mem::take(&mut self.unsealed.ready);
-        let marked = |vote: &Vote| (vote.hash(), self.store.fence(vote.region).doubts(vote));
+        let marked = |vote: &Vote| (vote.hash(), self.store.votes.fence(vote.region).doubts(vote));
         let leaves = Vec::from_iter(votes.iter().map(marked));
         let Some((first, _)) = leaves.first() else { return false };
-        let seals = Seal::all_marked(&self.key, self.world.id(), self.store.sequence(), &leaves);
+        let seals =
+            Seal::all_marked(&self.key, self.world.id(), self.store.log.sequence(), &leaves);
         self.verifier.remember(Party::Server(self.me), seals[0].stamp(*first));
         for (vote, seal) in votes.into_iter().zip(seals) {
             if vote.region == COUNCIL {

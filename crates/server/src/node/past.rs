@@ -77,7 +77,7 @@ impl Node {
                         self.backfill.on_no_checkpoint(now, sender, *height);
                     }
                     Message::FetchChunk(ChunkRequest { height, .. })
-                        if !self.store.has_checkpoint(region, *height) =>
+                        if !self.store.history().has_checkpoint(region, *height) =>
                     {
                         let message = Message::NoCheckpoint(*height);
                         self.sender.add([from], Envelope { region, message });

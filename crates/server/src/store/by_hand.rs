@@ -6,8 +6,11 @@ use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
 
 use super::{
-    Store, checkpoint_file, doubt::FIRST_FLUSH, entry::Entry, files::remove_if_there,
-    log::segment_number, server_with,
+    Store, checkpoints,
+    files::remove_if_there,
+    identity::server_with,
+    log::{entry::Entry, segment_files::segment_number},
+    votes::doubt::{FIRST_FLUSH, doubt_if_copied},
 };
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
@@ -19,11 +22,11 @@ pub fn init(
     genesis: impl FnMut(RegionId) -> io::Result<Vec<u8>>,
 ) -> Result<(), ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
-    if store.sequence() > 0 {
+    if store.log.sequence() > 0 {
         return Err(ServerError::Initialised);
     }
     begin_regions(&mut store, server_with(world, key)?, genesis)?;
-    store.trust_council();
+    store.votes.trust_council(&mut store.log);
     Ok(store.flush(FIRST_FLUSH)?)
 }
 
@@ -40,17 +43,17 @@ pub fn init_late(
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
     let is_unstarted =
         |it: &Arc<CertifiedEntry>| it.entry.leased.max(it.entry.level_max) == world.first_tick();
-    if store.is_blank()
-        && store.clock_entry().is_none_or(is_unstarted)
-        && store.index.regions.values().all(|it| it.blocks.last().is_none())
+    if store.votes.is_blank()
+        && store.clock.entry(world).is_none_or(is_unstarted)
+        && store.blocks.chains().values().all(|it| it.last().is_none())
     {
         let mut segments = store.disk.list()?.into_iter().filter(|it| segment_number(it).is_some());
         segments.try_for_each(|name| remove_if_there(&*store.disk, &name))?;
         return init(world, key, store.disk.clone(), genesis);
     }
-    let has_only_sat_on_council = matches!(store.fence(COUNCIL), Fence::Above(Height(1..)))
-        && store.clock_entry().is_some_and(is_unstarted)
-        && store.regions().all(|region| store.fence(region) == Fence::Forgotten);
+    let has_only_sat_on_council = matches!(store.votes.fence(COUNCIL), Fence::Above(Height(1..)))
+        && store.clock.entry(world).is_some_and(is_unstarted)
+        && store.votes.regions().all(|region| store.votes.fence(region) == Fence::Forgotten);
     if !has_only_sat_on_council {
         return Err(ServerError::Initialised);
     }
@@ -69,7 +72,7 @@ fn begin_regions(
         if !world.region(region).genesis.names(&bytes) {
             return Err(ServerError::WrongGenesis(region));
         }
-        checkpoint_file::write(&*store.disk, (region, Height(0)), &bytes, &mut || {})?;
+        checkpoints::file::write(&*store.disk, (region, Height(0)), &bytes, &mut || {})?;
         store.append(region, &LogRecord::Fence(Fence::Above(Height(0))));
     }
     Ok(())
@@ -110,11 +113,17 @@ pub fn trust_disk(
     now: Now,
 ) -> Result<Vec<Height>, ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
-    store.doubt_if_copied()?;
-    store.replace_fences(|it| if matches!(it, Fence::Copied(_)) { Fence::Forgotten } else { it });
+    doubt_if_copied(&mut store.votes, &mut store.log, &*store.disk)?;
+    store.votes.replace_fences(&mut store.log, |it| {
+        if matches!(it, Fence::Copied(_)) { Fence::Forgotten } else { it }
+    });
     let newest = |region: &RegionId| {
-        let stored = store.index.regions.get(region).filter(|it| trust.applies_to(it.fence));
-        let blocks = &stored.ok_or(ServerError::NotForgotten(*region))?.blocks;
+        let chain = store
+            .blocks
+            .chains()
+            .get(region)
+            .filter(|_| trust.applies_to(store.votes.fence(*region)));
+        let blocks = chain.ok_or(ServerError::NotForgotten(*region))?.extents();
         Ok(blocks.keys().max().copied().unwrap_or_default())
     };
     let heights = regions.iter().map(newest).collect::<Result<Vec<_>, ServerError>>()?;
@@ -124,7 +133,7 @@ pub fn trust_disk(
     // The council has lost the disks of the groups that it sits on. Going by those regions alone trusts
     // no more seats than it bears, whichever servers the other regions choose.
     let seats_council = |region| world.edition().council().regions().contains(region);
-    if trust.applies_to(store.fence(COUNCIL))
+    if trust.applies_to(store.votes.fence(COUNCIL))
         && (regions.is_empty() || regions.iter().any(seats_council))
     {
         store.append(COUNCIL, &trust.above(Height(0)));
@@ -147,16 +156,17 @@ pub fn trust_moved_disk(
     now: Now,
 ) -> Result<Vec<RegionId>, ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
-    store.replace_fences(|fence| match fence {
+    store.votes.replace_fences(&mut store.log, |fence| match fence {
         Fence::Copied(height) | Fence::Doubted(height) => Fence::Above(height),
         other => other,
     });
-    if !store.is_blank() {
+    if !store.votes.is_blank() {
         store.log.append(&Entry::Vouched);
         store.flush_by_hand(now)?;
     }
     store.drop_anchor()?;
     let seats = Vec::from_iter(world.edition().hosted_by(server_with(world, key)?));
-    let must_rejoin = |it: &RegionId| seats.contains(it) && store.fence(*it) == Fence::Forgotten;
-    Ok(store.regions().filter(must_rejoin).collect())
+    let must_rejoin =
+        |it: &RegionId| seats.contains(it) && store.votes.fence(*it) == Fence::Forgotten;
+    Ok(store.votes.regions().filter(must_rejoin).collect())
 }

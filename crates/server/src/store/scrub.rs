@@ -7,11 +7,11 @@ use std::time::Duration;
 use baton_group::History;
 use baton_protocol::{CHUNK_BYTES_MAX, ChunkRequest, Height, RegionId};
 
-use super::Store;
+use super::history::HistoryReader;
 use crate::tuning::{SCRUB_BYTES, SCRUB_EVERY};
 
 #[derive(Default)]
-pub(super) struct Scrub {
+pub(crate) struct Scrub {
     /// How far into this run the last read was.
     last_read: Duration,
     left: Vec<Unread>,
@@ -27,46 +27,48 @@ enum Unread {
     Chunks(ChunkRequest),
 }
 
-impl Store {
-    /// Reads a little more, if a scrub is due or under way. Call it after [`Store::age`].
-    pub fn scrub(&mut self) {
-        let (now, enough) = (self.index.horizons.run_length(), self.reads() + SCRUB_BYTES);
-        if self.scrub.left.is_empty() && now >= self.scrub.last_read + SCRUB_EVERY {
-            self.scrub.left = self.all_history();
+impl Scrub {
+    /// Reads a little more, if a scrub is due or under way. Call it after the store has aged.
+    pub fn advance(&mut self, history: HistoryReader) {
+        let (now, enough) =
+            (history.retention.horizons.run_length(), history.reads() + SCRUB_BYTES);
+        if self.left.is_empty() && now >= self.last_read + SCRUB_EVERY {
+            self.left = all_of(history);
         }
-        while self.reads() < enough
-            && let Some(unread) = self.scrub.left.pop()
+        while history.reads() < enough
+            && let Some(unread) = self.left.pop()
         {
-            let rest = self.read_first(unread);
-            self.scrub.left.extend(rest);
-            self.scrub.last_read = now;
+            let rest = read_first(history, unread);
+            self.left.extend(rest);
+            self.last_read = now;
         }
     }
+}
 
-    fn all_history(&self) -> Vec<Unread> {
-        let mut all = Vec::new();
-        for (&region, stored) in &self.index.regions {
-            let blocks = |last| Unread::Blocks { region, first: Height(0), last };
-            let chunks = |height| Unread::Chunks(ChunkRequest { region, height, offset: 0 });
-            all.extend(stored.blocks.last().map(|(last, _)| blocks(*last)));
-            all.extend(stored.written.keys().copied().map(chunks));
-        }
-        all
+fn all_of(history: HistoryReader) -> Vec<Unread> {
+    let mut all = Vec::new();
+    for (&region, chain) in history.blocks.chains() {
+        let blocks = |last| Unread::Blocks { region, first: Height(0), last };
+        let chunks = |height| Unread::Chunks(ChunkRequest { region, height, offset: 0 });
+        all.extend(chain.extents().last().map(|(last, _)| blocks(*last)));
+        let written = history.checkpoints.of(region).into_iter().flat_map(|it| it.written().keys());
+        all.extend(written.copied().map(chunks));
     }
+    all
+}
 
-    /// Reads one block or chunk, and returns what follows it.
-    fn read_first(&self, unread: Unread) -> Option<Unread> {
-        match unread {
-            Unread::Blocks { region, first, last } => {
-                let blocks = &self.index.regions.get(&region)?.blocks;
-                let (height, _) = blocks.first_from(first).filter(|(height, _)| *height <= last)?;
-                self.block(region, *height);
-                Some(Unread::Blocks { region, first: height.next(), last })
-            }
-            Unread::Chunks(request) => {
-                let offset = request.offset + CHUNK_BYTES_MAX as u64;
-                self.chunk(request).map(|_| Unread::Chunks(ChunkRequest { offset, ..request }))
-            }
+/// Reads one block or chunk, and returns what follows it.
+fn read_first(history: HistoryReader, unread: Unread) -> Option<Unread> {
+    match unread {
+        Unread::Blocks { region, first, last } => {
+            let blocks = history.blocks.chains().get(&region)?.extents();
+            let (height, _) = blocks.first_from(first).filter(|(height, _)| *height <= last)?;
+            history.block(region, *height);
+            Some(Unread::Blocks { region, first: height.next(), last })
+        }
+        Unread::Chunks(request) => {
+            let offset = request.offset + CHUNK_BYTES_MAX as u64;
+            history.chunk(request).map(|_| Unread::Chunks(ChunkRequest { offset, ..request }))
         }
     }
 }

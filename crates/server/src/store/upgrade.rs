@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use baton_group::LogRecord;
+use baton_group::{LogRecord, LoggedVotes};
 use baton_protocol::{
     AmendingStep, CertifiedEntry, FORMAT, Format, Frontier, Now, RegionId, SecretKey, World,
     format8,
@@ -15,7 +15,6 @@ use baton_protocol::{
 use super::{
     Store,
     identity::{disk_format, mark_format, server_with},
-    stored_region::StoredRegion,
 };
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
@@ -40,15 +39,16 @@ pub fn survey_disk(
 ) -> Result<Survey, ServerError> {
     let disk = Arc::new(Untouched { disk, writes: Mutex::default() });
     let (mut store, format) = open_any_format(world, key, disk)?;
-    let frontier = store.furthest();
+    let frontier = furthest(&store);
     store.check()?;
-    let locked = store.index.regions.get(&format8::CLERK).and_then(locked_bill);
-    let (schedule, entry) = (store.index.clock.format8_schedule.take(), store.index.clock.entry);
+    let locked = store.votes.logged(format8::CLERK).and_then(locked_bill);
+    let (schedule, entry) =
+        (store.clock.format8_schedule().cloned(), store.clock.newest().cloned());
     Ok(Survey { format, schedule, frontier, locked, entry })
 }
 
-fn locked_bill(clerk: &StoredRegion) -> Option<format8::LockedBill> {
-    clerk.logged_votes.records().find_map(|record| {
+fn locked_bill(clerk: &LoggedVotes) -> Option<format8::LockedBill> {
+    clerk.records().find_map(|record| {
         let LogRecord::Lock { block, polka } = record else { return None };
         let AmendingStep::Enact(bill) = block.inputs.amending.clone()? else { return None };
         Some(format8::LockedBill { bill, header: block.header.clone(), polka })
@@ -66,12 +66,13 @@ pub fn upgrade_disk(
 ) -> Result<(), ServerError> {
     let (mut store, format) = open_any_format(world, key, disk.clone())?;
     // A disk that has lost its votes must stay blank. It rejoins, and its mates send it the founding.
-    if !store.is_blank() && store.index.clock.entry.is_none() {
+    if !store.votes.is_blank() && store.clock.newest().is_none() {
         // A disk that comes late may have missed a change that the founding knows of.
-        store.keep_overrun(store.furthest().map(|it| it.tick()).unwrap_or_default());
-        store.keep_clock(founded.clone());
+        let overrun = furthest(&store).map(|it| it.tick()).unwrap_or_default();
+        store.clock.keep_overrun(&mut store.log, overrun);
+        store.clock.keep_entry(&mut store.log, founded.clone());
         if format == Some(format8::FORMAT) {
-            store.trust_council();
+            store.votes.trust_council(&mut store.log);
         }
         store.flush_by_hand(now)?;
     }
@@ -94,22 +95,21 @@ fn open_any_format(
     Ok((store, format))
 }
 
-impl Store {
-    fn furthest(&self) -> Option<Frontier> {
-        let frontiers = self.index.regions.iter().flat_map(|(id, it)| self.frontiers(*id, it));
-        frontiers.max_by_key(Frontier::tick)
-    }
+fn furthest(store: &Store) -> Option<Frontier> {
+    store.votes.regions().flat_map(|region| frontiers(store, region)).max_by_key(Frontier::tick)
+}
 
-    /// A region's last commit and its lock. A commit is logged after clients have heard of it, so the
-    /// last tick that they were served may be here only as a lock.
-    fn frontiers(&self, region: RegionId, stored: &StoredRegion) -> Vec<Frontier> {
-        let head = stored.blocks.keys().rev().find_map(|height| self.logged(region, *height));
-        let locks = stored.logged_votes.records().filter_map(|record| match record {
-            LogRecord::Lock { block, polka } => Some(Frontier::Locked(block.header.clone(), polka)),
-            _ => None,
-        });
-        locks.chain(head.map(|(logged, _)| Frontier::Committed(logged.commit))).collect()
-    }
+/// A region's last commit and its lock. A commit is logged after clients have heard of it, so the
+/// last tick that they were served may be here only as a lock.
+fn frontiers(Store { log, votes, blocks, .. }: &Store, region: RegionId) -> Vec<Frontier> {
+    let mut heights = blocks.chains()[&region].extents().keys().rev();
+    let head = heights.find_map(|height| blocks.logged(log, region, *height));
+    let records = votes.logged(region).into_iter().flat_map(LoggedVotes::records);
+    let locks = records.filter_map(|record| match record {
+        LogRecord::Lock { block, polka } => Some(Frontier::Locked(block.header.clone(), polka)),
+        _ => None,
+    });
+    locks.chain(head.map(|(logged, _)| Frontier::Committed(logged.commit))).collect()
 }
 
 /// A disk whose files stay as they are. Opening a log mends a flush that was torn, and reads it back,

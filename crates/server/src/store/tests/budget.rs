@@ -26,7 +26,7 @@ impl Rig {
     }
 
     fn is_lost(&self) -> Option<bool> {
-        self.store.recorders_at_risk(WEST).first().map(|risk| risk.is_lost)
+        self.store.history().recorders_at_risk(WEST).first().map(|risk| risk.is_lost)
     }
 }
 
@@ -46,9 +46,9 @@ fn history_is_kept_from_genesis_until_it_fills_the_budget_and_outlasts_restarts(
     let blocks = rig.blocks(WEST);
     assert!(blocks[0] > 1 && blocks.len() > 12 * KEEP_STEPS as usize);
     assert_eq!(blocks, Vec::from_iter(blocks[0]..=rig.heights[0]));
-    let start = rig.store.find_checkpoint(WEST, Tick((blocks[0] - 1) * STEP_TICKS));
+    let start = rig.store.history().find_checkpoint(WEST, Tick((blocks[0] - 1) * STEP_TICKS));
     assert_eq!(start.unwrap().id.height.0, blocks[0] - 1);
-    assert!(rig.store.index.segments.values().all(|it| it.copied_at.is_none()));
+    assert!(rig.store.log.segments.range(..).all(|(_, it)| it.copied_at.is_none()));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_recorder_is_warned_of_for_half_of_the_time_that_its_ticks_are_kept_whatever
     }
     assert!(calm > 8 * KEEP_STEPS && warned > 8 * KEEP_STEPS, "{calm} and {warned} steps");
     let lost = RecorderRisk { agency: FIRE, tick: Tick(18 * STEP_TICKS), is_lost: true };
-    assert_eq!(rig.store.recorders_at_risk(WEST), [lost]);
+    assert_eq!(rig.store.history().recorders_at_risk(WEST), [lost]);
     rig.record(9, None);
     assert_eq!(rig.is_lost(), Some(true), "a recorder of other regions changes nothing");
     rig.record(8, Some(rig.heights[0]));
@@ -113,7 +113,7 @@ fn the_recorder_that_is_furthest_behind_is_warned_of_however_many_there_are() {
     rig.record(5_000, Some(10));
     (0..1_000).for_each(|recording| rig.record(recording, Some(20)));
     rig.store.age(rig.now);
-    assert!(rig.store.unflushed_bytes() < 6_000, "their room is bounded");
+    assert!(rig.store.log.unflushed_bytes() < 6_000, "their room is bounded");
     rig.flush();
     assert_eq!(rig.after_power_loss().is_lost(), Some(false));
 }
@@ -125,7 +125,10 @@ fn a_recorder_of_one_region_does_not_end_the_warning_that_another_is_lost() {
     rig.store.note_recorder(FIRE, RecorderPlace { recording: 7, ticks });
     rig.run(60, &[WEST, EAST]);
     rig.record(8, Some(60));
-    assert_eq!([WEST, EAST].map(|region| rig.store.recorders_at_risk(region).len()), [0, 1]);
+    assert_eq!(
+        [WEST, EAST].map(|region| rig.store.history().recorders_at_risk(region).len()),
+        [0, 1]
+    );
 }
 
 #[test]
@@ -178,7 +181,7 @@ fn backfill_for_a_recorder(rig: &mut Rig, steps: u32) -> bool {
     rig.run(1, &[WEST]);
     rig.record(7, Some(20));
     for _ in 0..steps {
-        match rig.store.gap(WEST) {
+        match rig.store.history().gap(WEST) {
             Some(Gap::Below(below)) => {
                 let (commit, changes) = (rig.commit_of(WEST, below.0 - 1), noise(300).into());
                 rig.store.append_past(CertifiedBlock { commit, changes });
@@ -190,7 +193,7 @@ fn backfill_for_a_recorder(rig: &mut Rig, steps: u32) -> bool {
         }
         rig.run(1, &[EAST]);
     }
-    !rig.store.lacks_history(WEST)
+    !rig.store.history().lacks_history(WEST)
 }
 
 #[test]
@@ -198,12 +201,12 @@ fn a_new_disk_fetches_what_a_recorder_lacks_however_slowly_and_keeps_it() {
     let next = Tick(20 * STEP_TICKS + 1);
     let mut halfway = Rig::new().with_budget();
     assert!(!backfill_for_a_recorder(&mut halfway, 30));
-    assert_eq!(halfway.store.block_at(WEST, next).err(), Some(Unavailable::CatchingUp));
+    assert_eq!(halfway.store.history().block_at(WEST, next).err(), Some(Unavailable::CatchingUp));
 
     let mut rig = Rig::new().with_budget();
     assert!(backfill_for_a_recorder(&mut rig, 60));
     rig.run(2 * KEEP_STEPS, &[WEST, EAST]);
-    assert!(rig.after_power_loss().store.block_at(WEST, next).is_ok());
+    assert!(rig.after_power_loss().store.history().block_at(WEST, next).is_ok());
 }
 
 #[test]
@@ -211,7 +214,7 @@ fn a_running_recorder_does_not_make_a_new_disk_give_up_a_stopped_one() {
     let mut rig = Rig::new().with_budget();
     assert!(!backfill_for_a_recorder(&mut rig, 30));
     rig.record(8, Some(61));
-    assert_eq!(rig.store.index.recorders.furthest_behind(WEST), Some(Tick(20 * STEP_TICKS)));
+    assert_eq!(rig.store.recorders.furthest_behind(WEST), Some(Tick(20 * STEP_TICKS)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use baton_region::{Region, StandardRules};
 
 use super::*;
-use crate::store::checkpoint_file::{self, checkpoint_name};
+use crate::store::checkpoints::file::{self as checkpoint_file, checkpoint_name};
 
 const LARGE: usize = 2 * CHUNK_BYTES_MAX + 9;
 
@@ -25,7 +25,7 @@ fn with_large() -> (Rig, CheckpointId) {
     let header = Hashed::new(Header { checkpoint, ..Header::default() });
     let proof = Arc::new(Commit { header, certificate: certificate(0) });
     rig.store.install(WEST, Some(proof), bytes);
-    assert_eq!(rig.store.chunk(request(6, 0)), None, "it is not written yet");
+    assert_eq!(rig.store.history().chunk(request(6, 0)), None, "it is not written yet");
     rig.run_jobs();
     (rig, checkpoint)
 }
@@ -48,7 +48,7 @@ fn a_captured_state_is_written_as_the_checkpoint_that_its_id_names() {
 #[test]
 fn a_damaged_checkpoint_is_deleted_and_the_one_before_it_is_loaded() {
     let (rig, name) = (written(), checkpoint_name(WEST, Height(12)));
-    assert_eq!(rig.after_power_loss().store.load_checkpoint(WEST), Some(checkpoint_bytes(12)));
+    assert_eq!(rig.after_power_loss().store.checkpoints.load(WEST), Some(checkpoint_bytes(12)));
     let flaws: [fn(&mut Vec<u8>); 5] = [
         |file| *file.last_mut().unwrap() ^= 1,
         |file| file[20] ^= 1,
@@ -58,8 +58,10 @@ fn a_damaged_checkpoint_is_deleted_and_the_one_before_it_is_loaded() {
     ];
     for flaw in flaws {
         let mut rig = rig.with_file(&name, flaw);
-        assert_eq!(rig.store.load_checkpoint(WEST), Some(checkpoint_bytes(6)));
-        assert!(matches!(rig.store.gap(WEST), Some(Gap::Checkpoint(it)) if it.id.height.0 == 12));
+        assert_eq!(rig.store.checkpoints.load(WEST), Some(checkpoint_bytes(6)));
+        assert!(
+            matches!(rig.store.history().gap(WEST), Some(Gap::Checkpoint(it)) if it.id.height.0 == 12)
+        );
         rig.run_jobs();
         assert!(!rig.files("checkpoint-").contains(&name));
     }
@@ -72,7 +74,7 @@ fn a_sound_file_is_loaded_only_if_a_logged_header_names_its_bytes() {
     other[0] ^= 1;
     for (height, bytes) in [(12, other), (18, checkpoint_bytes(18))] {
         checkpoint_file::write(&*rig.disk, (WEST, Height(height)), &bytes, &mut || {}).unwrap();
-        assert_eq!(rig.after_power_loss().store.load_checkpoint(WEST), Some(checkpoint_bytes(6)));
+        assert_eq!(rig.after_power_loss().store.checkpoints.load(WEST), Some(checkpoint_bytes(6)));
     }
 }
 
@@ -80,14 +82,15 @@ fn a_sound_file_is_loaded_only_if_a_logged_header_names_its_bytes() {
 fn a_file_whose_name_is_nearly_a_checkpoints_is_left_alone() {
     let rig = written();
     rig.disk.rename(&checkpoint_name(WEST, Height(12)), "checkpoint-0-012").unwrap();
-    let found = rig.after_power_loss().store.find_checkpoint(WEST, Tick::NEVER).unwrap().id;
+    let found =
+        rig.after_power_loss().store.history().find_checkpoint(WEST, Tick::NEVER).unwrap().id;
     assert_eq!(found.height, Height(6));
 }
 
 #[test]
 fn the_checkpoint_for_a_tick_is_the_newest_that_is_not_after_it() {
     let rig = written();
-    let found = |tick| rig.store.find_checkpoint(WEST, Tick(tick)).unwrap().id.height.0;
+    let found = |tick| rig.store.history().find_checkpoint(WEST, Tick(tick)).unwrap().id.height.0;
     assert_eq!([0, 1_199, 1_200, 2_399, 2_400].map(found), [0, 0, 6, 6, 12]);
 }
 
@@ -95,17 +98,18 @@ fn the_checkpoint_for_a_tick_is_the_newest_that_is_not_after_it() {
 fn every_chunk_is_served_with_its_proof_and_no_other_offset_is() {
     let (rig, id) = with_large();
     for offset in (0..LARGE).step_by(CHUNK_BYTES_MAX) {
-        assert!(rig.store.chunk(request(6, offset)).unwrap().is_part_of(&id));
+        assert!(rig.store.history().chunk(request(6, offset)).unwrap().is_part_of(&id));
     }
     for offset in [1, LARGE, 3 * CHUNK_BYTES_MAX, usize::MAX] {
-        assert_eq!(rig.store.chunk(request(6, offset)), None);
+        assert_eq!(rig.store.history().chunk(request(6, offset)), None);
     }
 }
 
 #[test]
 fn a_chunk_is_not_served_if_it_or_the_tree_has_rotted() {
     let ((rig, _), name) = (with_large(), checkpoint_name(WEST, Height(6)));
-    let served = || [0, 1, 2].map(|n| rig.store.chunk(request(6, n * CHUNK_BYTES_MAX)).is_some());
+    let served =
+        || [0, 1, 2].map(|n| rig.store.history().chunk(request(6, n * CHUNK_BYTES_MAX)).is_some());
     rig.rot(&name, CHUNK_BYTES_MAX + PAGE);
     assert_eq!(served(), [true, false, true]);
     // The hash of the second chunk, which is on the path of the other two.
@@ -131,16 +135,25 @@ fn a_checkpoint_has_its_name_only_when_it_is_whole_and_durable() {
 #[test]
 fn an_older_checkpoint_that_has_rotted_is_no_longer_offered_and_is_fetched_again() {
     let mut rig = written();
-    let offered = |rig: &Rig| rig.store.find_checkpoint(WEST, Tick(1_200)).unwrap().id.height.0;
-    assert_eq!([1, CHUNK_BYTES_MAX].map(|at| rig.store.chunk(request(6, at))), [None, None]);
-    assert!(rig.store.gap(WEST).is_none(), "a wrong offset is no sign of rot");
+    let offered =
+        |rig: &Rig| rig.store.history().find_checkpoint(WEST, Tick(1_200)).unwrap().id.height.0;
+    assert_eq!(
+        [1, CHUNK_BYTES_MAX].map(|at| rig.store.history().chunk(request(6, at))),
+        [None, None]
+    );
+    assert!(rig.store.history().gap(WEST).is_none(), "a wrong offset is no sign of rot");
 
     rig.rot(&checkpoint_name(WEST, Height(6)), 20);
-    assert_eq!((rig.store.chunk(request(6, 0)), offered(&rig)), (None, 0));
-    assert!(matches!(rig.store.gap(WEST), Some(Gap::Checkpoint(it)) if it.id.height.0 == 6));
+    assert_eq!((rig.store.history().chunk(request(6, 0)), offered(&rig)), (None, 0));
+    assert!(
+        matches!(rig.store.history().gap(WEST), Some(Gap::Checkpoint(it)) if it.id.height.0 == 6)
+    );
     rig.store.install(WEST, Some(rig.commit_of(WEST, 7)), checkpoint_bytes(6));
-    assert!(rig.store.lacks_history(WEST), "it is not on the disk yet");
+    assert!(rig.store.history().lacks_history(WEST), "it is not on the disk yet");
     rig.run_jobs();
-    assert!(rig.store.chunk(request(6, 0)).is_some() && !rig.store.lacks_history(WEST));
+    assert!(
+        rig.store.history().chunk(request(6, 0)).is_some()
+            && !rig.store.history().lacks_history(WEST)
+    );
     assert_eq!(offered(&rig), 6);
 }

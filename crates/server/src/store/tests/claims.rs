@@ -11,17 +11,20 @@ impl Rig {
     /// The checkpoint is first made to look as large as a slow link carries in a third of
     /// `CLAIM_STEPS`. The rest is for the blocks after it.
     fn claim(&mut self, mate: ServerId, height: u32) {
-        let stored = self.store.index.regions.get_mut(&WEST).unwrap();
-        let truth = stored.vouched.clone();
-        if let Some(vouched) = stored.vouched.get_mut(&Height(height)) {
+        let all = self.store.checkpoints.of_mut(WEST).vouched_mut();
+        let truth = all.clone();
+        if let Some(vouched) = all.get_mut(&Height(height)) {
             vouched.id.size = CATCH_UP_BYTES_PER_S * (CLAIM_STEPS * STEP).as_secs() / 3;
         }
         self.store.claim(Party::Server(mate), WEST, Height(height));
-        self.store.index.regions.get_mut(&WEST).unwrap().vouched = truth;
+        *self.store.checkpoints.of_mut(WEST).vouched_mut() = truth;
     }
 
     fn has(&self, height: u32) -> bool {
-        self.store.chunk(ChunkRequest { region: WEST, height: Height(height), offset: 0 }).is_some()
+        self.store
+            .history()
+            .chunk(ChunkRequest { region: WEST, height: Height(height), offset: 0 })
+            .is_some()
     }
 
     fn checkpoint_files(&self) -> usize {

@@ -8,12 +8,12 @@ const SOUND: Fence = Fence::Above(Height(0));
 fn written() -> Rig {
     let mut rig = Rig::new();
     rig.run(8, &[WEST]);
-    assert_eq!(rig.store.log.end, log::Place { segment: 1, offset: 6 * PAGE as u64 });
+    assert_eq!(rig.store.log.end(), Place { segment: 1, offset: 6 * PAGE as u64 });
     rig
 }
 
 fn fences(rig: &Rig) -> [Fence; 2] {
-    [WEST, EAST].map(|region| rig.store.fence(region))
+    [WEST, EAST].map(|region| rig.store.votes.fence(region))
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn old_damage_is_answered_for_once_and_new_damage_again() {
         rig.run(1, &[WEST]);
         assert_eq!(fences(&rig.after_power_loss()), rejoined);
     }
-    let end = rig.store.log.end;
+    let end = rig.store.log.end();
     rig.run(2, &[WEST]);
     let again = rig.with_file(&segment_name(end.segment), |file| file[end.offset as usize] ^= 1);
     assert_eq!(fences(&again), [Fence::Forgotten; 2]);
@@ -68,7 +68,7 @@ fn a_true_flush_counts_only_in_its_own_segment() {
     let rig = written();
     let segment = rig.disk.read_at(&segment_name(1), 0, usize::MAX).unwrap();
     let mut recycled = rig.with_file(&segment_name(2), |file| *file = segment);
-    assert_eq!((fences(&recycled), recycled.store.log.end), ([SOUND; 2], rig.store.log.end));
+    assert_eq!((fences(&recycled), recycled.store.log.end()), ([SOUND; 2], rig.store.log.end()));
     recycled.run_jobs();
     assert_eq!(recycled.files("log-"), [0, 1].map(segment_name));
 }
@@ -89,14 +89,14 @@ fn a_log_that_was_written_with_another_key_or_for_another_world_says_nothing() {
         init_disk(fixture, ServerId(server), disk.clone());
         let log = disk.read_at(&segment_name(0), 0, usize::MAX).unwrap();
         let mixed_up = rig.with_file(&segment_name(0), |file| *file = log);
-        assert_eq!((fences(&mixed_up), mixed_up.store.sequence()), ([Fence::Forgotten; 2], 0));
+        assert_eq!((fences(&mixed_up), mixed_up.store.log.sequence()), ([Fence::Forgotten; 2], 0));
     }
 }
 
 #[test]
 fn a_sound_entry_that_this_version_cannot_read_stops_the_start() {
     let mut rig = written();
-    rig.store.log.append(&u8::MAX);
+    rig.store.log.append_junk(u8::MAX);
     rig.flush();
     let refusal = open(&rig.fixture, rig.disk.clone()).err();
     assert!(matches!(refusal, Some(ServerError::AnotherVersion)));
@@ -115,15 +115,18 @@ fn a_flush_that_a_killed_process_never_synced_is_synced_before_it_is_believed() 
 #[test]
 fn a_block_that_rots_after_the_start_is_not_served() {
     let rig = written();
-    let extent = rig.store.index.regions[&WEST].blocks[&Height(5)];
+    let extent = rig.store.blocks.chains()[&WEST].extents()[&Height(5)];
     let start = extent.place.offset as usize;
     // Its length, its CRC, and a byte of its changes, with which it would still decode.
     for offset in [start, start + 4, start + extent.len as usize - 1] {
         rig.rot(&segment_name(1), offset);
-        assert_eq!(rig.store.decided(WEST, Height(5)), None);
-        assert_eq!(rig.store.block_at(WEST, Tick(1_000)).err(), Some(Unavailable::CatchingUp));
+        assert_eq!(rig.store.history().decided(WEST, Height(5)), None);
+        assert_eq!(
+            rig.store.history().block_at(WEST, Tick(1_000)).err(),
+            Some(Unavailable::CatchingUp)
+        );
         rig.rot(&segment_name(1), offset);
-        assert!(rig.store.decided(WEST, Height(5)).is_some());
+        assert!(rig.store.history().decided(WEST, Height(5)).is_some());
     }
 }
 
@@ -132,8 +135,9 @@ fn a_failed_job_stops_the_later_ones_and_then_the_server() {
     let mut rig = written();
     // The segment to be recycled is not there.
     let prepare = Task::Prepare { segment: 9, bytes: SEGMENT, recycle: Some(8) };
-    rig.store.tasks.extend([prepare, Task::Remove(segment_name(0))]);
-    while let Some(job) = rig.store.take_job() {
+    rig.store.jobs.push(prepare);
+    rig.store.jobs.remove_file(segment_name(0));
+    while let Some(job) = rig.store.log.take_job() {
         job.run(&mut || {});
     }
     assert!(rig.store.collect_jobs().is_err() && rig.store.collect_jobs().is_err());
@@ -145,7 +149,7 @@ fn damage_costs_no_vote_if_it_lies_before_all_that_any_region_needs() {
     let mut rig = Rig::new();
     rig.store.keep_history(100 * SEGMENT);
     rig.run(30, &[WEST, EAST]);
-    let halt = rig.store.log.end;
+    let halt = rig.store.log.end();
     // West stays at one height, and its lock grows old.
     rig.store.append(WEST, &rig.lock(WEST, 31, 0));
     for round in 1..30 {
@@ -156,14 +160,16 @@ fn damage_costs_no_vote_if_it_lies_before_all_that_any_region_needs() {
         [WEST, EAST].map(|region| encode(&Vec::from_iter(rig.logged_votes[&region].records())))
     };
     let whole = votes(&rig.after_power_loss());
-    for place in rig.store.index.regions[&EAST].blocks.iter().map(|(_, it)| it.flush()).take(58) {
+    for place in
+        rig.store.blocks.chains()[&EAST].extents().iter().map(|(_, it)| it.flush()).take(58)
+    {
         let name = segment_name(place.segment);
         let damaged = rig.with_file(&name, |file| file[place.offset as usize] ^= 1);
         if fences(&damaged) == [SOUND; 2] {
             assert!(place < halt && votes(&damaged) == whole, "{place:?}");
         } else {
             assert!(place.segment > 1, "rot in old history costs every vote");
-            assert!(damaged.store.is_blank(), "{place:?}");
+            assert!(damaged.store.votes.is_blank(), "{place:?}");
         }
     }
 }

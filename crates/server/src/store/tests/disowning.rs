@@ -24,7 +24,7 @@ fn after_a_jump(is_amended: bool) -> Rig {
 
 /// The blocks, and the height of the checkpoint that is offered for the time of the ninth.
 fn served(rig: &Rig) -> (Vec<u32>, Height) {
-    let offered = rig.store.find_checkpoint(WEST, Tick(9 * STEP_TICKS));
+    let offered = rig.store.history().find_checkpoint(WEST, Tick(9 * STEP_TICKS));
     (rig.blocks(WEST), offered.map_or(Height(0), |it| it.id.height))
 }
 
@@ -33,7 +33,7 @@ fn a_changed_rosters_blocks_that_no_later_block_vouches_for_are_never_served() {
     let rig = after_a_jump(true);
     for rig in [&rig, &rig.after_power_loss()] {
         assert_eq!(served(rig), (vec![13, 14], Height(0)));
-        assert!(matches!(rig.store.gap(WEST), Some(Gap::Below(Height(13)))));
+        assert!(matches!(rig.store.history().gap(WEST), Some(Gap::Below(Height(13)))));
         assert_eq!(rig.blocks(EAST), Vec::from_iter(1..=11));
     }
 }
@@ -55,7 +55,7 @@ fn a_changed_rosters_checkpoint_that_no_block_has_followed_is_never_offered_afte
         rig.flush();
         rig.heights[WEST.index()] = 2 * CHECKPOINT_STEPS;
         rig.run(2, &[WEST]);
-        let newest = rig.store.find_checkpoint(WEST, Tick::NEVER).unwrap().id.height;
+        let newest = rig.store.history().find_checkpoint(WEST, Tick::NEVER).unwrap().id.height;
         assert_eq!(newest, Height(2 * CHECKPOINT_STEPS));
         served(&rig).1
     };
@@ -74,6 +74,6 @@ fn a_forged_checkpoint_does_not_pass_for_the_true_one_of_its_height_after_a_rest
     rig.flush();
     let mut rig = rig.after_power_loss();
     rig.store.append_past(CertifiedBlock { commit, changes: Default::default() });
-    assert_eq!(rig.store.chunk(ChunkRequest { region: WEST, height, offset: 0 }), None);
-    assert!(!rig.store.has_checkpoint(WEST, height), "the true one must be fetched");
+    assert_eq!(rig.store.history().chunk(ChunkRequest { region: WEST, height, offset: 0 }), None);
+    assert!(!rig.store.history().has_checkpoint(WEST, height), "the true one must be fetched");
 }

@@ -21,18 +21,18 @@ impl Rig {
 
     /// Returns what the commit took in the log.
     fn log_commit(&mut self, decided: &Decided) -> usize {
-        let before = self.store.unflushed_bytes();
+        let before = self.store.log.unflushed_bytes();
         let changes = noise(20).into();
         self.store.append(WEST, &LogRecord::Commit { decided: decided.clone(), changes });
-        self.store.unflushed_bytes() - before
+        self.store.log.unflushed_bytes() - before
     }
 
     #[track_caller]
     fn assert_holds(&self, decided: &Decided) {
         let height = decided.commit.header.height;
-        assert_eq!(self.store.decided(WEST, height).as_ref(), Some(decided));
+        assert_eq!(self.store.history().decided(WEST, height).as_ref(), Some(decided));
         let block = CertifiedBlock { commit: decided.commit.clone(), changes: noise(20).into() };
-        assert_eq!(self.store.block(WEST, height), Some(block));
+        assert_eq!(self.store.history().block(WEST, height), Some(block));
     }
 
     /// Before the flush, after it, and after a restart.
@@ -49,7 +49,7 @@ impl Rig {
 fn rig() -> Rig {
     let mut rig = Rig::new();
     (0..2).for_each(|_| rig.flush());
-    assert_eq!(rig.store.log.end, log::Place { segment: 1, offset: 0 });
+    assert_eq!(rig.store.log.end(), Place { segment: 1, offset: 0 });
     rig
 }
 
@@ -78,7 +78,7 @@ fn a_commit_never_depends_on_an_earlier_segment() {
     let mut rig = rig();
     let block = decided(&rig, 1, 1);
     rig.lock_on(&block);
-    while rig.store.log.end.segment == 1 {
+    while rig.store.log.end().segment == 1 {
         rig.flush();
     }
     rig.log_commit(&block);
@@ -97,10 +97,10 @@ fn a_commit_whose_lock_is_damaged_is_lost_and_not_given_an_older_locks_block() {
     rig.log_commit(&newer);
     rig.flush();
     rig.rot(&segment_name(1), PAGE + 200);
-    assert_eq!(rig.store.decided(WEST, Height(1)), None);
+    assert_eq!(rig.store.history().decided(WEST, Height(1)), None);
     let restarted = rig.after_power_loss();
-    assert_eq!(restarted.store.logged_bytes(WEST, Height(1)), None);
-    assert_eq!(restarted.store.fence(WEST), Fence::Forgotten);
+    assert_eq!(restarted.store.history().logged_bytes(WEST, Height(1)), None);
+    assert_eq!(restarted.store.votes.fence(WEST), Fence::Forgotten);
 }
 
 #[test]
@@ -109,13 +109,13 @@ fn a_block_is_not_served_if_any_byte_that_leads_to_its_certificate_has_rotted() 
     let block = decided(&rig, 1, 1);
     rig.log_commit(&block);
     rig.flush();
-    let extent = rig.store.index.regions[&WEST].blocks[&Height(1)];
+    let extent = rig.store.blocks.chains()[&WEST].extents()[&Height(1)];
     let trailer = extent.place.offset as usize + extent.len as usize;
     // The flush's length, the trailer's length in the head, and the trailer's own length, CRC and
     // signatures.
     for offset in [24, 31, 48, 51, trailer, trailer + 4, trailer + 100] {
         rig.rot(&segment_name(1), offset);
-        assert_eq!(rig.store.block(WEST, Height(1)), None, "at {offset}");
+        assert_eq!(rig.store.history().block(WEST, Height(1)), None, "at {offset}");
         rig.rot(&segment_name(1), offset);
     }
     rig.assert_holds(&block);

@@ -70,9 +70,9 @@ impl Disk for Flaky {
 fn in_use() -> Rig {
     let mut rig = Rig::new();
     rig.run(7, &[WEST]);
-    rig.store.load_checkpoint(WEST).unwrap();
+    rig.store.checkpoints.load(WEST).unwrap();
     rig.run(2, &[WEST]);
-    rig.store.write_events();
+    rig.store.blocks.events.write(&rig.store.log);
     rig.run_jobs();
     rig
 }
@@ -97,10 +97,10 @@ fn a_read_that_fails_later_stops_the_server_and_is_not_taken_for_rot() {
     let request = ChunkRequest { region: WEST, height: Height(6), offset: 0 };
     type Read<'a> = &'a dyn Fn(&Store) -> bool;
     let reads: [(_, Read); 4] = [
-        ("log", &|store| store.decided(WEST, Height(9)).is_some()),
-        ("log", &|store| store.block(WEST, Height(9)).is_some()),
-        ("events", &|store| store.block(WEST, Height(9)).is_some()),
-        ("checkpoint", &|store| store.chunk(request).is_some()),
+        ("log", &|store| store.history().decided(WEST, Height(9)).is_some()),
+        ("log", &|store| store.history().block(WEST, Height(9)).is_some()),
+        ("events", &|store| store.history().block(WEST, Height(9)).is_some()),
+        ("checkpoint", &|store| store.history().chunk(request).is_some()),
     ];
     for (prefix, read) in reads {
         let disk = Flaky::copy_of(&rig, None);
@@ -108,7 +108,7 @@ fn a_read_that_fails_later_stops_the_server_and_is_not_taken_for_rot() {
         assert!(read(&store) && store.check().is_ok());
         disk.refuse(prefix);
         assert!(!read(&store) && store.check().is_err(), "{prefix}");
-        assert!(store.gap(WEST).is_none(), "{prefix}");
+        assert!(store.history().gap(WEST).is_none(), "{prefix}");
     }
 }
 
@@ -119,8 +119,8 @@ fn a_power_cut_while_a_start_writes_the_last_flush_again_loses_none_of_it() {
     assert!(open(&rig.fixture, disk.clone()).is_err());
     let again = rig.on(disk.inner.after_power_loss());
     assert_eq!(
-        (again.store.sequence(), again.blocks(WEST)),
-        (rig.store.sequence(), rig.blocks(WEST))
+        (again.store.log.sequence(), again.blocks(WEST)),
+        (rig.store.log.sequence(), rig.blocks(WEST))
     );
     assert_eq!(again.files("last-flush"), [""; 0]);
 }
@@ -128,14 +128,14 @@ fn a_power_cut_while_a_start_writes_the_last_flush_again_loses_none_of_it() {
 #[test]
 fn a_block_that_has_rotted_in_the_log_is_fetched_again() {
     let mut rig = in_use();
-    let block = rig.store.block(WEST, Height(8)).unwrap();
-    let place = rig.store.extent_of(WEST, Height(8)).unwrap().place;
+    let block = rig.store.history().block(WEST, Height(8)).unwrap();
+    let place = rig.store.blocks.extent_of(WEST, Height(8)).unwrap().place;
     rig.rot(&segment_name(place.segment), place.offset as usize + 9);
-    assert_eq!(rig.store.block(WEST, Height(8)), None);
-    assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, 9).parent));
+    assert_eq!(rig.store.history().block(WEST, Height(8)), None);
+    assert_eq!(rig.store.history().missing_parent(WEST), Some(rig.header(WEST, 9).parent));
     rig.store.append_past(block.clone());
     assert_eq!(
-        (rig.store.block(WEST, Height(8)), rig.store.lacks_history(WEST)),
+        (rig.store.history().block(WEST, Height(8)), rig.store.history().lacks_history(WEST)),
         (Some(block), false)
     );
 }
@@ -144,15 +144,17 @@ fn a_block_that_has_rotted_in_the_log_is_fetched_again() {
 fn rot_is_found_though_nobody_reads() {
     for is_in_block in [true, false] {
         let mut rig = in_use();
-        let place = rig.store.extent_of(WEST, Height(8)).unwrap().place;
+        let place = rig.store.blocks.extent_of(WEST, Height(8)).unwrap().place;
         match is_in_block {
             true => rig.rot(&segment_name(place.segment), place.offset as usize + 9),
             false => rig.rot(&checkpoint_name(WEST, Height(6)), 20),
         }
-        assert!(!rig.store.lacks_history(WEST));
+        assert!(!rig.store.history().lacks_history(WEST));
         rig.store.age(rig.now + crate::tuning::SCRUB_EVERY);
         (0..10).for_each(|_| rig.store.scrub());
-        assert!(rig.store.lacks_history(WEST) && !rig.store.lacks_history(EAST));
+        assert!(
+            rig.store.history().lacks_history(WEST) && !rig.store.history().lacks_history(EAST)
+        );
     }
 }
 
@@ -162,21 +164,21 @@ fn a_checkpoint_that_rotted_before_a_start_is_found_at_once() {
     let rig = in_use();
     rig.rot(&checkpoint_name(WEST, Height(6)), 20);
     let mut rig = rig.on(rig.disk.after_power_loss());
-    assert!(!rig.store.lacks_history(WEST));
+    assert!(!rig.store.history().lacks_history(WEST));
     (0..10).for_each(|_| rig.store.scrub());
-    assert!(rig.store.lacks_history(WEST), "known issue M1100: nothing has read it");
+    assert!(rig.store.history().lacks_history(WEST), "known issue M1100: nothing has read it");
 }
 
 /// Regions take their checkpoints at different ticks, so their events share pages.
 #[test]
 fn a_power_cut_during_a_replay_takes_no_events_that_a_checkpoint_covers() {
     let mut rig = Rig::new();
-    assert!([WEST, EAST].iter().all(|region| rig.store.load_checkpoint(*region).is_some()));
+    assert!([WEST, EAST].iter().all(|region| rig.store.checkpoints.load(*region).is_some()));
     rig.run(CHECKPOINT_STEPS - 2, &[WEST]);
     rig.run(3, &[WEST, EAST]);
     let disk = Flaky::copy_of(&rig, Some("events"));
     let (store, _) = open(&rig.fixture, disk.clone()).unwrap();
-    store.on_replayed(&rig.header(EAST, 1), &noise(rig.block_bytes));
+    store.history().on_replayed(&rig.header(EAST, 1), &noise(rig.block_bytes));
     assert_eq!(rig.on(disk.inner.after_power_loss()).blocks(WEST), [1, 2, 3, 4, 5, 6, 7]);
 }
 

@@ -1,7 +1,7 @@
 //! Which events are kept beside the log, and what becomes of those that are lost.
 //! `tests/lost_events.rs` has the same with real blocks.
 
-use super::{super::events::events_name, *};
+use super::{super::blocks::events::events_name, *};
 
 const EVENT_BYTES: usize = 2_000;
 
@@ -9,20 +9,20 @@ const EVENT_BYTES: usize = 2_000;
 fn rig() -> Rig {
     let mut rig = Rig::new();
     rig.block_bytes = EVENT_BYTES;
-    assert!(rig.store.load_checkpoint(WEST).is_some());
+    assert!(rig.store.checkpoints.load(WEST).is_some());
     rig
 }
 
 impl Rig {
     fn are_next_events_logged(&mut self) -> bool {
-        let before = self.store.unflushed_bytes();
+        let before = self.store.log.unflushed_bytes();
         self.commit(WEST);
-        self.store.unflushed_bytes() - before > EVENT_BYTES
+        self.store.log.unflushed_bytes() - before > EVENT_BYTES
     }
 
     /// The block that the backfill would fetch next.
     fn wanted(&self) -> Option<u32> {
-        let Gap::Below(above) = self.store.gap(WEST)? else { return None };
+        let Gap::Below(above) = self.store.history().gap(WEST)? else { return None };
         Some(above.0 - 1)
     }
 
@@ -31,10 +31,10 @@ impl Rig {
     fn backfill(&mut self, height: u32) {
         let commit = self.commit_of(WEST, height);
         assert_eq!(self.wanted(), Some(height));
-        assert_eq!(self.store.missing_parent(WEST), Some(commit.header.hash()));
+        assert_eq!(self.store.history().missing_parent(WEST), Some(commit.header.hash()));
         self.store.append_past(CertifiedBlock { commit, changes: noise(EVENT_BYTES).into() });
         self.flush();
-        assert!(self.after_power_loss().store.decided(WEST, Height(height)).is_some());
+        assert!(self.after_power_loss().store.history().decided(WEST, Height(height)).is_some());
     }
 
     #[track_caller]
@@ -49,13 +49,13 @@ impl Rig {
 fn events_are_read_back_before_and_after_they_are_written_and_never_if_they_have_rotted() {
     let mut rig = rig();
     assert!(!rig.are_next_events_logged() && rig.blocks(WEST) == [1]);
-    rig.store.write_events();
+    rig.store.blocks.events.write(&rig.store.log);
     assert!(!rig.are_next_events_logged() && rig.blocks(WEST) == [1, 2]);
     rig.flush();
     assert_eq!((rig.blocks(WEST), rig.after_power_loss().blocks(WEST)), (vec![1, 2], vec![1]));
     rig.rot(&events_name(0), EVENT_BYTES / 2);
     assert_eq!(rig.blocks(WEST), [2]);
-    assert!(rig.store.decided(WEST, Height(1)).is_some(), "a mate needs no events");
+    assert!(rig.store.history().decided(WEST, Height(1)).is_some(), "a mate needs no events");
 }
 
 #[test]
@@ -63,11 +63,11 @@ fn a_start_never_puts_new_events_in_the_place_of_lost_ones() {
     let mut rig = rig();
     rig.run(1, &[WEST]);
     let mut rig = rig.after_power_loss();
-    rig.store.load_checkpoint(WEST);
-    rig.store.on_replayed(&rig.header(WEST, 1), &noise(EVENT_BYTES));
+    rig.store.checkpoints.load(WEST);
+    rig.store.history().on_replayed(&rig.header(WEST, 1), &noise(EVENT_BYTES));
     rig.block_bytes += 1;
     rig.commit(WEST);
-    rig.store.write_events();
+    rig.store.blocks.events.write(&rig.store.log);
     rig.flush();
     assert_eq!(rig.after_power_loss().blocks(WEST), [1, 2]);
 }
@@ -87,9 +87,8 @@ fn a_mates_checkpoint_is_written_after_the_events_before_it_and_later_ones_are_l
 #[test]
 fn the_events_of_a_block_that_a_checkpoint_covers_are_logged() {
     let mut rig = rig();
-    rig.store.index.note_written(WEST, Height(1), 0);
-    let west = rig.store.index.regions.get_mut(&WEST).unwrap();
-    west.coming.insert(Height(2), checkpoint_queue::Origin::Replayable);
+    rig.store.checkpoints.note_written(WEST, Height(1), 0);
+    rig.store.checkpoints.of_mut(WEST).expect(Height(2));
     assert_eq!([(); 3].map(|()| rig.are_next_events_logged()), [true, true, false]);
 }
 
@@ -125,7 +124,7 @@ fn events_that_rot_are_backfilled_once_a_read_or_a_start_finds_it() {
         if is_restarted {
             rig = rig.after_power_loss();
         } else {
-            let answer = rig.store.block_at(WEST, Tick(2 * STEP_TICKS));
+            let answer = rig.store.history().block_at(WEST, Tick(2 * STEP_TICKS));
             assert_eq!(answer.err(), Some(Unavailable::CatchingUp));
         }
         rig.backfill(2);
@@ -138,7 +137,7 @@ fn events_that_the_replay_does_not_reach_are_backfilled() {
     let rig = three_blocks();
     rig.disk.remove(&events_name(0)).unwrap();
     let mut rig = rig.after_power_loss();
-    rig.store.on_replayed(&rig.header(WEST, 1), &noise(EVENT_BYTES));
+    rig.store.history().on_replayed(&rig.header(WEST, 1), &noise(EVENT_BYTES));
     rig.store.end_replays().unwrap();
     rig.backfill(3);
     rig.backfill(2);
@@ -150,13 +149,13 @@ fn events_that_are_packed_differently_when_made_again_are_logged_and_harm_no_oth
     let rig = three_blocks();
     rig.rot(&events_name(0), EVENT_BYTES / 2);
     let (mut rig, longer) = (rig.after_power_loss(), noise(EVENT_BYTES + 100));
-    rig.store.on_replayed(&rig.header(WEST, 1), &longer);
+    rig.store.history().on_replayed(&rig.header(WEST, 1), &longer);
     rig.store.end_replays().unwrap();
     rig.flush();
     rig.assert_whole(&[1, 2, 3]);
     let store = rig.after_power_loss().store;
-    assert_eq!(store.block(WEST, Height(1)).unwrap().changes, longer);
-    assert!(store.decided(WEST, Height(1)).is_some());
+    assert_eq!(store.history().block(WEST, Height(1)).unwrap().changes, longer);
+    assert!(store.history().decided(WEST, Height(1)).is_some());
 }
 
 #[test]
@@ -168,12 +167,12 @@ fn compaction_keeps_a_block_whose_events_are_lost_and_a_mate_or_a_replay_mends_i
     assert_eq!(rig.wanted(), Some(2));
 
     let mut fetched = rig.after_power_loss();
-    assert!(fetched.store.decided(WEST, Height(2)).is_some());
+    assert!(fetched.store.history().decided(WEST, Height(2)).is_some());
     fetched.backfill(2);
     fetched.assert_whole(&[1, 2, 3]);
 
     let mut replayed = rig.after_power_loss();
-    replayed.store.on_replayed(&rig.header(WEST, 2), &noise(EVENT_BYTES));
+    replayed.store.history().on_replayed(&rig.header(WEST, 2), &noise(EVENT_BYTES));
     replayed.store.end_replays().unwrap();
     replayed.flush();
     replayed.assert_whole(&[1, 2, 3]);
@@ -187,7 +186,10 @@ fn lost_events_that_are_no_longer_owed_are_not_fetched_and_are_said_to_be_trimme
         rig.commit(WEST);
     }
     let oldest = Tick(STEP_TICKS + 1);
-    assert_eq!(rig.store.block_at(WEST, Tick(1)).err(), Some(Unavailable::Trimmed { oldest }));
+    assert_eq!(
+        rig.store.history().block_at(WEST, Tick(1)).err(),
+        Some(Unavailable::Trimmed { oldest })
+    );
     assert_eq!(rig.wanted(), None);
 }
 
@@ -198,7 +200,7 @@ fn lost_events_from_an_earlier_time_in_a_seat_are_not_warned_of() {
     rig.rot(&events_name(0), EVENT_BYTES / 2);
     let lost = |rig: &Rig| {
         let keep_ticks = rig.fixture.world.limits().keep_ticks;
-        rig.after_power_loss().store.index.regions[&WEST].eventless_count(keep_ticks)
+        rig.after_power_loss().store.history().holdings(WEST).unwrap().eventless_count(keep_ticks)
     };
     assert_eq!(lost(&rig), 1);
     rig.store.release(WEST);

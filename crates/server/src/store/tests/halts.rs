@@ -42,7 +42,7 @@ impl Rig {
     }
 
     fn rot_block(&self, height: u32) {
-        let place = self.store.extent_of(WEST, Height(height)).unwrap().place;
+        let place = self.store.blocks.extent_of(WEST, Height(height)).unwrap().place;
         self.rot(&segment_name(place.segment), place.offset as usize + 8);
     }
 
@@ -58,15 +58,15 @@ impl Rig {
     /// West has its fence, its newest checkpoint, and every block that a client may ask for.
     #[track_caller]
     fn assert_west_is_whole(&mut self) {
-        assert_eq!(self.store.fence(WEST), FENCE);
-        assert_eq!(self.store.load_checkpoint(WEST), Some(checkpoint_bytes(36)));
+        assert_eq!(self.store.votes.fence(WEST), FENCE);
+        assert_eq!(self.store.checkpoints.load(WEST), Some(checkpoint_bytes(36)));
         assert!(self.blocks(WEST).ends_with(&Vec::from_iter(25..=HALT)), "{:?}", self.blocks(WEST));
-        assert!(self.store.decided(WEST, Height(HALT)).is_some());
+        assert!(self.store.history().decided(WEST, Height(HALT)).is_some());
         assert_eq!(
-            self.store.find_checkpoint(WEST, Tick(28 * STEP_TICKS)).unwrap().id.height.0,
+            self.store.history().find_checkpoint(WEST, Tick(28 * STEP_TICKS)).unwrap().id.height.0,
             24
         );
-        assert!(self.store.gap(WEST).is_none());
+        assert!(self.store.history().gap(WEST).is_none());
     }
 }
 
@@ -137,7 +137,7 @@ fn a_power_loss_at_any_moment_of_a_start_that_trims_loses_no_vote_lock_or_block(
 #[test]
 fn large_blocks_are_copied_a_little_with_each_flush() {
     let mut rig = halted(100 << 10);
-    let last_at_halt = segment_name(rig.store.index.regions[&WEST].votes_logged_since);
+    let last_at_halt = segment_name(rig.store.votes.logged_since(WEST));
     // East fills that segment, and then everything is overdue at once.
     rig.run(8, &[EAST]);
     rig.now = rig.now + OVERDUE_STEPS * STEP;
@@ -146,7 +146,7 @@ fn large_blocks_are_copied_a_little_with_each_flush() {
     let mut most = 0;
     for _ in 0..OVERDUE_STEPS {
         rig.run(1, &[EAST]);
-        most = rig.store.unflushed_bytes().max(most);
+        most = rig.store.log.unflushed_bytes().max(most);
     }
     assert!((256 << 10..360 << 10).contains(&most), "{most}");
     assert!(!rig.files("log-").contains(&last_at_halt));
@@ -155,7 +155,7 @@ fn large_blocks_are_copied_a_little_with_each_flush() {
 
 #[test]
 fn running_regions_are_never_copied_and_a_halted_one_once_in_a_while() {
-    let is_copying = |rig: &Rig| rig.store.unflushed_bytes() > 200;
+    let is_copying = |rig: &Rig| rig.store.log.unflushed_bytes() > 200;
     let mut rig = Rig::new();
     for _ in 0..5 * OVERDUE_STEPS {
         rig.run(1, &[WEST, EAST]);
@@ -163,13 +163,13 @@ fn running_regions_are_never_copied_and_a_halted_one_once_in_a_while() {
     }
     let mut rig = halted(300);
     let (mut blocks, mut logged_votes) = (BTreeSet::new(), BTreeSet::new());
-    assert_eq!(rig.store.index.regions[&WEST].votes_logged_since, rig.store.log.end.segment);
+    assert_eq!(rig.store.votes.logged_since(WEST), rig.store.log.end().segment);
     for round in 1..=5 * OVERDUE_STEPS {
         rig.vote_in(round);
         rig.run(1, &[EAST]);
-        let stored = &rig.store.index.regions[&WEST];
-        blocks.insert(stored.blocks[&Height(HALT)].place);
-        logged_votes.insert(stored.votes_logged_since);
+
+        blocks.insert(rig.store.blocks.extent_of(WEST, Height(HALT)).unwrap().place);
+        logged_votes.insert(rig.store.votes.logged_since(WEST));
     }
     let places = [blocks.len(), logged_votes.len()];
     assert!(places.iter().all(|places| (4..=6).contains(places)), "{places:?}");
@@ -182,7 +182,7 @@ fn a_copy_that_rots_while_it_is_the_last_flush_still_has_its_original() {
         let mut rig = halted(300);
         for step in 0..2 * OVERDUE_STEPS {
             (0..shift * u32::from(step == 12)).for_each(|_| rig.flush());
-            let last = rig.store.log.end;
+            let last = rig.store.log.end();
             rig.run(1, &[EAST]);
             let spoil = |file: &mut Vec<u8>| file[last.offset as usize] ^= 1;
             let mut restarted = rig.with_file(&segment_name(last.segment), spoil);
@@ -195,27 +195,27 @@ fn a_copy_that_rots_while_it_is_the_last_flush_still_has_its_original() {
 #[test]
 fn a_block_that_has_rotted_is_not_copied_and_holds_up_nothing() {
     let mut rig = halted(300);
-    let extent = rig.store.index.regions[&WEST].blocks[&Height(30)];
+    let extent = rig.store.blocks.chains()[&WEST].extents()[&Height(30)];
     let name = segment_name(extent.place.segment);
     rig.rot(&name, extent.place.offset as usize + extent.len as usize - 1);
     rig.run(2 * OVERDUE_STEPS, &[EAST]);
     assert!(!rig.files("log-").contains(&name));
     let restarted = rig.after_power_loss();
     assert_eq!(restarted.blocks(WEST), Vec::from_iter((25..=HALT).filter(|it| *it != 30)));
-    assert!(restarted.stands_after(0) && restarted.store.fence(WEST) == FENCE);
+    assert!(restarted.stands_after(0) && restarted.store.votes.fence(WEST) == FENCE);
 }
 
 #[test]
 fn rot_that_compaction_or_a_mate_meets_is_fetched_again() {
     let compaction: fn(&mut Rig) = |rig| rig.run(2 * OVERDUE_STEPS, &[EAST]);
-    let mate: fn(&mut Rig) = |rig| assert_eq!(rig.store.decided(WEST, Height(30)), None);
+    let mate: fn(&mut Rig) = |rig| assert_eq!(rig.store.history().decided(WEST, Height(30)), None);
     for meet in [compaction, mate] {
         let mut rig = halted(300);
-        let extent = rig.store.index.regions[&WEST].blocks[&Height(30)];
+        let extent = rig.store.blocks.chains()[&WEST].extents()[&Height(30)];
         rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
         meet(&mut rig);
-        assert!(rig.store.lacks_history(WEST));
-        assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, 31).parent));
+        assert!(rig.store.history().lacks_history(WEST));
+        assert_eq!(rig.store.history().missing_parent(WEST), Some(rig.header(WEST, 31).parent));
         let commit = rig.commit_of(WEST, 30);
         rig.store.append_past(CertifiedBlock { commit, changes: noise(300).into() });
         rig.assert_west_is_whole();
@@ -227,13 +227,13 @@ fn rot_that_compaction_or_a_mate_meets_is_fetched_again() {
 fn a_rotted_block_is_missed_as_soon_as_compaction_drops_it() {
     for height in (25..HALT).map(Height) {
         let mut rig = halted(300);
-        let extent = rig.store.index.regions[&WEST].blocks[&height];
+        let extent = rig.store.blocks.chains()[&WEST].extents()[&height];
         rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
         let is_dropped = (0..2 * OVERDUE_STEPS).any(|_| {
             rig.run(1, &[EAST]);
-            rig.store.extent_of(WEST, height).is_none()
+            rig.store.blocks.extent_of(WEST, height).is_none()
         });
-        assert!(is_dropped && rig.store.lacks_history(WEST), "{height}");
+        assert!(is_dropped && rig.store.history().lacks_history(WEST), "{height}");
     }
 }
 
@@ -241,18 +241,21 @@ fn a_rotted_block_is_missed_as_soon_as_compaction_drops_it() {
 #[test]
 fn blocks_that_have_rotted_side_by_side_are_all_fetched_again() {
     let compaction: fn(&mut Rig) = |rig| rig.run(2 * OVERDUE_STEPS, &[EAST]);
-    let mate: fn(&mut Rig) = |rig| assert_eq!(rig.store.decided(WEST, Height(29)), None);
-    let client: fn(&mut Rig) = |rig| assert!(rig.store.block(WEST, Height(30)).is_none());
+    let mate: fn(&mut Rig) = |rig| assert_eq!(rig.store.history().decided(WEST, Height(29)), None);
+    let client: fn(&mut Rig) = |rig| assert!(rig.store.history().block(WEST, Height(30)).is_none());
     for meet in [compaction, mate, client] {
         let mut rig = halted(300);
         for height in 29..=31 {
-            let extent = rig.store.index.regions[&WEST].blocks[&Height(height)];
+            let extent = rig.store.blocks.chains()[&WEST].extents()[&Height(height)];
             rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
         }
         meet(&mut rig);
         for height in (29..=31).rev() {
-            assert!(rig.store.lacks_history(WEST), "{height}");
-            assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, height + 1).parent));
+            assert!(rig.store.history().lacks_history(WEST), "{height}");
+            assert_eq!(
+                rig.store.history().missing_parent(WEST),
+                Some(rig.header(WEST, height + 1).parent)
+            );
             let commit = rig.commit_of(WEST, height);
             rig.store.append_past(CertifiedBlock { commit, changes: noise(300).into() });
         }
@@ -263,8 +266,11 @@ fn blocks_that_have_rotted_side_by_side_are_all_fetched_again() {
 /// Gives the server each block that it asks for, as a mate would.
 fn backfill(rig: &mut Rig) {
     for _ in 0..HALT {
-        let Some(Gap::Below(below)) = rig.store.gap(WEST) else { break };
-        assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, below.0).parent));
+        let Some(Gap::Below(below)) = rig.store.history().gap(WEST) else { break };
+        assert_eq!(
+            rig.store.history().missing_parent(WEST),
+            Some(rig.header(WEST, below.0).parent)
+        );
         let commit = rig.commit_of(WEST, below.0 - 1);
         rig.store.append_past(CertifiedBlock { commit, changes: noise(300).into() });
     }
@@ -276,14 +282,14 @@ fn rotted_blocks_are_all_fetched_again_as_soon_as_compaction_drops_the_first() {
     for (first, count) in (25..HALT).flat_map(|first| [2, 3, 10].map(|count| (first, count))) {
         let mut rig = halted(300);
         for height in first..HALT.min(first + count) {
-            let extent = rig.store.index.regions[&WEST].blocks[&Height(height)];
+            let extent = rig.store.blocks.chains()[&WEST].extents()[&Height(height)];
             rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
         }
         let is_dropped = (0..2 * OVERDUE_STEPS).any(|_| {
             rig.run(1, &[EAST]);
-            rig.store.extent_of(WEST, Height(first)).is_none()
+            rig.store.blocks.extent_of(WEST, Height(first)).is_none()
         });
-        assert!(is_dropped && rig.store.lacks_history(WEST), "{count} from {first}");
+        assert!(is_dropped && rig.store.history().lacks_history(WEST), "{count} from {first}");
         backfill(&mut rig);
         rig.assert_west_is_whole();
     }
@@ -306,11 +312,15 @@ fn compaction_does_not_read_a_row_of_rotted_blocks_again_for_each_of_them() {
     rig.flush();
     let row = HALT + 1..=HALT + ROW;
     row.clone().for_each(|height| rig.rot_block(height));
-    let before = rig.store.reads();
+    let before = rig.store.history().reads();
     rig.run(2 * OVERDUE_STEPS, &[EAST]);
-    let reads = (rig.store.reads() - before) / crate::tuning::READ_OVERHEAD_BYTES;
-    assert!(row.into_iter().all(|height| rig.store.extent_of(WEST, Height(height)).is_none()));
-    assert!(matches!(rig.store.gap(WEST), Some(Gap::Below(it)) if it == Height(HALT + ROW + 1)));
+    let reads = (rig.store.history().reads() - before) / crate::tuning::READ_OVERHEAD_BYTES;
+    assert!(
+        row.into_iter().all(|height| rig.store.blocks.extent_of(WEST, Height(height)).is_none())
+    );
+    assert!(
+        matches!(rig.store.history().gap(WEST), Some(Gap::Below(it)) if it == Height(HALT + ROW + 1))
+    );
     assert!(reads < 4 * ROW as usize, "{reads} reads");
 }
 
@@ -324,7 +334,7 @@ fn a_power_loss_at_any_moment_of_a_compaction_beside_rot_hides_no_missing_block(
             rig.run(1, &[EAST]);
             for disk in rig.disk.take_crashes() {
                 let mut restarted = rig.on(disk);
-                assert!(restarted.store.lacks_history(WEST), "{row:?}, step {step}");
+                assert!(restarted.store.history().lacks_history(WEST), "{row:?}, step {step}");
                 backfill(&mut restarted);
                 let blocks = restarted.blocks(WEST);
                 assert!(
@@ -333,7 +343,7 @@ fn a_power_loss_at_any_moment_of_a_compaction_beside_rot_hides_no_missing_block(
                 );
             }
         }
-        assert!(rig.store.extent_of(WEST, Height(*row.end())).is_none());
+        assert!(rig.store.blocks.extent_of(WEST, Height(*row.end())).is_none());
     }
 }
 
@@ -345,10 +355,10 @@ fn newest_blocks_that_compaction_has_dropped_are_fetched_again_when_the_halt_end
         (first..=HALT).for_each(|height| rig.rot_block(height));
         let is_dropped = (0..2 * OVERDUE_STEPS).any(|_| {
             rig.run(1, &[EAST]);
-            rig.store.extent_of(WEST, Height(first)).is_none()
+            rig.store.blocks.extent_of(WEST, Height(first)).is_none()
         });
         rig.run(1, &[WEST, EAST]);
-        assert!(is_dropped && rig.store.lacks_history(WEST), "from {first}");
+        assert!(is_dropped && rig.store.history().lacks_history(WEST), "from {first}");
         backfill(&mut rig);
         assert!(rig.blocks(WEST).ends_with(&Vec::from_iter(25..=HALT + 1)), "from {first}");
     }
@@ -360,13 +370,13 @@ fn whatever_sectors_go_bad_the_blocks_that_readers_miss_come_back_and_stay() {
     for dice in noise(4 * 200).chunks(4) {
         let mut rig = halted(300);
         let [height, sectors, steps, restarts] = [0, 1, 2, 3].map(|n| u32::from(dice[n]));
-        let extent = rig.store.index.regions[&WEST].blocks[&Height(25 + height % 8)];
+        let extent = rig.store.blocks.chains()[&WEST].extents()[&Height(25 + height % 8)];
         let (name, start) = (segment_name(extent.place.segment), extent.place.offset / 512 * 512);
         let end = (start + 512 * u64::from(1 + sectors % 40)).min(SEGMENT);
         (start..end).for_each(|offset| rig.rot(&name, offset as usize));
         rig.run(steps % 30, &[EAST]);
-        let missed = (25..HALT).find(|it| rig.store.block(WEST, Height(*it)).is_none());
-        assert!(missed.is_some() && rig.store.lacks_history(WEST), "{dice:?}");
+        let missed = (25..HALT).find(|it| rig.store.history().block(WEST, Height(*it)).is_none());
+        assert!(missed.is_some() && rig.store.history().lacks_history(WEST), "{dice:?}");
         if restarts % 2 == 0 {
             rig = rig.after_power_loss();
         }
@@ -380,11 +390,11 @@ fn whatever_sectors_go_bad_the_blocks_that_readers_miss_come_back_and_stay() {
 #[test]
 fn a_block_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
     let mut rig = halted(300);
-    let segment = rig.store.index.regions[&WEST].blocks[&Height(HALT)].place.segment;
+    let segment = rig.store.blocks.chains()[&WEST].extents()[&Height(HALT)].place.segment;
     rig.run(8, &[EAST]);
     rig.disk.cache.files().remove(&segment_name(segment));
     rig.store.age(rig.now + OVERDUE_STEPS * STEP);
-    assert!(rig.store.flush(rig.store.sequence() + 1).is_err());
+    assert!(rig.store.flush(rig.store.log.sequence() + 1).is_err());
     rig.after_power_loss().assert_west_is_whole();
 }
 
@@ -415,7 +425,7 @@ fn whichever_blocks_rot_compaction_drops_no_other() {
         rig.run(2 * OVERDUE_STEPS, &[EAST]);
         for rig in [rig.after_power_loss(), rig] {
             for height in 25..=HALT {
-                let is_kept = rig.store.decided(WEST, Height(height)).is_some();
+                let is_kept = rig.store.history().decided(WEST, Height(height)).is_some();
                 assert_eq!(is_kept, !is_rotted(&height), "block {height} of {rotted:016b}");
             }
         }
@@ -425,7 +435,8 @@ fn whichever_blocks_rot_compaction_drops_no_other() {
 #[test]
 fn a_row_of_rot_that_ends_at_a_file_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
     let mut rig = halted(300);
-    let segment_of = |height| rig.store.extent_of(WEST, Height(height)).unwrap().place.segment;
+    let segment_of =
+        |height| rig.store.blocks.extent_of(WEST, Height(height)).unwrap().place.segment;
     let unreadable = segment_of(HALT);
     let row = Vec::from_iter((25..HALT).filter(|height| segment_of(*height) < unreadable));
     assert!(!row.is_empty());
@@ -433,7 +444,7 @@ fn a_row_of_rot_that_ends_at_a_file_that_cannot_be_read_stops_the_server_and_is_
     rig.run(8, &[EAST]);
     rig.disk.cache.files().remove(&segment_name(unreadable));
     rig.store.age(rig.now + OVERDUE_STEPS * STEP);
-    assert!(rig.store.flush(rig.store.sequence() + 1).is_err());
-    assert!((25..=HALT).all(|height| rig.store.extent_of(WEST, Height(height)).is_some()));
-    assert!(rig.after_power_loss().store.decided(WEST, Height(HALT)).is_some());
+    assert!(rig.store.flush(rig.store.log.sequence() + 1).is_err());
+    assert!((25..=HALT).all(|height| rig.store.blocks.extent_of(WEST, Height(height)).is_some()));
+    assert!(rig.after_power_loss().store.history().decided(WEST, Height(HALT)).is_some());
 }

@@ -25,7 +25,7 @@ fn a_damaged_identity_is_written_again_and_not_taken_for_anothers() {
     for offset in [0, 32, 34, 36] {
         let mended = rig.with_file("identity", |file| file[offset] ^= 1);
         assert_eq!(mended.disk.durable.files()["identity"], sound);
-        assert_eq!(mended.store.fence(WEST), Fence::Above(Height(0)));
+        assert_eq!(mended.store.votes.fence(WEST), Fence::Above(Height(0)));
     }
 }
 
@@ -39,9 +39,9 @@ fn a_file_that_cannot_be_read_or_removed_is_not_taken_for_one_that_is_missing() 
     assert!(matches!(open(&fixture, disk.clone()).err(), Some(ServerError::Disk(_))));
 
     std::fs::create_dir(folder.path().join("log-00000000")).unwrap();
-    let results = Results::default();
-    Job { task: Task::Remove(segment_name(0)), disk, results: results.clone() }.run(&mut || {});
-    assert!(results.lock().unwrap()[0].is_err());
+    let jobs = Jobs::new(disk);
+    jobs.out_of_turn(Task::Remove(segment_name(0))).run(&mut || {});
+    assert!(jobs.collect().is_err());
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn a_disk_is_initialised_once_and_only_with_the_worlds_genesis() {
     let blank = Arc::new(CachedDisk::default());
     let swapped = init(world, &server_keys[0], blank.clone(), |_| Ok(genesis[0].clone()));
     assert!(matches!(swapped, Err(ServerError::WrongGenesis(EAST))));
-    assert_eq!(rig.on(blank).store.fence(WEST), Fence::Forgotten);
+    assert_eq!(rig.on(blank).store.votes.fence(WEST), Fence::Forgotten);
 }
 
 /// Two regions of the same servers may each trust another, and the council bears only one.
@@ -75,7 +75,7 @@ fn a_disk_is_trusted_in_the_council_only_with_a_region_whose_group_sits_on_it() 
             at(world, Moment(0)),
         )
         .unwrap();
-        assert_eq!(rig.after_power_loss().store.fence(COUNCIL), fence);
+        assert_eq!(rig.after_power_loss().store.votes.fence(COUNCIL), fence);
     }
 }
 
@@ -102,11 +102,11 @@ fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
     assert!(matches!(trust(&[WEST], now), Err(ServerError::NotForgotten(WEST))));
     let store = rig.after_power_loss().store;
     assert_eq!(
-        [WEST, EAST].map(|it| store.fence(it)),
+        [WEST, EAST].map(|it| store.votes.fence(it)),
         [Fence::Trusted(Height(3)), Fence::Forgotten]
     );
     assert_eq!(
-        store.sequence(),
+        store.log.sequence(),
         now.unix_us as u64 + 1,
         "a blank disk answers for earlier incarnations"
     );
@@ -114,7 +114,10 @@ fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
     // It votes in West by now, so an old stamp must still be able to show that it has lost some.
     assert_eq!(trust(&[EAST], Now { unix_us: 2 * now.unix_us, ..now }).unwrap(), [Height(0)]);
     let later = rig.after_power_loss().store;
-    assert_eq!(later.skipped().last(), Some(&(store.sequence() + 1..later.sequence())));
+    assert_eq!(
+        later.votes.skipped().last(),
+        Some(&(store.log.sequence() + 1..later.log.sequence()))
+    );
 }
 
 #[test]
@@ -150,7 +153,7 @@ fn an_older_disk_is_refused_until_it_is_marked_with_our_format() {
     assert!(*rig.disk.cache.files() == before);
 
     crate::store::identity::mark_format(&*rig.disk, world, ServerId(0)).unwrap();
-    assert_eq!(rig.after_power_loss().store.fence(WEST), Fence::Above(Height(0)));
+    assert_eq!(rig.after_power_loss().store.votes.fence(WEST), Fence::Above(Height(0)));
 }
 
 #[test]
@@ -170,7 +173,7 @@ fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_be
         let Fixture { world, server_keys, genesis, .. } = &*fixture;
         let (leased, level_max) = (Tick(leased), Tick(level_max));
         let entry = ClockEntry { leased, level_max, ..ClockEntry::clone(world.first_entry()) };
-        rig.store.keep_clock(fixture.certify_entry(entry));
+        rig.store.clock.keep_entry(&mut rig.store.log, fixture.certify_entry(entry));
         rig.store.append(COUNCIL, &LogRecord::Fence(council));
         rig.flush();
         let init = || {
@@ -185,7 +188,7 @@ fn a_disk_that_has_only_rejoined_the_council_is_initialised_unless_a_tick_has_be
         assert_eq!((init().is_ok(), init().is_ok()), (is_taken, false));
         let store = rig.after_power_loss().store;
         assert_eq!(
-            (store.fence(WEST) != Fence::Forgotten, store.fence(COUNCIL)),
+            (store.votes.fence(WEST) != Fence::Forgotten, store.votes.fence(COUNCIL)),
             (is_taken, council)
         );
     }
@@ -201,7 +204,7 @@ fn a_disk_of_format_9_keeps_its_votes_and_is_marked_as_ours_when_it_is_opened() 
     files::write_whole(&*rig.disk, "identity", parts.into_iter(), &mut || {}).unwrap();
 
     let rig = rig.after_power_loss();
-    assert_eq!(rig.store.fence(WEST), Fence::Above(Height(0)));
+    assert_eq!(rig.store.votes.fence(WEST), Fence::Above(Height(0)));
     let format = crate::store::identity::disk_format(&*rig.disk, &world, ServerId(0));
     assert_eq!(format.unwrap(), Some(FORMAT));
 }

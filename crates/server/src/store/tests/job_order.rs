@@ -11,8 +11,8 @@ fn assert_survives_any_crash(rig: &Rig, durable: u32) {
         let numbers = BTreeSet::from_iter(numbers);
         let span = numbers.last().unwrap() - numbers.first().unwrap() + 1;
         assert_eq!(numbers.len() as u64, span, "{numbers:?}");
-        assert_eq!(restarted.store.fence(WEST), Fence::Above(Height(0)));
-        let (start, blocks) = (restarted.store.load_checkpoint(WEST), restarted.blocks(WEST));
+        assert_eq!(restarted.store.votes.fence(WEST), Fence::Above(Height(0)));
+        let (start, blocks) = (restarted.store.checkpoints.load(WEST), restarted.blocks(WEST));
         assert!(start.is_some() && blocks.contains(&durable));
     }
 }
@@ -45,7 +45,7 @@ fn jobs_that_have_piled_up_behind_a_slow_disk_leave_it_sound_after_each() {
             rig.now = rig.now + STEP;
             rig.store.age(rig.now);
             [WEST, EAST].into_iter().for_each(|region| rig.commit(region));
-            rig.store.flush(rig.store.sequence() + 1).unwrap();
+            rig.store.flush(rig.store.log.sequence() + 1).unwrap();
         }
         rig.disk.take_crashes();
         rig.run_jobs();
@@ -58,7 +58,7 @@ fn jobs_that_have_piled_up_behind_a_slow_disk_leave_it_sound_after_each() {
 fn a_segment_that_was_prepared_before_a_restart_is_removed_before_it_is_prepared_again() {
     let mut rig = Rig::new();
     rig.run(4, &[WEST]);
-    let next = segment_name(rig.store.log.end.segment + 1);
+    let next = segment_name(rig.store.log.end().segment + 1);
     assert!(rig.files("log-").contains(&next));
     let mut restarted = rig.after_power_loss();
     restarted.run(1, &[WEST]);

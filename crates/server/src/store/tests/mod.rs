@@ -22,7 +22,10 @@ use std::time::Duration;
 use baton_group::{Decided, History, LogRecord};
 use baton_protocol::testing::{Fixture, noise};
 
-use super::*;
+use super::{
+    log::segment_files::{Place, segment_name},
+    *,
+};
 use crate::{
     disk::PAGE,
     testing::{CachedDisk, init_disk},
@@ -162,14 +165,14 @@ impl Rig {
     }
 
     fn run_jobs(&mut self) {
-        while let Some(job) = self.store.take_job() {
+        while let Some(job) = self.store.log.take_job() {
             job.run(&mut || {});
         }
         self.store.collect_jobs().unwrap();
     }
 
     fn flush(&mut self) {
-        self.store.flush(self.store.sequence() + 1).unwrap();
+        self.store.flush(self.store.log.sequence() + 1).unwrap();
         self.run_jobs();
     }
 
@@ -189,24 +192,24 @@ impl Rig {
         self.now = self.now + length;
         self.store.age(self.now);
         self.commit(EAST);
-        self.store.flush(self.store.sequence() + 1).unwrap();
+        self.store.flush(self.store.log.sequence() + 1).unwrap();
         let mut restarted = self.after_power_loss();
         restarted.replay_checkpoint(EAST);
         restarted
     }
 
     fn make_up_for_short_run(&mut self) {
-        let mut sequences = self.store.sequence() + 1..;
+        let mut sequences = self.store.log.sequence() + 1..;
         self.store.make_up_for_short_run(|| sequences.next().unwrap()).unwrap();
     }
 
     /// The heights of the blocks that can be read back.
     fn blocks(&self, region: RegionId) -> Vec<u32> {
         let is_here = |height: &u32| {
-            let block = self.store.block(region, Height(*height));
+            let block = self.store.history().block(region, Height(*height));
             block.is_some_and(|block| block.commit == self.commit_of(region, *height))
         };
-        let heights = self.store.index.regions[&region].blocks.keys();
+        let heights = self.store.blocks.chains()[&region].extents().keys();
         heights.map(|height| height.0).filter(is_here).collect()
     }
 

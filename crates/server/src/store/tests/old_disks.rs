@@ -13,13 +13,13 @@ use crate::{
 #[test]
 fn numbers_that_a_start_left_out_stay_suspect_until_every_replica_has_forgotten() {
     let mut rig = Rig::new();
-    let skipped = rig.store.sequence() + 1..100;
+    let skipped = rig.store.log.sequence() + 1..100;
     let steps =
         [(100, WEST, vec![skipped.clone()]), (101, EAST, vec![skipped]), (102, COUNCIL, vec![])];
     for (sequence, region, expected) in steps {
         rig.store.append(region, &LogRecord::Fence(Fence::Forgotten));
         rig.store.flush(sequence).unwrap();
-        assert_eq!(rig.after_power_loss().store.skipped(), expected);
+        assert_eq!(rig.after_power_loss().store.votes.skipped(), expected);
     }
 }
 
@@ -39,8 +39,9 @@ fn a_real_folder_is_a_copy_if_its_files_were_copied_and_not_if_it_was_renamed() 
     let starts_as_copy = |path: &Path| {
         let (disk, key) = (Arc::new(Folder::open(path).unwrap()), &fixture.server_keys[0]);
         let (mut store, _) = Store::open(fixture.world.clone(), key, disk, SEGMENT).unwrap();
-        let is_copy = store.doubt_if_copied().unwrap();
-        assert_eq!(store.fence(WEST) == Fence::Copied(Height(0)), is_copy);
+        let is_copy =
+            doubt::doubt_if_copied(&mut store.votes, &mut store.log, &*store.disk).unwrap();
+        assert_eq!(store.votes.fence(WEST) == Fence::Copied(Height(0)), is_copy);
         store.drop_anchor().unwrap();
         is_copy
     };
@@ -63,7 +64,7 @@ fn an_operators_word_does_not_hide_a_disk_that_is_old_by_a_few_flushes() {
     for (lost, is_ahead_of_clock) in (0..3).flat_map(|lost| [(lost, false), (lost, true)]) {
         let (mut rig, counter) = (Rig::new(), Arc::new(MemoryCounter::default()));
         rig.store.flush(if is_ahead_of_clock { 1 << 60 } else { 100 }).unwrap();
-        counter.advance(rig.store.sequence() + lost).unwrap();
+        counter.advance(rig.store.log.sequence() + lost).unwrap();
         let Fixture { world, server_keys, .. } = &*rig.fixture;
         trust_moved_disk(world, &server_keys[0], rig.disk.clone(), at(world, Moment(0))).unwrap();
         assert_eq!(rig.after_power_loss().store.judge(counter).unwrap().is_old, lost > 0);
@@ -79,7 +80,7 @@ fn a_trusted_disk_that_loses_its_counter_before_it_has_rejoined_is_trusted_no_mo
     let mut rig = rig.after_power_loss();
     for fence in [Fence::Trusted(Height(0)), Fence::Forgotten] {
         rig.store.judge(Arc::new(MemoryCounter::default())).unwrap();
-        assert_eq!(rig.store.fence(WEST), fence);
+        assert_eq!(rig.store.votes.fence(WEST), fence);
         rig.flush();
         rig = rig.after_power_loss();
     }
@@ -97,6 +98,6 @@ fn a_disk_that_has_run_without_any_seat_is_initialised_and_its_counter_still_jud
         init_late(world, &server_keys[0], rig.disk.clone(), genesis, at(world, Moment(0))).unwrap();
         let mut store = rig.after_power_loss().store;
         store.judge(counter).unwrap();
-        assert_eq!(store.fence(WEST) == Fence::Above(Height(0)), !has_lost_a_disk);
+        assert_eq!(store.votes.fence(WEST) == Fence::Above(Height(0)), !has_lost_a_disk);
     }
 }

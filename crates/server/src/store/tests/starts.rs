@@ -87,7 +87,7 @@ fn two_starts_that_fail_anywhere_with_or_without_a_power_cut_leave_no_hole_in_th
     rig.run(3, &[WEST]);
     let cast = |store: &mut Store, round| {
         store.append(WEST, &LogRecord::Vote(vote(WEST, 4, round, VoteKind::Prevote)));
-        store.flush(store.sequence() + 1)
+        store.flush(store.log.sequence() + 1)
     };
     let faults = Vec::from_iter((0..=CHANGES).flat_map(|after| [(after, false), (after, true)]));
     let pairs = faults.iter().flat_map(|first| faults.iter().map(|second| [*first, *second]));
@@ -97,11 +97,11 @@ fn two_starts_that_fail_anywhere_with_or_without_a_power_cut_leave_no_hole_in_th
         volume.fail_after((!is_synced).then_some(1));
         assert_eq!(cast(&mut store, 0).is_ok(), is_synced);
         // The store tells its mates of whatever it takes for durable.
-        let mut promised = store.sequence();
+        let mut promised = store.log.sequence();
         for (after, is_power_cut) in faults {
             volume.fail_after(Some(after));
             match open(&rig.fixture, volume.clone()) {
-                Ok((store, _)) => promised = promised.max(store.sequence()),
+                Ok((store, _)) => promised = promised.max(store.log.sequence()),
                 Err(_) => assert!(after < CHANGES),
             }
             if is_power_cut {
@@ -110,9 +110,12 @@ fn two_starts_that_fail_anywhere_with_or_without_a_power_cut_leave_no_hole_in_th
         }
         volume.fail_after(None);
         let (mut store, _) = open(&rig.fixture, volume.clone()).unwrap();
-        assert!(store.sequence() >= promised, "{faults:?}, {is_synced}");
+        assert!(store.log.sequence() >= promised, "{faults:?}, {is_synced}");
         cast(&mut store, 1).unwrap();
         let (last, _) = open(&rig.fixture, Volume::holding(&volume.durable)).unwrap();
-        assert!(last.sequence() == store.sequence() && !last.is_blank(), "{faults:?}, {is_synced}");
+        assert!(
+            last.log.sequence() == store.log.sequence() && !last.votes.is_blank(),
+            "{faults:?}, {is_synced}"
+        );
     }
 }

@@ -13,7 +13,7 @@ use std::{
 use baton_protocol::{LinkEvent, Moment, Now, Outlet, ServerId, testing::Fixture};
 use baton_transport::Endpoint;
 
-use super::{Job, Results, Task, segment_name};
+use super::{Job, Jobs, Task, segment_name};
 use crate::{Folder, Machine, ServerError, serve};
 
 /// Time for a wrong order to show. The right order passes however slow the machine is.
@@ -43,11 +43,11 @@ fn a_stopping_server_keeps_its_port_until_its_last_job_has_let_go_of_the_disk() 
     let any_port = Some(([127, 0, 0, 1], 0).into());
     let endpoint = Endpoint::new(fixture.world, &fixture.server_keys[0], any_port).unwrap();
     let address = endpoint.address().unwrap();
-    let (disk, results) = (Arc::new(Folder::open(&folder).unwrap()), Results::default());
-    let job = Job { task: Task::Remove(segment_name(0)), disk, results: results.clone() };
+    let jobs = Jobs::new(Arc::new(Folder::open(&folder).unwrap()));
+    let job = jobs.out_of_turn(Task::Remove(segment_name(0)));
     let stop = AtomicBool::new(false);
     thread::scope(|scope| {
-        let _holds_the_job_up = results.lock().unwrap();
+        let _holds_the_job_up = jobs.hold_up();
         scope.spawn(|| serve(OneJob(Some(job)), endpoint, &stop).unwrap());
         thread::sleep(A_WHILE);
         stop.store(true, Ordering::Relaxed);
@@ -55,5 +55,6 @@ fn a_stopping_server_keeps_its_port_until_its_last_job_has_let_go_of_the_disk() 
         let has_port = TcpStream::connect(address).is_ok();
         assert!(has_port || Folder::open(&folder).is_ok(), "the port is free before the disk");
     });
+    drop(jobs);
     Folder::open(&folder).unwrap();
 }

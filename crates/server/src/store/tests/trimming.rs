@@ -15,7 +15,7 @@ impl Rig {
     }
 
     fn gap(&self) -> Option<(&'static str, u32)> {
-        Some(match self.store.gap(WEST)? {
+        Some(match self.store.history().gap(WEST)? {
             Gap::Below(height) => ("blocks below", height.0),
             Gap::Checkpoint(vouched) => ("checkpoint", vouched.id.height.0),
         })
@@ -37,10 +37,10 @@ fn every_owed_tick_can_be_rebuilt_after_any_power_loss_and_little_else_is_kept()
         for disk in rig.disk.take_crashes() {
             let restarted = rig.on(disk);
             let owed = tick_of(durable + 1 - KEEP_STEPS);
-            let start = restarted.store.find_checkpoint(WEST, owed).unwrap().id.height.0;
+            let start = restarted.store.history().find_checkpoint(WEST, owed).unwrap().id.height.0;
             let blocks = restarted.blocks(WEST);
             assert!((start + 1..=durable).all(|height| blocks.contains(&height)));
-            assert_eq!(restarted.store.fence(WEST), Fence::Above(Height(0)));
+            assert_eq!(restarted.store.votes.fence(WEST), Fence::Above(Height(0)));
         }
         assert!(rig.files("log-").len() <= 6 && rig.files("checkpoint-0").len() <= 5);
     }
@@ -50,9 +50,9 @@ fn every_owed_tick_can_be_rebuilt_after_any_power_loss_and_little_else_is_kept()
 fn a_segment_is_filled_before_the_next_is_begun_and_old_ones_are_used_again() {
     let mut rig = Rig::new();
     rig.run(2, &[WEST]);
-    assert_eq!(rig.store.log.end.segment, 1, "the first was not allocated ahead, so it is left");
+    assert_eq!(rig.store.log.end().segment, 1, "the first was not allocated ahead, so it is left");
     rig.run(80, &[WEST]);
-    assert_eq!(rig.store.log.end.segment, 11);
+    assert_eq!(rig.store.log.end().segment, 11);
     let files = rig.disk.cache.files();
     assert!(files[&segment_name(10)].len() as u64 == SEGMENT);
     assert!(files[&segment_name(11)].iter().any(|byte| *byte != 0));
@@ -77,10 +77,10 @@ fn nothing_is_trimmed_for_a_checkpoint_that_a_restart_could_not_use() {
     // One is not yet written, and the other is vouched for by no block in the log.
     let mut unwritten = Rig::new();
     unwritten.run(30, &[WEST]);
-    unwritten.store.index.regions.get_mut(&WEST).unwrap().written.clear();
+    unwritten.store.checkpoints.of_mut(WEST).forget_written();
     let mut unproven = Rig::new();
     unproven.run(30, &[WEST]);
-    unproven.store.index.regions.get_mut(&WEST).unwrap().written.clear();
+    unproven.store.checkpoints.of_mut(WEST).forget_written();
     let header = Header { last_tick: tick_of(31), ..(*unproven.header(WEST, 17)).clone() };
     let checkpoint = CheckpointId::of(Height(17), tick_of(17), b"state");
     let header = Hashed::new(Header { checkpoint, ..header });
@@ -97,10 +97,10 @@ fn nothing_is_trimmed_for_a_checkpoint_that_a_restart_could_not_use() {
 fn an_idle_log_keeps_its_fences_even_if_it_loses_the_flush_that_restates_them() {
     let mut rig = Rig::new();
     for _ in 0..30 {
-        let last = rig.store.log.end;
+        let last = rig.store.log.end();
         rig.run(1, &[]);
         let torn = rig.with_file(&segment_name(last.segment), |it| it[last.offset as usize] ^= 1);
-        assert_eq!(torn.store.fence(WEST), Fence::Above(Height(0)));
+        assert_eq!(torn.store.votes.fence(WEST), Fence::Above(Height(0)));
     }
 }
 
@@ -110,15 +110,26 @@ fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
     let proofs = [Seat(1), Seat(2)].map(|seat| rig.fixture.equivocation(seat));
     for (proof, server, is_new) in [(0, 1, true), (0, 1, false), (1, 2, true)] {
         assert_eq!(
-            rig.store.add_evidence(proofs[proof].clone(), vec![ServerId(server)], 0),
+            rig.store.proofs.add(
+                &mut rig.store.log,
+                proofs[proof].clone(),
+                vec![ServerId(server)],
+                0
+            ),
             is_new
         );
     }
     for steps in [1, 60] {
         rig.run(steps, &[WEST, EAST]);
         let store = rig.after_power_loss().store;
-        assert!(store.evidence().eq(&proofs));
-        assert!(store.convictions().map(|(servers, _)| servers).eq([[ServerId(1)], [ServerId(2)]]));
+        assert!(store.proofs.evidence().eq(&proofs));
+        assert!(
+            store
+                .proofs
+                .convictions()
+                .map(|(servers, _)| servers)
+                .eq([[ServerId(1)], [ServerId(2)]])
+        );
     }
 }
 
@@ -127,7 +138,8 @@ fn a_lie_is_kept_beside_a_vote_that_its_server_may_have_forgotten() {
     let mut rig = Rig::new();
     let [forgetting, lie] = [rig.fixture.forgetting(Seat(1)), rig.fixture.equivocation(Seat(1))];
     let proofs = [forgetting.clone(), lie.clone(), forgetting, lie];
-    let are_new = proofs.map(|proof| rig.store.add_evidence(proof, vec![ServerId(1)], 0));
+    let are_new =
+        proofs.map(|proof| rig.store.proofs.add(&mut rig.store.log, proof, vec![ServerId(1)], 0));
     assert_eq!(are_new, [true, true, false, false]);
 }
 
@@ -135,13 +147,20 @@ fn a_lie_is_kept_beside_a_vote_that_its_server_may_have_forgotten() {
 fn a_tick_is_said_to_be_gone_only_if_no_mate_owes_it() {
     let mut rig = Rig::new();
     (35..=40).for_each(|height| rig.add_past(height));
-    let why = |tick| rig.store.block_at(WEST, tick).map(|block| block.header().height.0);
+    let why = |tick| rig.store.history().block_at(WEST, tick).map(|block| block.header().height.0);
     assert_eq!([tick_of(34).next(), tick_of(35), tick_of(40)].map(why), [Ok(35), Ok(35), Ok(40)]);
     assert_eq!([tick_of(28).next(), tick_of(34)].map(why), [Err(Unavailable::CatchingUp); 2]);
     assert_eq!(why(tick_of(28)), Err(Unavailable::Trimmed { oldest: tick_of(28).next() }));
-    assert_eq!(rig.store.height_at(WEST, tick_of(36)), Some(Height(36)));
-    assert_eq!(rig.store.block_at(RegionId(2), Tick(1)).err(), Some(Unavailable::NotHosted));
-    assert_eq!(rig.store.decided(WEST, Height(40)), None, "it has no inputs to give a mate");
+    assert_eq!(rig.store.history().height_at(WEST, tick_of(36)), Some(Height(36)));
+    assert_eq!(
+        rig.store.history().block_at(RegionId(2), Tick(1)).err(),
+        Some(Unavailable::NotHosted)
+    );
+    assert_eq!(
+        rig.store.history().decided(WEST, Height(40)),
+        None,
+        "it has no inputs to give a mate"
+    );
 }
 
 #[test]
@@ -152,13 +171,13 @@ fn the_gaps_are_the_owed_blocks_and_then_the_owed_checkpoints_newest_first() {
     for height in (25..=40).rev() {
         assert_eq!(rig.gap(), (height < 40).then_some(("blocks below", height + 1)));
         let parent = (height < 40).then(|| rig.header(WEST, height + 1).parent);
-        assert_eq!(rig.store.missing_parent(WEST), parent);
+        assert_eq!(rig.store.history().missing_parent(WEST), parent);
         rig.add_past(height);
     }
     for height in [30, 24] {
         assert_eq!(rig.gap(), Some(("checkpoint", height)));
-        assert_eq!(rig.store.gaps_after(Bound::Unbounded).count(), 1);
-        assert_eq!(rig.store.gaps_after(Bound::Excluded(WEST)).count(), 0);
+        assert_eq!(rig.store.history().gaps_after(Bound::Unbounded).count(), 1);
+        assert_eq!(rig.store.history().gaps_after(Bound::Excluded(WEST)).count(), 0);
         rig.install(height);
     }
     assert_eq!(rig.gap(), None);
@@ -170,12 +189,12 @@ fn the_gaps_are_the_owed_blocks_and_then_the_owed_checkpoints_newest_first() {
 fn each_read_is_counted_with_its_bytes() {
     let mut rig = Rig::new();
     rig.run(1, &[WEST]);
-    let logged = rig.store.logged_bytes(WEST, Height(1)).unwrap();
+    let logged = rig.store.history().logged_bytes(WEST, Height(1)).unwrap();
     assert!((300..700).contains(&logged));
     let cost = |rig: &Rig, height| {
-        let before = rig.store.reads();
-        assert!(rig.store.block(WEST, Height(height)).is_some());
-        rig.store.reads() - before
+        let before = rig.store.history().reads();
+        assert!(rig.store.history().block(WEST, Height(height)).is_some());
+        rig.store.history().reads() - before
     };
     // The commit, the certificates, the lock and the events each have the overhead of a read.
     let small = cost(&rig, 1);
@@ -194,16 +213,16 @@ fn jobs_that_a_flush_gives_rise_to_wait_for_its_sync() {
         rig.now = rig.now + STEP;
         rig.store.age(rig.now);
         [WEST, EAST].into_iter().for_each(|region| rig.commit(region));
-        let (durable, older) = (rig.store.sequence(), rig.store.tasks.len());
+        let (durable, older) = (rig.store.log.sequence(), rig.store.jobs.waiting());
         rig.store.begin_flush(durable + 1).unwrap();
-        let jobs = Vec::from_iter(std::iter::from_fn(|| rig.store.take_job()));
-        assert_eq!((jobs.len(), rig.store.sequence()), (1 + older, durable));
-        assert!(jobs[0].is_urgent() && rig.store.is_syncing());
-        waited += rig.store.tasks.iter().filter(|task| matches!(task, Task::Remove(_))).count();
+        let jobs = Vec::from_iter(std::iter::from_fn(|| rig.store.log.take_job()));
+        assert_eq!((jobs.len(), rig.store.log.sequence()), (1 + older, durable));
+        assert!(jobs[0].is_urgent() && rig.store.log.is_syncing());
+        waited += rig.store.jobs.removals_waiting();
         jobs.into_iter().for_each(|job| job.run(&mut || {}));
-        assert!(!rig.store.is_syncing());
-        rig.store.end_flush().unwrap();
-        assert_eq!(rig.after_power_loss().store.sequence(), durable + 1);
+        assert!(!rig.store.log.is_syncing());
+        rig.store.log.end_flush().unwrap();
+        assert_eq!(rig.after_power_loss().store.log.sequence(), durable + 1);
         rig.run_jobs();
     }
     assert!(waited > 0);

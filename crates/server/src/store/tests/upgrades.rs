@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    store::entry::Entry,
+    store::log::entry::Entry,
     testing::{MemoryCounter, at},
 };
 
@@ -64,16 +64,16 @@ fn an_upgrade_is_finished_after_a_power_loss_at_any_write_and_no_server_starts_b
         let found = survey(&rig, disk);
         assert_eq!(found.frontier.unwrap().tick(), Tick(2 * STEP_TICKS));
         match open(&rig.fixture, disk.clone()) {
-            Ok((store, _)) => assert_eq!(store.fence(COUNCIL), Fence::Above(Height(0))),
+            Ok((store, _)) => assert_eq!(store.votes.fence(COUNCIL), Fence::Above(Height(0))),
             Err(ServerError::NotUpgraded(format8::FORMAT)) => unfinished += 1,
             Err(other) => panic!("{other}"),
         }
         let founded = upgrade(&rig, disk);
         let upgraded = rig.on(disk.after_power_loss());
-        assert_eq!(upgraded.store.clock_entry(), Some(&founded));
-        assert_eq!(upgraded.store.overrun(), Tick(2 * STEP_TICKS));
+        assert_eq!(upgraded.store.clock.entry(&rig.fixture.world), Some(&founded));
+        assert_eq!(upgraded.store.clock.overrun(), Tick(2 * STEP_TICKS));
         assert_eq!(
-            [WEST, COUNCIL].map(|it| upgraded.store.fence(it)),
+            [WEST, COUNCIL].map(|it| upgraded.store.votes.fence(it)),
             [Fence::Above(Height(0)); 2]
         );
         assert_eq!(upgraded.blocks(WEST), [1, 2]);
@@ -85,14 +85,14 @@ fn an_upgrade_is_finished_after_a_power_loss_at_any_write_and_no_server_starts_b
 fn an_upgrade_gives_no_vote_to_a_disk_that_may_have_lost_one() {
     let blank = older(Rig::new().on(Arc::default()));
     upgrade(&blank, &blank.disk);
-    assert!(blank.after_power_loss().store.is_blank());
+    assert!(blank.after_power_loss().store.votes.is_blank());
 
     // It has our format, so it may have sat on the council before it lost those votes.
     let mut rejoining = played();
     rejoining.store.append(COUNCIL, &LogRecord::Fence(Fence::Forgotten));
     rejoining.flush();
     upgrade(&rejoining, &rejoining.disk);
-    assert_eq!(rejoining.after_power_loss().store.fence(COUNCIL), Fence::Forgotten);
+    assert_eq!(rejoining.after_power_loss().store.votes.fence(COUNCIL), Fence::Forgotten);
 }
 
 #[test]
@@ -100,26 +100,26 @@ fn a_disk_is_blank_only_once_every_group_has_forgotten_its_votes() {
     for groups in [[COUNCIL, WEST, EAST], [WEST, EAST, COUNCIL]] {
         let mut rig = Rig::new();
         for group in groups {
-            assert!(!rig.store.is_blank(), "{group} still has its votes");
+            assert!(!rig.store.votes.is_blank(), "{group} still has its votes");
             rig.store.append(group, &LogRecord::Fence(Fence::Forgotten));
         }
-        assert!(rig.store.is_blank());
+        assert!(rig.store.votes.is_blank());
     }
 }
 
 #[test]
 fn an_upgrade_does_not_hide_that_a_disk_is_an_old_one() {
     let rig = older(played());
-    let lost = rig.store.sequence() + 1;
+    let lost = rig.store.log.sequence() + 1;
     upgrade(&rig, &rig.disk);
-    assert!(rig.after_power_loss().store.skipped().iter().any(|it| it.contains(&lost)));
+    assert!(rig.after_power_loss().store.votes.skipped().iter().any(|it| it.contains(&lost)));
 }
 
 #[test]
 fn an_upgrade_does_not_hide_an_old_disk_from_its_counter() {
     for (lost, is_moved) in [(0, false), (0, true), (1, false), (1, true)] {
         let (rig, counter) = (older(played()), Arc::new(MemoryCounter::default()));
-        counter.advance(rig.store.sequence() + lost).unwrap();
+        counter.advance(rig.store.log.sequence() + lost).unwrap();
         upgrade(&rig, &rig.disk);
         if is_moved {
             let Fixture { world, server_keys, .. } = &*rig.fixture;
@@ -132,7 +132,7 @@ fn an_upgrade_does_not_hide_an_old_disk_from_its_counter() {
             .unwrap();
         }
         let mut store = rig.after_power_loss().store;
-        assert_eq!(store.judge(counter).unwrap().sequence, store.sequence());
-        assert_eq!(store.is_blank(), lost > 0);
+        assert_eq!(store.judge(counter).unwrap().sequence, store.log.sequence());
+        assert_eq!(store.votes.is_blank(), lost > 0);
     }
 }

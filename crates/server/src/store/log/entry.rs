@@ -10,12 +10,11 @@ use bytes::Bytes;
 
 use super::{
     certificates::{Held, pack_alone},
-    events::Events,
-    log::{Extent, Place},
+    segment_files::{Extent, Place},
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Entry {
+pub(crate) enum Entry {
     /// Any record but a lock or a commit. These are small or rare, and stay in Borsh.
     Replica(RegionId, LogRecord),
     Evidence(Evidence, Vec<ServerId>),
@@ -68,7 +67,7 @@ type Pledged = (Arc<format8::SignedSchedule>, Receipts, Pledges, u32, u32);
 
 /// The header of a committed block, and its inputs if we ever had them.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Body {
+pub(crate) enum Body {
     /// They are in the region's last lock, which is at this offset in the same segment. No entry
     /// points into another segment, so each segment can be trimmed or compacted by itself.
     Locked {
@@ -94,11 +93,52 @@ impl Body {
     }
 }
 
-pub(super) fn pack_events(world: &World, header: &Header, changes: &[u8]) -> Bytes {
+/// How a commit holds its block's packed events.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Events {
+    Whole(Bytes),
+    Beside(Span),
+    /// They were lost already when compaction copied the commit.
+    Lost,
+}
+
+/// Where events are in the file beside their commit's segment. The CRC is kept with the commit, so
+/// that nothing else which a crash has left there can pass for them.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Span {
+    pub offset: u32,
+    len: u32,
+    crc: u32,
+}
+
+impl Span {
+    pub fn of(offset: u64, events: &[u8]) -> Option<Self> {
+        let (offset, len) = (offset.try_into().ok()?, events.len().try_into().ok()?);
+        Some(Self { offset, len, crc: crc32fast::hash(events) })
+    }
+
+    pub fn fits(self, events: &[u8]) -> bool {
+        Self::of(self.offset.into(), events) == Some(self)
+    }
+
+    pub fn is_in(self, file: &[u8]) -> bool {
+        self.fits(file.get(self.offset as usize..self.end() as usize).unwrap_or_default())
+    }
+
+    pub fn len(self) -> usize {
+        self.len as usize
+    }
+
+    pub fn end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.len)
+    }
+}
+
+pub(crate) fn pack_events(world: &World, header: &Header, changes: &[u8]) -> Bytes {
     pack_changes(world, header.region, header.first_tick, changes).into()
 }
 
-pub(super) fn unpack_events(world: &World, header: &Header, events: &[u8]) -> Option<Bytes> {
+pub(crate) fn unpack_events(world: &World, header: &Header, events: &[u8]) -> Option<Bytes> {
     let changes =
         unpack_changes(world, header.region, header.first_tick, events, u32::MAX as usize);
     changes.ok().map(Bytes::from)

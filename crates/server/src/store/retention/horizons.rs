@@ -11,11 +11,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::*;
 
-use super::{Store, entry::Entry, log::Place};
+use crate::store::log::{Log, entry::Entry, segment_files::Place};
 
 /// Where the log ended a fixed time ago.
 #[derive(Default)]
-pub(super) struct Horizon {
+pub(crate) struct Horizon {
     pub place: Place,
     /// The later ends of the log, each with the uptime at which it was the end.
     since: VecDeque<(Duration, Place)>,
@@ -37,7 +37,7 @@ impl Horizon {
 }
 
 #[derive(Default)]
-pub(super) struct Horizons {
+pub(crate) struct Horizons {
     /// The end of the log `keep_ticks` ago. What came after is kept for clients.
     pub kept: Horizon,
     /// Segments before this point are older than any running region needs, and are compacted.
@@ -62,12 +62,6 @@ impl Horizons {
         self.note_end(place, [overdue; 2]);
     }
 
-    /// Call it at the end of each run that a start recalls.
-    pub fn renew(&mut self) {
-        self.kept.renew(self.run_began);
-        self.overdue.renew(self.run_began);
-    }
-
     pub fn uptime(&self) -> Duration {
         self.uptime
     }
@@ -83,6 +77,37 @@ impl Horizons {
         self.kept.advance(self.uptime, kept);
         self.overdue.advance(self.uptime, overdue);
     }
+
+    /// Call it at the end of each run that a start recalls.
+    pub fn renew(&mut self) {
+        self.kept.renew(self.run_began);
+        self.overdue.renew(self.run_began);
+    }
+
+    /// Moves the horizons on. Blocks are kept for `keep_ticks` by the clock as well as by count.
+    /// After an outage a region commits that many ticks in a moment, and its clients must have time
+    /// to read them.
+    pub fn advance(&mut self, world: &World, log: &Log) {
+        self.note_end(log.end(), spans(world));
+    }
+
+    /// Call it before each flush, so that even a run which is shorter than a heartbeat counts.
+    pub fn count_uptime(&mut self, now: Moment) {
+        if self.counted.is_none() {
+            self.run_began = self.uptime;
+        }
+        self.uptime += now - self.counted.replace(now).unwrap_or(now);
+    }
+
+    /// Adds the uptime to a flush that is about to be written, if it has grown.
+    pub fn log_uptime(&mut self, log: &mut Log) {
+        let Self { uptime, logged_uptime, run_began, .. } = self;
+        if uptime > logged_uptime {
+            *logged_uptime = *uptime;
+            let [run_began_us, now_us] = [run_began, uptime].map(|it| it.as_micros() as u64);
+            log.append(&Entry::Uptime { run_began_us, now_us });
+        }
+    }
 }
 
 /// How far back the two horizons lie.
@@ -92,39 +117,4 @@ fn spans(world: &World) -> [Duration; 2] {
     // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
     // interval leaves room for a region that lags.
     [time(keep_ticks), time(keep_ticks) + 2 * time(checkpoint_ticks)]
-}
-
-impl Store {
-    /// Moves the horizons on. Blocks are kept for `keep_ticks` by the clock as well as by count.
-    /// After an outage a region commits that many ticks in a moment, and its clients must have time
-    /// to read them.
-    pub fn age(&mut self, now: Moment) {
-        self.recently_read.take();
-        self.count_uptime(now);
-        self.advance_horizons();
-        self.index.recorders.log_changes(&mut self.log);
-    }
-
-    pub(super) fn advance_horizons(&mut self) {
-        self.index.horizons.note_end(self.log.end, spans(&self.world));
-    }
-
-    /// Call it before each flush, so that even a run which is shorter than a heartbeat counts.
-    pub fn count_uptime(&mut self, now: Moment) {
-        let horizons = &mut self.index.horizons;
-        if horizons.counted.is_none() {
-            horizons.run_began = horizons.uptime;
-        }
-        horizons.uptime += now - horizons.counted.replace(now).unwrap_or(now);
-    }
-
-    /// Adds the uptime to a flush that is about to be written, if it has grown.
-    pub(super) fn log_uptime(&mut self) {
-        let Horizons { uptime, logged_uptime, run_began, .. } = &mut self.index.horizons;
-        if uptime > logged_uptime {
-            *logged_uptime = *uptime;
-            let [run_began_us, now_us] = [run_began, uptime].map(|it| it.as_micros() as u64);
-            self.log.append(&Entry::Uptime { run_began_us, now_us });
-        }
-    }
 }

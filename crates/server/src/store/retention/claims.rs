@@ -16,8 +16,6 @@ use std::{
 
 use baton_protocol::*;
 
-use super::Store;
-
 /// How many times as long as its download a claim lasts. The mate then needs the blocks that were made
 /// meanwhile, and gets those more slowly, beside the new ones.
 const DOWNLOADS_PER_CLAIM: u32 = 3;
@@ -30,11 +28,11 @@ struct Claim {
 
 /// One region's claims. Each mate's are in the order in which it last asked for them.
 #[derive(Default)]
-pub(super) struct Claims(BTreeMap<Party, VecDeque<Claim>>);
+pub(crate) struct Claims(BTreeMap<Party, VecDeque<Claim>>);
 
 impl Claims {
     /// Without an `until`, this only marks a claim as still in use.
-    fn note(&mut self, by: Party, height: Height, until: Option<Duration>, most: usize) {
+    pub fn note(&mut self, by: Party, height: Height, until: Option<Duration>, most: usize) {
         let claims = self.0.entry(by).or_default();
         let known = claims.iter().position(|claim| claim.height == height);
         let known = known.and_then(|index| claims.remove(index));
@@ -54,14 +52,7 @@ impl Claims {
     }
 }
 
-impl Store {
-    /// A mate or a client has asked for a chunk of this checkpoint.
-    pub fn claim(&mut self, by: Party, region: RegionId, height: Height) {
-        let Some(stored) = self.index.regions.get_mut(&region) else { return };
-        let recent = stored.recent_checkpoint(height, self.world.limits().keep_ticks);
-        let time = |id: CheckpointId| Duration::from_millis(id.size * 1_000 / CATCH_UP_BYTES_PER_S);
-        let until = recent.map(|id| self.index.horizons.uptime() + DOWNLOADS_PER_CLAIM * time(id));
-        // An honest mate fetches at most the newest checkpoint and f+1 that it was offered.
-        stored.claims.note(by, height, until, self.world.f() + 2);
-    }
+/// For how long a claim on this checkpoint lasts.
+pub(super) fn term(checkpoint: CheckpointId) -> Duration {
+    DOWNLOADS_PER_CLAIM * Duration::from_millis(checkpoint.size * 1_000 / CATCH_UP_BYTES_PER_S)
 }

@@ -1,4 +1,4 @@
-//! The one log that all of a server's replicas share: numbered segments, written a flush at a time.
+//! The log's files: numbered segments, written a flush at a time.
 //!
 //! A flush is written only after the one before it is synced, and names that one's sequence number.
 //! So a bad flush at the very end is a torn write, on which no vote relied. A bad flush with a good
@@ -14,13 +14,13 @@ use std::{collections::BTreeSet, io, ops::Range, sync::Arc};
 use baton_protocol::{decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{files, log_tail};
-use crate::{Disk, ServerError, disk::PAGE};
+use super::tail;
+use crate::{Disk, ServerError, disk::PAGE, store::files};
 
 const CHECK_BYTES: usize = 16;
 const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8 + 4;
 /// Each entry has its length and a CRC, for when it is read back alone.
-pub(super) const ENTRY_HEAD_BYTES: usize = 8;
+pub(crate) const ENTRY_HEAD_BYTES: usize = 8;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct FlushHead {
@@ -36,13 +36,13 @@ struct FlushHead {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub(super) struct Place {
+pub(crate) struct Place {
     pub segment: u64,
     pub offset: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Extent {
+pub(crate) struct Extent {
     pub place: Place,
     pub len: u32,
     /// How far into its flush the entry starts.
@@ -58,7 +58,7 @@ impl Extent {
 
 /// A sound flush, as a start finds it.
 #[derive(Clone, Copy)]
-pub(super) struct Flush<'a> {
+pub(crate) struct Flush<'a> {
     place: Place,
     entries: &'a [u8],
     pub trailer: &'a [u8],
@@ -91,17 +91,17 @@ impl Extent {
     }
 }
 
-pub(super) fn segment_name(segment: u64) -> String {
+pub(crate) fn segment_name(segment: u64) -> String {
     format!("log-{segment:08}")
 }
 
 /// The number in a segment's file name. Other spellings, such as `log-1`, give `None`, because the
 /// segment would later be opened by its standard name.
-pub(super) fn segment_number(name: &str) -> Option<u64> {
+pub(crate) fn segment_number(name: &str) -> Option<u64> {
     name.strip_prefix("log-")?.parse().ok().filter(|segment| segment_name(*segment) == name)
 }
 
-pub(super) struct Log {
+pub(crate) struct SegmentFiles {
     disk: Arc<dyn Disk>,
     secret: [u8; 32],
     /// Where the next flush goes.
@@ -112,7 +112,7 @@ pub(super) struct Log {
     pending: Vec<u8>,
 }
 
-impl Log {
+impl SegmentFiles {
     /// Gives `visit` every sound flush in order. Also returns the flushes that come after damage.
     pub fn open(
         disk: Arc<dyn Disk>,
@@ -123,7 +123,7 @@ impl Log {
         let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
         let mut log = Self { disk, secret, end, sequence: 0, pending: vec![0; HEAD_BYTES] };
         let (first, mut damage, mut last) = (log.end, Vec::new(), None);
-        log_tail::recover(&*log.disk)?;
+        tail::recover(&*log.disk)?;
         for &segment in segments {
             let bytes = log.read_at(Place { segment, offset: 0 }, usize::MAX)?;
             let (mut offset, mut newest) = (0, None);
@@ -150,7 +150,7 @@ impl Log {
         }
         if let Some((place, mut flush)) = last {
             flush.resize(flush.len().next_multiple_of(PAGE), 0);
-            log_tail::write_again(&*log.disk, place, &flush)?;
+            tail::write_again(&*log.disk, place, &flush)?;
         }
         Ok((log, damage))
     }
@@ -255,7 +255,7 @@ impl BorshSerialize for Raw<'_> {
 }
 
 /// Encodes a value after its length and its CRC.
-pub(super) fn push_entry(entry: &impl BorshSerialize, bytes: &mut Vec<u8>) {
+pub(crate) fn push_entry(entry: &impl BorshSerialize, bytes: &mut Vec<u8>) {
     let start = bytes.len();
     bytes.extend([0; ENTRY_HEAD_BYTES]);
     encode_into(entry, bytes);
@@ -266,12 +266,12 @@ pub(super) fn push_entry(entry: &impl BorshSerialize, bytes: &mut Vec<u8>) {
 }
 
 /// The length, with its head, of the entry that starts here.
-pub(super) fn entry_len(bytes: &[u8]) -> Option<usize> {
+pub(crate) fn entry_len(bytes: &[u8]) -> Option<usize> {
     Some(ENTRY_HEAD_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize)
 }
 
 /// The encoded value in the entry that starts here, if it is sound.
-pub(super) fn parse_entry(bytes: &[u8]) -> Option<&[u8]> {
+pub(crate) fn parse_entry(bytes: &[u8]) -> Option<&[u8]> {
     let (head, body) = bytes.get(..entry_len(bytes)?)?.split_at(ENTRY_HEAD_BYTES);
     head.ends_with(&crc32fast::hash(body).to_le_bytes()).then_some(body)
 }
@@ -281,11 +281,11 @@ mod tests {
     use super::*;
     use crate::Folder;
 
-    fn reopen(disk: &Arc<dyn Disk>) -> (Log, Vec<u32>, usize) {
+    fn reopen(disk: &Arc<dyn Disk>) -> (SegmentFiles, Vec<u32>, usize) {
         let segments =
             disk.list().unwrap().iter().filter_map(|name| segment_number(name)).collect();
         let mut entries = Vec::new();
-        let (log, damage) = Log::open(disk.clone(), [7; 32], &segments, |flush| {
+        let (log, damage) = SegmentFiles::open(disk.clone(), [7; 32], &segments, |flush| {
             assert_eq!(flush.trailer, b"trailer");
             entries.extend(flush.entries().map(|(_, entry)| decode::<u32>(entry).unwrap()));
             Ok(())

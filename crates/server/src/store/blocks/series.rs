@@ -8,7 +8,7 @@ use std::{
     ops::{Index, RangeInclusive},
 };
 
-pub(super) struct Series<K, V>(VecDeque<(K, V)>);
+pub(crate) struct Series<K, V>(VecDeque<(K, V)>);
 
 impl<K: Ord + Copy, V> Series<K, V> {
     pub fn new() -> Self {
@@ -68,10 +68,6 @@ impl<K: Ord + Copy, V> Series<K, V> {
             self.0.drain(self.count_below(*keys.start())..self.count_up_to(*keys.end()));
             self.0.shrink_to(2 * self.0.len());
         }
-    }
-
-    pub fn clear(&mut self) {
-        *self = Self::new();
     }
 }
 

@@ -10,20 +10,21 @@ use std::{
     time::Duration,
 };
 
-use baton_protocol::{AgencyId, RecorderPlace, RecorderRisk, RegionId, StoppedRecorders, Tick};
+use baton_protocol::{AgencyId, RecorderPlace, RegionId, StoppedRecorders, Tick};
 
-use super::{Store, entry::Entry, log::Log};
 use crate::{
     hearsay::Attested,
+    store::log::{Log, entry::Entry},
     tuning::{RECORDER_STOPPED_AFTER, STOPPED_RECORDERS_MAX},
 };
 
 /// An agency's places have room for so many recorders, and for so many of each region.
 const RECORDERS_MAX: usize = 256;
+
 const RECORDERS_PER_REGION: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Recorders {
+pub(crate) struct Recorders {
     /// Each agency's, with the one that is furthest behind in our regions first.
     places: BTreeMap<AgencyId, Vec<RecorderPlace>>,
     /// Those wait for a heartbeat, so that no agency can fill the log with them.
@@ -33,6 +34,13 @@ pub(super) struct Recorders {
     /// The last recordings that each agency itself has moved or ended in this run, each with the uptime
     /// then. No mate's word counts against that, since it may be older.
     first_hand: BTreeMap<AgencyId, VecDeque<(u64, Duration)>>,
+}
+
+/// An agency's places after its own word, and the recordings that this has moved or ended.
+pub(crate) struct Word {
+    agency: AgencyId,
+    places: Vec<RecorderPlace>,
+    concerned: Vec<u64>,
 }
 
 impl Recorders {
@@ -96,20 +104,23 @@ impl Recorders {
         self.unlogged.extend(self.places.keys());
         self.log_changes(log);
     }
-}
 
-impl Store {
-    pub fn note_recorder(&mut self, agency: AgencyId, mut place: RecorderPlace) {
-        let regions = &self.index.regions;
-        place.ticks.retain(|it, _| regions.contains_key(it) || *it == RecorderPlace::ELSEWHERE);
-        let mut places = self.index.recorders.places.get(&agency).cloned().unwrap_or_default();
+    /// For each agency, the last tick that all its recorders of the region have.
+    pub fn ticks_in(&self, region: RegionId) -> impl Iterator<Item = (AgencyId, Tick)> {
+        self.places.iter().filter_map(move |(agency, places)| {
+            Some((*agency, *places.iter().filter_map(|place| place.ticks.get(&region)).min()?))
+        })
+    }
+
+    /// An agency that records a region again has no more need to be told that it was lost.
+    pub fn weigh(
+        &self,
+        agency: AgencyId,
+        place: RecorderPlace,
+        is_lost: impl Fn(RegionId, Tick) -> bool,
+    ) -> Word {
+        let mut places = self.places.get(&agency).cloned().unwrap_or_default();
         places.retain(|other| other.recording != place.recording);
-        // An agency that records a region again has no more need to be told that it was lost.
-        // What the backfill may yet bring is not lost.
-        let is_lost = |region, tick| {
-            self.risk(agency, region, tick).is_some_and(|it| it.is_lost)
-                && !self.lacks_history(region)
-        };
         let mut concerned = vec![place.recording];
         for other in &mut places {
             let before = other.ticks.len();
@@ -123,19 +134,25 @@ impl Store {
             }
         }
         places.push(place);
-        self.index.recorders.keep(agency, places, regions.len());
-        for recording in concerned {
-            self.index.recorders.note_word(agency, recording, self.index.horizons.uptime());
-        }
+        Word { agency, places, concerned }
+    }
+
+    pub fn note(
+        &mut self,
+        Word { agency, places, concerned }: Word,
+        regions: usize,
+        uptime: Duration,
+    ) {
+        self.keep(agency, places, regions);
+        concerned.into_iter().for_each(|recording| self.note_word(agency, recording, uptime));
     }
 
     /// What to tell each region's mates: those of each agency's stopped recorders that are furthest behind.
-    pub fn stopped_recorders(&self) -> BTreeMap<RegionId, StoppedRecorders> {
-        let (recorders, uptime) = (&self.index.recorders, self.index.horizons.uptime());
+    pub fn stopped(&self, uptime: Duration) -> BTreeMap<RegionId, StoppedRecorders> {
         let mut all = BTreeMap::<_, StoppedRecorders>::new();
-        for (&agency, places) in &recorders.places {
+        for (&agency, places) in &self.places {
             let has_stopped = |place: &&RecorderPlace| {
-                let spoke = recorders.last_word(agency, place.recording);
+                let spoke = self.last_word(agency, place.recording);
                 spoke.is_none_or(|at| at + RECORDER_STOPPED_AFTER <= uptime)
             };
             for place in places.iter().filter(has_stopped) {
@@ -153,45 +170,18 @@ impl Store {
     }
 
     /// Moves our places on as far as the region's mates bear out.
-    pub fn learn_of_recorders(&mut self, region: RegionId, attested: &[Attested]) {
-        let recorders = &mut self.index.recorders;
+    pub fn learn(&mut self, region: RegionId, attested: &[Attested], regions: usize) {
         for &Attested { agency, recording, at_least } in attested {
-            let places = recorders.places.get(&agency).map_or(&[][..], Vec::as_slice);
+            let places = self.places.get(&agency).map_or(&[][..], Vec::as_slice);
             let place = places.iter().find(|it| it.recording == recording);
             let ours = place.and_then(|it| it.ticks.get(&region).copied());
-            if ours < Some(at_least) && recorders.last_word(agency, recording).is_none() {
+            if ours < Some(at_least) && self.last_word(agency, recording).is_none() {
                 let mut ticks = place.map(|it| it.ticks.clone()).unwrap_or_default();
                 ticks.insert(region, at_least);
                 let others = places.iter().filter(|it| it.recording != recording).cloned();
                 let places = others.chain([RecorderPlace { recording, ticks }]).collect();
-                recorders.keep(agency, places, self.index.regions.len());
+                self.keep(agency, places, regions);
             }
         }
-    }
-
-    /// For each agency that has a recorder at risk in this region, the one that is furthest behind.
-    pub fn recorders_at_risk(&self, region: RegionId) -> Vec<RecorderRisk> {
-        let furthest_behind = |(agency, places): (&AgencyId, &Vec<RecorderPlace>)| {
-            let tick = places.iter().filter_map(|place| place.ticks.get(&region)).min()?;
-            self.risk(*agency, region, *tick)
-        };
-        self.index.recorders.places.iter().filter_map(furthest_behind).collect()
-    }
-
-    /// A recorder is at risk once it has used up half of `keep_ticks` and half of the budget.
-    fn risk(&self, agency: AgencyId, region: RegionId, tick: Tick) -> Option<RecorderRisk> {
-        let (stored, keep_ticks) =
-            (self.index.regions.get(&region)?, self.world.limits().keep_ticks);
-        if tick >= stored.first_owed(keep_ticks / 2) {
-            return None;
-        }
-        let is_lost = match stored.height_at(tick.next()) {
-            Ok(height) if stored.segment_after(height.minus(1))? >= self.budget.newer_half_from => {
-                return None;
-            }
-            Ok(_) => false,
-            Err(_) => tick.next() < stored.first_owed(keep_ticks),
-        };
-        Some(RecorderRisk { agency, tick, is_lost })
     }
 }

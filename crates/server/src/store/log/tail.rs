@@ -12,15 +12,15 @@ use std::io;
 
 use baton_protocol::decode;
 
-use super::{
-    files::{read_if_there, remove_if_there, write_whole},
-    log::{Place, parse_entry, push_entry, segment_name},
+use super::segment_files::{Place, parse_entry, push_entry, segment_name};
+use crate::{
+    Disk,
+    store::files::{read_if_there, remove_if_there, write_whole},
 };
-use crate::Disk;
 
 const COPY: &str = "last-flush";
 
-pub(super) fn write_again(disk: &dyn Disk, place: Place, flush: &[u8]) -> io::Result<()> {
+pub(crate) fn write_again(disk: &dyn Disk, place: Place, flush: &[u8]) -> io::Result<()> {
     let mut copy = Vec::new();
     push_entry(&(place, flush), &mut copy);
     write_whole(disk, COPY, [&copy[..]].into_iter(), &mut || {})?;
@@ -28,7 +28,7 @@ pub(super) fn write_again(disk: &dyn Disk, place: Place, flush: &[u8]) -> io::Re
 }
 
 /// Finishes a [`write_again`] that was cut short, if there was one.
-pub(super) fn recover(disk: &dyn Disk) -> io::Result<()> {
+pub(crate) fn recover(disk: &dyn Disk) -> io::Result<()> {
     let copy = read_if_there(disk, COPY, 0, usize::MAX)?;
     let copy = parse_entry(&copy).and_then(|entry| decode::<(Place, Vec<u8>)>(entry).ok());
     copy.map_or(Ok(()), |(place, flush)| put_in_place(disk, place, &flush))

@@ -6,11 +6,14 @@ use std::io;
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{
-    files::write_whole,
-    log::{ENTRY_HEAD_BYTES, entry_len, parse_entry, push_entry},
+use crate::{
+    Disk,
+    store::{
+        files::write_whole,
+        log::segment_files::{ENTRY_HEAD_BYTES, entry_len, parse_entry, push_entry},
+    },
+    tuning::PIECE_BYTES,
 };
-use crate::{Disk, tuning::PIECE_BYTES};
 
 /// The longest head, which is enough for a checkpoint of 16 GB. The limit keeps a corrupt length
 /// from making us read a whole file.
@@ -25,18 +28,18 @@ struct Head {
     lengths: Vec<u32>,
 }
 
-pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
+pub(crate) fn checkpoint_name(region: RegionId, height: Height) -> String {
     format!("checkpoint-{region}-{height}")
 }
 
-pub(super) fn checkpoint_named(name: &str) -> Option<(RegionId, Height)> {
+pub(crate) fn checkpoint_named(name: &str) -> Option<(RegionId, Height)> {
     let (region, height) = name.strip_prefix("checkpoint-")?.split_once('-')?;
     let (region, height) = (region.parse().ok()?, height.parse().ok()?);
     (checkpoint_name(region, height) == name).then_some((region, height))
 }
 
 /// Returns the length of the file.
-pub(super) fn write(
+pub(crate) fn write(
     disk: &dyn Disk,
     (region, height): (RegionId, Height),
     checkpoint: &[u8],
@@ -56,12 +59,12 @@ pub(super) fn write(
 }
 
 #[cfg(test)]
-pub(super) fn read(disk: &dyn Disk, region: RegionId, id: CheckpointId) -> Option<Vec<u8>> {
+pub(crate) fn read(disk: &dyn Disk, region: RegionId, id: CheckpointId) -> Option<Vec<u8>> {
     parse(&disk.read_at(&checkpoint_name(region, id.height), 0, usize::MAX).ok()?, id)
 }
 
 /// `None` unless the file is sound, and holds the checkpoint that `id` names.
-pub(super) fn parse(file: &[u8], id: CheckpointId) -> Option<Vec<u8>> {
+pub(crate) fn parse(file: &[u8], id: CheckpointId) -> Option<Vec<u8>> {
     let head = parse_entry(file)?;
     let (mut rest, mut bytes) = (&file[ENTRY_HEAD_BYTES + head.len()..], Vec::new());
     for length in decode::<Head>(head).ok()?.lengths {
@@ -73,7 +76,7 @@ pub(super) fn parse(file: &[u8], id: CheckpointId) -> Option<Vec<u8>> {
 /// Reads one chunk with its proof. Returns `None` if there is no such chunk or it is corrupt, since
 /// a receiver would take a corrupt one for a lie. `read` takes an offset in the file and a length.
 /// `count` is told the bytes that were decompressed, whether or not a chunk comes of them.
-pub(super) fn read_chunk(
+pub(crate) fn read_chunk(
     request: ChunkRequest,
     read: impl Fn(u64, usize) -> Option<Vec<u8>>,
     count: impl Fn(usize),

@@ -9,21 +9,21 @@ use std::collections::VecDeque;
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::log::Place;
+use super::segment_files::Place;
 
 /// Reading one certificate means unpacking all that it was packed with, so there are never many.
 const SHARED_MAX: usize = 64;
 
 /// How an entry holds a certificate.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Held {
+pub(crate) enum Held {
     /// Its place among the flush's [`Certificates`].
     Shared(u8),
     Whole(Certificate),
 }
 
 #[derive(Default)]
-pub(super) struct Certificates(Vec<Certified>);
+pub(crate) struct Certificates(Vec<Certified>);
 
 /// A certificate with its region's own vote, from which the paths are worked out again.
 struct Certified(Vote, Certificate);
@@ -59,7 +59,7 @@ impl Certificates {
 /// The certificates of the flushes that were read lately. A mate that catches up asks for the same
 /// heights of all the siblings, and each height's certificates are in one flush.
 #[derive(Default)]
-pub(super) struct RecentlyRead(VecDeque<(Place, Certificates)>);
+pub(crate) struct RecentlyRead(VecDeque<(Place, Certificates)>);
 
 impl RecentlyRead {
     const FLUSHES_MAX: usize = 64;
@@ -93,13 +93,13 @@ impl Pack for Certified {
 }
 
 /// Packs a value so that it can be read without anything that was logged before it.
-pub(super) fn pack_alone<T: Pack>(world: &World, value: &T) -> Vec<u8> {
+pub(crate) fn pack_alone<T: Pack>(world: &World, value: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
     pack(world, &mut Memory::for_one_use(), value, &mut bytes);
     bytes
 }
 
 /// The bytes must have passed a checksum, since there is next to no limit on what they unpack to.
-pub(super) fn unpack_alone<T: Pack>(world: &World, bytes: &[u8]) -> Option<T> {
+pub(crate) fn unpack_alone<T: Pack>(world: &World, bytes: &[u8]) -> Option<T> {
     unpack(world, &mut Memory::default(), bytes, u32::MAX as usize).0.ok()
 }

@@ -1,0 +1,192 @@
+//! Reading the history back, for a start, for mates and for clients, and saying what it lacks.
+//!
+//! What the disk lacks of the last `keep_ticks`, or of the older ticks that a recorder still needs, decides
+//! three things: what the backfill asks for, whether a client is told to wait or that a tick is gone, and
+//! whether the server tells its operator that another disk may be replaced.
+
+use std::{ops::Bound, sync::Arc};
+
+use baton_group::{Decided, History};
+use baton_protocol::*;
+
+use super::{
+    blocks::{Blocks, Logged},
+    checkpoints::{Checkpoints, region::Vouched},
+    log::Log,
+    retention::{
+        Retention,
+        holdings::{Gap, Holdings, Prospect},
+        recorders::Recorders,
+    },
+};
+
+/// A view of the store that can only read.
+#[derive(Clone, Copy)]
+pub(crate) struct HistoryReader<'a> {
+    pub(super) world: &'a World,
+    pub(super) log: &'a Log,
+    pub(super) blocks: &'a Blocks,
+    pub(super) checkpoints: &'a Checkpoints,
+    pub(super) retention: &'a Retention,
+    pub(super) recorders: &'a Recorders,
+}
+
+impl<'a> HistoryReader<'a> {
+    pub(super) fn holdings(self, region: RegionId) -> Option<Holdings<'a>> {
+        Holdings::of(self.blocks, self.checkpoints, region)
+    }
+
+    /// A running total of the bytes read back, with an overhead for each read. It is used to charge
+    /// whoever asked for them.
+    pub fn reads(self) -> usize {
+        self.blocks.reads() + self.checkpoints.reads()
+    }
+
+    pub fn block(self, region: RegionId, height: Height) -> Option<CertifiedBlock> {
+        self.blocks.block(self.log, region, height)
+    }
+
+    /// The newest checkpoint at or before a tick.
+    pub fn find_checkpoint(
+        self,
+        region: RegionId,
+        at_most: Tick,
+    ) -> Result<&'a Vouched, Unavailable> {
+        let stored = self.holdings(region).ok_or(Unavailable::NotHosted)?;
+        let found = stored.checkpoints.sound().find(|vouched| vouched.id.tick <= at_most);
+        let oldest = || stored.checkpoints.sound().last().map(|oldest| oldest.id.tick);
+        found.ok_or_else(|| self.excuse(region, at_most, oldest()))
+    }
+
+    /// The block that holds a tick which the replica has passed.
+    pub fn block_at(self, region: RegionId, tick: Tick) -> Result<CertifiedBlock, Unavailable> {
+        let stored = self.holdings(region).ok_or(Unavailable::NotHosted)?;
+        let height =
+            stored.chain.height_at(tick).map_err(|oldest| self.excuse(region, tick, oldest))?;
+        self.block(region, height)
+            .ok_or_else(|| self.excuse(region, tick, stored.chain.after_block_at(tick)))
+    }
+
+    /// What a block's commit takes in the log, which is known without reading it.
+    pub fn logged_bytes(self, region: RegionId, height: Height) -> Option<usize> {
+        Some(self.blocks.extent_of(region, height)?.len as usize)
+    }
+
+    pub fn has_checkpoint(self, region: RegionId, height: Height) -> bool {
+        self.checkpoints.of(region).is_some_and(|it| it.has(height))
+    }
+
+    fn prospect(self, region: RegionId, ticks: u32) -> Option<Prospect> {
+        self.holdings(region)?.prospect(self.retention.prospects(region), ticks)
+    }
+
+    /// How many of the region's last ticks the disk should have. That is `keep_ticks`, or more while we
+    /// fetch what a recorder lacks. Any agency can claim to have one, so it lasts only while the budget
+    /// has room and a mate is likely to answer.
+    pub fn ticks_wanted(self, region: RegionId) -> u32 {
+        let keep_ticks = self.world.limits().keep_ticks;
+        let for_recorder = || {
+            let stored = self.holdings(region)?;
+            let ticks = stored.chain.newest().since(self.recorders.furthest_behind(region)?);
+            let is_wanted = ticks > keep_ticks
+                && self.retention.fits_budget(self.log, region)
+                && self.prospect(region, ticks) == Some(Prospect::Open);
+            is_wanted.then_some(ticks)
+        };
+        for_recorder().unwrap_or(keep_ticks)
+    }
+
+    /// What to backfill next: the first of the gaps with the best prospect.
+    pub fn gap(self, region: RegionId) -> Option<Gap> {
+        let stored = self.holdings(region)?;
+        let recent = stored.gaps(self.world.limits().keep_ticks);
+        recent
+            .chain(stored.gaps(self.ticks_wanted(region)))
+            .min_by_key(|gap| self.retention.prospects(region).of(gap))
+    }
+
+    pub fn gaps_after(self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
+        let regions = self.blocks.chains().range((region, Bound::Unbounded));
+        regions.filter_map(move |(region, _)| Some((*region, self.gap(*region)?)))
+    }
+
+    /// The hash of the next block to fetch.
+    pub fn missing_parent(self, region: RegionId) -> Option<Hash> {
+        Some(self.holdings(region)?.missing_parent(self.ticks_wanted(region))?.1)
+    }
+
+    /// Whether something is not on this disk that may be on a mate's.
+    pub fn lacks_history(self, region: RegionId) -> bool {
+        let prospect = self.prospect(region, self.ticks_wanted(region));
+        prospect.is_some_and(|it| it < Prospect::Hopeless)
+    }
+
+    /// The reason to give for a tick that we lack. A client gives up when a quorum says that a tick
+    /// is trimmed. So while a mate should still have the tick, we say only that we are catching up.
+    /// Nor is such a tick called gone in the answer about an older one, which ends other readers too.
+    fn excuse(self, region: RegionId, tick: Tick, oldest: Option<Tick>) -> Unavailable {
+        let (chain, wanted) = (&self.blocks.chains()[&region], self.ticks_wanted(region));
+        let first_owed = chain.first_owed(wanted);
+        let oldest = match self.prospect(region, wanted) {
+            Some(Prospect::Doubtful | Prospect::Hopeless) => oldest,
+            _ if tick >= first_owed => None,
+            Some(Prospect::Open) => oldest.map(|oldest| oldest.min(first_owed)),
+            None => oldest,
+        };
+        oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
+    }
+
+    /// For each agency that has a recorder at risk in this region, the one that is furthest behind.
+    pub fn recorders_at_risk(self, region: RegionId) -> Vec<RecorderRisk> {
+        let ticks = self.recorders.ticks_in(region);
+        ticks.filter_map(|(agency, tick)| self.risk(agency, region, tick)).collect()
+    }
+
+    /// A recorder is at risk once it has used up half of `keep_ticks` and half of the budget.
+    pub(super) fn risk(
+        self,
+        agency: AgencyId,
+        region: RegionId,
+        tick: Tick,
+    ) -> Option<RecorderRisk> {
+        let (chain, keep_ticks) =
+            (self.blocks.chains().get(&region)?, self.world.limits().keep_ticks);
+        if tick >= chain.first_owed(keep_ticks / 2) {
+            return None;
+        }
+        let is_lost = match chain.height_at(tick.next()) {
+            Ok(height)
+                if chain.segment_after(height.minus(1))?
+                    >= self.retention.budget().newer_half_from =>
+            {
+                return None;
+            }
+            Ok(_) => false,
+            Err(_) => tick.next() < chain.first_owed(keep_ticks),
+        };
+        Some(RecorderRisk { agency, tick, is_lost })
+    }
+}
+
+impl History for HistoryReader<'_> {
+    fn decided(&self, region: RegionId, height: Height) -> Option<Decided> {
+        let (Logged { commit, inputs }, _) = self.blocks.logged(self.log, region, height)?;
+        Some(Decided { commit, inputs: inputs? })
+    }
+
+    fn on_replayed(&self, header: &Header, changes: &[u8]) {
+        self.blocks.on_replayed(self.log, header, changes);
+    }
+
+    fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height> {
+        self.blocks.chains().get(&region)?.height_at(tick).ok()
+    }
+
+    fn written_proof(&self, region: RegionId) -> Option<Arc<Commit>> {
+        self.checkpoints.of(region)?.sound().next()?.proof.clone()
+    }
+
+    fn chunk(&self, request: ChunkRequest) -> Option<Chunk> {
+        self.checkpoints.chunk(request)
+    }
+}

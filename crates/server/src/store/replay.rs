@@ -1,0 +1,154 @@
+//! A start reads every entry of the log, and hands each to the part of the store that it belongs to.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::LogRecord;
+use baton_protocol::*;
+
+use super::{
+    blocks::{Blocks, EventsBeside},
+    checkpoints::Checkpoints,
+    jobs::Jobs,
+    log::{
+        certificates::{Certificates, unpack_alone},
+        entry::{Body, Entry, Events},
+        segment_files::{Extent, Flush, Place},
+        segments::Segments,
+    },
+    records::{clock::StoredClock, proofs::Proofs, stamps::Stamps},
+    retention::{Retention, recorders::Recorders},
+    votes::VoteLog,
+};
+use crate::{Disk, ServerError};
+
+/// The parts of a store whose log is still being read.
+pub(super) struct Replay {
+    world: Arc<World>,
+    pub votes: VoteLog,
+    pub blocks: Blocks,
+    pub checkpoints: Checkpoints,
+    pub retention: Retention,
+    pub recorders: Recorders,
+    pub clock: StoredClock,
+    pub proofs: Proofs,
+    pub stamps: Stamps,
+    /// In the log's order. They have yet to be checked.
+    pub beside: Vec<EventsBeside>,
+}
+
+impl Replay {
+    /// Begins with every region in which the server has ever had a seat.
+    pub fn new(world: &Arc<World>, me: ServerId, disk: &Arc<dyn Disk>, jobs: &Jobs) -> Self {
+        let mut replay = Self {
+            world: world.clone(),
+            votes: VoteLog::new(world.clone()),
+            blocks: Blocks::new(world.clone(), disk.clone(), jobs.clone()),
+            checkpoints: Checkpoints::new(disk.clone(), jobs.clone()),
+            retention: Retention::new(world.clone()),
+            recorders: Recorders::default(),
+            clock: StoredClock::default(),
+            proofs: Proofs::default(),
+            stamps: Stamps::default(),
+            beside: Vec::new(),
+        };
+        let clauses =
+            world.amendments_after(EditionId::FIRST).flat_map(|it| &it.bill.amendment.clauses);
+        let given = clauses.filter_map(|clause| match clause {
+            Clause::Reseat { region, server, .. } if *server == me => Some(*region),
+            _ => None,
+        });
+        for region in world.first_edition().hosted_by(me).chain(given) {
+            replay.votes.reset(region);
+            replay.blocks.reset(region);
+            replay.checkpoints.reset(region, world.region(region).genesis);
+            replay.retention.reset(region);
+        }
+        replay
+    }
+
+    /// Takes a flush that an earlier incarnation wrote. Its checksum is good, so whatever cannot be
+    /// read was written by another version.
+    pub fn flush(&mut self, segments: &mut Segments, flush: Flush) -> Result<(), ServerError> {
+        self.votes.recall_flush(flush);
+        let replayed = Certificates::unpack(&self.world, flush.trailer).and_then(|certificates| {
+            flush.entries().try_for_each(|(extent, bytes)| {
+                self.entry(segments, &certificates, extent, decode(bytes).ok()?)
+            })
+        });
+        replayed.ok_or(ServerError::AnotherVersion)
+    }
+
+    fn entry(
+        &mut self,
+        segments: &mut Segments,
+        certificates: &Certificates,
+        extent: Extent,
+        entry: Entry,
+    ) -> Option<()> {
+        match entry {
+            Entry::Replica(region, record) => self.votes.note(segments, region, &record, extent),
+            Entry::Lock { block, polka } => {
+                let block: Arc<Block> = unpack_alone(&self.world, &block)?;
+                let (region, polka) = (block.header.region, certificates.get(polka)?);
+                self.votes.note(segments, region, &LogRecord::Lock { block, polka }, extent);
+            }
+            Entry::CouncilVotes(votes) => self.votes.recall_council_votes(votes),
+            Entry::Vouched => self.votes.recall_vouched(),
+            Entry::DamageSeen(place) => self.votes.recall_damage(place),
+            Entry::Commit { body, certificate, events } => {
+                self.commit(segments, extent, (body, certificates.get(certificate), events))?;
+            }
+            Entry::Disowned(region, highest) => {
+                self.blocks.disown(region);
+                self.checkpoints.disown(region, highest);
+            }
+            Entry::Uptime { run_began_us, now_us } => {
+                let [run_began, uptime] = [run_began_us, now_us].map(Duration::from_micros);
+                self.retention.horizons.recall(&self.world, run_began, uptime, extent.place);
+            }
+            Entry::Recorders(agency, places) => self.recorders.recall(agency, places),
+            Entry::Evidence(evidence, servers) => self.proofs.recall(evidence, servers, i64::MAX),
+            Entry::DatedEvidence(evidence, servers, at) => {
+                self.proofs.recall(evidence, servers, at)
+            }
+            Entry::Stamp(mate, stamp) => self.stamps.recall(mate, stamp),
+            Entry::Clock(_) | Entry::Sightings(_) | Entry::Overrun(_) | Entry::Schedule(..) => {
+                self.clock.note(entry)
+            }
+            Entry::Pledged(_) | Entry::Moved(_) => {}
+        }
+        Some(())
+    }
+
+    fn commit(
+        &mut self,
+        segments: &mut Segments,
+        extent: Extent,
+        (body, certificate, events): (Body, Option<Certificate>, Events),
+    ) -> Option<()> {
+        if let Events::Beside(span) = events {
+            segments.note_events(extent.place.segment, span.end());
+        }
+        let header = match body {
+            Body::Locked { region, offset, .. } => {
+                let place = Place { offset: offset.into(), ..extent.place };
+                match self.votes.last_lock(region) {
+                    Some((header, lock)) if lock.place == place => header.clone(),
+                    // The lock was in a damaged flush, and the block is lost with it.
+                    _ => return Some(()),
+                }
+            }
+            Body::Packed(block) => unpack_alone::<Block>(&self.world, &block)?.header,
+            Body::Past(header) => header,
+        };
+        let (Header { region, height, .. }, hash) = (&*header, header.hash());
+        if let Events::Beside(span) = events {
+            let (region, height, commit_at) = (*region, *height, extent.place);
+            self.beside.push(EventsBeside { region, height, hash, commit_at, span });
+        }
+        let commit = Arc::new(Commit { header, certificate: certificate? });
+        let is_eventless = matches!(events, Events::Lost);
+        self.blocks.note(segments, &mut self.checkpoints, &commit, extent, is_eventless);
+        Some(())
+    }
+}
