@@ -8,6 +8,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [commit-protocol](commit-protocol.md): a crossing is a two-party commit on certified streams, and the destination's verdict decides it.
 - [labels](labels.md): an entity's name, type, priority and tags, and samples that no agency can take over.
 - [reports](reports.md): position reports ride in one command, and an entity's extras cost a plain one nothing.
+- [region-rules-11](region-rules-11.md): late and old reports, the altitude of riders, and one peak for motion in each patch.
 - [keys](keys.md): a key's home binds it to one id, and a census proves an entity gone.
 - [bridges](bridges.md): SUMO, DIS and TAK keep no state, and share one mark against echoes.
 - [tak-order](tak-order.md): which of two TAK events is the newer, when clocks and links may be slow.

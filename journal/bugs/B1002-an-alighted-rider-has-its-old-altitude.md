@@ -1,6 +1,6 @@
 # B1002. A rider that alights has its old altitude again
 
-**State:** open
+**State:** fixed
 
 **Found by.** A reader of the bridges, as a lead.
 
@@ -15,4 +15,6 @@ Nor will the kind do, though only people ride: one who was driven on foot and ha
 But a world of format 10 in which she had already alighted did not carry on with that program. Its region stalled, with "a certified block does not follow from our state". One in which she was still aboard played on.
 So the change needs a new format, which keeps the old rule for old blocks.
 
-**Tests.** `test_a_rider_that_alights_does_not_go_back_to_its_old_altitude` is expected to fail.
+**Fix.** From format 11, a rider that has been reported takes its vehicle's altitude when it alights, is set down, or its vehicle is retired. See [the region's rules](../region-rules-11.md).
+
+**Tests.** `test_a_rider_that_alights_does_not_go_back_to_its_old_altitude`, which failed before, and `from_format_11_a_rider_alights_at_its_vehicles_altitude` of both the region and the audit.

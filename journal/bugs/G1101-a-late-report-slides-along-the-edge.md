@@ -1,6 +1,6 @@
 # G1101. A late report slides its entity along the world's edge
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the clients, in a fuzz of reports.
 
@@ -12,4 +12,6 @@
 It failed the simulator's `two_clients_that_report_the_same_keys_leave_one_entity_for_each_with_its_newest_report`, whose judge demands that each `Reported` follow from a caller's own row by the region's rule. It was taken out, and the judge left as it is:
 a line that leaves while its row is on the way would still slide, so the judge would have had to accept both places. The whole fix is a new rule in the region, and so a new format.
 
-**Test.** `a_late_report_stops_its_entity_where_its_line_has_met_the_edge` is expected to fail.
+**Fix.** From format 11, a report's age ends at the last tick at which its line is in the world. See [the region's rules](../region-rules-11.md).
+
+**Tests.** `a_late_report_stops_its_entity_where_its_line_has_met_the_edge`, which failed before, and `from_format_11_a_late_report_stops_its_entity_where_a_timely_one_does`.

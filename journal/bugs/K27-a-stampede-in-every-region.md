@@ -1,6 +1,6 @@
 # K27. One agency can cause a stampede in every region at once
 
-**State:** open
+**State:** fixed
 
 **Found by.** The author of [lending](../lending.md).
 
@@ -8,7 +8,8 @@
 
 **Cause.** Savings are each region's own. Each lets the agency spend `motion_bytes_per_tick` of them in a tick, whatever it is lent, so the sum grows with a server's replicas.
 
-**Not fixed.** No fix was built. Sharing that peak across a patch changes how blocks execute, and a lower default would help only new worlds. It costs time alone.
+**Fix.** From format 11, a region's part of `motion_bytes_per_tick` shrinks with what it is lent. Stampedes all over a patch then cost 3.0 MB a tick, as one does.
+That is not the bound that this bug's test had, which is below the price of one honest stampede: [the region's rules](../region-rules-11.md) has the arithmetic.
 That several agencies' shares can fill a server's thread from f = 2 on is a lack of speed, and was not played.
 
-**Tests.** `stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates` is expected to fail.
+**Tests.** `from_format_11_stampedes_all_over_a_patch_cost_no_more_in_a_tick_than_one_does` and `one_agency_has_two_stampedes_in_one_patch`.

@@ -172,7 +172,6 @@ def test_a_rider_goes_out_at_its_vehicles_altitude(make_world, simulator):
     simulator.next(such_that=lambda it: GEOMETRY.ecef2lla(vector(it.entityLocation))[2] > 1199)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B1002")
 def test_a_rider_that_alights_does_not_go_back_to_its_old_altitude(make_world):
     gateway = make_world().gateway()
     report(
@@ -183,7 +182,7 @@ def test_a_rider_that_alights_does_not_go_back_to_its_old_altitude(make_world):
     report(gateway, key="Bus", lon=LON, lat=LAT, altitude_m=1200)
     gateway.send(alight={"id": ann})
     alighted = entity(gateway, "Ann", lambda it: it["state"] == "free")
-    assert alighted["altitude_m"] != 900, "known issue B1002"
+    assert alighted["altitude_m"] == 1200
 
 
 def test_nothing_goes_back_the_way_that_it_came(make_world, simulator):

@@ -16,8 +16,8 @@ use crate::{
     Spawn, Tick,
 };
 
-/// A key cannot be bound for a report that is older than this, since its home may have forgotten a
-/// later removal.
+/// A row that is older than this has no effect, since its key's home may have forgotten a later
+/// removal. Before format 11, it could only not bind a key.
 pub const BINDING_AGE_TICKS_MAX: u32 = crate::COMMAND_LIFETIME_TICKS_MAX / 2;
 
 /// Its *rows* are numbered from 0: first the steps, then the reports.

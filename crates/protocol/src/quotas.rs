@@ -60,7 +60,8 @@ pub struct Quotas {
     pub command_bytes_per_s: u32,
     /// The budget for wakes and releases.
     pub motion_bytes_per_s: u32,
-    /// The most of its saved motion budget that the agency may spend in one tick.
+    /// The most of its saved motion budget that the agency may spend in one tick. The regions of a
+    /// patch share it while they claim more than `patch_bytes_per_s`.
     pub motion_bytes_per_tick: u32,
     /// What the regions of one patch, which have the same servers, together lend to the agency's
     /// budgets that run low. It may be zero.
@@ -132,6 +133,20 @@ impl Quotas {
     /// The most motion budget that an agency may spend in a tick in which it is lent this much.
     pub fn motion_peak(&self, lent: u32) -> i64 {
         i64::from(self.motion_bytes_per_tick) + PEAK_PER_BYTE_LENT * i64::from(lent)
+    }
+
+    /// These quotas, for a motion budget that is lent only a part of what it has claimed. It gets that
+    /// part of `motion_bytes_per_tick` too, so that stampedes all over a patch cost no more than one.
+    /// It can always spend its own rate, whatever other regions claim.
+    #[must_use]
+    pub fn with_shared_peak(self, lent_per_s: u64, claimed_per_s: u64, tick_hz: u32) -> Self {
+        if lent_per_s < tick_hz.into() {
+            return self;
+        }
+        let whole = u64::from(self.motion_bytes_per_tick);
+        let part = whole.saturating_mul(lent_per_s) / claimed_per_s.max(1);
+        let part = part.max(self.motion_bytes_per_s.div_ceil(tick_hz).into()).min(whole);
+        Self { motion_bytes_per_tick: part as u32, ..self }
     }
 
     /// Refuses a quota of zero that would stop an agency's entities for good.

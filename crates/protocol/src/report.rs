@@ -54,8 +54,30 @@ impl PositionReport {
             && self.fix.is_in_range()
     }
 
-    /// The rest of the reported path, from `now` on. It begins in the world, but may leave it.
+    /// The rest of the reported path, from `now` on. It begins in the world, but may leave it. If it
+    /// has left already, it has run out where it did.
     pub fn motion_from(&self, now: Tick, world: &World) -> Motion {
+        match self.stopped_at(world).filter(|last| *last < now) {
+            Some(last) => Motion { since: now, until: now, ..self.line_from(last, world) },
+            None => self.line_from(now, world),
+        }
+    }
+
+    /// The last tick at which its line is in the world, if the edge stops it before it has grown old.
+    pub fn stopped_at(&self, world: &World) -> Option<Tick> {
+        let ticks = ticks_inside(self.at, self.velocity, world);
+        (ticks < COAST_SECONDS * world.tick_hz()).then(|| self.fix.tick.plus(ticks))
+    }
+
+    /// The first tick at which its line is in the world.
+    pub fn entered_at(&self, world: &World) -> Tick {
+        let back = Velocity { x: -self.velocity.x, y: -self.velocity.y };
+        self.fix.tick.minus(ticks_inside(self.at, back, world))
+    }
+
+    /// Its line from `now` on, or from the nearest place in the world if it is outside then. Before
+    /// format 11, that was the rest of the path.
+    pub fn line_from(&self, now: Tick, world: &World) -> Motion {
         let Self { at, velocity, fix } = *self;
         let (world, tick_hz) = (world.bounds(), world.tick_hz());
         let coast = COAST_SECONDS * tick_hz;
@@ -66,6 +88,18 @@ impl PositionReport {
         let from = world.clamp(Point { x: along(at.x, velocity.x), y: along(at.y, velocity.y) });
         Motion { from, velocity, since: now, until: fix.tick.plus(coast), leg: 0 }
     }
+}
+
+/// For how many whole ticks a line from a place in the world stays inside.
+fn ticks_inside(from: Point, velocity: Velocity, world: &World) -> u32 {
+    let Rect { min, max } = world.bounds();
+    let along = |at: i32, speed: i32, min: i32, max: i32| {
+        let way_out = u64::from(at.abs_diff(if speed < 0 { min } else { max - 1 })) + 1;
+        let ticks =
+            (way_out * u64::from(world.tick_hz()) - 1).checked_div(speed.unsigned_abs().into());
+        ticks.and_then(|it| u32::try_from(it).ok()).unwrap_or(u32::MAX)
+    };
+    along(from.x, velocity.x, min.x, max.x).min(along(from.y, velocity.y, min.y, max.y))
 }
 
 /// Stands for a report that is left out, since the entity's course foretells it well enough.

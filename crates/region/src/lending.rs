@@ -4,6 +4,7 @@
 //! which it has. But the regions of a patch have the same servers, so together they can give an
 //! agency a share of those servers. A bucket that runs low *claims* part of `patch_bytes_per_s`.
 //! Each claim is lent in full, or all in proportion if together they are more than that.
+//! The peak at which a bucket may spend its savings shrinks in the same proportion.
 //!
 //! The regions add up their claims along a tree of their borders: each tells a neighbour the sum on
 //! its own side. That travels in the streams, so no leader has a say in it, and it costs nothing
@@ -106,6 +107,13 @@ impl Lending {
         let Some(claim) = self.staged.get(&(agency, Claimant::Here(budget))) else { return 0 };
         let allowance = u64::from(quotas.patch_bytes_per_s);
         claim * allowance / self.sum(agency, None).max(allowance)
+    }
+
+    /// The agency's quotas for this tick, with this region's part of its peak for motion.
+    pub fn share_peak(&self, agency: AgencyId, quotas: &Quotas, tick_hz: u32) -> Quotas {
+        let claim = self.staged.get(&(agency, Claimant::Here(Budget::Motion)));
+        let claim = claim.map_or(0, |it| u64::min(*it, quotas.patch_bytes_per_s.into()));
+        quotas.with_shared_peak(self.lent(agency, Budget::Motion, quotas), claim, tick_hz)
     }
 
     /// A claim doubles in each tick of need, and halves once a second otherwise. It falls slowly

@@ -173,7 +173,19 @@ impl Replay {
         self.edition().plays_format10().then_some(entity)
     }
 
+    /// A rider that has been reported takes its vehicle's altitude as it alights.
+    fn at_its_vehicles_altitude(&self, mut rider: Entity) -> Entity {
+        if let Some(fix) = rider.extras.fix.filter(|_| self.edition().plays_format11()) {
+            let altitude = self.carrier(&rider).extras.fix.and_then(|it| it.altitude);
+            rider.extras.edit(|parts| parts.fix = Some(Fix { altitude, ..fix }));
+        }
+        rider
+    }
+
     fn changed(&mut self, mut before: Entity, after: Entity, guests: Guests) -> Effect {
+        if matches!((before.status, after.status), (Status::Aboard(_), Status::Free)) {
+            before = self.at_its_vehicles_altitude(before);
+        }
         if let Some(turned) = self.without_heading(&before) {
             let Entity { motion, status, .. } = after;
             if after.plan != Plan::Stop || matches!(status, Status::Aboard(_)) {
@@ -250,7 +262,7 @@ impl Replay {
         {
             let id = rider.id;
             unloaded_own = unloaded_own.or((!self.is_guest(rider, vehicle)).then_some(id));
-            if **after != alighted(rider.clone(), after.motion) {
+            if **after != alighted(self.at_its_vehicles_altitude(rider.clone()), after.motion) {
                 self.report(Breach::Seizure, id, "it was altered as its vehicle was retired");
             }
             self.set_off((**after).clone(), self.starting_point(vehicle));

@@ -121,10 +121,21 @@ impl Replay {
                     format_args!("agency {agency} is throttled, and lent less than its part");
                 self.report(Breach::WrongHold, None, message);
             }
+            // Events do not show its claim. The largest gives it the least part of the peak.
+            let least = if self.edition().plays_format11() {
+                let lent_per_s = u64::from(for_motion) * u64::from(world.tick_hz());
+                quotas.with_shared_peak(
+                    lent_per_s,
+                    quotas.patch_bytes_per_s.into(),
+                    world.tick_hz(),
+                )
+            } else {
+                quotas
+            };
             let budget = &mut self.budgets[agency.index()];
             let gain = i64::from(quotas.motion_bytes_per_s.div_ceil(world.tick_hz()))
                 + i64::from(for_motion);
-            for bucket in [&mut budget.least, &mut budget.most] {
+            for (bucket, quotas) in [(&mut budget.least, least), (&mut budget.most, quotas)] {
                 bucket.add(gain, quotas.motion_burst(self.live.holding(agency)));
                 bucket.left_in_tick = quotas.motion_peak(for_motion);
             }

@@ -1,8 +1,8 @@
 //! The events that a bulletin caused: position reports, and the births and removals of keyed entities.
 
 use baton_protocol::{
-    COAST_SECONDS, CommandId, Entity, EntityId, Event, Holding, Motion, REPORT_AHEAD_SECONDS,
-    Reported, RowReply, SPEED_MAX, Status, Tick, Velocity,
+    BINDING_AGE_TICKS_MAX, COAST_SECONDS, CommandId, Entity, EntityId, Event, Holding, Motion,
+    REPORT_AHEAD_SECONDS, Reported, RowReply, SPEED_MAX, Status, Tick, Velocity,
 };
 
 use super::{Events, Replay};
@@ -79,6 +79,10 @@ impl Replay {
     fn check_newer(&mut self, entity: &Entity, tick: Tick) {
         if let Some(newest) = entity.extras.last_reported().filter(|newest| *newest >= tick) {
             let message = format_args!("a report from tick {tick} undid one from tick {newest}");
+            self.report(Breach::StaleReport, entity.id, message);
+        }
+        if self.now.since(tick) > BINDING_AGE_TICKS_MAX && self.edition().plays_format11() {
+            let message = format_args!("a report from tick {tick} is too old to be applied");
             self.report(Breach::StaleReport, entity.id, message);
         }
     }

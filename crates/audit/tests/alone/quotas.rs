@@ -187,6 +187,27 @@ fn a_throttled_agency_is_lent_at_least_its_equal_part() {
     stingy.passes();
 }
 
+#[test]
+fn from_format_11_a_budget_that_is_lent_to_may_have_only_its_part_of_the_peak() {
+    // It is lent a hundredth of the allowance, so its peak is at least 40 and 8, which is two wakes.
+    let throttled_after = |format, wakes: u64, lent_bytes| {
+        let story = Story::with(vec![sleeper(); wakes as usize], |charter| {
+            charter.format = format;
+            let it = &mut charter.agencies[OWNER.index()].quotas;
+            (it.motion_bytes_per_s, it.motion_bytes_per_tick, it.patch_bytes_per_s) =
+                (400, 4_000, 2_000);
+        });
+        let loan = Option::map(lent_bytes, |it| lent(Budget::Motion, it));
+        let events = loan.into_iter().chain((0..wakes).map(wake)).chain([THROTTLED]);
+        story.at(WEST, 11, events).at(WEST, 12, [lent(Budget::Motion, 100)])
+    };
+    throttled_after(FORMAT, 2, Some(1)).passes();
+    for (format, wakes, loan) in [(FORMAT, 1, Some(1)), (FORMAT, 2, None), (Format(10), 2, Some(1))]
+    {
+        throttled_after(format, wakes, loan).breaks(&[(WrongHold, "has budget left")]);
+    }
+}
+
 /// So many of the owner's trucks are released at tick 5, and then one more entity is released or held.
 fn after_trucks(count: u64, last: Entity, is_released: bool, open_releases: u32) -> Story {
     let numbered = |entity, n| Entity { id: EntityId(n), ..entity };

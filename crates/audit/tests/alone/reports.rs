@@ -2,8 +2,8 @@
 
 use baton_audit::{Breach, Coverage};
 use baton_protocol::{
-    AgencyId, CommandId, Entity, EntityId, Event, Fix, Format, Kind, Motion, Outcome, Point,
-    RegionId, Reported, RowReply, Status, Tick, Velocity,
+    Action, AgencyId, CommandId, Entity, EntityId, Event, FORMAT, Fix, Format, Kind, Motion, Order,
+    Outcome, Point, RegionId, Reported, RowReply, Status, Tick, Velocity,
 };
 
 use crate::story::{
@@ -112,4 +112,43 @@ fn an_entity_is_created_only_with_an_id_that_its_agency_reserved() {
     let mut story = birth(&Story::new([]), WEST, 5, OWNER);
     story.events.get_mut(&(WEST, 2)).unwrap()[0] = bulletin(AgencyId(2));
     story.breaks(&[(Breach::WrongId, "not reserved for its agency")]);
+}
+
+#[test]
+fn from_format_11_no_report_is_applied_that_is_too_old() {
+    let applied_at = |format, tick| {
+        let motion = Motion::still(Point { x: 60_000, y: 9_000 }, Tick(tick));
+        let reported = Reported { id: FIRST, motion, fix: Fix::at(Tick(8)), waits: false };
+        let story = Story::with([standing(Kind::Vehicle, 500, 500)], |it| it.format = format);
+        story.until(6_010).at(WEST, tick, [bulletin(OWNER), Event::Reported(reported)])
+    };
+    applied_at(FORMAT, 6_008).passes();
+    applied_at(FORMAT, 6_009).breaks(&[(Breach::StaleReport, "too old")]);
+    applied_at(Format(10), 6_009).passes();
+}
+
+#[test]
+fn from_format_11_a_rider_alights_at_its_vehicles_altitude() {
+    let at = |altitude, mut entity: Entity| {
+        let fix = Fix { altitude: Some(altitude), ..Fix::at(Tick(0)) };
+        entity.extras.edit(|parts| parts.fix = Some(fix));
+        entity
+    };
+    let both = [at(12, standing(Kind::Vehicle, 500, 500)), at(9, rider())];
+    let ways_out =
+        [(SECOND, Action::Alight, None), (FIRST, Action::Retire, Some(Event::Retired(FIRST)))];
+    for (id, action, last) in ways_out {
+        let alights = |format, altitude| {
+            let motion = Motion::still(rider().motion.from, Tick(10));
+            let free = at(altitude, Entity { status: Status::Free, motion, ..rider() });
+            let events = [Event::Changed(free.into())].into_iter().chain(last.clone());
+            let story = Story::with(both.clone(), |charter| charter.format = format);
+            story.obeying(command_id(1), Order::Entity(id, action.clone()), (WEST, 10), events)
+        };
+        for (format, due, undue) in [(FORMAT, 12, 9), (Format(10), 9, 12)] {
+            alights(format, due).passes();
+            let wrong = [(Breach::Seizure, ""), (Breach::WrongEffect, "")];
+            alights(format, undue).breaks(&wrong[..if last.is_some() { 1 } else { 2 }]);
+        }
+    }
 }

@@ -70,7 +70,7 @@ impl Execution<'_> {
             Action::Drive { speed, plan } => {
                 self.start_plan(Entity { speed: *speed, plan: plan.clone(), ..self.halted(entity) })
             }
-            Action::Alight => self.halted(entity),
+            Action::Alight => self.alighted(entity),
             Action::Invite(agency) => Entity { invited: *agency, ..entity.clone() },
             Action::Offer(to) => self.returned(entity).with_loan(Some(Loan::Offered(*to))),
             Action::Accept => entity.clone().with_loan(entity.offered_to().map(Loan::Accepted)),
@@ -116,6 +116,19 @@ impl Execution<'_> {
         Entity { plan: Plan::Stop, motion, status: Status::Free, ..entity.clone() }
     }
 
+    /// A rider that has left its vehicle. If it has been reported, it is now at the vehicle's altitude.
+    fn alighted(&self, rider: &Entity) -> Entity {
+        let mut alighted = self.halted(rider);
+        if let (Status::Aboard(vehicle), Some(fix)) = (rider.status, rider.extras.fix)
+            && self.edition.plays_format11()
+        {
+            let vehicle = self.entity(self.state.population.slot_of(vehicle));
+            let altitude = vehicle.extras.fix.and_then(|it| it.altitude);
+            alighted.extras.edit(|parts| parts.fix = Some(Fix { altitude, ..fix }));
+        }
+        alighted
+    }
+
     fn start_plan(&self, still: Entity) -> Entity {
         Entity { motion: self.next_motion(&still, still.motion.from), ..still }
     }
@@ -148,7 +161,7 @@ impl Execution<'_> {
         let vehicle = Entity { invited: None, ..self.entity(slot).clone() };
         for rider in self.rider_slots(vehicle.id) {
             if self.is_guest(self.entity(rider), &vehicle) {
-                self.change(rider, self.halted(self.entity(rider)));
+                self.change(rider, self.alighted(self.entity(rider)));
             }
         }
         self.change(slot, vehicle);
@@ -158,7 +171,7 @@ impl Execution<'_> {
         let id = self.entity(slot).id;
         self.state.accounts.charge_record(by);
         for rider in self.rider_slots(id) {
-            self.change(rider, self.halted(self.entity(rider)));
+            self.change(rider, self.alighted(self.entity(rider)));
         }
         self.state.population.remove(slot);
         self.state.retired.insert(id, self.now.plus(COMMAND_LIFETIME_TICKS_MAX));

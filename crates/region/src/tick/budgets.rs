@@ -21,6 +21,11 @@ impl Execution<'_> {
                 }
                 bytes
             });
+            let quotas = if self.edition.plays_format11() {
+                &self.state.accounts.lending.share_peak(agency, quotas, tick_hz)
+            } else {
+                quotas
+            };
             self.state.accounts.refill(agency, quotas, holding, (self.now, tick_hz), lent);
         }
     }

@@ -130,6 +130,7 @@ impl Execution<'_> {
         let is_sound =
             ranges::spawn(self.world, spawn) && report.is_none_or(|it| self.is_sound(&it));
         refuse_if(!is_sound, Rejection::Malformed)?;
+        report.map_or(Ok(()), |it| self.refuse_if_too_old(it.fix.tick))?;
         // Another client reserved the id, for another place.
         if !self.bounds.contains(spawn.at) {
             return Err(RowReply::Gone { revives_from: Tick(0) });
@@ -156,6 +157,7 @@ impl Execution<'_> {
         if self.entity(slot).extras.last_reported() > Some(tick) {
             return Err(RowReply::Superseded);
         }
+        self.refuse_if_too_old(tick)?;
         self.refuse_if_before_branch(self.entity(slot), tick)?;
         if self.has_used_its_share(agency)
             || self.awaits_place(slot, &Action::Retire)

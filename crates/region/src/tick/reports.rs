@@ -1,9 +1,9 @@
 //! Position reports. The newest wins, and one beyond a border leaves the rest to the handoff.
 
 use baton_protocol::{
-    AgencyId, Bulletin, COMMAND_LIFETIME_TICKS_MAX, Course, Entity, EntityId, Event, Extras,
-    Motion, Plan, PositionReport, Presence, Quota, REPLY_COST, REPORT_AHEAD_SECONDS, Rejection,
-    Removal, Renewal, Reported, RowReply, Status, Tick, Vacancy,
+    AgencyId, BINDING_AGE_TICKS_MAX, Bulletin, COMMAND_LIFETIME_TICKS_MAX, Course, Entity,
+    EntityId, Event, Extras, Motion, Plan, PositionReport, Presence, Quota, REPLY_COST,
+    REPORT_AHEAD_SECONDS, Rejection, Removal, Renewal, Reported, RowReply, Status, Tick, Vacancy,
 };
 
 use super::Execution;
@@ -53,6 +53,7 @@ impl Execution<'_> {
         if entity.extras.last_reported() >= Some(report.fix.tick) {
             return Err(RowReply::Superseded);
         }
+        self.refuse_if_too_old(report.fix.tick)?;
         self.refuse_if_before_branch(entity, report.fix.tick)?;
         let (status, motion) = (entity.status, self.extrapolated(report));
         let waits = match status {
@@ -80,6 +81,7 @@ impl Execution<'_> {
         if entity.extras.last_reported() >= Some(tick) {
             return Err(RowReply::Superseded);
         }
+        self.refuse_if_too_old(tick)?;
         let is_led = entity.plan != Plan::Stop || matches!(entity.status, Status::Aboard(_));
         if is_led || entity.extras.fix.map(|fix| Course::of(&entity.motion, fix)) != Some(course) {
             return Err(RowReply::Live);
@@ -87,6 +89,13 @@ impl Execution<'_> {
         self.state.population.renew(slot, tick);
         self.events.push(&Event::Renewed { id, tick });
         Ok(())
+    }
+
+    /// The row may be from before a removal that its key's home has forgotten, and so be about an
+    /// earlier entity of that key.
+    pub(super) fn refuse_if_too_old(&self, tick: Tick) -> Row {
+        let is_too_old = self.now.since(tick) > BINDING_AGE_TICKS_MAX;
+        refuse_if(is_too_old && self.edition.plays_format11(), Rejection::Expired)
     }
 
     /// A branch has none of its parent's removals. One may have overtaken a row from before the birth of
@@ -136,7 +145,11 @@ impl Execution<'_> {
     /// The rest of the reported path, from now on. It ends before the edge of the world.
     fn extrapolated(&self, report: &PositionReport) -> Motion {
         let (world, tick_hz) = (self.world.bounds(), self.world.tick_hz());
-        let path @ Motion { from, .. } = report.motion_from(self.now, self.world);
+        let path @ Motion { from, .. } = if self.edition.plays_format11() {
+            report.motion_from(self.now, self.world)
+        } else {
+            report.line_from(self.now, self.world)
+        };
         let turn = next_turn(&path, world, self.now, tick_hz);
         let until = turn.minus((!world.contains(path.position(turn, tick_hz))).into());
         if until > self.now { Motion { until, ..path } } else { Motion::still(from, self.now) }

@@ -75,3 +75,24 @@ fn one_agency_has_a_stampede_to_itself() {
     // The first tick takes the agency's regions by surprise.
     assert!(waits.iter().all(|(tick, reached)| *tick <= reached.0 + u32::from(reached.0 < 10)));
 }
+
+/// Each crosses 60,000 a second, and the two share their patch's peak.
+#[test]
+fn one_agency_has_two_stampedes_in_one_patch() {
+    let runner = |n| {
+        let at = metres(90 - n % 60_000 / 3_000, 50 + n / 60_000 * 100);
+        entity(Person, at, Plan::Coast(EAST))
+    };
+    let ahead = [50, 150].map(|y| vec![entity(Person, metres(95, y), Plan::Coast(EAST)); 3_000]);
+    let all = Vec::from_iter((0..120_000).map(runner).chain(ahead.concat()));
+    let mut land = Land::with_default_quotas(&all);
+    land.run_unchecked(32);
+    for region in [A, C] {
+        let waits = land.seen(region, |event| match event {
+            Event::Released { reached, .. } => Some(*reached),
+            _ => None,
+        });
+        assert_eq!(waits.len(), 63_000);
+        assert!(waits.iter().all(|(tick, reached)| *tick <= reached.0 + u32::from(reached.0 < 10)));
+    }
+}

@@ -204,15 +204,38 @@ fn regions_that_have_come_to_have_the_same_servers_share_one_allowance() {
     assert!(lent <= PER_TICK, "known issue K33: {lent} bytes are lent in a tick");
 }
 
-/// Each region lets it spend its savings at `motion_bytes_per_tick`, whatever it is lent.
+/// What an agency with the default quotas spends on turns in a tick, once its claims have been heard.
+fn spent_in_a_tick(format: Format, counts: [usize; 4]) -> i64 {
+    let mut land = Land::with(&fidgets(counts), |charter| {
+        (charter.format, charter.agencies[0].quotas) = (format, Quotas::DEFAULT);
+    });
+    land.run_unchecked(6);
+    let events = land.history.iter().flat_map(|steps| &steps.last().unwrap().events);
+    events.filter(|it| matches!(it, Event::Moved { .. })).count() as i64 * WAKE_COST
+}
+
 #[test]
-#[should_panic(expected = "known issue K27")]
-fn stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates() {
+fn from_format_11_stampedes_all_over_a_patch_cost_no_more_in_a_tick_than_one_does() {
     let quotas = Quotas::DEFAULT;
-    let mut land = Land::with(&fidgets([15_000; 4]), |it| it.agencies[0].quotas = quotas);
-    land.run(HZ);
-    let turns = |region| land.seen(region, |it| matches!(it, Event::Moved { .. }).then_some(()));
-    let spent = [A, B, C, D].into_iter().flat_map(turns).count() as i64 * WAKE_COST;
-    let burst = i64::from(4 * quotas.motion_bytes_per_s + quotas.patch_bytes_per_s) * BURST_SECONDS;
-    assert!(spent <= burst, "known issue K27: it spent {spent} in a second, against {burst}");
+    let peak = quotas.motion_peak(quotas.patch_bytes_per_s / HZ);
+    for counts in [[80_000, 0, 0, 0], [30_000; 4]] {
+        let spent = spent_in_a_tick(FORMAT, counts);
+        assert!(spent.abs_diff(peak) <= 4 * WAKE_COST as u64, "{spent} against {peak}");
+    }
+    let unshared = peak + 3 * i64::from(quotas.motion_bytes_per_tick);
+    assert!(spent_in_a_tick(Format(10), [30_000; 4]).abs_diff(unshared) <= 4 * WAKE_COST as u64);
+}
+
+#[test]
+fn a_neighbours_claim_leaves_a_region_its_own_rate() {
+    let mut land = Land::with(&fidgets([1_000, 0, 0, 0]), |charter| {
+        lend(charter);
+        charter.agencies[0].quotas.motion_bytes_per_tick = 20_000;
+    });
+    land.run(5);
+    let claims = vec![(AgencyId(0), u64::from(ALLOWANCE) * u64::from(PER_TICK / 2))];
+    land.next[0].batches.push((C, Hashed::new(Batch { claims, ..Batch::default() })));
+    land.run(3);
+    let turns = land.seen(A, |it| matches!(it, Event::Moved { .. }).then_some(()));
+    assert_eq!(turns.iter().filter(|(tick, ())| *tick == land.now.0).count(), 51);
 }

@@ -2,9 +2,9 @@
 
 use baton_protocol::{
     Action, AgencyId, Attributes, BINDING_AGE_TICKS_MAX, Bulletin, COMMAND_LIFETIME_TICKS_MAX,
-    Course, Creation, EntityId, EntityKey, Event, Fix, KeyDigest, KeyStep, Kind, Order, Outcome,
-    Plan, Point, PositionReport, RegionId, Rejection, Renewal, RowReply, Spawn, Status, Tick,
-    Velocity,
+    Clause, Course, Creation, EntityId, EntityKey, Event, FORMAT, Fix, Format, KeyDigest, KeyStep,
+    Kind, Order, Outcome, Plan, Point, PositionReport, RegionId, Rejection, Renewal, RowReply,
+    Spawn, Status, Tick, Velocity,
 };
 
 use crate::land::{A, B, C, D, FIRST, Land, SECOND, THIRD, entity, metres};
@@ -284,4 +284,72 @@ fn a_renewal_supersedes_older_rows_while_its_entity_is_on_that_course() {
     assert_eq!(land.step_as(A, 1, renew(10)), RowReply::Rejected(Rejection::WrongAgency));
     assert_eq!(land.report(A, FIRST, seen(metres(30, 10), Tick(10))), None);
     assert_eq!(land.step(A, renew(11)), RowReply::Live);
+}
+
+/// A vehicle and a person who stand together, in a world that was made in this format.
+fn pair_in(format: Format) -> Land {
+    let pair = [Kind::Vehicle, Kind::Person].map(|it| entity(it, metres(9, 9), Plan::Stop));
+    Land::with(&pair, |charter| charter.format = format)
+}
+
+#[test]
+fn from_format_11_a_late_report_stops_its_entity_where_a_timely_one_does() {
+    let stop = |format, (x, y), late| {
+        let mut land = pair_in(format);
+        land.run(late);
+        let (at, velocity) = (Point { x: 80_000, y: 10_003 }, Velocity { x, y });
+        assert_eq!(land.report(A, FIRST, PositionReport { velocity, ..seen(at, Tick(1)) }), None);
+        land.run(400);
+        land.position(FIRST)
+    };
+    for velocity in [(-5_000, -5_000), (-7_001, -1_333), (-33_333, 4_999), (30_000, -9_000)] {
+        for late in [160, 299, 1_000] {
+            assert_eq!(stop(FORMAT, velocity, late), stop(FORMAT, velocity, 0), "{velocity:?}");
+        }
+    }
+    assert_eq!(stop(FORMAT, (-5_000, -5_000), 160), Point { x: 70_000, y: 3 });
+    assert_eq!(stop(Format(10), (-5_000, -5_000), 160), metres(40, 0));
+}
+
+#[test]
+fn from_format_11_a_rider_alights_at_its_vehicles_altitude() {
+    let ways_out = [(SECOND, Action::Alight), (FIRST, Action::Retire)];
+    let cases =
+        [(FORMAT, Some(12), Some(12)), (FORMAT, None, None), (Format(10), Some(12), Some(9))];
+    for (format, of_vehicle, of_rider) in cases {
+        for (id, way_out) in ways_out.clone() {
+            let mut land = pair_in(format);
+            for (id, altitude) in [(FIRST, of_vehicle), (SECOND, Some(9))] {
+                let fix = Fix { altitude, ..Fix::at(Tick(1)) };
+                land.report(A, id, PositionReport { fix, ..seen(metres(9, 9), fix.tick) });
+            }
+            land.act(SECOND, Action::Board { vehicle: FIRST });
+            land.act(id, way_out);
+            let fix = Fix { altitude: of_rider, ..Fix::at(Tick(1)) };
+            assert_eq!(land.entity(SECOND).extras.fix, Some(fix));
+        }
+    }
+}
+
+#[test]
+fn a_row_that_is_too_old_has_no_effect_once_its_world_has_taken_up_format_11() {
+    let mut land = pair_in(Format(10));
+    land.run_unchecked(BINDING_AGE_TICKS_MAX + 100);
+    let old = seen(metres(20, 10), Tick(1));
+    assert_eq!(land.report(A, FIRST, old), None);
+    let course = Course::of(&land.entity(FIRST).motion, old.fix);
+    land.adopt(land.enact(&[Clause::Format11]), &[A, B, C, D]);
+
+    let (expired, tick) = (RowReply::Rejected(Rejection::Expired), Tick(2));
+    assert_eq!(land.step(A, KeyStep::Reserve), RowReply::Reserved(THIRD));
+    let renewal = KeyStep::Renew(Renewal { id: FIRST, tick, course });
+    for step in [renewal, KeyStep::Remove { id: SECOND, tick }, create(THIRD)] {
+        assert_eq!(land.step(A, step), expired);
+    }
+    for (age, reply) in [(BINDING_AGE_TICKS_MAX + 1, Some(expired)), (BINDING_AGE_TICKS_MAX, None)]
+    {
+        assert_eq!(land.position(SECOND), metres(9, 9));
+        let report = seen(metres(50, 50), land.now.next().minus(age));
+        assert_eq!(land.report(A, SECOND, report), reply);
+    }
 }

@@ -108,7 +108,10 @@ fn follows(
         if motion.since < fix.tick { Velocity { x: -x, y: -y } } else { report.velocity };
     let until = Tick(COAST_SECONDS * world.tick_hz());
     let path = Motion { velocity, until, ..Motion::still(report.at, Tick(0)) };
+    let place = |ticks| path.position(Tick(ticks), world.tick_hz());
+    let is_inside = |ticks: &u32| motion.since < fix.tick || world.bounds().contains(place(*ticks));
     fix == report.fix
-        && motion.from == world.bounds().clamp(path.position(Tick(ticks), world.tick_hz()))
+        && (0..=ticks.min(until.0)).rfind(is_inside).map(|it| world.bounds().clamp(place(it)))
+            == Some(motion.from)
         && [report.velocity, Velocity::default()].contains(&motion.velocity)
 }

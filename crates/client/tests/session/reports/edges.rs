@@ -101,13 +101,12 @@ fn a_stream_of_reports_that_wait_to_enter_the_world_ends_as_unknown_in_a_halt() 
 }
 
 #[test]
-#[should_panic(expected = "known issue G1101")]
 fn a_late_report_stops_its_entity_where_its_line_has_met_the_edge() {
     let mut bench = bench();
     bench.run_ticks(200);
     assert_eq!(counts(bench.report([flying("a", (80, 10), (-5, -5), Tick(40))])), [1, 0, 0]);
     let stop = place(&bench, bench.tick());
-    assert!(stop.x.abs_diff(70_000) <= 250, "known issue G1101: it has slid along the edge");
+    assert!(stop.x.abs_diff(70_000) <= 250, "it has slid along the edge");
 }
 
 #[test]
