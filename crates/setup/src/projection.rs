@@ -6,6 +6,11 @@ pub fn metres(millimetres: i32) -> f64 {
     f64::from(millimetres) / 1e3
 }
 
+/// In metres a second. It is rounded to centimetres, since each component is in whole millimetres.
+pub fn speed_mps(velocity: Velocity) -> f64 {
+    (f64::from(velocity.x).hypot(velocity.y.into()) / 10.0).round() / 100.0
+}
+
 /// `None` for a length that no world has room for.
 pub fn millimetres(metres: f64) -> Option<i32> {
     let length = (metres * 1e3).round();

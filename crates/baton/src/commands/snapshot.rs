@@ -55,7 +55,8 @@ impl Snapshot {
             let wanted =
                 owned.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.entity.kind));
             let wanted = wanted.filter(|it| label.admits(&it.entity));
-            entities.extend(wanted.map(|listed| EntityView::new(client.world(), *region, listed)));
+            let views = wanted.map(|listed| EntityView::new(client.world(), *region, listed));
+            entities.extend(views.map(EntityView::in_snapshot));
         }
         let regions = snapshot.regions.into_keys().collect();
         self.output.show(&Listing { tick: snapshot.tick, regions, entities })?;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use baton_client::Listed;
 use baton_protocol::*;
-use baton_setup::{Projection, metres};
+use baton_setup::{Projection, metres, speed_mps};
 use serde::Serialize;
 
 use super::agency_name;
@@ -23,6 +23,11 @@ pub struct EntityView {
     at_m: [f64; 2],
     lon_lat: [f64; 2],
     speed_mps: f64,
+    planned_speed_mps: f64,
+    /// East and north.
+    velocity_mps: [f64; 2],
+    #[serde(skip)]
+    velocity: Velocity,
     hops: u32,
     #[serde(flatten)]
     status: StatusView,
@@ -54,7 +59,7 @@ impl EntityView {
     pub const HEADING: &str = "id\tkind\tagency\tregion\teast m\tnorth m\tm/s\thops\tstatus\tname";
 
     pub fn new(world: &World, region: RegionId, listed: &Listed) -> Self {
-        let Listed { entity, position, crossing_to, is_set_aside, .. } = listed;
+        let Listed { entity, position, velocity, crossing_to, is_set_aside } = listed;
         let status = match *crossing_to {
             Some(to) => StatusView::Crossing { to },
             None if *is_set_aside => StatusView::SetAside,
@@ -70,7 +75,10 @@ impl EntityView {
             region,
             at_m: [position.x, position.y].map(metres),
             lon_lat: Projection::new(world.origin()).lon_lat(*position),
-            speed_mps: f64::from(entity.speed) / 1e3,
+            speed_mps: speed_mps(*velocity),
+            planned_speed_mps: f64::from(entity.speed) / 1e3,
+            velocity_mps: [velocity.x, velocity.y].map(metres),
+            velocity: *velocity,
             hops: entity.hops,
             status,
             attributes: hex::encode(&*entity.attributes),
@@ -83,6 +91,11 @@ impl EntityView {
             altitude_m: fix.and_then(|fix| fix.altitude).map(metres),
             heading_deg: fix.and_then(Fix::heading_deg),
         }
+    }
+
+    /// A snapshot's JSON is stored and compared across formats, so its `speed_mps` is the planned speed.
+    pub fn in_snapshot(self) -> Self {
+        Self { speed_mps: self.planned_speed_mps, ..self }
     }
 }
 
@@ -99,8 +112,8 @@ impl From<Status> for StatusView {
 
 impl fmt::Display for EntityView {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, kind, agency, region, at_m: [x, y], speed_mps, hops, status, .. } = self;
-        let kind = word(kind);
+        let Self { id, kind, agency, region, at_m: [x, y], velocity, hops, status, .. } = self;
+        let (kind, speed_mps) = (word(kind), speed_mps(*velocity));
         write!(
             f,
             "{id}\t{kind}\t{agency}\t{region}\t{x:.1}\t{y:.1}\t{speed_mps}\t{hops}\t{status}"

@@ -1,7 +1,7 @@
 //! From the protocol's numbers to names, metres and degrees.
 
 use baton_protocol::*;
-use baton_setup::{Projection, metres};
+use baton_setup::{Projection, metres, speed_mps};
 
 use crate::{Role, api, seen::Seen};
 
@@ -94,7 +94,8 @@ pub fn entity(world: &World, seen: &Seen) -> api::Entity {
         lat,
         vx_mps: metres(velocity.x),
         vy_mps: metres(velocity.y),
-        speed_mps: f64::from(entity.speed) / 1e3,
+        speed_mps: speed_mps(velocity),
+        planned_speed_mps: f64::from(entity.speed) / 1e3,
         state: state.into(),
         to: to.map(|to| to.0.into()),
         vehicle: seen.vehicle().map(|vehicle| vehicle.0),

@@ -10,13 +10,11 @@ use serde::Serialize;
 #[derive(clap::Args)]
 #[command(next_help_heading = "The load to expect, in the whole world at its busiest")]
 pub struct Expected {
-    // With a load, the check prices each agency's link: for `field.toml` it gave the busiest 28.2
-    // Mbit/s, and 28.8 were measured. There is none by default because an assembled world starts
-    // empty, so its file says nothing of the load. Give one before any exercise on real links. See
+    // For `field.toml` the check gave the busiest link 28.2 Mbit/s, and 28.8 were measured. See
     // journal/link-sizes.md.
-    /// So many entities, which move and are commanded as in an evacuation
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    entities: u64,
+    /// So many entities, which move and are commanded as in an evacuation [default: those that the world starts with]
+    #[arg(long, value_name = "N")]
+    entities: Option<u64>,
     /// Border crossings a second [default: one for each 140 entities]
     #[arg(long, value_name = "N")]
     crossings_per_s: Option<u64>,
@@ -33,6 +31,7 @@ pub struct Expected {
 
 #[derive(Serialize)]
 pub struct Links {
+    entities: u64,
     load: Load,
     /// Those that have seats.
     agencies: Vec<Link>,
@@ -48,8 +47,10 @@ struct Link {
 }
 
 impl Expected {
-    pub fn against(&self, world: &World, cards: &[Card]) -> Links {
-        let usual = Load::like_an_evacuation(self.entities, self.watchers);
+    /// `loaded` is how many entities the world starts with.
+    pub fn against(&self, world: &World, loaded: u64, cards: &[Card]) -> Links {
+        let entities = self.entities.unwrap_or(loaded);
+        let usual = Load::like_an_evacuation(entities, self.watchers);
         let load = Load {
             crossings_per_s: self.crossings_per_s.unwrap_or(usual.crossings_per_s),
             commands_per_s: self.commands_per_s.unwrap_or(usual.commands_per_s),
@@ -73,32 +74,19 @@ impl Expected {
             Link { agency, needs_mbit_s, has_mbit_s, too_small }
         };
         let agencies = world.edition().agency_ids().map(link).filter(|it| it.needs_mbit_s > 0);
-        Links { load, agencies: agencies.collect() }
+        Links { entities, load, agencies: agencies.collect() }
     }
 }
 
 impl fmt::Display for Links {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.load {
-            Load {
-                crossings_per_s: 0,
-                commands_per_s: 0,
-                reports_per_s: 0,
-                turns_per_s: 0,
-                ..
-            } => {
-                writeln!(f, "Links, for an empty world (say what you expect with --entities):")
-            }
-            Load { crossings_per_s, commands_per_s, reports_per_s: 0, .. } => writeln!(
-                f,
-                "Links, for {crossings_per_s} crossings and {commands_per_s} commands a second:"
-            ),
-            Load { crossings_per_s, commands_per_s, reports_per_s, .. } => writeln!(
-                f,
-                "Links, for {crossings_per_s} crossings, {commands_per_s} commands and \
-                 {reports_per_s} reports a second:"
-            ),
-        }?;
+        let Load { crossings_per_s, commands_per_s, reports_per_s, .. } = self.load;
+        writeln!(
+            f,
+            "Links, for {} entities, with {crossings_per_s} crossings, {commands_per_s} commands and \
+             {reports_per_s} reports a second (say what you expect with --entities):",
+            self.entities
+        )?;
         for Link { agency, needs_mbit_s, has_mbit_s, too_small } in &self.agencies {
             let warning = if *too_small { "WARNING: " } else { "" };
             let has =

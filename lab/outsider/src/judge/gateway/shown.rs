@@ -17,6 +17,7 @@ pub struct Shown {
     vx_mps: f64,
     vy_mps: f64,
     speed_mps: f64,
+    planned_speed_mps: f64,
     pub state: String,
     pub to: Option<RegionId>,
     vehicle: Option<EntityId>,
@@ -48,7 +49,8 @@ impl Shown {
                 .is_some_and(|a| a.name == self.agency)
             && self.attributes == hex::encode(&*entity.attributes)
             && self.tick <= tick
-            && near(self.speed_mps, entity.speed.into())
+            && near(self.planned_speed_mps, entity.speed.into())
+            && (self.speed_mps - self.vx_mps.hypot(self.vy_mps)).abs() < 0.01
             && near(self.x_m + self.vx_mps * seconds, owned.position.x.into())
             && near(self.y_m + self.vy_mps * seconds, owned.position.y.into())
     }
