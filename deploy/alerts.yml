@@ -121,6 +121,14 @@ groups:
           summary: "{{ $value }} servers do not answer {{ $labels.instance }}"
           runbook: a-server-has-stopped
 
+      - alert: BatonGatewayBehind
+        expr: baton_gateway_behind_with_servers > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is behind with what the servers send, and cannot tell how they are"
+          runbook: late-ticks-and-held-borders
+
       - alert: BatonClockWrong
         expr: abs(baton_gateway_clock_error_seconds) > 0.5
         for: 1m

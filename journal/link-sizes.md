@@ -6,7 +6,7 @@ On links of 100 Mbit/s the evacuation once had a p99 handoff of 23 s, and nothin
 buying a larger link would make another world, and no server needs to know it: the pacer finds the size out. The price is that `baton check` can warn
 only of agencies whose cards it has. It says what the others need all the same.
 
-**Where the load comes from.** From the command line. A world that agencies assemble starts empty, so its file says nothing of the load.
+**Where the load comes from.** From the command line, and by default from the entities that the world starts with. The default was once none, and a world with 10,032 entities loaded was then called empty.
 
 **The model** is a price for each tick, crossing, command and turn (`crates/setup/src/link_load.rs`). The prices are from runs of 6 s at `f70e6cc`,
 with 100,000 vehicles in 48 regions on twelve servers, 30 ms apart, and one watcher. Each run adds one kind of load.

@@ -268,7 +268,11 @@ def test_a_layer_of_geoparquet_is_loaded_and_can_be_read_before_the_start(make_w
     (feature,) = gateway.json("/v1/entities.geojson")["features"]
     shown = feature["properties"]
     assert feature["geometry"]["coordinates"] == pytest.approx([150.101, -33.499], abs=1e-7)
-    assert (shown["name"], shown["agency"], shown["planned_speed_mps"]) == ("Bus 1", "agency-2", 12.5)
+    assert (shown["name"], shown["agency"], shown["planned_speed_mps"]) == (
+        "Bus 1",
+        "agency-2",
+        12.5,
+    )
     assert shown["speed_mps"] == 0, "it has yet to depart"
     assert (shown["time"], shown["exercise_s"]) == (None, 0)
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+import struct
 import subprocess
 import time
 from itertools import count, cycle
@@ -18,6 +19,13 @@ from test_map import status_of
 def close_region_0(world, gateway):
     steward = gateway.json("/v1/world")["regions"][0]["steward"]
     world.run("send", "close", 0, "vehicle", "--agency", steward)
+
+
+def is_known_closed(replay, tick):
+    """Region 0 is closed at this tick. The replay may not know that yet, but must not deny it."""
+    told = replay.json(f"/v1/status?at={tick}")["regions"][0]
+    assert told["closed"] or told["health"] == "unknown"
+    return told["closed"]
 
 
 def open_card(page, name):
@@ -39,6 +47,11 @@ def test_a_card_and_taks_remarks_name_the_borrower_and_then_its_heir(make_world,
     card = open_card(page, "Engine")
     expect(card.locator(".commander")).to_have_text("agency-4")
     expect(card).to_contain_text(re.compile(r"Lent by\s*agency-0"))
+    expect(page.locator(".search li")).to_contain_text(
+        re.compile(r"lent by agency-0 to\s*agency-4")
+    )
+    view = gateway.open("/v1/view?by_commander=true").read()
+    assert struct.unpack_from("<dffffH", view, 40)[-1] == 4
     eventually(lambda: b"Commanded by agency-4." in gateway.open("/v1/cot").read(), "the borrower")
 
     eventually(lambda: status_of(world).returncode == 0, "the servers to vote")
@@ -67,18 +80,18 @@ def test_a_replay_of_many_regions_shows_the_closures_and_the_card_of_its_own_tim
     card = open_card(page, "Engine")
     expect(card.locator("h3")).to_have_text("Engine 7")
     slider.fill("0")
-    expect(card).to_contain_text("there is no entity")
+    expect(card).to_contain_text("There is no entity")
     expect(card.locator("h3")).to_have_text("Not found")
     expect(card.locator(".owner")).to_have_count(0)
 
     def as_in_a_world_too_large_to_load(route):
         status = route.fetch().json()
-        status["regions"][0]["tick"] = 0
+        status["regions"][0] |= {"health": "unknown", "tick": None, "closed": []}
         route.fulfill(json=status)
 
     page.route("**/v1/status*", as_in_a_world_too_large_to_load)
     slider.fill(str(last))
-    expect(page.locator(".headline")).to_contain_text("closures as of T+00:00:00")
+    expect(page.locator(".headline")).to_contain_text("closures of 1 region not known yet")
     page.unroute_all(behavior="ignoreErrors")
 
 
@@ -108,11 +121,7 @@ def test_after_a_jump_a_replay_says_that_its_closures_are_from_before(make_world
     expect(page.locator(".headline")).to_have_text("Replay, paused")
 
 
-B743 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B743")
-
-
-@pytest.mark.parametrize("rests", [True, pytest.param(False, marks=B743)])
-def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world, rests):
+def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world):
     world = make_world("--grid", "17x16", "--tick-hz", 2)
     live = world.gateway()
     eventually(lambda: live.json("/v1/time")["exercise_s"] > 4, "a tick for each viewer")
@@ -126,9 +135,10 @@ def test_a_replay_of_a_large_world_has_the_closures_of_its_own_time(make_world, 
     def regions(tick):
         return replay.json(f"/v1/status?at={tick}")["regions"]
 
+    first = regions(last)[0]
+    assert first["closed"] or (first["health"], first["tick"]) == ("unknown", None)
     # Of two ticks in a row, at most one has a checkpoint.
     for tick in (last - 1, last):
-        assert rests or regions(tick)[0]["tick"] == tick, "known issue B743: a checkpoint's"
         eventually(lambda at=tick: {it["tick"] for it in regions(at)} == {at}, "exact counts")
     assert regions(last)[0]["closed"]
 
@@ -142,7 +152,7 @@ def test_a_replay_that_plays_shows_a_closure_that_lasts_to_the_next_checkpoint(m
     world = make_world("--grid", "17x16", "--tick-hz", 5)
     live = world.gateway()
     close_region_0(world, live)
-    closed = live.json("/v1/time")["tick_due"]
+    closed = live.json("/v1/snapshot?region=0")["tick"]
     world.run("clock", "speed", 10)
     paused = json.loads(world.run("clock", "pause", "--json"))["tick"]
     world.run("clock", "step", max(1_400 - paused, 1))
@@ -162,12 +172,7 @@ def test_a_replay_that_plays_shows_a_closure_that_lasts_to_the_next_checkpoint(m
     replay = world.gateway("--replay", world.folder / "kept", "--with", world.folder / "first")
     ticks = count(closed)
 
-    def is_exact():
-        told = replay.json(f"/v1/status?at={(tick := next(ticks))}")["regions"][0]
-        return told["closed"] and told["tick"] == tick
-
-    # Of two ticks in a row, at most one has a checkpoint.
-    eventually(lambda: is_exact() and is_exact(), "the closure")
+    eventually(lambda: is_known_closed(replay, next(ticks)), "the closure")
 
 
 def test_a_replay_that_plays_shows_a_closure_that_no_checkpoint_has(make_world):
@@ -186,7 +191,7 @@ def test_a_replay_that_plays_shows_a_closure_that_no_checkpoint_has(make_world):
     def is_shown():
         # No tick is asked for twice, and they outlast the wait.
         time.sleep(PATIENCE_S / 150)
-        return replay.json(f"/v1/status?at={next(ticks)}")["regions"][0]["closed"]
+        return is_known_closed(replay, next(ticks))
 
     eventually(is_shown, "the closure")
 
@@ -281,7 +286,7 @@ def test_a_gateway_that_has_heard_no_server_shows_no_time(make_world, page):
         server.kill()
     page.goto(world.gateway("--web", MAP).map_link)
     expect(page.locator("header dt").last).to_have_text("tick ?")
-    expect(page.locator(".log li time").first).to_have_text("?")
+    expect(page.locator(".log li time").first).to_have_text("already")
     expect(page.locator("body")).not_to_contain_text("T+00")
 
 

@@ -104,7 +104,8 @@ def test_a_card_says_why_old_handoffs_are_not_shown(make_world, page):
     page.route("**/v1/entities/*", as_two_minutes_later)
     page.goto(gateway.map_link)
     card = select(page, 1300, 500)
-    expect(card).to_contain_text("The servers no longer keep older ones")
+    expect(card).to_contain_text("The map looks back only 120 s of the exercise.")
+    expect(card.locator("code")).to_have_text("baton custody")
     expect(card.locator("h2")).to_have_text("1 handoff")
     page.unroute_all(behavior="ignoreErrors")
 

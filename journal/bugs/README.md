@@ -15,12 +15,10 @@ open at format 10.
 - [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
-- [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints
 - [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew
 - [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link
 - [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars
 - [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late
-- [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again
 - [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions
@@ -33,7 +31,6 @@ open at format 10.
 - [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a closed border keeps refusing
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
-- [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
 - [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock
 - [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
@@ -50,7 +47,6 @@ open at format 10.
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
-- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
 - [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
 - [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
 - [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
@@ -207,6 +203,7 @@ open at format 10.
 - [B738](B738-from-now-in-an-outage.md): `baton-sumo --from-now` in an outage began the traffic late
 - [B739](B739-a-waiting-container-ends-sumo-early.md): From a saved state with a waiting container, `baton-sumo` ends early
 - [B741](B741-removals-of-things-outside.md): A bridge that started in a halt kept removing things outside the world
+- [B743](B743-a-large-replay-has-old-closures.md): A replay of a large world shows the closures of its last checkpoints
 - [B745](B745-a-new-link-throws-a-track-ahead.md): After a new link, a slow phone's track is thrown ahead
 - [B746](B746-a-departed-thing-stays.md): A thing that left the world while the bridge was down stays
 - [B801](B801-the-gateways-service-kept-a-retired-key.md): The gateway's service kept a retired key
@@ -230,6 +227,7 @@ open at format 10.
 - [B901](B901-a-rider-kept-its-own-altitude.md): A rider went out to DIS and TAK at its own old altitude
 - [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander
 - [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
+- [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again
 - [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
 - [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
 - [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
@@ -484,6 +482,7 @@ open at format 10.
 - [G1040](G1040-a-waiting-row-from-an-outage-undid-a-later-one.md): A row that still waited at the resume undid a later one
 - [G1042](G1042-waiting-tables-ran-the-gateway-out-of-memory.md): Tables that waited their turn ran the gateway out of memory
 - [G1100](G1100-reported-ahead-at-the-edge.md): An entity that was reported ahead as it entered the world ran ahead of its line
+- [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge
 - [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
 - [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
@@ -497,6 +496,7 @@ open at format 10.
 - [K11](K11-the-audit-spoke-of-a-tick-that-it-lacked.md): The audit spoke of a tick that it had not seen
 - [K14](K14-a-replay-followed-one-side-of-a-fork.md): A replay followed one side of a fork in silence
 - [K19](K19-two-untried-cases-of-changed-rosters.md): Two cases of changed rosters had never been tried
+- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
 - [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good

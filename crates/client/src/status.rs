@@ -85,16 +85,23 @@ impl Survey {
 }
 
 #[derive(Default)]
-pub(crate) struct Surveys(Vec<Survey>);
+pub(crate) struct Surveys {
+    open: Vec<Survey>,
+    /// The servers that may yet answer a survey that has ended: on which connection, and when it ended.
+    /// An answer does not name its question, so a late one would pass for the next survey's, and its old
+    /// ticks for lag. Such a server is not asked again until that answer has come, or cannot.
+    overdue: BTreeMap<ServerId, (Connection, Moment)>,
+}
 
 impl Surveys {
     pub fn add(&mut self, ticket: Ticket, servers: &[ServerId], deadline: Moment) {
         let questions = servers.iter().map(|server| (*server, Question::default())).collect();
-        self.0.push(Survey { ticket, began: None, deadline, questions });
+        self.open.push(Survey { ticket, began: None, deadline, questions });
     }
 
     pub fn on_status(&mut self, server: ServerId, status: ServerStatus, verifier: &mut Verifier) {
-        let mut questions = self.0.iter_mut().filter_map(|s| s.questions.get_mut(&server));
+        self.overdue.remove(&server);
+        let mut questions = self.open.iter_mut().filter_map(|s| s.questions.get_mut(&server));
         if let Some(question) = questions.find(|q| q.asked.is_some() && !q.is_answered) {
             question.is_answered = true;
             question.report = Some(Report::check(server, status, verifier));
@@ -109,15 +116,25 @@ impl Surveys {
                 question.press(*server, servers);
                 if !question.is_answered {
                     servers.want(now, *server);
-                    servers.ask_once(*server, &mut question.asked, || Request::Status);
+                    let may_be_late = self.overdue.get(server).is_some_and(|(asked, ended)| {
+                        servers.connection(*server) == Some(*asked)
+                            && !servers.has_left(*server)
+                            && !servers.has_read(now, *server, *ended)
+                    });
+                    if !may_be_late {
+                        servers.ask_once(*server, &mut question.asked, || Request::Status);
+                    }
                     is_waiting |= !servers.is_lost(now, *server);
                 }
             }
             !is_waiting || now.steady >= survey.deadline
         };
-        for survey in Vec::from_iter(self.0.extract_if(.., is_over)) {
+        for survey in Vec::from_iter(self.open.extract_if(.., is_over)) {
+            let unanswered = survey.questions.iter().filter(|(_, it)| !it.is_answered);
+            let overdue = unanswered.filter_map(|(id, it)| Some((*id, (it.asked?, now.steady))));
+            self.overdue.extend(overdue);
             updates.push(now, News::Status(survey.ticket, survey.into_reports(now, servers)));
         }
-        self.0.iter().map(|survey| survey.deadline).fold(Moment::NEVER, Moment::min)
+        self.open.iter().map(|survey| survey.deadline).fold(Moment::NEVER, Moment::min)
     }
 }

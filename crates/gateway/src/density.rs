@@ -9,10 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, Mirror};
+use baton_client::{Client, Error, Mirror};
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 use serde::Serialize;
+use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
     filter::Filter,
@@ -23,8 +24,12 @@ use crate::{
 
 const IDLE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(5);
+/// So many regions are played on to a pause at once. All of a large world's would put the gateway behind.
+static PLAYERS: Semaphore = Semaphore::const_new(8);
+/// A region that keeps a player waiting for this long gives up its turn.
+const PLAY_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Where everything was at each wanted region's newest checkpoint.
+/// Where everything was at each wanted region's newest checkpoint, or at the tick at which the clock is paused.
 #[derive(Default)]
 pub struct Census(Mutex<BTreeMap<RegionId, Entry>>);
 
@@ -94,18 +99,33 @@ impl Census {
         let world = client.world();
         let Limits { checkpoint_ticks, checkpoint_delay_ticks, .. } = *world.limits();
         let mut next = Tick(0);
+        let mut counted = None;
         while !self.forget_if_idle(region) {
-            if client.time().tick >= next
+            let time = client.time();
+            let is_paused = time.is_confirmed() && matches!(time.phase, Phase::Paused { .. });
+            if is_paused && counted.is_some_and(|tick| tick < time.tick) {
+                if let Ok(count) = count_at(&client, region, time.tick).await {
+                    counted = Some(self.keep(region, count));
+                }
+            } else if time.tick >= next
                 && let Ok(checkpoint) =
                     client.checkpoint(region, Tick::NEVER, CHECKPOINT_TIME).await
             {
                 let world = world.clone();
                 let count = blocking(move || Count::new(&Mirror::new(&world, checkpoint))).await;
                 next = count.tick.plus(checkpoint_ticks).plus(checkpoint_delay_ticks);
-                self.entries().entry(region).and_modify(|entry| entry.count = Some(count.into()));
+                if counted.is_none_or(|tick| tick < count.tick) {
+                    counted = Some(self.keep(region, count));
+                }
             }
             tokio::time::sleep(RETRY).await;
         }
+    }
+
+    fn keep(&self, region: RegionId, count: Count) -> Tick {
+        let tick = count.tick;
+        self.entries().entry(region).and_modify(|entry| entry.count = Some(count.into()));
+        tick
     }
 
     fn forget_if_idle(&self, region: RegionId) -> bool {
@@ -116,6 +136,21 @@ impl Census {
     fn entries(&self) -> MutexGuard<'_, BTreeMap<RegionId, Entry>> {
         self.0.lock().expect("counting does not panic")
     }
+}
+
+/// No checkpoint comes in a pause, so the region is played on from its last one.
+async fn count_at(client: &Client, region: RegionId, tick: Tick) -> Result<Count, Error> {
+    let _turn = PLAYERS.acquire().await;
+    let (world, checkpoint) =
+        (client.world().clone(), client.checkpoint(region, tick, PLAY_PATIENCE).await?);
+    let mut mirror = blocking(move || Mirror::new(&world, checkpoint)).await;
+    let blocks = client.subscribe(region, Some(mirror.tick().next()))?;
+    while mirror.tick() < tick {
+        let block = timeout(PLAY_PATIENCE, blocks.next_async()).await;
+        let block = block.map_err(|_| Error::TimedOut(vec![region]))??;
+        mirror.apply_until(&block, tick)?;
+    }
+    Ok(blocking(move || Count::new(&mirror)).await)
 }
 
 impl Count {

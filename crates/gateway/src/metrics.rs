@@ -77,6 +77,11 @@ pub fn text(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<Str
         ("watched_regions", "Regions, summed over the open watches", reads.watched_regions),
         ("searches", "Finds that are asking the servers", reads.searches),
         ("unreachable_servers", "Servers that do not answer", status.unreachable.len()),
+        (
+            "behind_with_servers",
+            "Servers whose answers this gateway has yet to read",
+            status.behind_with.len(),
+        ),
     ] {
         gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(count as f64);
     }
@@ -100,7 +105,7 @@ pub fn text(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<Str
         Ok(())
     };
     by_region("region_ok", "Whether it is reachable and on time", |it| {
-        Some((it.health() == api::Health::Ok).into())
+        (it.health() != api::Health::Unknown).then(|| (it.health() == api::Health::Ok).into())
     })?;
     by_region("region_lag_seconds", "How far it is behind the clock", |it| {
         it.lag_ms.map(|ms| f64::from(ms) / 1e3)

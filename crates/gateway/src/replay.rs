@@ -1,7 +1,7 @@
 //! A recording in place of the servers. It feeds the same mirror, and each request names its own time.
 //!
 //! `source` gives the mirror its checkpoints and blocks, a `playhead` is one reader's clock, and `survey`
-//! counts regions for a status or a density. `closures` tells it which of them are worth loading.
+//! counts regions for a status or a density. `closures` reads what they are closed to.
 
 mod closures;
 mod playhead;

@@ -49,16 +49,26 @@ impl Surveyor {
             (asked, reports) = survey().await;
         }
         let mut reports = reports?;
-        reports.extend(client.ask_leavers(&reports, SURVEY_TIME).await?);
+        let mut unread = client.behind_with(&reports);
+        let leavers = client.ask_leavers(&reports, SURVEY_TIME).await?;
+        unread.extend(client.behind_with(&leavers));
+        reports.extend(leavers);
         // The first survey is also what tells the client the time.
         let time = client.time().earlier(&client.schedule(), asked.elapsed());
         let due = time.tick;
         let offered = reports.iter().flat_map(|(_, report)| report).flat_map(|r| &r.convictions);
         offered.chain(&own_convictions(client)).for_each(|it| memory.note(it, due));
 
-        memory.alarms.update(world, &reports).iter().for_each(|news| tracing::warn!("{news}"));
+        let news = memory.alarms.update(world, &reports, &unread);
+        news.iter().for_each(|news| tracing::warn!("{news}"));
+        let was_behind = memory.last.as_ref().is_some_and(|(_, it)| !it.behind_with.is_empty());
+        match (was_behind, !unread.is_empty()) {
+            (false, true) => tracing::warn!("this gateway is behind with what the servers send"),
+            (true, false) => tracing::warn!("this gateway has caught up"),
+            _ => {}
+        }
 
-        let silent = reports.iter().filter(|(_, report)| report.is_none());
+        let silent = reports.iter().filter(|(it, report)| report.is_none() && !unread.contains(it));
         let evidence = memory.evidence.iter().map(|((region, offence, by), seen)| {
             outgoing::evidence(world, (*region, offence), by, *seen)
         });
@@ -68,7 +78,8 @@ impl Surveyor {
             clock_error_s: time.clock_error.map(ClockError::seconds),
             clock_warning: time.clock_warning(),
             clock: time.is_confirmed().then(|| clock::describe(client, due, time.phase)),
-            regions: regions(world, (due, time.phase), &reports),
+            regions: regions(world, (due, time.phase), &reports, &unread),
+            behind_with: outgoing::servers(world, &unread),
             unreachable: silent.map(|(server, _)| outgoing::server(world, *server)).collect(),
             evidence: evidence.collect(),
         });
@@ -100,8 +111,17 @@ fn regions(
     world: &World,
     time: (Tick, Phase),
     reports: &[(ServerId, Option<Report>)],
+    unread: &[ServerId],
 ) -> Vec<api::RegionStatus> {
-    GroupReport::all(world, reports).iter().map(|group| region(world, time, group)).collect()
+    let judge = |group: &GroupReport| match group.awaits(world, unread) {
+        true => api::RegionStatus {
+            region: group.region.0.into(),
+            health: Health::Unknown.into(),
+            ..api::RegionStatus::default()
+        },
+        false => region(world, time, group),
+    };
+    GroupReport::all(world, reports).iter().map(judge).collect()
 }
 
 fn region(world: &World, (due, phase): (Tick, Phase), group: &GroupReport) -> api::RegionStatus {
@@ -210,7 +230,22 @@ mod tests {
     fn west_while(phase: Phase, reports: [Option<Report>; 4]) -> api::RegionStatus {
         let world = Fixture::grid(2, 1, 1).world;
         let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-        regions(&world, (Tick(100), phase), &reports).remove(0)
+        regions(&world, (Tick(100), phase), &reports, &[]).remove(0)
+    }
+
+    #[test]
+    fn a_region_is_not_blamed_for_answers_that_the_gateway_has_yet_to_read() {
+        let world = Fixture::grid(2, 1, 1).world;
+        let health = |answered: u16, unread: &[u16]| {
+            let said = |it: u16| (ServerId(it), says(100, 0, 5, 0).filter(|_| it < answered));
+            let unread = Vec::from_iter(unread.iter().copied().map(ServerId));
+            let time = (Tick(100), Phase::Paused { resumes_us: None });
+            regions(&world, time, &[0, 1, 2, 3].map(said), &unread)[0].health()
+        };
+        assert_eq!(health(0, &[0, 1, 2, 3]), Health::Unknown);
+        assert_eq!(health(2, &[2]), Health::Unknown);
+        assert_eq!(health(3, &[3]), Health::Ok);
+        assert_eq!(health(0, &[0]), Health::Unreachable, "three are silent, whatever it says");
     }
 
     #[test]

@@ -46,7 +46,9 @@ export async function request(path: string, init: Init = { headers: meant }): Pr
     const shown = await credentials();
     const headers = { ...init.headers, ...shown.headers };
     const signal = AbortSignal.timeout(TIMEOUT_MS);
-    const response = await fetch(url, { ...init, ...caution, headers, signal });
+    const response = await fetch(url, { ...init, ...caution, headers, signal }).catch(() => {
+      throw new Error("the gateway does not answer");
+    });
     const isProven = shown.isProven(response);
     if (response.ok && isProven) return response;
     const body = await response.json().catch(() => null);

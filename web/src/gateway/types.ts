@@ -32,6 +32,7 @@ export interface World {
   agency: string;
   tick_hz: number;
   speed_max: number;
+  handoff_ticks: number;
   role: "view" | "command" | "control";
   f: number;
   bounds: Area;
@@ -81,7 +82,7 @@ export interface Throttle {
 
 export interface RegionStatus {
   region: number;
-  health: "ok" | "lagging" | "no_quorum" | "unreachable";
+  health: "ok" | "lagging" | "no_quorum" | "unreachable" | "unknown";
   tick: number | null;
   lag_ms: number | null;
   leader: Server | null;
@@ -119,6 +120,8 @@ export interface Status {
   clock: Clock | null;
   regions: RegionStatus[];
   unreachable: Server[];
+  /** Not empty if the gateway is behind. It then knows nothing of these servers. */
+  behind_with: Server[];
   evidence: Evidence[];
   clock_warning?: string | null;
 }
@@ -142,6 +145,7 @@ export interface Entity extends Place {
   /** Absent if it is normal. */
   priority?: (typeof PRIORITIES)[number];
   tags?: string[];
+  offered_to?: string | null;
   lent_to?: string | null;
 }
 

@@ -23,6 +23,7 @@ export interface View {
   y: Float32Array;
   vx: Float32Array;
   vy: Float32Array;
+  /** The borrower, if it is lent: the map asks with `by_commander`. */
   agency: Uint16Array;
   region: Uint16Array;
   staleRegions: Uint16Array;

@@ -62,7 +62,8 @@ function RegionLabel({
 }: Props & { region: Region }) {
   const place = onScreen(map, degreesOf(picture.world, bounds));
   const condition = picture.conditions.value[region];
-  const { regions, unreachable } = picture.status.value;
+  const status = picture.status.value;
+  const { regions, unreachable } = status;
   const { leader, lag_ms, voting, closed } = regions[region];
   // A group without a quorum cannot replace a leader that has died, and goes on naming it.
   const isLed = leader && !unreachable.some(({ server }) => server === leader.server);
@@ -80,7 +81,7 @@ function RegionLabel({
           <b>{region}</b>
           {isKnown && isLed && <ServerTag picture={picture} server={leader} />}
           {isKnown && <span class="lag">{lag(lag_ms)}</span>}
-          {isKnown && isAtRisk(picture.world, regions[region]) && (
+          {isKnown && isAtRisk(picture.world, status, region) && (
             <span class="risk">{`${voting}/${group.length}`}</span>
           )}
         </span>

@@ -90,6 +90,9 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
     if (to) map.jumpTo({ center: [unwrapped(picture.world, to[0]), to[1]], zoom });
   });
   map.on("remove", stopSteering);
+  map.on("dragstart", () => {
+    picture.isFollowing.value = false;
+  });
   animate(map, picture);
   return map;
 }
@@ -116,6 +119,18 @@ export function closeMap(map: MapLibreMap) {
   history.replaceState(null, "", address);
 }
 
+/** Keeps the selected entity in the middle, if the viewer follows it and is not zooming. */
+function keepUp(map: MapLibreMap, picture: Picture) {
+  const reckoning = picture.reckoning.peek();
+  const row = reckoning?.rowOf(picture.selected.peek() ?? -1);
+  if (!picture.isFollowing.peek() || !reckoning || row === undefined || map.isMoving()) return;
+  const positions = reckoning.at(performance.now());
+  const [lon, lat] = picture.projection.degrees([positions.x(row), positions.y(row)]);
+  const { lng: wasLon, lat: wasLat } = map.getCenter();
+  const center: Pair = [unwrapped(picture.world, lon), lat];
+  if (center[0] !== wasLon || lat !== wasLat) map.jumpTo({ center });
+}
+
 function animate(map: MapLibreMap, picture: Picture) {
   // Antialiasing would smooth the edges of what is drawn. It is off because it adds work to every
   // frame, and some displays draw in software. Neither the gain nor the cost was measured. Turn it
@@ -136,6 +151,7 @@ function animate(map: MapLibreMap, picture: Picture) {
   let shown: Layer[] = [];
   let next = 0;
   const frame = () => {
+    keepUp(map, picture);
     const layers = [
       density.value ?? [],
       outlines,

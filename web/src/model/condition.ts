@@ -10,6 +10,7 @@ export const CONDITION_WORDS: Record<Condition, string> = {
   lagging: "lagging",
   no_quorum: "no quorum",
   unreachable: "unreachable",
+  unknown: "the gateway is behind",
   behind: "not heard from",
   loading: "not loaded yet",
   silent: "no contact",
@@ -21,18 +22,28 @@ export function conditions(
   inContact: boolean,
   unheard: number[],
   loading: number[] = [],
+  isReplay = false,
 ): Condition[] {
   return status.regions.map(({ region, health }) => {
     if (!inContact) return "silent";
-    if (health !== "ok") return health;
+    // A replay that has yet to read a region's closure can still show its entities.
+    if (health !== "ok" && !(isReplay && health === "unknown")) return health;
     if (loading.includes(region)) return "loading";
-    return unheard.includes(region) ? "behind" : "ok";
+    if (!unheard.includes(region)) return "ok";
+    return status.behind_with.length > 0 ? "unknown" : "behind";
   });
 }
 
+/** Whether the status says nothing of the region's closure, borders or replicas. */
+export function isUnheard({ health }: RegionStatus): boolean {
+  return health === "unreachable" || health === "unknown";
+}
+
 /** Whether a region goes on with fewer than all its replicas voting, and so can bear fewer faults. */
-export function isAtRisk(world: World, { region, health, voting }: RegionStatus): boolean {
-  return health === "ok" && voting < world.regions[region].group.length;
+export function isAtRisk(world: World, { regions, behind_with }: Status, region: number): boolean {
+  const [{ health, voting }, { group }] = [regions[region], world.regions[region]];
+  const unread = behind_with.filter(({ server }) => group.some((it) => it.server === server));
+  return health === "ok" && voting + unread.length < group.length;
 }
 
 /** Both directions of a border at once. */
@@ -40,6 +51,14 @@ export interface Hold {
   between: [number, number];
   waiting: number;
   severed: boolean;
+}
+
+/** A status, with what was last heard of the closures of which it says nothing. */
+export function withLastWord(now: Status, before: Status): Status {
+  const regions = now.regions.map((it) =>
+    isUnheard(it) ? { ...it, closed: before.regions[it.region].closed } : it,
+  );
+  return { ...now, regions };
 }
 
 export function holds(status: Status): Hold[] {

@@ -23,7 +23,16 @@ function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): S
     ...well,
     ...changes[region],
   }));
-  return { tick_due: 40, unix_ms: 0, clock: null, regions, unreachable: [], evidence: [], ...more };
+  return {
+    tick_due: 40,
+    unix_ms: 0,
+    clock: null,
+    regions,
+    unreachable: [],
+    behind_with: [],
+    evidence: [],
+    ...more,
+  };
 }
 
 const told = (before: Status | null, now: Status) => incidents(before, now).map(({ text }) => text);
@@ -93,4 +102,22 @@ test("servers are not blamed when the gateway reaches none", () => {
   const unheard = { health: "unreachable" as const, voting: 0 };
   const cutOff = status([unheard, unheard], { unreachable: [POLICE] });
   expect(told(status([]), cutOff)[0]).toBe("server 0 (police) cannot be reached from the gateway");
+});
+
+test("what was so before the page looked is not dated to when it did", () => {
+  const closed = status([{}, { closed: ["person"] }]);
+  const dated = (before: Status | null, isAfterGap = false) =>
+    incidents(before, closed, isAfterGap).map((it) => it.dated);
+  expect([dated(null), dated(status([]), true), dated(status([]))].flat()).toEqual([
+    "already",
+    "by",
+    "at",
+  ]);
+});
+
+test("a gateway that is behind blames itself, and no server or region", () => {
+  const behind = status([{ health: "unknown" }], { behind_with: [POLICE] });
+  expect(told(status([]), behind)).toEqual(["the gateway is behind the servers"]);
+  expect(told(behind, status([]))).toEqual(["the gateway has caught up"]);
+  expect(conditions(behind, true, [1])).toEqual(["unknown", "unknown"]);
 });

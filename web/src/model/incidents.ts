@@ -1,13 +1,15 @@
 /** The log: what changed from one status to the next. */
 
 import type { RegionStatus, Server, Status } from "../gateway/types";
-import { CONDITION_WORDS, holds, throttles } from "./condition";
+import { CONDITION_WORDS, holds, isUnheard, throttles } from "./condition";
 import { clockState, closure, count, regionNames, serverName } from "./words";
 
 export interface Incident {
   /** Null if the gateway does not know the time. */
   tick: number | null;
   unixMs: number;
+  /** `already`: it was so when the page first looked. `by`: it happened while the page could not see. */
+  dated: "at" | "by" | "already";
   tone: "good" | "plain" | "held" | "bad" | "lie";
   text: string;
 }
@@ -19,13 +21,16 @@ export function contact(last: Status, isAnswered: boolean): Incident {
   const [tone, text]: Finding = isAnswered
     ? ["good", "the gateway answers again"]
     : ["bad", "the gateway stopped answering"];
-  return { tick: last.clock && last.tick_due, unixMs: last.unix_ms, tone, text };
+  return { tick: last.clock && last.tick_due, unixMs: last.unix_ms, dated: "at", tone, text };
 }
 
-/** With no status before, all that is wrong is news. */
-export function incidents(before: Status | null, now: Status): Incident[] {
+/** With no status before, all that is wrong is news. `isAfterGap` if the page has missed some since. */
+export function incidents(before: Status | null, now: Status, isAfterGap = false): Incident[] {
+  const wasBlind = isAfterGap || before?.behind_with.length;
+  const dated = !before ? "already" : wasBlind ? "by" : "at";
   const findings = [
     phase,
+    behind,
     servers,
     leaders,
     regions,
@@ -38,6 +43,7 @@ export function incidents(before: Status | null, now: Status): Incident[] {
   return findings.map(([tone, text]) => ({
     tick: now.clock && now.tick_due,
     unixMs: now.unix_ms,
+    dated,
     tone,
     text,
   }));
@@ -46,6 +52,14 @@ export function incidents(before: Status | null, now: Status): Incident[] {
 function phase(before: Status | null, { clock }: Status): Finding[] {
   if (!before?.clock || !clock || clockState(before.clock) === clockState(clock)) return [];
   return [[clock.phase === "interrupted" ? "bad" : "plain", `the world is ${clockState(clock)}`]];
+}
+
+function behind(before: Status | null, now: Status): Finding[] {
+  const [was, is] = [Boolean(before?.behind_with.length), now.behind_with.length > 0];
+  if (was === is) return [];
+  return [
+    is ? ["held", "the gateway is behind the servers"] : ["good", "the gateway has caught up"],
+  ];
 }
 
 function servers(before: Status | null, now: Status): Finding[] {
@@ -73,9 +87,11 @@ function leaders(before: Status | null, now: Status): Finding[] {
 }
 
 function regions(before: Status | null, now: Status): Finding[] {
-  const changed = regionsBy(now, ({ region, health }) =>
-    health === (before?.regions[region].health ?? "ok") ? null : health,
-  );
+  const changed = regionsBy(now, ({ region, health }) => {
+    const was = before?.regions[region].health ?? "ok";
+    // That the gateway was behind is told once, and is no news of the region.
+    return health === "unknown" || health === (was === "unknown" ? "ok" : was) ? null : health;
+  });
   return changed.map(([health, which]) => [
     health === "ok" ? "good" : "bad",
     `${regionNames(which)}: ${CONDITION_WORDS[health]}`,
@@ -83,10 +99,11 @@ function regions(before: Status | null, now: Status): Finding[] {
 }
 
 function closures(before: Status | null, now: Status): Finding[] {
-  const changed = regionsBy(now, ({ region, health, closed }) => {
+  const changed = regionsBy(now, (it) => {
+    const { region, closed } = it;
     // A region that cannot be reached reports no closure, which does not make it open.
     const isNews = `${closed}` !== `${before?.regions[region].closed ?? []}`;
-    return isNews && health !== "unreachable" ? closure(closed) : null;
+    return isNews && !isUnheard(it) ? closure(closed) : null;
   });
   return changed.map(([state, which]) => ["plain", `${regionNames(which)}: ${state}`]);
 }
@@ -95,7 +112,7 @@ function borders(before: Status | null, now: Status): Finding[] {
   const [was, is] = [before ? holds(before).length : 0, holds(now).length];
   if (was === 0 && is > 0) return [["held", "crossings are being held"]];
   // A region that cannot be reached reports no borders, which does not make them open.
-  const allHeard = now.regions.every(({ health }) => health !== "unreachable");
+  const allHeard = !now.regions.some(isUnheard);
   return was > 0 && is === 0 && allHeard ? [["good", "every border is open again"]] : [];
 }
 

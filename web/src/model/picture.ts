@@ -4,6 +4,7 @@ import { computed, effect, signal } from "@preact/signals";
 import { getJson, type Poll, poll, Refusal, request } from "../gateway/http";
 import {
   type Density,
+  type Entity,
   type Found,
   KINDS,
   type Kind,
@@ -11,10 +12,11 @@ import {
   type World,
 } from "../gateway/types";
 import { decodeView, type View } from "../gateway/view";
-import { conditions, holds, liars } from "./condition";
+import { conditions, holds, liars, withLastWord } from "./condition";
 import { fitsAsEntities } from "./detail";
 import { Freshness } from "./freshness";
 import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
+import { isAbsence, justBefore, lastListed } from "./glimpse";
 import { contact, type Incident, incidents } from "./incidents";
 import { atShown, type Cue, Playhead } from "./playhead";
 import { Reckoning } from "./reckoning";
@@ -54,6 +56,8 @@ export class Picture {
   readonly selected = signal<number | null>(null);
   /** The longitude and latitude that the camera was last sent to. */
   readonly destination = signal<Pair | null>(null);
+  /** Whether the camera keeps the selected entity in its middle. */
+  readonly isFollowing = signal(false);
   readonly search = new Search();
 
   readonly status;
@@ -66,7 +70,9 @@ export class Picture {
   readonly trails = signal<Trail[]>([]);
   readonly found = signal<Found | null>(null);
   readonly viewProblem = signal<string | null>(null);
-  readonly foundProblem = signal<string | null>(null);
+  readonly foundProblem = signal<Error | null>(null);
+  /** The selected entity as it was last seen by other means than a find. */
+  readonly glimpse = signal<Entity | null>(null);
   /** Why `found` may lack handoffs that the servers have: they are awaited, or cannot be read. */
   readonly handoffsProblem = signal<string | null>(null);
 
@@ -77,7 +83,13 @@ export class Picture {
     const [unheard, loading] = [this.unheard, this.loading].map(({ value }) =>
       value.split(",").filter(Boolean).map(Number),
     );
-    return conditions(this.status.value, this.inContact.value, unheard, loading);
+    return conditions(
+      this.status.value,
+      this.inContact.value,
+      unheard,
+      loading,
+      Boolean(this.playhead),
+    );
   });
   readonly holds = computed(() => holds(this.status.value));
   readonly liars = computed(() => liars(this.status.value));
@@ -95,7 +107,15 @@ export class Picture {
     const [id, reckoning] = [this.selected.value, this.reckoning.value];
     if (id === null) return null;
     const row = reckoning?.rowOf(id) ?? -1;
-    return `${id} ${reckoning?.view.region[row]} ${reckoning?.view.state[row]} ${this.playhead?.scene.value}`;
+    return `${id} ${reckoning?.view.region[row]} ${reckoning?.view.state[row]} ${this.playhead?.scene.value} ${this.pace.value}`;
+  });
+  /** About how many seconds of the exercise pass in one, and at least 1. */
+  private readonly pace = computed(() => {
+    const { playhead } = this;
+    const speed = playhead
+      ? playhead.isPlaying.value && playhead.speed.value
+      : this.status.value.clock?.speed;
+    return Math.max(speed || 1, 1);
   });
   private readonly showsEntities = computed(() => {
     // Density knows nothing of labels.
@@ -104,6 +124,8 @@ export class Picture {
     return !box || (!this.wantsDensity.value && fitsAsEntities(this.world, this.status.value, box));
   });
 
+  /** The entity to which the camera is to go once a find has said where it is now. */
+  private sought: number | null = null;
   private readonly stops: (() => void)[];
 
   /** `earlier` is a picture of the same world with other servers, whose log goes on. */
@@ -123,7 +145,10 @@ export class Picture {
       this.search.follow(this.playhead),
       effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity())),
       this.subject.subscribe(() => {
-        this.found.value = this.foundProblem.value = null;
+        this.found.value = this.foundProblem.value = this.glimpse.value = null;
+      }),
+      this.selected.subscribe(() => {
+        this.isFollowing.value = false;
       }),
       effect(() => this.follow(this.sighting.value)),
     ];
@@ -132,6 +157,16 @@ export class Picture {
   /** It asks for nothing more, and so soon shows everything as stale. */
   close() {
     for (const stop of this.stops) stop();
+  }
+
+  /** Selects an entity that was seen some time ago, and sends the camera after it. */
+  goTo(entity: Entity) {
+    const found = this.found.peek()?.entity;
+    const { lon, lat } = found?.id === entity.id && found.tick > entity.tick ? found : entity;
+    this.sought = this.selected.peek() === entity.id ? null : entity.id;
+    this.selected.value = entity.id;
+    this.glimpse.value = entity;
+    this.destination.value = [lon, lat];
   }
 
   private tell(news: Incident[]) {
@@ -147,16 +182,13 @@ export class Picture {
   }
 
   private followStatus() {
-    const take = ([askedIn, status]: [number, Status]) => {
-      const before = this.status.peek();
-      // A region that cannot be reached reports no closure, which does not make it open.
-      for (const it of this.playhead ? [] : status.regions) {
-        if (it.health === "unreachable") it.closed = before.regions[it.region].closed;
-      }
+    const take = ([askedIn, told]: [number, Status]) => {
+      const [before, isAfterGap] = [this.status.peek(), !this.statusAge.isFresh.peek()];
+      const status = this.playhead ? told : withLastWord(told, before);
       this.status.value = status;
       this.statusTake.value = askedIn;
       this.statusAge.renew();
-      this.tell(incidents(before, status));
+      this.tell(incidents(before, status, isAfterGap));
     };
     const ask = async (): Promise<[number, Status]> => [
       this.playhead?.shown.peek().take ?? 0,
@@ -167,7 +199,11 @@ export class Picture {
 
   private followEntities() {
     const ask = async (filter: string) =>
-      decodeView(await (await request(`v1/view?${filter}&limit=${VIEW_LIMIT}`)).arrayBuffer());
+      decodeView(
+        await (
+          await request(`v1/view?${filter}&limit=${VIEW_LIMIT}&by_commander=true`)
+        ).arrayBuffer(),
+      );
     return this.followScreen(VIEW_EVERY_MS, ask, (answer, isContinued) => {
       const view = answer && this.playhead ? this.played(answer, this.playhead) : answer;
       const before = (isContinued && this.reckoning.peek()) || undefined;
@@ -247,8 +283,8 @@ export class Picture {
 
   /** The entity is asked for by itself, since its handoffs also need the regions that it has left. */
   private follow(sighting: string | null) {
-    if (sighting === null) return;
     const id = this.selected.peek();
+    if (sighting === null || id === null) return;
     const find = (handoffs: number) =>
       getJson<Found>(`v1/entities/${id}?handoffs=${handoffs}${atShown(this.playhead)}`);
     let stopHandoffs: (() => void) | undefined;
@@ -257,6 +293,8 @@ export class Picture {
       const isKnown = before?.entity.hops === found.entity.hops;
       this.found.value = isKnown ? { ...found, handoffs: before.handoffs } : found;
       this.foundProblem.value = null;
+      if (this.sought === id) this.destination.value = [found.entity.lon, found.entity.lat];
+      this.sought = null;
       if (!isKnown) this.handoffsProblem.value = found.entity.hops > 0 ? "Looking for them…" : null;
       if (this.handoffsProblem.peek()) stopHandoffs ??= poll(handoffs);
     };
@@ -277,14 +315,25 @@ export class Picture {
         this.handoffsProblem.value = `They cannot be read now: ${error.message}`;
       },
     };
-    const fail = (error: Error) => {
-      this.foundProblem.value = error.message;
+    const fail = async (error: Error) => {
+      this.foundProblem.value = error;
+      const subject = this.subject.peek();
+      const seen = await this.lookAgain(id, error).catch(() => null);
+      if (seen && subject === this.subject.peek()) this.glimpse.value = seen;
     };
-    const stop = poll({ everyMs: FOUND_EVERY_MS, ask: () => find(0), take, fail });
+    const everyMs = Math.max(FOUND_EVERY_MS / this.pace.peek(), STATUS_EVERY_MS);
+    const stop = poll({ everyMs, ask: () => find(0), take, fail });
     return () => {
       stop();
       stopHandoffs?.();
     };
+  }
+
+  private async lookAgain(id: number, error: Error): Promise<Entity | null> {
+    const { playhead } = this;
+    if (!isAbsence(error)) return lastListed(id, this.reckoning.peek(), atShown(playhead));
+    const isKnown = this.found.peek() || this.glimpse.peek();
+    return playhead && !isKnown ? justBefore(id, playhead.shown.peek().tick) : null;
   }
 }
 

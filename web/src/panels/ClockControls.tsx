@@ -1,10 +1,11 @@
 /** What the clock is doing and, for a page with the control token, the director's buttons. */
 
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { post, Refusal } from "../gateway/http";
 import type { Clock, ClockChange } from "../gateway/types";
 import type { Picture } from "../model/picture";
 import { capitalised, clockState, count } from "../model/words";
+import { Prose } from "./Prose";
 
 const SPEEDS = [0.1, 0.5, 1, 2, 5, 10];
 
@@ -48,6 +49,12 @@ export function ClockControls({ picture, canDirect }: { picture: Picture; canDir
   const state = clock && `${capitalised(clockState(clock))}.${plans(clock)}`;
   // What went wrong with one press is no news once the clock has changed.
   useEffect(() => setProblem(null), [state]);
+  // Nor once a server is back, since it may have been refused for want of that one.
+  const down = useRef(unreachable.length);
+  useEffect(() => {
+    if (unreachable.length < down.current) setProblem(null);
+    down.current = unreachable.length;
+  }, [unreachable.length]);
   // To a viewer, the header says all that there is unless something is planned.
   if (!clock || !(canDirect || plans(clock))) return null;
   const ask = async (change: ClockChange) => {
@@ -86,7 +93,7 @@ export function ClockControls({ picture, canDirect }: { picture: Picture; canDir
       {problem && !isBusy && (
         <output class="bad">
           {unreachable.length > 0 && `${count(unreachable.length, "server")} cannot be reached. `}
-          {problem}
+          <Prose text={problem} />
         </output>
       )}
     </section>

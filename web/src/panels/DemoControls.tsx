@@ -10,11 +10,12 @@ const ACTIONS: [DemoAction, string][] = [
   ["cut", "Cut the network"],
 ];
 
-export function DemoControls({ first }: { first: Demo }) {
+export function DemoControls({ first, onFinish }: { first: Demo; onFinish: () => void }) {
   const [demo, setDemo] = useState(first);
   const [problem, setProblem] = useState<string | null>(null);
   // Being asked is how the demo knows that someone is still watching.
   useEffect(() => poll({ everyMs: 400, ask: () => getJson<Demo>("demo"), take: setDemo }), []);
+  useEffect(() => void (demo.verdict && onFinish()), [demo.verdict]);
   // Why one press was refused is no news once something else is going on.
   useEffect(() => setProblem(null), [demo.doing.join()]);
   const button = (path: string, label: string, isBusy: boolean) => {

@@ -4,9 +4,11 @@ import { useEffect, useRef } from "preact/hooks";
 import type { Certificate, Entity, Found, Server } from "../gateway/types";
 import { State } from "../gateway/view";
 import { agencyCss } from "../map/palette";
+import { isAbsence } from "../model/glimpse";
 import { HANDOFFS_SHOWN, type Picture } from "../model/picture";
 import { capitalised, count, exerciseTime, figure } from "../model/words";
 import { KindSymbol } from "./Legend";
+import { Prose } from "./Prose";
 import { AgencyTag, ServerTag } from "./ServerTag";
 
 export function EntityCard({ picture }: { picture: Picture }) {
@@ -18,13 +20,19 @@ export function EntityCard({ picture }: { picture: Picture }) {
   const close = () => {
     picture.selected.value = null;
   };
-  const entity = found?.entity;
-  const isLive =
-    entity && !picture.foundProblem.value && picture.conditions.value[entity.region] === "ok";
+  const problem = picture.foundProblem.value;
+  const entity = newest([found?.entity, picture.glimpse.value]);
+  const isAbsent = isAbsence(problem);
+  const isLive = found && !problem && picture.conditions.value[found.entity.region] === "ok";
   const state =
     entity &&
-    (crossingSince(picture, entity) ?? (isLive && { words: doing(entity), tick: entity.tick }));
-  const absence = picture.foundProblem.value ? "Not found" : "Asking its region…";
+    !isAbsent &&
+    (waitingSince(picture, entity) ?? { words: doing(entity), tick: entity.tick });
+  const absence = isAbsent ? "Not found" : problem ? `Entity ${id}` : "Asking its region…";
+  const { isFollowing } = picture;
+  const toggleFollowing = () => {
+    isFollowing.value = !isFollowing.value;
+  };
   const hasColour = entity?.kind === "vehicle" || entity?.kind === "aircraft";
   return (
     <section class="entity" ref={card}>
@@ -32,28 +40,51 @@ export function EntityCard({ picture }: { picture: Picture }) {
         {entity && (
           <KindSymbol
             kind={entity.kind}
-            colour={hasColour ? agencyCss(picture.world, entity.agency) : undefined}
+            colour={
+              hasColour ? agencyCss(picture.world, entity.lent_to ?? entity.agency) : undefined
+            }
           />
         )}
         <div>
-          <h3>{found ? (found.name ?? capitalised(found.entity.kind)) : absence}</h3>
+          <h3>{entity ? (entity.name ?? capitalised(entity.kind)) : absence}</h3>
           <p>
             id {id}
             {state && ` · ${state.words} at ${exerciseTime(picture.world, state.tick)}`}
           </p>
         </div>
+        {entity && !isAbsent && (
+          <button
+            type="button"
+            class="follow"
+            aria-pressed={isFollowing.value}
+            onClick={toggleFollowing}
+          >
+            Follow
+          </button>
+        )}
         <button type="button" aria-label="Close" onClick={close}>
           ×
         </button>
       </div>
       {entity && <Label entity={entity} />}
-      {entity && !isLive && (
-        <p class="problem">Stale: as it was at {exerciseTime(picture.world, entity.tick)}.</p>
+      {entity && (found || problem) && !isLive && (
+        <p class="problem">
+          {isAbsent ? "Retired after" : "Stale: as it was at"}{" "}
+          {exerciseTime(picture.world, entity.tick)}.
+        </p>
       )}
-      {picture.foundProblem.value && <p class="problem">{picture.foundProblem.value}</p>}
-      {found && <Custody picture={picture} found={found} />}
+      {problem && !(entity && isAbsent) && (
+        <p class="problem">
+          <Prose text={capitalised(problem.message)} />
+        </p>
+      )}
+      {found && !isAbsent && <Custody picture={picture} found={found} />}
     </section>
   );
+}
+
+function newest(sightings: (Entity | null | undefined)[]): Entity | undefined {
+  return sightings.flatMap((it) => it ?? []).sort((a, b) => b.tick - a.tick)[0];
 }
 
 function Label({ entity: { type, priority, tags = [] } }: { entity: Entity }) {
@@ -62,11 +93,13 @@ function Label({ entity: { type, priority, tags = [] } }: { entity: Entity }) {
 }
 
 /** A find of an entity that is crossing waits for the neighbour, which may be down. A view does not. */
-function crossingSince(picture: Picture, { id, state, tick }: Entity) {
+function waitingSince(picture: Picture, { id, state, tick }: Entity) {
   const reckoning = picture.reckoning.value;
-  if (!reckoning || reckoning.view.tick <= tick || state === "crossing") return undefined;
-  const isCrossing = reckoning.view.state[reckoning.rowOf(id) ?? -1] === State.crossing;
-  return isCrossing ? { words: "crossing a border", tick: reckoning.view.tick } : undefined;
+  if (!reckoning || reckoning.view.tick <= tick || state !== "free") return undefined;
+  const now = reckoning.view.state[reckoning.rowOf(id) ?? -1];
+  const words =
+    now === State.crossing ? "crossing a border" : now === State.held && "held at the border";
+  return words ? { words, tick: reckoning.view.tick } : undefined;
 }
 
 function doing({ state, to, vehicle, vx_mps, vy_mps }: Entity): string {
@@ -76,7 +109,7 @@ function doing({ state, to, vehicle, vx_mps, vy_mps }: Entity): string {
     crossing: `crossing to region ${to}`,
     held: `held at the border with region ${to}`,
     refused: `refused by region ${to}`,
-    aboard: `aboard ${vehicle}`,
+    aboard: `riding in vehicle ${vehicle}`,
     set_aside: "set aside until its id is free",
   }[state];
 }
@@ -104,9 +137,8 @@ function Custody({
   const isPart = handoffs.length > 0 && handoffs.length < entity.hops;
   const shown = isPart ? `, the last ${handoffs.length} shown` : "";
   const areGone = handoffs.length < Math.min(entity.hops, HANDOFFS_SHOWN);
-  const gone = picture.playhead
-    ? "`baton custody` finds the older ones."
-    : "The servers no longer keep older ones. `baton custody` finds them in a recording.";
+  const reachS = Math.round(picture.world.handoff_ticks / picture.world.tick_hz);
+  const gone = `The map looks back only ${figure(reachS)} s of the exercise. \`baton custody\` finds older ones in a recording.`;
   const why = picture.handoffsProblem.value ?? (areGone && gone);
   return (
     <>
@@ -120,6 +152,14 @@ function Custody({
             <dt>{entity.lent_to ? "Lent by" : "Inherited from"}</dt>
             <dd>
               <AgencyTag picture={picture} agency={entity.agency} />
+            </dd>
+          </>
+        )}
+        {entity.offered_to && (
+          <>
+            <dt>Offered to</dt>
+            <dd>
+              <AgencyTag picture={picture} agency={entity.offered_to} />
             </dd>
           </>
         )}
@@ -147,7 +187,11 @@ function Custody({
           </li>
         ))}
       </ol>
-      {why && <p class="quiet">{why}</p>}
+      {why && (
+        <p class="quiet">
+          <Prose text={why} />
+        </p>
+      )}
     </>
   );
 }

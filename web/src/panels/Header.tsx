@@ -18,7 +18,7 @@ import {
 
 export function Header({ picture }: { picture: Picture }) {
   const { world } = picture;
-  const { regions, unreachable, tick_due, unix_ms, clock } = picture.status.value;
+  const { regions, unreachable, behind_with, tick_due, unix_ms, clock } = picture.status.value;
   const tick = picture.playhead?.shown.value.tick ?? tick_due;
   const live = picture.conditions.value.filter((condition) => condition === "ok").length;
   const held = picture.holds.value.length;
@@ -30,7 +30,12 @@ export function Header({ picture }: { picture: Picture }) {
   ]);
   const entities = counts.reduce((sum, n) => sum + n, 0);
   const allHeard = regions.every(({ entities }) => entities !== null);
-  const about = picture.playhead && oldWord(picture) ? "≈ " : "";
+  const isRough =
+    picture.playhead &&
+    (oldWord(picture) || regions.some((it) => it.tick !== null && it.tick < tick_due));
+  const about = isRough ? "≈ " : "";
+  const isBehind = behind_with.length > 0;
+  const isUnsure = picture.conditions.value.includes("unknown");
   const answering = world.servers.length - unreachable.length;
   const [tone, headline] = summary(picture, regions.length - live);
   const stat = (name: string, value: string, warning: string | false = false) => (
@@ -54,17 +59,21 @@ export function Header({ picture }: { picture: Picture }) {
         {stat("entities", `${allHeard ? about : "≥ "}${roughly(entities)}`)}
         {!picture.playhead && (
           <>
-            {stat("regions live", `${live} / ${regions.length}`, live < regions.length && "bad")}
+            {stat(
+              "regions live",
+              `${isUnsure ? "?" : live} / ${regions.length}`,
+              !isUnsure && live < regions.length && "bad",
+            )}
             {stat(
               "servers up",
-              `${answering} / ${world.servers.length}`,
+              `${isBehind ? "?" : answering} / ${world.servers.length}`,
               unreachable.length > 0 && "bad",
             )}
             {stat("borders held", figure(held), held > 0 && "held")}
             {stat(
               "worst lag",
               allHeard ? lag(Math.max(...lags)) : "?",
-              live < regions.length && "bad",
+              !isUnsure && live < regions.length && "bad",
             )}
           </>
         )}
@@ -83,7 +92,13 @@ function summary(picture: Picture, stale: number): [string, string] {
   const held = picture.holds.value.length;
   if (picture.playhead) return replaySummary(picture, picture.playhead);
   if (!picture.inContact.value) return ["bad", "No contact with the gateway"];
-  const { clock } = picture.status.value;
+  const status = picture.status.value;
+  const { clock, regions } = status;
+  const unknown = picture.conditions.value.filter(
+    (it) => it === "unknown" || it === "loading",
+  ).length;
+  if (status.behind_with.length > 0 && stale === unknown)
+    return ["held", "This gateway is behind the servers"];
   if (clock && clock.phase !== "running") {
     const tone = stale > 0 || clock.phase === "interrupted" ? "bad" : "held";
     const trouble = stale > 0 ? `, ${count(stale, "region")} not ready` : "";
@@ -94,11 +109,10 @@ function summary(picture: Picture, stale: number): [string, string] {
   if (stale > 0) return ["bad", `${count(stale, "region")} stale`];
   const all = [...throttles(picture.status.value).values()];
   const own = all.find(({ agency }) => agency === picture.world.agency);
-  if (own) return ["held", `Throttled by ${own.quota}`];
+  if (own) return ["held", `${own.agency} is over a quota in ${regionNames(own.regions)}`];
   if (held > 0) return ["held", `${count(held, "border")} held`];
-  const { regions } = picture.status.value;
   const closed = regions.filter(({ closed }) => closed.length > 0).map(({ region }) => region);
-  const atRisk = regions.filter((region) => isAtRisk(picture.world, region)).length;
+  const atRisk = regions.filter(({ region }) => isAtRisk(picture.world, status, region)).length;
   const notes = [
     ...(closed.length > 0 ? [`${regionNames(closed)} closed`] : []),
     ...(atRisk > 0 ? [`${count(atRisk, "region")} at risk`] : []),
@@ -108,14 +122,18 @@ function summary(picture: Picture, stale: number): [string, string] {
   return ["good", `All regions live${pace}`];
 }
 
-/** A replay of a large world knows some regions only by their last checkpoints, and none just after a jump. */
+/** A status that is this far behind a replay that plays, in wall time, is called old. */
+const OLD_STATUS_S = 2;
+
+/** A replay of a large world takes a while to read its closures, and has none of the tick just after a jump. */
 function oldWord({ world, status, statusTake, playhead }: Picture): string {
   const { regions, tick_due } = status.value;
-  const recorded = regions.filter(({ health }) => health === "ok");
-  if (recorded.some(({ tick }) => tick === null)) return " · closures not known yet";
-  const oldest = Math.min(...recorded.map(({ tick }) => tick ?? tick_due));
-  const hasJumped = playhead?.shown.value.take !== statusTake.value;
-  return hasJumped || oldest < tick_due ? ` · closures as of ${exerciseTime(world, oldest)}` : "";
+  const unread = regions.filter(({ health }) => health === "unknown").length;
+  if (unread > 0) return ` · closures of ${count(unread, "region")} not known yet`;
+  if (!playhead) return "";
+  const { tick, take, speed } = playhead.shown.value;
+  const isOld = take !== statusTake.value || tick - tick_due > OLD_STATUS_S * speed * world.tick_hz;
+  return isOld ? ` · closures as of ${exerciseTime(world, tick_due)}` : "";
 }
 
 function replaySummary(picture: Picture, playhead: Playhead): [string, string] {

@@ -7,6 +7,7 @@ import { agencyColour, css, DENSITY_RAMP, FIRE, PERSON } from "../map/palette";
 import { SYMBOLS } from "../map/symbols";
 import type { Picture } from "../model/picture";
 import { capitalised, count, figure, KIND_PLURALS } from "../model/words";
+import { Prose } from "./Prose";
 
 const COLOURS = { person: PERSON, vehicle: agencyColour(0), aircraft: agencyColour(0), fire: FIRE };
 
@@ -49,13 +50,23 @@ export function Legend({ picture }: { picture: Picture }) {
       <span class="key held">Held at a border</span>
       <span class="key closed">Closed, refused</span>
       <span class="key stale">Stale</span>
-      <output>{picture.viewProblem.value ?? coverage(picture)}</output>
+      <output>
+        <Prose text={picture.viewProblem.value ?? coverage(picture)} />
+      </output>
     </footer>
   );
 }
 
-function coverage({ reckoning, density, status, world, search }: Picture): string {
-  const loading = (n: number) => (n > 0 ? ` · loading ${count(n, "region")}` : "");
+function coverage({ reckoning, density, status, world, search, playhead }: Picture): string {
+  const lacking = (regions: Iterable<number>) => {
+    const all = [...regions].map((region) => status.value.regions[region].health);
+    const lost = all.filter((health) => health === "unreachable").length;
+    const why = playhead ? "not recorded" : "unreachable";
+    return (
+      (all.length > lost ? ` · loading ${count(all.length - lost, "region")}` : "") +
+      (lost > 0 ? ` · ${count(lost, "region")} ${why}` : "")
+    );
+  };
   if (density.value) {
     const oldest = Math.min(
       status.value.tick_due,
@@ -63,12 +74,13 @@ function coverage({ reckoning, density, status, world, search }: Picture): strin
     );
     const ageS = Math.ceil((status.value.tick_due - oldest) / world.tick_hz);
     const counted = density.value.counts.concat(density.value.fire).reduce((a, b) => a + b, 0);
-    return `About ${figure(Number(counted.toPrecision(2)))} in view, as of up to ${ageS} s ago${loading(density.value.loading.length)}`;
+    const age = ageS > 0 ? `, as of up to ${ageS} s ago` : "";
+    return `About ${figure(Number(counted.toPrecision(2)))} in view${age}${lacking(density.value.loading)}`;
   }
   if (!reckoning.value) return "";
   const { id, state, matched, loadingRegions } = reckoning.value.view;
   const sample = id.length < matched ? `A sample of ${figure(id.length)} of ` : "";
   const setAside = state.filter(isSetAside).length;
   const forged = setAside > 0 ? ` · ${figure(setAside)} set aside (magenta): an id is forged` : "";
-  return `${sample}${figure(matched)} in view${search.viewQuery.value && " that match"}${forged}${loading(loadingRegions.length)}`;
+  return `${sample}${figure(matched)} in view${search.viewQuery.value && " that match"}${forged}${lacking(loadingRegions)}`;
 }

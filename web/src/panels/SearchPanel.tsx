@@ -4,6 +4,7 @@ import { type Entity, type EntityFeatures, PRIORITIES } from "../gateway/types";
 import type { Picture } from "../model/picture";
 import type { Field } from "../model/search";
 import { capitalised, figure, regionNames } from "../model/words";
+import { Prose } from "./Prose";
 import { AgencyTag } from "./ServerTag";
 
 export function SearchPanel({ picture }: { picture: Picture }) {
@@ -43,7 +44,9 @@ export function SearchPanel({ picture }: { picture: Picture }) {
               <Match key={`${entity.id} ${entity.state}`} {...{ picture, entity }} />
             ))}
           </ol>
-          <p class="quiet">{problem.value ?? coverage(matches.value)}</p>
+          <p class="quiet">
+            <Prose text={problem.value ?? coverage(matches.value)} />
+          </p>
           <label>
             <input type="checkbox" checked={hidesOthers.value} onChange={toggle} /> Draw only these
           </label>
@@ -54,16 +57,14 @@ export function SearchPanel({ picture }: { picture: Picture }) {
 }
 
 function Match({ picture, entity }: { picture: Picture; entity: Entity }) {
-  const choose = () => {
-    picture.selected.value = entity.id;
-    picture.destination.value = [entity.lon, entity.lat];
-  };
   return (
     <li>
-      <button type="button" onClick={choose}>
+      <button type="button" onClick={() => picture.goTo(entity)}>
         <bdi>{entity.name ?? `${capitalised(entity.kind)} ${entity.id}`}</bdi>
         <bdi class="quiet">{entity.type}</bdi>
-        <AgencyTag picture={picture} agency={entity.agency} />
+        {entity.lent_to && <small>lent by {entity.agency} to</small>}
+        <AgencyTag picture={picture} agency={entity.lent_to ?? entity.agency} />
+        {entity.offered_to && <small>offered to {entity.offered_to}</small>}
       </button>
     </li>
   );

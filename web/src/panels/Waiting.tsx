@@ -3,9 +3,15 @@
 import { useState } from "preact/hooks";
 import { needsToken } from "../gateway/http";
 import { endsWithRun, hasStrayCharacter, hasToken, lacksTls, takeToken } from "../gateway/token";
+import { Prose } from "./Prose";
 
 export function Waiting({ error }: { error: Error }) {
-  if (!needsToken(error)) return <p class="notice">Waiting for the gateway: {error.message}</p>;
+  if (!needsToken(error))
+    return (
+      <p class="notice">
+        Waiting for the gateway: <Prose text={error.message} />
+      </p>
+    );
   return lacksTls() ? <LinkAdvice /> : <TokenForm error={error} />;
 }
 

@@ -161,7 +161,7 @@ impl Surveyor {
             thread::sleep(Alarms::survey_gap(world));
             let mut reports = client.survey(SURVEY_TIME).unwrap_or_default();
             reports.extend(client.ask_leavers(&reports, SURVEY_TIME).wait().unwrap_or_default());
-            alarms.update(world, &reports).iter().for_each(remark);
+            alarms.update(world, &reports, &client.behind_with(&reports)).iter().for_each(remark);
         }
     }
 }

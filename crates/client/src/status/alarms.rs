@@ -24,10 +24,17 @@ impl Alarms {
     }
 
     /// Takes the reports of all servers, and returns a sentence for each change since the last.
-    pub fn update(&mut self, world: &World, reports: &[(ServerId, Option<Report>)]) -> Vec<String> {
+    /// It says nothing of a region that [awaits](GroupReport::awaits) the `unread` servers.
+    pub fn update(
+        &mut self,
+        world: &World,
+        reports: &[(ServerId, Option<Report>)],
+        unread: &[ServerId],
+    ) -> Vec<String> {
         let (mut stalled, mut short, mut resumed) = (Vec::new(), Vec::new(), Vec::new());
         for group in GroupReport::all(world, reports) {
             let told = match (group.has_quorum(world), group.stall(world)) {
+                _ if group.awaits(world, unread) => None,
                 (false, _) => self.stopped.insert(group.region).then_some(&mut short),
                 (true, Some(_)) => self.stopped.insert(group.region).then_some(&mut stalled),
                 (true, None) => self.stopped.remove(&group.region).then_some(&mut resumed),
@@ -74,7 +81,7 @@ mod tests {
             };
             let said = |server: ServerId| (server.index() < answering).then(|| report.clone());
             let reports = world.edition().active_servers().map(|server| (server, said(server)));
-            alarms.update(&world, &Vec::from_iter(reports)).concat()
+            alarms.update(&world, &Vec::from_iter(reports), &[]).concat()
         };
         assert_eq!(survey(3, None), "");
         assert!(survey(2, None).starts_with("region 0 is stalled, with no quorum"));

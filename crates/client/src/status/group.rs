@@ -128,6 +128,12 @@ impl<'a> GroupReport<'a> {
         Quorum::count(world.f(), self.voters().map(|(_, it)| it == Standing::Doubtful)).is_met()
     }
 
+    /// Whether the answers of these servers, which we have yet to read, could give it the quorum that it lacks.
+    pub fn awaits(&self, world: &World, unread: &[ServerId]) -> bool {
+        let awaited = self.sitting.iter().filter(|it| unread.contains(it)).count();
+        awaited > 0 && !self.has_quorum(world) && self.voting() + awaited >= world.quorum()
+    }
+
     /// The doubtful servers, if the group is halted though a quorum is there. A mate that says that it
     /// votes may not, so a stall counts too. One that is rejoining may be trusted, and wait for them.
     pub fn halted_by_doubt(&self, world: &World) -> impl Iterator<Item = ServerId> {

@@ -33,6 +33,7 @@ pub fn world(world: &World, agency: Option<AgencyId>, role: Role) -> api::World 
         speed_max: world.limits().fastest().as_f64(),
         role: role.name().into(),
         tick_hz: world.tick_hz(),
+        handoff_ticks: world.limits().keep_ticks,
         f: world.f() as u32,
         bounds: Some(area(world, world.bounds())),
         agencies: world.edition().agencies().iter().map(|agency| agency.name.clone()).collect(),

@@ -112,7 +112,7 @@ pub async fn regions(State(gateway): Shared, mut params: Params) -> Result<Respo
                 "lag_ms": status.lag_ms,
                 "leader": status.leader.clone().map(name),
                 "entities": status.entities,
-                "closed": Vec::from_iter(status.closed()),
+                "closed": status.tick.map(|_| Vec::from_iter(status.closed())),
                 "held_borders": Vec::from_iter(held.map(|border| border.to)),
             }),
         }

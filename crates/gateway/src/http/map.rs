@@ -54,6 +54,7 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     let filter = Filter::new(gateway.world(), params.filter()?)?;
     let limit = params.count("limit", VIEW_LIMIT_MAX)?.unwrap_or(VIEW_LIMIT_DEFAULT) as usize;
     let vantage = gateway.vantage(params.at(gateway.world())?, None)?;
+    let by_commander = params.one("by_commander")?.unwrap_or(false);
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     let regions = &filter.regions;
@@ -70,7 +71,7 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let bytes = blocking(move || {
         let _turn = turn;
-        packed(&vantage, (&picture, &unheard), &filter, limit)
+        packed(&vantage, (&picture, &unheard), &filter, (limit, by_commander))
     });
     Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
 }
@@ -93,7 +94,7 @@ fn packed(
     vantage: &Vantage,
     (picture, unheard): (&Picture, &[RegionId]),
     filter: &Filter,
-    limit: usize,
+    (limit, by_commander): (usize, bool),
 ) -> Vec<u8> {
     let (mut rows, total) = picture.all(filter, limit);
     let (tick, is_replayed) = (picture.tick(), matches!(vantage, Vantage::Replayed(_)));
@@ -115,6 +116,7 @@ fn packed(
     rows.iter_mut().filter(|row| is_stale(row)).for_each(|row| row.velocity = Velocity::default());
     let (stale, loading): (Vec<_>, Vec<_>) =
         stale.iter().cloned().partition(|region| region.tick.is_some() || is_replayed);
+    let agency = |row: &Seen| if by_commander { row.entity.keeper() } else { row.entity.agency };
     let counts = |counts: &[usize]| column(counts, |count| (*count as u32).to_le_bytes());
     let regions = |list: &[api::Stale]| column(list, |it| (it.region as u16).to_le_bytes());
     [
@@ -128,7 +130,7 @@ fn packed(
         column(&rows, |row| single(row.position.y)),
         column(&rows, |row| single(row.velocity.x)),
         column(&rows, |row| single(row.velocity.y)),
-        column(&rows, |row| row.entity.agency.0.to_le_bytes()),
+        column(&rows, |row| agency(row).0.to_le_bytes()),
         column(&rows, |row| row.region.0.to_le_bytes()),
         regions(&stale),
         regions(&loading),

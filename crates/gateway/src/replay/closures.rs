@@ -1,64 +1,87 @@
-//! The closures in a region's blocks, for a replay that knows the region only by a checkpoint.
+//! What a region is closed to at a tick, for a replay that has not loaded the region.
+//!
+//! Its last checkpoint says what it was closed to then, and its blocks since have every change. So a jump
+//! costs only those blocks, however long the recording is. They are read once for all viewers.
 
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
 };
 
-use baton_audit::Span;
+use baton_client::Error;
 use baton_protocol::{Event, Kinds, RegionId, Tick};
-use futures_util::{
-    FutureExt,
-    future::{BoxFuture, Shared},
-};
-use tokio::sync::Semaphore;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::{Mutex as AsyncMutex, Semaphore};
 
 use super::{
     Replay,
     survey::{COUNTS_MAX, Recent, recall},
 };
-use crate::work::blocking_among;
+use crate::{density::Count, work::blocking_among};
 
 /// A large world keeps them busy for as long as it plays, and its views must not suffer.
 static READERS: Semaphore = Semaphore::const_new(2);
+/// A viewer who plays will want these next, and finding a place in the recording costs more than reading on.
+const READ_AHEAD_TICKS: u32 = 200;
 
-/// Each tick at which the region's closure changed, and the kinds that it then refused.
-type Changes = Arc<[(Tick, Kinds)]>;
-type Reading = Shared<BoxFuture<'static, Option<Changes>>>;
+/// A region's closures since one of its checkpoints.
+struct History {
+    read_to: Tick,
+    /// From each of these ticks on it refused these kinds. The first is the checkpoint's.
+    changes: Vec<(Tick, Kinds)>,
+}
 
-/// By the tick after which they are read.
+/// By the checkpoint's tick.
 #[derive(Default)]
-pub struct Closures(Mutex<BTreeMap<RegionId, Recent<Reading>>>);
+pub struct Closures(Mutex<BTreeMap<RegionId, Recent<Arc<AsyncMutex<History>>>>>);
 
 impl Replay {
-    /// The first call begins to read them, and none waits for that.
-    pub(super) fn closures(self: &Arc<Self>, region: RegionId, ticks: Span) -> Option<Changes> {
-        let mut all = self.closures.0.lock().expect("reading does not panic");
-        let mut is_new = false;
-        let reading = recall(all.entry(region).or_default(), ticks.start, COUNTS_MAX, || {
-            is_new = true;
-            let replay = self.clone();
-            let read = blocking_among(&READERS, move || replay.read_closures(region, ticks));
-            AbortOnDropHandle::new(tokio::spawn(read)).map(|it| it.ok().flatten()).boxed().shared()
-        });
-        if is_new { None } else { reading.now_or_never()? }
+    /// `count` is from `tick` or before. If this is dropped, what it has read is kept for the next call.
+    pub(super) async fn closed_at(
+        self: Arc<Self>,
+        region: RegionId,
+        count: &Count,
+        tick: Tick,
+    ) -> Result<Kinds, Error> {
+        let mut history = self.closures.since(region, count).lock_owned().await;
+        if history.read_to >= tick {
+            return Ok(history.closed_at(tick));
+        }
+        let read = move || match history.read_on(&self, region, tick.plus(READ_AHEAD_TICKS)) {
+            Err(error) if history.read_to < tick => Err(error),
+            _ => Ok(history.closed_at(tick)),
+        };
+        blocking_among(&READERS, read).await
+    }
+}
+
+impl Closures {
+    fn since(&self, region: RegionId, count: &Count) -> Arc<AsyncMutex<History>> {
+        let mut all = self.0.lock().expect("reading does not panic");
+        recall(all.entry(region).or_default(), count.tick, COUNTS_MAX, || {
+            let history =
+                History { read_to: count.tick, changes: vec![(count.tick, count.closed)] };
+            Arc::new(history.into())
+        })
+    }
+}
+
+impl History {
+    fn closed_at(&self, tick: Tick) -> Kinds {
+        let last = self.changes.iter().rfind(|(at, _)| *at <= tick);
+        last.expect("the checkpoint is from before the tick").1
     }
 
-    fn read_closures(&self, region: RegionId, ticks: Span) -> Option<Changes> {
-        let mut changes = Vec::new();
-        for block in self.blocks_after(region, ticks.start).ok()? {
-            let block = block.ok()?;
-            for (tick, events) in &block.ticks {
-                changes.extend(events.iter().filter_map(|event| match event {
-                    Event::Closed(kinds) => Some((*tick, *kinds)),
-                    _ => None,
-                }));
-            }
-            if block.header().last_tick >= ticks.end {
-                break;
-            }
+    fn read_on(&mut self, replay: &Replay, region: RegionId, until: Tick) -> Result<(), Error> {
+        let mut blocks = replay.blocks_after(region, self.read_to)?;
+        while self.read_to < until {
+            let block = blocks.next().ok_or_else(|| replay.stops_at(self.read_to))??;
+            let unread = block.events().filter(|(tick, _)| *tick > self.read_to);
+            self.changes.extend(unread.filter_map(|(tick, event)| match event {
+                Event::Closed(kinds) => Some((tick, *kinds)),
+                _ => None,
+            }));
+            self.read_to = block.header().last_tick;
         }
-        Some(changes.into())
+        Ok(())
     }
 }

@@ -7,14 +7,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_audit::Span;
 use baton_client::Error;
 use baton_protocol::{Kinds, RegionId, Tick};
 use futures_util::{
-    FutureExt,
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared, join_all},
+    stream::FuturesUnordered,
 };
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Replay, source::unreadable};
@@ -31,7 +34,7 @@ const LOADED_MAX: usize = 16;
 /// So many are loaded if they have few entities, and are exact as soon as that is done.
 const SPARSE_REGIONS_MAX: usize = 256;
 const SPARSE_ENTITIES_MAX: usize = 100_000;
-/// How long a survey waits for checkpoints. They go on being counted, for the next.
+/// How long a survey waits for checkpoints, and then for closures. What is read is kept for the next.
 const COUNT_TIME: Duration = Duration::from_secs(1);
 /// A region keeps so many counts, even if nobody has wanted them for `IDLE`.
 const IDLE_MAX: usize = 4;
@@ -149,28 +152,19 @@ impl Replay {
         heavy(count).await
     }
 
-    /// Some regions whose counts are from before `tick`, and whose closures have changed since. Until a
-    /// region's blocks have been read, its next checkpoint tells. It waits for neither.
-    async fn changing_closures(
+    /// What each of the counted regions is closed to at `tick`, as far as that can be read in time.
+    async fn closures(
         self: &Arc<Self>,
-        counts: BTreeMap<RegionId, Arc<Count>>,
+        counts: &BTreeMap<RegionId, Arc<Count>>,
         tick: Tick,
-    ) -> Vec<RegionId> {
-        let replay = self.clone();
-        // A checkpoint follows the block that holds its tick, so they are not evenly spaced.
-        let reach = self.world().limits().checkpoint_ticks.saturating_mul(3) / 2;
-        let changing = move |(region, count): (RegionId, Arc<Count>)| {
-            let end = replay.archive.run(region, tick).filter(|_| count.tick < tick)?.end;
-            let ticks = Span { start: count.tick, end: count.tick.plus(reach).min(end) };
-            if let Some(changes) = replay.closures(region, ticks) {
-                let (_, closed) = changes.iter().rfind(|(at, _)| *at <= tick)?;
-                return (*closed != count.closed).then_some(region);
-            }
-            let at = replay.archive.state_tick(region, ticks.end).ok()?;
-            let next = replay.counting(region, at).now_or_never()?.ok()?;
-            (next.closed != count.closed).then_some(region)
-        };
-        blocking(move || counts.into_iter().filter_map(changing).take(LOADED_MAX).collect()).await
+    ) -> Result<BTreeMap<RegionId, Kinds>> {
+        let mut reading = Vec::new();
+        for (region, count) in counts {
+            let closed = self.clone().closed_at(*region, count, tick).map_ok(|it| (*region, it));
+            reading.push(closed);
+        }
+        let read = FuturesUnordered::from_iter(reading).take_until(sleep(COUNT_TIME));
+        Ok(read.try_collect().await?)
     }
 
     /// What is known without reading any region.
@@ -198,14 +192,16 @@ impl Replay {
         let regions = Vec::from_iter(self.world().region_ids());
         let recorded = self.recorded(&regions, tick).unwrap_or_default();
         let survey = self.survey(mirror, (&recorded, tick), patience).await?;
-        let changing = self.changing_closures(survey.counts.clone(), tick).await;
-        let loaded = timeout(COUNT_TIME, Picture::of_past(mirror, &changing, tick, patience)).await;
-        let loaded = loaded.ok().and_then(Result::ok);
-        let loaded = loaded.map(|picture| Survey { picture, counts: BTreeMap::new() });
+        let closures = self.closures(&survey.counts, tick).await?;
         let mut status = self.bare_status(tick);
-        for (region, told) in regions.into_iter().zip(&mut status.regions) {
-            let newest = loaded.iter().chain([&survey]).find_map(|it| counted(it, region));
-            let Some((tick, entities, closed)) = newest else { continue };
+        for region in recorded {
+            let loaded = survey.picture.view(region).map(|view| view.closed());
+            let closed = loaded.or(closures.get(&region).copied());
+            let told = &mut status.regions[region.index()];
+            let Some(((tick, entities), closed)) = counted(&survey, region).zip(closed) else {
+                told.set_health(Health::Unknown);
+                continue;
+            };
             (told.tick, told.entities) = (Some(tick.0), Some(entities as u64));
             told.closed = closed.iter().map(|kind| api::Kind::from(kind).into()).collect();
         }
@@ -213,8 +209,8 @@ impl Replay {
     }
 }
 
-/// The tick at which the region was counted, its live entities, and the kinds that it refused.
-fn counted(Survey { picture, counts }: &Survey, region: RegionId) -> Option<(Tick, usize, Kinds)> {
-    let earlier = || counts.get(&region).map(|it| (it.tick, it.live, it.closed));
-    picture.view(region).map(|it| (it.tick(), it.population(), it.closed())).or_else(earlier)
+/// The tick at which the region was counted, and its live entities.
+fn counted(Survey { picture, counts }: &Survey, region: RegionId) -> Option<(Tick, usize)> {
+    let earlier = || counts.get(&region).map(|it| (it.tick, it.live));
+    picture.view(region).map(|it| (it.tick(), it.population())).or_else(earlier)
 }
