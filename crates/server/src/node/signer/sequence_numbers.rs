@@ -19,7 +19,7 @@ const SHOWN_MAX: u64 = i64::MAX as u64;
 /// restored from a snapshot of memory.
 const BLANK_FOR: Duration = Duration::from_secs(60);
 
-pub(super) struct SequenceNumbers {
+pub(in crate::node) struct SequenceNumbers {
     /// The disk knows of every vote signed with a sequence number up to this one.
     accounted: u64,
     /// But not of any signed with these, which lie between its earlier incarnations. Without them a

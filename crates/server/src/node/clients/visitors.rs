@@ -9,7 +9,7 @@ use baton_protocol::{Edition, EditionId, Link, Moment};
 const FAREWELL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Visitors {
+pub(in crate::node) struct Visitors {
     /// The edition by which the links that come up before the next step have proven their keys. The world
     /// may be further by the time that we hear of one, since an amendment may be in the same poll.
     admitting: EditionId,
