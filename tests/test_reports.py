@@ -4,7 +4,7 @@ import contextlib
 import json
 import threading
 import urllib.error
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import baton
 import numpy as np
@@ -251,6 +251,6 @@ def test_a_part_of_a_table_does_not_race_with_one_that_has_its_keys_first_row(mo
     monkeypatch.setattr(reports, "PART_BYTES", 1)
     call = Mock(**{"future.return_value.result.return_value": reports.wire.Tally()})
     table = {"key": ["a", "b", "a"], "name": ["Tanker", "Engine", None]}
-    reports.send(Mock(), call, reports.wire.Reports, table)
-    steps = [name.split(".")[-1] for name, _, _ in call.mock_calls[1:]]
+    reports.send(MagicMock(), call, reports.wire.Reports, table)
+    steps = [name.split(".")[-1] for name, _, _ in call.mock_calls]
     assert steps == ["future", "future", "result", "result", "future", "result"]

@@ -48,6 +48,12 @@ impl Time {
         will_run.then_some(()).ok_or(Error::NotRunning(self.phase))
     }
 
+    /// Fails if no tick up to `last` is still to come.
+    pub(crate) fn check_before(&self, last: Tick) -> Result<(), Error> {
+        let has_passed = self.is_confirmed() && last <= self.tick;
+        if has_passed { Err(Error::TooLate { last, now: self.tick }) } else { Ok(()) }
+    }
+
     /// What to tell an operator, if the clock is far enough off to need putting right.
     pub fn clock_warning(&self) -> Option<String> {
         let seconds = self.clock_error.filter(|error| error.is_large())?.seconds();
@@ -109,6 +115,8 @@ pub(crate) struct Clock {
     own_epoch_us: Option<i64>,
     stepped_at: Moment,
     warned_at: Option<Moment>,
+    /// The last moment that has been [dated](Self::date), and its date.
+    dated: (Moment, i64),
 }
 
 impl Clock {
@@ -123,6 +131,7 @@ impl Clock {
             own_epoch_us: None,
             stepped_at: Moment(0),
             warned_at: None,
+            dated: (Moment(0), i64::MIN),
             world,
         }
     }
@@ -155,6 +164,21 @@ impl Clock {
     /// A reading, which may be an old one, with the groups' time in place of the wall clock's.
     pub fn correct(&self, now: Now) -> Now {
         self.bounds.map_or(now, |bounds| bounds.hold(now))
+    }
+
+    /// The latest that the groups' time can have been a while ago, as in Spanner. The bounds narrow when
+    /// a queue on the link clears, but a later moment never gets an earlier date for that.
+    pub fn date(&mut self, machine: Now, ago: Duration) -> i64 {
+        let now_us = self.bounds.map_or(machine.unix_us, |it| it.latest_at(machine.steady));
+        let latest_us = now_us.saturating_sub_unsigned(ago.as_micros() as u64);
+        let (moment, (last, last_us)) = (machine.steady - ago, self.dated);
+        if moment < last {
+            return latest_us.min(last_us);
+        }
+        // No bounds are so wide, so the servers' clocks have been set back.
+        let is_void = last_us > latest_us.saturating_add(UNCERTAINTY_MAX.as_micros() as i64);
+        self.dated = (moment, if is_void { latest_us } else { latest_us.max(last_us) });
+        self.dated.1
     }
 
     /// Whether servers have vouched for the time since the start, or since the last step.

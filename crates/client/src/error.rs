@@ -18,8 +18,10 @@ pub enum Error {
     Backlog,
     #[error("the command takes {bytes} bytes, which is more than can be sent")]
     TooLarge { bytes: usize },
-    #[error("the spawn ran out of time, and has made no entity")]
+    #[error("the spawn was given up, and has made no entity")]
     GivenUp,
+    #[error("its last tick was {last}, and it is now tick {now}")]
+    TooLate { last: Tick, now: Tick },
     #[error("there is no memory left for region {0}")]
     NoMemory(RegionId),
     #[error(

@@ -63,7 +63,7 @@ mod tuning;
 mod update;
 mod verdicts;
 
-pub use client::{Blocks, Client, Fate, Found, Handoff, Patience, Reply, fetch_admission};
+pub use client::{Blocks, Client, Fate, Found, Handoff, Patience, Reply, Write, fetch_admission};
 pub use clock::{ClockError, Time};
 pub use error::{Error, Failure};
 pub use farewell::Farewell;

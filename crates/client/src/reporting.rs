@@ -53,6 +53,7 @@ use crate::{
     commands::Commander,
     fetch::Fetches,
     locate::{Lead, Locator},
+    tuning::UNCERTAINTY_MAX,
     update::Updates,
 };
 
@@ -161,19 +162,20 @@ impl Reporter {
         if batches.open_rows() + rows.len() > ROWS_MAX {
             return Err(Error::Backlog);
         }
-        batches.open(batch, rows.len(), steady, terms.timeout);
+        batches.open(batch, rows.len(), steady, &terms);
         self.retirements.last_batch = batch;
         // The last tick before a pause or an outage is still "now" as the clock starts again.
         let first = terms.called.next();
         let is_resuming = terms.are_undated && schedule.resumes_with(first);
+        let is_given_up = given_up(&terms.schedule, schedule, time);
         for (row, KeyRow { key, mut statement }) in rows.into_iter().enumerate() {
             let row = RowId { batch, row };
             // The clock has gone back since the call, so this tick has been given up.
-            if statement.rank().is_some_and(|it| now < it.tick && it.tick <= terms.called) {
+            if statement.rank().is_some_and(|it| it.tick <= terms.called && is_given_up(it.tick)) {
                 batches.end(row, Ending::Failed(RowFailure::Unknown));
                 continue;
             }
-            if let Err(why) = statement.check(world, now) {
+            if let Err(why) = statement.check(world, now, terms.are_undated) {
                 batches.end(row, Ending::Failed(why));
                 continue;
             }
@@ -184,11 +186,11 @@ impl Reporter {
                 statement.postpone(first, world);
             }
             let slot = tracks.of_key(agency, key);
-            let wish = Wish::new(statement, row, terms);
+            let wish = Wish::new(statement, row, &terms);
             tracks.change(slot, world, |track| {
                 // A row that nobody waits for must not lead this one's turn.
                 if track.wishes.lead().is_some_and(|it| !batches.is_open(it.row)) {
-                    track.prune(now, batches, world);
+                    track.wishes.prune(now, batches, world);
                 }
                 track.hear(wish, batches)
             });
@@ -203,10 +205,7 @@ impl Reporter {
             return;
         }
         let old = std::mem::replace(&mut self.schedule, schedule.clone());
-        let is_given_up = |tick| {
-            let due_us = old.due_us(tick);
-            due_us <= time.unix_us && schedule.tick_at(due_us) < tick
-        };
+        let is_given_up = given_up(&old, schedule, time);
         for (id, _) in self.flights.iter().filter(|(_, it)| is_given_up(it.dates.certified)) {
             commander.withdraw(*id);
         }
@@ -214,6 +213,11 @@ impl Reporter {
         for slot in tracks.slots() {
             tracks.change(slot, world, |track| track.wishes.give_up(is_given_up, batches));
         }
+    }
+
+    /// The batch ends at the next [`Self::conclude`].
+    pub fn abandon(&mut self, batch: Ticket) {
+        self.batches.cut_short(batch);
     }
 
     /// The caller has issued a command to retire this entity.
@@ -368,6 +372,9 @@ impl Reporter {
     /// Call it just before the commander's step, which sends the bulletins that this makes.
     pub fn step(&mut self, mut out: Dispatch, locator: &mut Locator, fetches: &mut Fetches) {
         self.follow(out.time, out.schedule, out.commander);
+        if out.time.is_confirmed() && self.batches.expire(out.time.tick) {
+            self.conclude(out.now, out.commander, out.updates);
+        }
         if !self.is_idle() && out.now.steady >= self.next_review {
             self.next_review = out.now.steady + REVIEW;
             self.retirements
@@ -463,7 +470,7 @@ impl Reporter {
         let id = match out.commander.issue(
             (out.now, out.schedule, out.is_running),
             agency,
-            (order, dates.not_before),
+            (order, dates.not_before..=dates.last),
         ) {
             Ok(issued) => issued.id,
             Err(_) => return self.on_lost(cargo, None, None),
@@ -565,7 +572,7 @@ impl Reporter {
             }
             tracks.change(slot, world, |track| {
                 tracing::trace!(key = ?track.key, ?track.standing, ?track.activity, %now, "a key waits");
-                track.prune(now, batches, world);
+                track.wishes.prune(now, batches, world);
                 if shortages.rule_out(track, world) {
                     track.on_rejection(Rejection::OverQuota, batches);
                 }
@@ -590,5 +597,14 @@ impl Reporter {
                 }
             });
         }
+    }
+}
+
+/// Tells whether a tick may have fallen due by the old schedule, in time that the new one has given up.
+fn given_up(old: &Schedule, new: &Schedule, time: Time) -> impl Fn(Tick) -> bool + Copy {
+    let latest_us = time.unix_us.saturating_add(UNCERTAINTY_MAX.as_micros() as i64);
+    move |tick| {
+        let due_us = old.due_us(tick);
+        due_us <= latest_us && new.tick_at(due_us) < tick
     }
 }

@@ -5,10 +5,12 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use baton_client::Time;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     Gateway, Role,
+    calls::CALLER_HEADER,
     error::{Code, Error, Result},
     gateway::Shared,
     guard::refusal,
@@ -17,13 +19,25 @@ use crate::{
 
 /// A caller may name the world that it means. A branch's gateway has the same tokens as its parent's.
 pub const WORLD_HEADER: &str = "baton-world";
+/// A caller that names itself is told the tick that is due, from which to count its next last tick.
+const TICK_HEADER: &str = "baton-tick";
 
 pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Response {
     let Some(role) = request.extensions().get().copied() else { return next.run(request).await };
     match check(&gateway, role, &request) {
+        Ok(_in_hand) if request.headers().contains_key(CALLER_HEADER) => {
+            with_tick(&gateway, next.run(request).await)
+        }
         Ok(_in_hand) => next.run(request).await,
         Err(error) => refusal(&request, error),
     }
+}
+
+fn with_tick(gateway: &Gateway, mut response: Response) -> Response {
+    if let Some(time) = gateway.client().ok().map(|it| it.time()).filter(Time::is_confirmed) {
+        response.headers_mut().insert(TICK_HEADER, time.tick.0.into());
+    }
+    response
 }
 
 fn check(gateway: &Gateway, role: Role, request: &Request) -> Result<OwnedSemaphorePermit> {

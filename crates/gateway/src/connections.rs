@@ -1,13 +1,13 @@
 //! HTTP and gRPC on the connections that a door lets in.
 
-use std::{io, pin::pin, time::Duration};
+use std::{collections::BTreeSet, io, pin::pin, sync::Arc, time::Duration};
 
-use axum::Router;
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto::Builder,
-    service::TowerToHyperService,
+use axum::{Router, extract::Request};
+use hyper::{
+    body::Incoming,
+    service::{Service, service_fn},
 };
+use hyper_util::{rt::TokioIo, server::conn::auto::Builder, service::TowerToHyperService};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -22,9 +22,9 @@ use crate::{
     call_window::{CALL_BYTES, CALLS_MAX, CONNECTION_BYTES, CallWindows, SHARED_BYTES},
     door::{Badge, Door},
     guard::Channel,
+    in_order::InOrder,
     intake::Caller,
     memory,
-    turnstile::Turnstile,
 };
 
 /// How long the requests that are in hand get to finish.
@@ -46,14 +46,22 @@ pub enum Protocols {
     Both(TlsAcceptor, Channel),
 }
 
+/// What is served at a door.
+#[derive(Clone)]
+pub struct App {
+    pub router: Router,
+    /// The paths of the calls that write.
+    pub writes: Arc<BTreeSet<String>>,
+}
+
 /// Returns once the gateway is stopping, and the requests in hand are done.
-pub async fn serve(mut door: Door, protocols: Protocols, app: Router, stopping: CancellationToken) {
+pub async fn serve(mut door: Door, protocols: Protocols, app: App, stopping: CancellationToken) {
     let mut connections = JoinSet::new();
     while let Some(visit) = stopping.run_until_cancelled(door.next()).await {
         while connections.try_join_next().is_some() {}
         let (protocols, app, stopping) = (protocols.clone(), app.clone(), stopping.clone());
         connections.spawn(visit.serve(async move |socket, badge| {
-            let over = |channel| AddExtension::new(AddExtension::new(app, badge), channel);
+            let over = |channel| (app, badge, channel);
             match protocols {
                 Protocols::Plain => converse(socket, over(Channel::Plain), stopping).await,
                 Protocols::Both(_, plain) if !begins_tls(&socket, &stopping).await? => {
@@ -78,10 +86,11 @@ async fn begins_tls(socket: &TcpStream, stopping: &CancellationToken) -> io::Res
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    app: AddExtension<AddExtension<Router, Badge>, Channel>,
+    (App { router, writes }, badge, channel): (App, Badge, Channel),
     stopping: CancellationToken,
 ) -> io::Result<()> {
-    let mut builder = Builder::new(TokioExecutor::new());
+    let (executor, calls_that_write) = InOrder::new();
+    let mut builder = Builder::new(executor.clone());
     builder.http1().max_buf_size(HEAD_BYTES_MAX);
     // Calls that wait must not fill the connection's window, or those that they wait for could send nothing.
     // Where memory does not allow that, they share one: smaller windows would slow every large table.
@@ -93,15 +102,24 @@ async fn converse(
         .max_concurrent_streams(CALLS_MAX)
         .initial_stream_window_size(call)
         .initial_connection_window_size(all);
-    let app = AddExtension::new(AddExtension::new(app, Caller::default()), Turnstile::default());
-    let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
-    let mut connection = pin!(connection);
-    let ended = match stopping.run_until_cancelled(connection.as_mut()).await {
-        Some(ended) => ended,
-        None => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+    let app = AddExtension::new(AddExtension::new(router, badge), channel);
+    let app = TowerToHyperService::new(AddExtension::new(app, Caller::default()));
+    let service = service_fn(move |request: Request<Incoming>| {
+        executor.on_request(writes.contains(request.uri().path()));
+        app.call(request)
+    });
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let conversation = async {
+        match stopping.run_until_cancelled(connection.as_mut()).await {
+            Some(ended) => ended,
+            None => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
         }
     };
-    ended.map_err(io::Error::other)
+    tokio::select! {
+        ended = conversation => ended.map_err(io::Error::other),
+        () = calls_that_write => unreachable!("the builder has an executor"),
+    }
 }

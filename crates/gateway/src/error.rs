@@ -131,7 +131,7 @@ impl From<baton_client::Error> for Error {
             NotRunning(Phase::Interrupted) => Code::Interrupted,
             NotRunning(_) => Code::Paused,
             Schedule(_) => Code::Impossible,
-            Overtaken(_) | Recalled(_) | GivenUp => Code::Expired,
+            Overtaken(_) | Recalled(_) | GivenUp | TooLate { .. } => Code::Expired,
             ScheduleUnconfirmed { .. } => Code::Unknown,
             NoCouncil { .. } | TooFewSeats { .. } | PauseOverrun { .. } | MayBeRunning(_) => {
                 Code::Unavailable

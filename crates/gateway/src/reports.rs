@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
-use baton_client::{RowFailure, Tally, Terms};
-use baton_protocol::Tick;
+use baton_client::{RowFailure, Tally, Terms, Write};
 
 use crate::{
     Gateway,
@@ -11,6 +10,7 @@ use crate::{
         self,
         reports::{ROWS_MAX, Rows, Table},
     },
+    calls::Call,
     error::{Code, Error, Result},
     work::blocking,
 };
@@ -22,19 +22,19 @@ impl Gateway {
     /// `share` stands for the table until it has memory as a batch.
     pub(crate) async fn report(
         self: Arc<Self>,
+        call: Arc<Call>,
         table: impl Table,
         share: impl Sized,
     ) -> Result<api::Tally> {
         // Rows with no tick are from the moment of the call, however long they then wait.
-        let are_undated = table.is_undated();
-        let now = self.tick_now(are_undated && table.row_count() > 0).await?;
+        let terms = self.terms_now(table.is_undated() && table.row_count() > 0).await?;
         let row_bytes = ROW_BYTES + table.copied_bytes();
         let bytes = table.encoded_len() + row_bytes * table.row_count().min(ROWS_MAX);
         let (memory, gateway) = (self.memory_for_batch(bytes, Some(0)).await?, self.clone());
         drop(share);
-        let (hand_over, places, mut failures) = blocking(move || {
-            let Rows { rows, tolerance_mm } = table.rows(gateway.world(), now)?;
-            let terms = Terms { tolerance_mm, timeout: gateway.timeout, called: now, are_undated };
+        let (reply, places, mut failures) = blocking(move || {
+            let Rows { rows, tolerance_mm } = table.rows(gateway.world(), terms.called)?;
+            let terms = Terms { tolerance_mm, last_tick: call.last_tick, ..terms };
             let (mut good, mut places, mut failures) =
                 (Vec::with_capacity(rows.len()), Vec::new(), Failures::default());
             for (place, row) in (0..).zip(rows) {
@@ -46,15 +46,18 @@ impl Gateway {
                     Err(why) => failures.add(place, why),
                 }
             }
-            let hand_over = move || {
-                let reply = gateway.client()?.report_on(good, terms);
-                // The rows keep their memory until they end, even if their caller hangs up.
-                Result::<_>::Ok(tokio::spawn(async move { (reply.await, memory) }))
-            };
-            Result::<_>::Ok((hand_over, places, failures))
+            let (write, reply) = call.start(|client| {
+                client.report_on(good, terms).map(|(batch, reply)| (Write::Rows(batch), reply))
+            })?;
+            // The rows keep their memory until they end, even if their caller hangs up.
+            let reply = tokio::spawn(async move {
+                let tally = reply.await;
+                call.on_ended(write);
+                (tally, memory)
+            });
+            Result::<_>::Ok((reply, places, failures))
         })
         .await?;
-        let reply = self.issuing.in_turn(hand_over).await?;
         let (tally, _memory) = reply.await.expect("waiting for a tally does not panic");
         let Tally { applied, left_out, superseded, failures: late, .. } = tally?;
         late.into_iter().for_each(|(row, why)| failures.add(places[row], why.into()));
@@ -67,19 +70,20 @@ impl Gateway {
         Ok(api::Tally { applied, left_out, superseded, failures })
     }
 
-    async fn tick_now(&self, dates_rows: bool) -> Result<Tick> {
+    async fn terms_now(&self, dates_rows: bool) -> Result<Terms> {
         if self.stopping.is_cancelled() {
             return Err(Error::stopping());
         }
+        let (client, called) = (self.client()?, Instant::now());
         if dates_rows {
-            let (client, called) = (self.client()?, Instant::now());
             // It is never before an answer that the caller may have had.
             let answered = client.newest_answer();
             client.confirm_fresh_time(self.timeout).await?;
-            let waited = called.elapsed();
-            return Ok(client.time().earlier(&client.schedule(), waited).tick.max(answered));
+            let terms = client.terms_for_undated(called, self.timeout);
+            return Ok(Terms { called: terms.called.max(answered), ..terms });
         }
-        Ok(self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?.tick)
+        let now = self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?;
+        Ok(Terms::new(now.tick, client.schedule(), self.timeout))
     }
 }
 

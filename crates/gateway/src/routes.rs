@@ -52,6 +52,11 @@ impl<S: Clone + Send + Sync + 'static> Routes<S> {
         self.access.insert(path, access);
     }
 
+    pub(crate) fn paths_for(&self, role: Role) -> impl Iterator<Item = String> {
+        let paths = self.access.iter().filter(move |(_, access)| **access == Access::Needs(role));
+        paths.map(|(path, _)| path.clone())
+    }
+
     pub fn with_state(self, state: S) -> Routes {
         Routes { router: self.router.with_state(state), access: self.access }
     }

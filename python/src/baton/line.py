@@ -7,6 +7,7 @@ from typing import Any
 
 import grpc
 
+from .calls import Calls
 from .errors import Metadata
 from .v1.command_pb2 import Commands
 from .v1.gateway_pb2_grpc import GatewayStub
@@ -22,6 +23,7 @@ class Line:
         self._channel, self.stub, self.address = channel, GatewayStub(channel), address
         self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self.metadata: Metadata = self.auth
+        self.calls = Calls()
 
     def close(self) -> None:
         self._channel.close()
@@ -30,18 +32,27 @@ class Line:
         """Has a gateway of any other world refuse `metadata`. A branch's has the same tokens."""
         self.metadata = (*self.auth, (WORLD_HEADER, world))
 
-    def send_many(self, batches: Sequence[Commands]) -> Any:
+    def greet(self, headers: Metadata) -> Metadata:
+        """Sends no commands, and returns the headers of the answer."""
+        call = self.send_many([], headers)
+        try:
+            list(call)
+            return tuple(call.initial_metadata() or ())
+        finally:
+            call.cancel()
+
+    def send_many(self, batches: Sequence[Commands], headers: Metadata) -> Any:
         """Begins a call of `SendMany`. If this raises gRPC's error, no command has been sent."""
         give_up = time.monotonic() + RECONNECT_S
         while True:
             try:
-                return self._send_once_heard(batches)
+                return self._send_once_heard(batches, headers)
             except grpc.RpcError as error:
                 if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() > give_up:
                     raise
             time.sleep(RETRY_S)
 
-    def _send_once_heard(self, batches: Sequence[Commands]) -> Any:
+    def _send_once_heard(self, batches: Sequence[Commands], headers: Metadata) -> Any:
         decided, is_heard = threading.Event(), False
 
         def held_back() -> Iterator[Commands]:
@@ -50,7 +61,7 @@ class Line:
             decided.wait()
             yield from batches if is_heard else ()
 
-        call = self.stub.SendMany(held_back(), metadata=self.metadata)
+        call = self.stub.SendMany(held_back(), metadata=self.metadata + headers)
         try:
             is_heard = next(call, None) is not None
         except BaseException:

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Set, ValuesView
+from functools import partial
 from typing import Any
 
 import grpc
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 from .entities import encode_kind
 from .errors import (
     InvalidError,
+    Metadata,
     OutcomeUnknownError,
     encoding,
     error_for,
@@ -51,7 +53,7 @@ def gather(table: Any, given: Mapping[str, Any]) -> dict[str, Any]:
     return {name: values for name, values in columns.items() if values is not None}
 
 
-def send(line: Line, call: Any, blank: Callable[[], Message], given: Mapping[str, Any]) -> Tally:
+def send(line: Line, method: Any, blank: Callable[[], Message], given: Mapping[str, Any]) -> Tally:
     if "key" not in given:
         raise InvalidError("key: it is missing")
     columns = {name: _column(name, values) for name, values in given.items()}
@@ -64,9 +66,30 @@ def send(line: Line, call: Any, blank: Callable[[], Message], given: Mapping[str
             )
     # Encoded first, so that nothing is sent if a cell is bad.
     parts = list(_parts(columns, blank))
-    # An empty table goes first, so that a gateway which was never reached is not taken for dead.
-    with plainly(line.address):
-        call(blank(), metadata=line.metadata)
+
+    def greet(headers: Metadata) -> Metadata:
+        # An empty table goes first, so a gateway that was never reached is not taken for dead.
+        with plainly(line.address):
+            greeting = method.future(blank(), metadata=line.metadata + headers)
+            greeting.result()
+        return tuple(greeting.initial_metadata() or ())
+
+    # Parts race, and a key's first row makes its entity.
+    is_ordered = any(len(columns.get(name, ())) > 1 for name in OF_A_NEW_ENTITY)
+    with line.calls.begin(greet, len(keys)) as call:
+        send_part = partial(method.future, metadata=line.metadata + call.headers)
+        tally = _send_parts(send_part, parts, keys, is_ordered, line.address)
+        call.is_answered = True
+    return tally
+
+
+def _send_parts(
+    send_part: Callable[[Message], Any],
+    parts: list[tuple[int, Message]],
+    keys: Any,
+    is_ordered: bool,
+    address: str,
+) -> Tally:
     tally = Tally()
     unanswered: deque[tuple[int, Any]] = deque()
 
@@ -74,8 +97,6 @@ def send(line: Line, call: Any, blank: Callable[[], Message], given: Mapping[str
         while len(unanswered) > left:
             _add(tally, keys, *unanswered.popleft())
 
-    # Parts race, and a key's first row makes its entity.
-    is_ordered = any(len(columns.get(name, ())) > 1 for name in OF_A_NEW_ENTITY)
     under_way: set[str] = set()
     try:
         for first, message in parts:
@@ -84,15 +105,15 @@ def send(line: Line, call: Any, blank: Callable[[], Message], given: Mapping[str
                     await_parts(0)
                     under_way.clear()
                 under_way.update(message.key)
-            unanswered.append((first, call.future(message, metadata=line.metadata)))
+            unanswered.append((first, send_part(message)))
             await_parts(PARTS_UNANSWERED_MAX - 1)
         await_parts(0)
     except grpc.RpcError as error:
         # The refusal of one part says nothing of the others.
         if is_gateways_word(error) and len(parts) == 1:
-            raise from_call(error, line.address) from None
+            raise from_call(error, address) from None
         raise OutcomeUnknownError(
-            f"the gateway at {line.address} has not answered for every row, so they may have "
+            f"the gateway at {address} has not answered for every row, so they may have "
             f"taken effect, or may yet. Sending them again is safe: {error.details()}"
         ) from None
     finally:

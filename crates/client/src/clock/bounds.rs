@@ -45,6 +45,10 @@ impl Bounds {
         }
     }
 
+    pub fn latest_at(self, moment: Moment) -> i64 {
+        self.at(moment).latest
+    }
+
     /// Narrows these bounds with the same server's older ones, which helps if this answer waited in
     /// a queue. If the two do not overlap, the server's clock has been set, and only the new ones
     /// count.

@@ -87,7 +87,7 @@ impl Errands {
     pub fn add(
         &mut self,
         key: Key,
-        (command, not_before): (Command, Tick),
+        (command, allowed): (Command, RangeInclusive<Tick>),
         place: Place,
         present: Present,
     ) {
@@ -100,7 +100,7 @@ impl Errands {
             let pursuit = Pursuit::new(place, is_fresh || matches!(key.target, Target::Region(_)));
             Errand::new(Queue::new(key.apart.is_some()), pursuit)
         });
-        errand.queue.push(command, not_before);
+        errand.queue.push(command, allowed);
         self.agenda.stir(key, &mut errand.entry);
         self.remember(key.target, place);
     }

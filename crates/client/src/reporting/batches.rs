@@ -5,10 +5,10 @@ use std::{
     time::Duration,
 };
 
-use baton_protocol::Moment;
+use baton_protocol::{Moment, Tick};
 
 use super::{
-    statement::{KeyHolder, RowFailure, Tally},
+    statement::{KeyHolder, RowFailure, Tally, Terms},
     tuning::TURN_PATIENCE,
 };
 use crate::Ticket;
@@ -36,6 +36,7 @@ struct Batch {
     timeout: Duration,
     came: Moment,
     deadline: Moment,
+    last_tick: Tick,
 }
 
 #[derive(Default)]
@@ -43,13 +44,24 @@ pub(super) struct Batches {
     batches: BTreeMap<Ticket, Batch>,
     /// When each batch ends. That is at once, for one with no open row.
     ends: BTreeSet<(Moment, Ticket)>,
+    last_ticks: BTreeSet<(Tick, Ticket)>,
     rows: usize,
 }
 
 impl Batches {
-    pub fn open(&mut self, ticket: Ticket, rows: usize, came: Moment, timeout: Duration) {
+    pub fn open(&mut self, ticket: Ticket, rows: usize, came: Moment, terms: &Terms) {
+        let Terms { timeout, last_tick, .. } = *terms;
         let (is_open, deadline) = (vec![true; rows], came + timeout);
-        let batch = Batch { tally: Tally::default(), is_open, open: rows, timeout, came, deadline };
+        let batch = Batch {
+            tally: Tally::default(),
+            is_open,
+            open: rows,
+            timeout,
+            came,
+            deadline,
+            last_tick,
+        };
+        self.last_ticks.insert((last_tick, ticket));
         self.batches.insert(ticket, batch);
         self.ends.insert((if rows == 0 { Moment(0) } else { deadline }, ticket));
         self.rows += rows;
@@ -65,6 +77,29 @@ impl Batches {
 
     pub fn oldest(&self) -> Option<Ticket> {
         self.batches.keys().next().copied()
+    }
+
+    /// The last tick in which the row may take effect.
+    pub fn last_tick(&self, row: RowId) -> Tick {
+        self.batches.get(&row.batch).map_or(Tick(0), |it| it.last_tick)
+    }
+
+    /// Has a batch run out of time at once.
+    pub fn cut_short(&mut self, ticket: Ticket) {
+        if let Some(batch) = self.batches.get_mut(&ticket) {
+            self.ends.remove(&(std::mem::replace(&mut batch.deadline, Moment(0)), ticket));
+            self.ends.insert((Moment(0), ticket));
+        }
+    }
+
+    /// Cuts short the batches that have no tick left after this one, and says whether there were any.
+    pub fn expire(&mut self, now: Tick) -> bool {
+        let before = self.last_ticks.len();
+        while let Some(&(_, ticket)) = self.last_ticks.first().filter(|(last, _)| *last <= now) {
+            self.last_ticks.pop_first();
+            self.cut_short(ticket);
+        }
+        self.last_ticks.len() < before
     }
 
     /// A row has got on, or only waits its turn. So its batch's timeout begins anew.
@@ -105,7 +140,8 @@ impl Batches {
     /// A batch that has no open row, or no time left.
     pub fn take_ended(&mut self, now: Moment) -> Option<(Ticket, Tally)> {
         let (_, ticket) = (self.next_end() <= now).then(|| self.ends.pop_first())??;
-        let Batch { mut tally, is_open, open, .. } = self.batches.remove(&ticket)?;
+        let Batch { mut tally, is_open, open, last_tick, .. } = self.batches.remove(&ticket)?;
+        self.last_ticks.remove(&(last_tick, ticket));
         self.rows -= open;
         let late = is_open.into_iter().enumerate().filter(|(_, is_open)| *is_open);
         tally.failures.extend(late.map(|(row, _)| (row, RowFailure::Unknown)));

@@ -71,14 +71,21 @@ impl Errand {
 }
 
 /// When a bulletin may leave.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Dates {
-    /// The first tick that may take it.
+    /// The first tick that may take it, and the last.
     pub not_before: Tick,
+    pub last: Tick,
     /// It is not signed until its region has certified this tick.
     pub certified: Tick,
     /// The tick in which its reports enter the world, if they must wait for that. No other row waits with them.
     pub entry: Tick,
+}
+
+impl Default for Dates {
+    fn default() -> Self {
+        Self { not_before: Tick(0), last: Tick::NEVER, certified: Tick(0), entry: Tick(0) }
+    }
 }
 
 #[derive(Default)]
@@ -107,7 +114,7 @@ pub(super) fn take_rows(
         && let Some((slot, track)) = tracks.pop(lane)
     {
         if !track.wishes.rows().all(|row| batches.is_open(row)) {
-            track.prune(now, batches, world);
+            track.wishes.prune(now, batches, world);
         }
         let first = track.wishes.first();
         let spawns = first.is_some_and(|it| it.rank().is_none());
@@ -130,12 +137,14 @@ pub(super) fn take_rows(
         }
         let (row, not_before) = track.take_row(now, world);
         let on_line = entry_of(&row, world);
+        let lead = track.wishes.lead().map(|it| it.row);
         let dates = Dates {
+            last: lead.map_or(Tick::NEVER, |row| batches.last_tick(row)),
             not_before: not_before.max(clear).max(on_line),
             certified: track.wishes.needs_certified(),
             entry: if on_line > now.next() { on_line } else { Tick(0) },
         };
-        rows.push(((row, dates), (slot, track.wishes.lead().map(|it| it.row))));
+        rows.push(((row, dates), (slot, lead)));
     }
     waiting.into_iter().for_each(|slot| tracks.change(slot, world, Track::wake));
     rows
@@ -166,6 +175,7 @@ pub(super) fn draft(mut rows: Vec<Taken>) -> Vec<Draft> {
         }
         let draft = drafts.last_mut().expect("there is one");
         draft.dates.not_before = draft.dates.not_before.max(dates.not_before);
+        draft.dates.last = draft.dates.last.min(dates.last);
         draft.dates.certified = draft.dates.certified.max(dates.certified);
         let errand = match row {
             Outgoing::Step(step) => {

@@ -62,7 +62,8 @@ impl Retirements {
 
     pub fn on_abandoned(&mut self, command: CommandId, id: EntityId) {
         let all = self.by_entity.get_mut(&id).into_iter().flatten();
-        all.filter(|it| it.command == command).for_each(|it| it.abandoned = Some(self.last_batch));
+        all.filter(|it| it.command == command)
+            .for_each(|it| _ = it.abandoned.get_or_insert(self.last_batch));
     }
 
     /// Takes any command that has applied to an entity, and says whether it is one of these.

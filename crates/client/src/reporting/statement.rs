@@ -1,15 +1,15 @@
 //! What a caller says of its keys, and what it is told.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{
     ATTRIBUTE_BYTES_MAX, Attributes, BINDING_AGE_TICKS_MAX, CommandId, EntityId, EntityKey, Kind,
-    Label, Plan, Point, PositionReport, REPORT_AHEAD_SECONDS, Rejection, Spawn, Tick, World,
-    encoded_len,
+    Label, Plan, Point, PositionReport, REPORT_AHEAD_SECONDS, Rejection, Schedule, Spawn, Tick,
+    World, encoded_len,
 };
 
 use super::tuning::BULLETIN_BYTES_FULL;
-use crate::{Error, Failure, Receipt};
+use crate::{Error, Failure, Receipt, tuning::UNCERTAINTY_MAX};
 
 /// One row of a batch: what its agency now says of one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub enum Statement {
 }
 
 /// What goes for all the rows of a batch. See [`Session::report`](crate::Session::report).
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Terms {
     pub tolerance_mm: u32,
     pub timeout: Duration,
@@ -38,6 +38,18 @@ pub struct Terms {
     pub called: Tick,
     /// They came with no ticks, and were given that one. Such a report beats a retirement in it.
     pub are_undated: bool,
+    /// The one that `called` goes by. After an outage the same ticks come round again.
+    pub schedule: Arc<Schedule>,
+    /// No row takes effect after this tick.
+    pub last_tick: Tick,
+}
+
+impl Terms {
+    /// For rows that have ticks of their own, with no tolerance and no last tick.
+    pub fn new(called: Tick, schedule: Arc<Schedule>, timeout: Duration) -> Self {
+        let last_tick = Tick::NEVER;
+        Self { tolerance_mm: 0, timeout, called, are_undated: false, schedule, last_tick }
+    }
 }
 
 /// Orders the positions and removals of one key, from the oldest to the newest.
@@ -95,8 +107,14 @@ impl Statement {
         }
     }
 
-    /// A bad statement must not get so far as to supersede a good one.
-    pub(super) fn check(&self, world: &World, now: Tick) -> Result<(), RowFailure> {
+    /// A bad statement must not get so far as to supersede a good one. Nor may one that is so old that
+    /// the key could have been removed since, and that forgotten.
+    pub(super) fn check(
+        &self,
+        world: &World,
+        now: Tick,
+        is_undated: bool,
+    ) -> Result<(), RowFailure> {
         let is_sound = match self {
             Self::Position { report, attributes, .. } => {
                 report.is_in_range(world.bounds()) && attributes.len() <= ATTRIBUTE_BYTES_MAX
@@ -107,17 +125,22 @@ impl Statement {
             }
         };
         is_sound.then_some(()).ok_or(RowFailure::Rejected(Rejection::Malformed))?;
-        let horizon = horizon(world, now);
-        self.rank()
-            .is_none_or(|it| it.tick <= horizon)
-            .then_some(())
-            .ok_or(RowFailure::Early { now })
+        match self.rank().map(|it| it.tick) {
+            Some(tick) if now.since(tick) > BINDING_AGE_TICKS_MAX => {
+                Err(RowFailure::Rejected(Rejection::Expired))
+            }
+            Some(tick) if tick > horizon(world, now, is_undated) => Err(RowFailure::Early { now }),
+            _ => Ok(()),
+        }
     }
 }
 
-/// The latest tick that a statement may be from.
-pub(super) fn horizon(world: &World, now: Tick) -> Tick {
-    now.plus(REPORT_AHEAD_SECONDS * world.tick_hz())
+/// The latest tick that a statement may be from. One that came with no tick has been given the latest that
+/// could be due, which is as far ahead as the time is uncertain.
+pub(super) fn horizon(world: &World, now: Tick, is_undated: bool) -> Tick {
+    let uncertainty = UNCERTAINTY_MAX.mul_f64(world.limits().fastest().as_f64()).as_secs() as u32;
+    let seconds = REPORT_AHEAD_SECONDS.max(if is_undated { uncertainty } else { 0 });
+    now.plus(seconds * world.tick_hz())
 }
 
 /// What became of a batch. Each row is counted once, or is among the failures.

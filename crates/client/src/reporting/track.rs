@@ -15,7 +15,7 @@ use super::{
     drafting::Errand,
     rebounds::Rebounds,
     retirements::{Retirement, Retirements},
-    statement::{KeyHolder, Rank, RowFailure, Statement, horizon},
+    statement::{KeyHolder, Rank, RowFailure, Statement},
     steps::Steps,
     sweeps::Sweeps,
     tolerance::foretells,
@@ -179,11 +179,6 @@ impl Track {
             return batches.end(wish.row, Ending::Superseded);
         }
         self.wishes.add(wish);
-    }
-
-    /// See [`Wishes::prune`].
-    pub fn prune(&mut self, now: Tick, batches: &mut Batches, world: &World) {
-        self.wishes.prune(horizon(world, now), batches);
     }
 
     pub fn unawaited_bulletins(&self, batches: &Batches) -> impl Iterator<Item = CommandId> {

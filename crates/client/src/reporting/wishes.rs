@@ -13,14 +13,14 @@ use smallvec::SmallVec;
 
 use super::{
     batches::{Batches, Ending, RowId},
-    statement::{KeyHolder, Rank, RowFailure, Statement, Terms},
+    statement::{KeyHolder, Rank, RowFailure, Statement, Terms, horizon},
 };
 use crate::Ticket;
 
 /// Which entity a removal is for, even if a later removal has overtaken it. A spawn may have made one since.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Claim {
-    /// None: it has taken one, or its caller has gone, or it is no removal.
+    /// None: it has taken one, or it is no removal.
     Spent,
     /// It is from before its call, and for an entity that was born by its tick.
     Past,
@@ -45,8 +45,8 @@ pub(super) struct Wish {
 }
 
 impl Wish {
-    pub fn new(statement: Statement, row: RowId, terms: Terms) -> Self {
-        let Terms { tolerance_mm: tolerance, called, are_undated: is_undated, .. } = terms;
+    pub fn new(statement: Statement, row: RowId, terms: &Terms) -> Self {
+        let Terms { tolerance_mm: tolerance, called, are_undated: is_undated, .. } = *terms;
         let claim = match statement {
             Statement::Removal(tick) if tick >= called => Claim::Current,
             Statement::Removal(_) => Claim::Past,
@@ -273,20 +273,13 @@ impl Wishes {
         });
     }
 
-    /// Gives up the wishes for which no row waits any more. And those from after `horizon`, as when the
-    /// clock has been set back, since they would supersede every true report until then.
-    pub fn prune(&mut self, horizon: Tick, batches: &mut Batches) {
-        let is_awaited = self.turn().iter().any(|it| batches.is_open(it.row));
-        let newest = self.lead().filter(|it| is_awaited && it.rank().is_some()).map(|it| it.row);
-        self.all.retain(|wish| {
-            let is_open = batches.is_open(wish.row);
-            if !is_open {
-                wish.claim = Claim::Spent;
-            }
-            is_open || newest == Some(wish.row)
-        });
+    /// Drops the wishes for which no row waits any more. And those from too far ahead, as when the clock
+    /// has been set back, since they would supersede every true report until then.
+    pub fn prune(&mut self, now: Tick, batches: &mut Batches, world: &World) {
+        self.all.retain(|wish| batches.is_open(wish.row));
         self.end_among(self.all.len(), batches, |wish| {
-            (wish.rank()?.tick > horizon).then_some(Ending::Failed(RowFailure::Unknown))
+            let is_early = wish.rank()?.tick > horizon(world, now, wish.is_undated);
+            is_early.then_some(Ending::Failed(RowFailure::Unknown))
         });
     }
 

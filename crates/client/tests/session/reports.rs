@@ -2,7 +2,9 @@
 
 mod backlogs;
 mod borders;
+mod dates;
 mod edges;
+mod given_up;
 mod order;
 mod outages;
 mod refusals;
@@ -10,7 +12,7 @@ mod tolerances;
 
 use std::time::Duration;
 
-use baton_client::{Fate, KeyRow, News, RowFailure, Statement, Tally, Ticket};
+use baton_client::{Fate, KeyRow, News, RowFailure, Statement, Tally, Terms, Ticket};
 use baton_protocol::{
     Action, AgencyId, Attributes, Bulletin, COMMAND_LIFETIME_TICKS_MAX, ClientId, Command,
     Commands, Entity, EntityId, Event, Fix, Hashed, KeyStep, Kind, Order, Plan, PositionReport,
@@ -81,6 +83,16 @@ impl Bench {
         }
         let timeout = Duration::from_secs(10);
         self.ask(|session, now| session.report(now, agency, rows, tolerance_mm, timeout)).unwrap()
+    }
+
+    /// For rows that came with no ticks, and are given this one.
+    fn undated(&mut self, called: Tick, timeout: Duration) -> Terms {
+        let schedule = self.ask(|session, _| session.schedule().clone());
+        Terms { are_undated: true, ..Terms::new(called, schedule, timeout) }
+    }
+
+    fn begin_on(&mut self, terms: Terms, row: KeyRow) -> Ticket {
+        self.ask(|session, now| session.report_on(now, US, vec![row], terms)).unwrap()
     }
 
     fn tally(&mut self, ticket: Ticket) -> Tally {
@@ -287,7 +299,7 @@ fn a_row_outlasts_the_impatient_caller_of_one_that_supersedes_it() {
     let patient = bench.begin_report(US, vec![parked("a", 10, Tick(1))], 0);
     let newer = vec![parked("a", 250, Tick(2))];
     bench.ask(|session, now| session.report(now, US, newer, 0, Duration::ZERO)).unwrap();
-    assert_eq!((counts(bench.tally(patient)), bench.owners()), ([0, 0, 1], vec![EAST]));
+    assert_eq!((counts(bench.tally(patient)), bench.owners()), ([1, 0, 0], vec![WEST]));
 }
 
 #[test]

@@ -18,6 +18,7 @@ use tonic::Status;
 use super::Replies;
 use crate::{
     Gateway, Role, api,
+    calls::{Call, OpenCall},
     commands::Sent,
     error::{Code, Error, Result},
     limits::{CALLER_GRACE, TURN_TIME},
@@ -31,19 +32,19 @@ type Ask = oneshot::Sender<Option<Result<api::Answers, Status>>>;
 
 pub async fn begin(
     gateway: Arc<Gateway>,
-    role: Role,
+    (role, call): (Role, OpenCall),
     batches: impl Stream<Item = Result<api::Commands, Status>> + Send + 'static,
 ) -> Result<Replies<api::Answers>> {
     let place = gateway.batch_streams.take(1, TURN_TIME).await?;
     let (asks, asked) = mpsc::channel(1);
-    let sent = send_each(gateway.clone(), role, batches);
+    let sent = send_each(gateway.clone(), (role, call.clone()), batches);
     // A response that is not read is not polled either, so only a task of its own can let go.
     tokio::spawn(answer(gateway, sent, asked, place));
-    let replies = try_unfold(asks, async |asks| {
+    let replies = try_unfold((asks, call), async |(asks, call)| {
         let (ask, reply) = oneshot::channel();
         _ = asks.send(ask).await;
         let answers = reply.await.map_err(|_| unread().in_mid_stream())?.transpose()?;
-        Ok(answers.map(|answers| (answers, asks)))
+        Ok(answers.map(|answers| (answers, (asks, call))))
     });
     Ok(replies.boxed())
 }
@@ -51,11 +52,11 @@ pub async fn begin(
 /// An error ends the stream, so no later batch is read.
 fn send_each(
     gateway: Arc<Gateway>,
-    role: Role,
+    (role, call): (Role, Arc<Call>),
     batches: impl Stream<Item = Result<api::Commands, Status>> + Send + 'static,
 ) -> impl Stream<Item = Result<Sent, Status>> {
     let batches = batches.take_until(gateway.stopping.clone().cancelled_owned()).boxed();
-    try_unfold((batches, gateway), move |(mut batches, gateway)| async move {
+    try_unfold((batches, gateway, call), move |(mut batches, gateway, call)| async move {
         let batch = tokio::select! {
             biased;
             batch = batches.try_next() => batch?,
@@ -65,18 +66,24 @@ fn send_each(
             }
         };
         let Some(batch) = batch else { return Ok(None) };
-        let sent = send(gateway.clone(), role, batch).await.map_err(Error::in_mid_stream)?;
-        Ok(Some((sent, (batches, gateway))))
+        let sent = send(gateway.clone(), (role, call.clone()), batch)
+            .await
+            .map_err(Error::in_mid_stream)?;
+        Ok(Some((sent, (batches, gateway, call))))
     })
 }
 
 /// It waits its turn in a task, since one who is given a turn and is not polled holds up all behind it.
-async fn send(gateway: Arc<Gateway>, role: Role, batch: api::Commands) -> Result<Sent> {
+async fn send(
+    gateway: Arc<Gateway>,
+    (role, call): (Role, Arc<Call>),
+    batch: api::Commands,
+) -> Result<Sent> {
     // Dropping the set ends the task.
     let mut task = JoinSet::new();
     task.spawn(async move {
         let batch = gateway.clone().read_grpc_batch(role, batch).await?;
-        gateway.send_many(batch).await
+        gateway.send_many(call, batch).await
     });
     task.join_all().await.remove(0)
 }

@@ -48,6 +48,7 @@ pub async fn report(
     gateway: Arc<Gateway>,
     request: tonic::Request<impl Table>,
 ) -> Reply<api::Tally> {
-    let (_, mut extensions, table) = request.into_parts();
-    Ok(gateway.report(table, extensions.remove::<Arc<Arrival>>()).await?.into())
+    let (headers, mut extensions, table) = request.into_parts();
+    let call = gateway.begin_call(headers.as_ref())?;
+    Ok(gateway.report(call.clone(), table, extensions.remove::<Arc<Arrival>>()).await?.into())
 }

@@ -1,20 +1,29 @@
-//! Receiving a request's body.
+//! What a handler takes from its request: the call that it begins, and the body.
 
 use std::sync::Arc;
 
 use axum::{
-    extract::{FromRequest, Request},
-    http::header::CONTENT_TYPE,
+    extract::{FromRequest, FromRequestParts, Request},
+    http::{header::CONTENT_TYPE, request::Parts},
 };
 use serde::de::DeserializeOwned;
 
 use crate::{
     Gateway,
     api::json::from_json,
+    calls::OpenCall,
     error::{Code, Error, Result},
     intake::Arrival,
     limits::COMMAND_BYTES_MAX,
 };
+
+impl FromRequestParts<Arc<Gateway>> for OpenCall {
+    type Rejection = Error;
+
+    async fn from_request_parts(head: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
+        gateway.begin_call(&head.headers)
+    }
+}
 
 /// A JSON body no longer than one command.
 pub struct Payload<T>(pub T);

@@ -31,9 +31,6 @@ class Call:
         self._method, self._is_cancelled = method, False
         self._parts: list[Any] = []
 
-    def __call__(self, *arguments: Any, **options: Any) -> Any:
-        return self.future(*arguments, **options).result()
-
     def future(self, *arguments: Any, **options: Any) -> Any:
         self._parts.append(part := self._method.future(*arguments, **options))
         if self._is_cancelled:

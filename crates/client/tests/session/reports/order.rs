@@ -125,7 +125,7 @@ fn an_undated_report_in_the_tick_of_a_confirmed_retirement_makes_an_entity() {
         retire_first(&mut bench);
         bench.run_until(|bench| bench.answers().count() > 0);
         let called = bench.answers().next().unwrap().tick;
-        let terms = baton_client::Terms { tolerance_mm: 0, timeout: TIMEOUT, called, are_undated };
+        let terms = Terms { are_undated, ..bench.undated(called, TIMEOUT) };
         let rows = vec![parked("a", 150, called)];
         let ticket = bench.ask(|session, now| session.report_on(now, US, rows, terms)).unwrap();
         let expected = usize::from(are_undated);
@@ -366,7 +366,7 @@ fn an_abandoned_retirement_that_applies_late_does_not_swallow_a_later_report() {
 
 fn report_undated(bench: &mut Bench, row: impl FnOnce(Tick) -> KeyRow) -> Tally {
     let (called, timeout) = (bench.tick(), Duration::from_secs(8));
-    let terms = baton_client::Terms { tolerance_mm: 0, timeout, called, are_undated: true };
+    let terms = bench.undated(called, timeout);
     let ticket = bench.ask(|it, now| it.report_on(now, US, vec![row(called)], terms)).unwrap();
     bench.tally(ticket)
 }

@@ -7,7 +7,7 @@ use crate::schedules::say;
 
 fn begin_undated(bench: &mut Bench, timeout_ms: u64, row: impl FnOnce(Tick) -> KeyRow) -> Ticket {
     let (called, timeout) = (bench.tick(), Duration::from_millis(timeout_ms));
-    let terms = baton_client::Terms { tolerance_mm: 0, timeout, called, are_undated: true };
+    let terms = bench.undated(called, timeout);
     bench.ask(|it, now| it.report_on(now, US, vec![row(called)], terms)).unwrap()
 }
 
@@ -167,15 +167,36 @@ fn a_step_of_one_tick_takes_a_row_that_came_before_it() {
     assert_eq!(counts(tally), [1, 0, 0]);
 }
 
-/// As when a table has waited for a gateway's memory.
+/// As when a table has waited for a gateway's memory, perhaps until its tick has come round again.
 #[test]
 fn a_row_that_is_dated_before_the_resume_and_handed_on_after_it_undoes_no_later_one() {
+    for waits_ticks in [0, 30] {
+        let (mut bench, stopped) = in_outage(900);
+        let called = bench.tick();
+        let terms = bench.undated(called, Duration::from_secs(8));
+        resume(&mut bench, stopped);
+        if waits_ticks > 0 {
+            report_of_another_client(&mut bench, 150);
+            bench.run_ticks(waits_ticks);
+        }
+        let old = bench.begin_on(terms, parked("a", 20, called));
+        bench.run_ticks(2);
+        if waits_ticks == 0 {
+            report_of_another_client(&mut bench, 150);
+        }
+        bench.run_ticks(200);
+        assert_eq!(bench.owners(), [MIDDLE], "after {waits_ticks} ticks");
+        assert_eq!(bench.tally(old).failures, [(0, RowFailure::Unknown)]);
+    }
+}
+
+#[test]
+fn a_row_whose_date_is_yet_to_come_at_the_resume_undoes_no_later_one() {
     let (mut bench, stopped) = in_outage(900);
-    let (called, timeout) = (bench.tick(), Duration::from_secs(8));
+    let called = bench.tick().plus(4);
+    let terms = bench.undated(called, Duration::from_secs(8));
+    let old = bench.begin_on(terms, parked("a", 20, called));
     resume(&mut bench, stopped);
-    let terms = baton_client::Terms { tolerance_mm: 0, timeout, called, are_undated: true };
-    let rows = vec![parked("a", 20, called)];
-    let old = bench.ask(|it, now| it.report_on(now, US, rows, terms)).unwrap();
     bench.run_ticks(2);
     report_of_another_client(&mut bench, 150);
     bench.run_ticks(200);

@@ -1,0 +1,111 @@
+//! A write that its caller has given up undoes no later one, and none takes effect after its last tick.
+
+use baton_client::Error;
+
+use super::*;
+
+fn drive() -> Order {
+    Order::Entity(FIRST, Action::Drive { speed: 1_000, plan: Plan::Goto(at(90)) })
+}
+
+/// What was done to the first entity since it was made.
+fn deeds(bench: &Bench) -> Vec<&'static str> {
+    let deed = |(_, event)| match event {
+        Event::Reported(it) if it.id == FIRST => Some("reported"),
+        Event::Changed(_) => Some("driven"),
+        Event::Retired(FIRST) => Some("retired"),
+        _ => None,
+    };
+    bench.groups[WEST.index()].events().filter_map(deed).collect()
+}
+
+#[test]
+fn a_row_that_is_given_up_at_any_moment_does_not_undo_the_next_command() {
+    for (after_ms, case) in (0..500).step_by(25).flat_map(|ms| (0..4).map(move |it| (ms, it))) {
+        let [removes, restarts] = [1, 2].map(|bit| case & bit > 0);
+        let mut bench = bench();
+        bench.report([spawn("a", 10)]);
+        restarts.then(|| bench.restart());
+        bench.group(WEST).holds_lists_ms = 150;
+        let row = if removes { removal("a", bench.tick()) } else { parked("a", 20, bench.tick()) };
+        let old = bench.begin_report(US, vec![row], 0);
+        bench.run_ms(after_ms);
+        bench.group(WEST).holds_lists_ms = 0;
+        bench.ask(|session, now| session.abandon_rows(now, [old]));
+        let id = bench.send(drive()).id;
+        let answer = bench.answer_to(id);
+        bench.run_ticks(120);
+        let last = if answer.is_ok() { "driven" } else { "retired" };
+        assert_eq!(deeds(&bench).last(), Some(&last), "case {case}, after {after_ms} ms");
+    }
+}
+
+#[test]
+fn a_row_that_is_given_up_while_its_home_is_halted_or_it_waits_to_enter_is_never_sent() {
+    for is_halted in [true, false] {
+        let (mut bench, key) = (bench(), key_at_home_in(EAST));
+        bench.report([spawn(&key, 10)]);
+        bench.restart();
+        bench.group(EAST).is_stalled = is_halted;
+        let ahead = if is_halted { 0 } else { 38 };
+        let old = bench.begin_report(US, vec![moving(&key, 0, 1, bench.tick().plus(ahead))], 0);
+        bench.run_ms(500);
+        bench.ask(|session, now| session.abandon_rows(now, [old]));
+        assert_eq!(bench.tally(old).failures, [(0, RowFailure::Unknown)]);
+        bench.send(drive());
+        bench.run_until(|it| it.answers().any(|answer| answer.result.is_ok()));
+        bench.group(EAST).is_stalled = false;
+        bench.run_ticks(200);
+        assert_eq!(deeds(&bench), ["driven"]);
+    }
+}
+
+#[test]
+fn a_removal_that_is_given_up_is_not_sent_for_the_sake_of_an_older_row() {
+    let (mut bench, key) = (bench(), key_at_home_in(EAST));
+    bench.report([spawn(&key, 10)]);
+    bench.restart();
+    bench.group(EAST).holds_lists_ms = 900;
+    let patient = bench.begin_report(US, vec![parked(&key, 20, bench.tick())], 0);
+    let old = bench.begin_report(US, vec![removal(&key, bench.tick())], 0);
+    bench.ask(|session, now| session.abandon_rows(now, [old]));
+    let id = bench.send(drive()).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(FIRST)));
+    assert_eq!(bench.tally(patient).failures, []);
+    assert_eq!(bench.owners(), [WEST]);
+}
+
+#[test]
+fn no_write_takes_effect_after_its_last_tick() {
+    for (held_ms, kind) in [100, 900].into_iter().flat_map(|ms| (0..4).map(move |it| (ms, it))) {
+        let mut bench = bench();
+        bench.report([spawn("a", 10)]);
+        bench.groups.iter_mut().for_each(|group| group.holds_lists_ms = held_ms);
+        let (now, last_tick) = (bench.tick(), bench.tick().plus(if kind == 3 { 60 } else { 12 }));
+        let terms = Terms { last_tick, ..bench.undated(now, TIMEOUT) };
+        match [parked("a", 20, now), removal("a", now), spawn("a", 0), spawn("b", 20)].get(kind) {
+            Some(row) if kind != 2 => _ = bench.begin_on(terms, row.clone()),
+            _ => _ = bench.ask(|it, at| it.send_within(at, US, drive(), now..=last_tick)).unwrap(),
+        }
+        bench.run_ticks(200);
+        let effects = deeds(&bench).len() + bench.births().len() - 1;
+        assert_eq!(effects, usize::from(held_ms == 100), "kind {kind}, held for {held_ms} ms");
+    }
+}
+
+#[test]
+fn a_write_that_comes_after_its_last_tick_is_refused_even_before_the_time_is_known() {
+    let mut bench = bench();
+    bench.report([spawn("a", 10)]);
+    let last = bench.tick();
+    let send =
+        |bench: &mut Bench| bench.ask(|it, now| it.send_within(now, US, drive(), Tick(0)..=last));
+    assert!(matches!(send(&mut bench), Err(Error::TooLate { .. })));
+    let terms = Terms { last_tick: last, ..bench.undated(last, TIMEOUT) };
+    let rows = bench.ask(|session, now| session.report_on(now, US, vec![spawn("b", 5)], terms));
+    assert!(matches!(rows, Err(Error::TooLate { .. })));
+    bench.restart();
+    bench.clock_error_ms = -600_000;
+    let id = send(&mut bench).unwrap().id;
+    assert_eq!((bench.answer_to(id), deeds(&bench)), (Err(Rejection::Expired), vec![]));
+}

@@ -1,0 +1,151 @@
+//! A call that was given up never undoes a later one.
+//!
+//! 1. A call is *given up* when its caller hangs up, or makes a call with the same id and a higher
+//!    generation.
+//! 2. From then on it starts no write, and each write that it has started takes effect before any later
+//!    write for the same entity, or never.
+//! 3. No write takes effect after its call's last tick.
+//!
+//! This module sees to the first rule, and tells the client, which keeps the order.
+
+mod generations;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Deref,
+    str::FromStr,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use axum::http::HeaderMap;
+use baton_client::{Client, Write};
+use baton_protocol::Tick;
+use generations::Generations;
+
+use crate::error::{Code, Error, Result};
+
+pub const CALLER_HEADER: &str = "baton-caller";
+const GENERATION_HEADER: &str = "baton-generation";
+const LAST_TICK_HEADER: &str = "baton-last-tick";
+const CALLER_BYTES_MAX: usize = 64;
+
+/// The calls that name their callers.
+#[derive(Default)]
+pub struct Calls(Mutex<Named>);
+
+#[derive(Default)]
+struct Named {
+    generations: Generations,
+    open: BTreeMap<Name, Arc<Call>>,
+    begun: u64,
+}
+
+/// A call's caller, its generation, and its number at this gateway.
+type Name = (Arc<str>, u64, u64);
+
+/// One request that writes, or one stream of them.
+pub struct Call {
+    client: Arc<Client>,
+    pub last_tick: Tick,
+    /// Those that have yet to end. It is `None` once the call has been given up.
+    writes: Mutex<Option<BTreeSet<Write>>>,
+}
+
+/// A call whose caller waits for it. A hang-up drops this, and that gives the call up.
+pub struct OpenCall {
+    call: Arc<Call>,
+    named: Option<(Arc<Calls>, Name)>,
+}
+
+impl Calls {
+    /// Returns once the caller's calls of lower generations have been given up.
+    pub fn begin(self: &Arc<Self>, client: Arc<Client>, headers: &HeaderMap) -> Result<OpenCall> {
+        let last_tick = header(headers, LAST_TICK_HEADER, "a tick")?.map_or(Tick::NEVER, Tick);
+        let call = Arc::new(Call { client, last_tick, writes: Mutex::new(Some(BTreeSet::new())) });
+        let Some((caller, generation)) = caller_in(headers)? else {
+            return Ok(OpenCall { call, named: None });
+        };
+        let mut named = lock(&self.0);
+        let newest = named.generations.raise(&caller, generation);
+        if generation < newest {
+            let problem = format!("its caller has given it up, and gone on to generation {newest}");
+            return Err(Code::Expired.because(problem));
+        }
+        let older = (caller.clone(), 0, 0)..(caller.clone(), generation, 0);
+        named.open.extract_if(older, |_, _| true).for_each(|(_, call)| call.give_up());
+        named.begun += 1;
+        let name = (caller, generation, named.begun);
+        named.open.insert(name.clone(), call.clone());
+        Ok(OpenCall { call, named: Some((self.clone(), name)) })
+    }
+}
+
+impl Call {
+    /// Has `start` hand a write to the client, unless the call has been given up. That cannot happen
+    /// meanwhile, so the client hears of the write before it hears of any from a later call.
+    pub fn start<T>(
+        &self,
+        start: impl FnOnce(&Client) -> Result<(Write, T), baton_client::Error>,
+    ) -> Result<(Write, T)> {
+        let mut writes = lock(&self.writes);
+        let writes =
+            writes.as_mut().ok_or_else(|| Code::Expired.because("its caller has given it up"))?;
+        Ok(start(&self.client).inspect(|(write, _)| _ = writes.insert(*write))?)
+    }
+
+    /// A stream may go on for a week, so it keeps no write that has ended.
+    pub fn on_ended(&self, write: Write) {
+        lock(&self.writes).iter_mut().for_each(|writes| _ = writes.remove(&write));
+    }
+
+    fn give_up(&self) {
+        // The lock is held, so that one who finds the call given up knows that the client has been told.
+        let mut writes = lock(&self.writes);
+        if let Some(open) = mem::take(&mut *writes).filter(|it| !it.is_empty()) {
+            self.client.give_up(open);
+        }
+    }
+}
+
+impl Deref for OpenCall {
+    type Target = Arc<Call>;
+
+    fn deref(&self) -> &Arc<Call> {
+        &self.call
+    }
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.call.give_up();
+        if let Some((calls, name)) = &self.named {
+            lock(&calls.0).open.remove(name);
+        }
+    }
+}
+
+fn caller_in(headers: &HeaderMap) -> Result<Option<(Arc<str>, u64)>> {
+    let wanted = format!("1 to {CALLER_BYTES_MAX} letters, digits or signs");
+    let caller = header::<String>(headers, CALLER_HEADER, &wanted)?;
+    match (caller, header(headers, GENERATION_HEADER, "a whole number")?) {
+        (None, None) => Ok(None),
+        (Some(caller), generation) if (1..=CALLER_BYTES_MAX).contains(&caller.len()) => {
+            Ok(Some((caller.into(), generation.unwrap_or(0))))
+        }
+        _ => Err(Error::invalid(format!("{CALLER_HEADER}: give {wanted}"))),
+    }
+}
+
+fn header<T: FromStr>(headers: &HeaderMap, name: &str, wanted: &str) -> Result<Option<T>> {
+    let problem = || Error::invalid(format!("{name}: give {wanted}"));
+    let value = headers.get(name).map(|it| it.to_str().ok()?.parse().ok());
+    value.map(|it| it.ok_or_else(problem)).transpose()
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("starting a write does not panic")
+}
+
+#[cfg(test)]
+pub mod tests;

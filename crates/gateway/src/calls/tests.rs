@@ -1,0 +1,80 @@
+use std::time::Duration;
+
+use baton_client::{Failure, KeyRow, Reply, RowFailure, Statement, Tally, Terms};
+use baton_protocol::{Kind, Plan, Point, Spawn};
+
+use super::*;
+use crate::{Gateway, commands::tests::client};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+impl Call {
+    pub fn open_writes(&self) -> usize {
+        lock(&self.writes).as_ref().map_or(0, BTreeSet::len)
+    }
+}
+
+fn begin(gateway: &Gateway, headers: &[(&'static str, &str)]) -> Result<OpenCall> {
+    let header = |&(name, value): &(_, &str)| {
+        (axum::http::HeaderName::from_static(name), value.parse().unwrap())
+    };
+    gateway.begin_call(&headers.iter().map(header).collect())
+}
+
+fn named(gateway: &Gateway, caller: &str, generation: u64) -> Result<OpenCall> {
+    begin(gateway, &[(CALLER_HEADER, caller), (GENERATION_HEADER, &generation.to_string())])
+}
+
+/// No server is up, so only giving it up can end it.
+fn write(call: &Call) -> Result<Reply<Tally, Failure>> {
+    let spawn = Spawn::unlabelled(Kind::Person, Point { x: 5, y: 5 }, 0, Plan::Stop, [][..].into());
+    let row = KeyRow { key: "a".parse().unwrap(), statement: Statement::Spawn(spawn.into()) };
+    let started = call.start(|client| {
+        let terms = Terms::new(Tick(0), client.schedule(), 100 * PATIENCE);
+        client.report_on(vec![row], terms).map(|(batch, reply)| (Write::Rows(batch), reply))
+    });
+    started.map(|(_, reply)| reply)
+}
+
+fn assert_given_up(call: &Call, started: Reply<Tally, Failure>) {
+    assert_eq!(started.wait_for(PATIENCE).unwrap().failures, [(0, RowFailure::Unknown)]);
+    assert_eq!(write(call).err().map(|it| it.code), Some(Code::Expired));
+}
+
+#[tokio::test]
+async fn a_hang_up_gives_up_what_a_call_has_started_and_it_starts_no_more() {
+    let gateway = Gateway::new(client(), PATIENCE);
+    let open = begin(&gateway, &[]).unwrap();
+    let (call, started) = (Arc::clone(&open), write(&open).unwrap());
+    drop(open);
+    assert_given_up(&call, started);
+}
+
+#[tokio::test]
+async fn a_higher_generation_gives_up_the_lower_ones_of_its_own_caller_alone() {
+    let gateway = Gateway::new(client(), PATIENCE);
+    let [old, beside] = [(); 2].map(|()| named(&gateway, "a", 3).unwrap());
+    let others = [named(&gateway, "b", 0).unwrap(), begin(&gateway, &[]).unwrap()];
+    let started = [&old, &beside].map(|call| write(call).unwrap());
+    let new = named(&gateway, "a", 4).unwrap();
+    [old, beside].iter().zip(started).for_each(|(call, started)| assert_given_up(call, started));
+    assert!(others.iter().chain([&new]).all(|call| write(call).is_ok()));
+    drop((others, new));
+    assert!(lock(&gateway.calls.0).open.is_empty());
+    assert_eq!(named(&gateway, "a", 3).err().map(|it| it.code), Some(Code::Expired));
+}
+
+#[tokio::test]
+async fn a_bad_header_is_refused_by_name() {
+    let gateway = Gateway::new(client(), PATIENCE);
+    for (header, blamed) in [
+        ((CALLER_HEADER, ""), CALLER_HEADER),
+        ((CALLER_HEADER, &"x".repeat(65)), CALLER_HEADER),
+        ((GENERATION_HEADER, "1"), CALLER_HEADER),
+        ((GENERATION_HEADER, "-1"), GENERATION_HEADER),
+        ((LAST_TICK_HEADER, "soon"), LAST_TICK_HEADER),
+    ] {
+        let error = begin(&gateway, &[header]).err().unwrap();
+        assert!(error.code == Code::Invalid && error.message.starts_with(blamed), "{error}");
+    }
+}
