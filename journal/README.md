@@ -13,6 +13,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [bridges](bridges.md): SUMO, DIS and TAK keep no state, and share one mark against echoes.
 - [tak-order](tak-order.md): which of two TAK events is the newer, when clocks and links may be slow.
 - [one-copy](one-copy.md): a command has one copy outstanding, pinned to one stay of its entity, which replaced recalls, permits and set-backs.
+- [given-up-calls](given-up-calls.md): a hang-up or a higher generation gives a call up, and its writes then undo no later one.
 - [chase](chase.md): one rule for catching an entity that keeps crossing was built, and failed the simulator.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
 - [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.

@@ -1,6 +1,6 @@
 # G1121. A later row loses to an earlier one, through a distant gateway with a slow clock
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the clients, on real processes. Format 9 has it too.
 
@@ -16,6 +16,7 @@ And a distant gateway's rows were dated late, so a row that was sent 100 ms late
 
 **Not tried.** To send a superseded row again with a later date. A gateway's own later row must still win, and the answer does not say whose row won.
 
-**To avoid it,** keep the gateway's clock right, or send each key through one gateway. It did not show at 150 ms each way or less.
+**Fix.** Spanner's rule: a row is dated by the latest time that it can be, dates never go back, and the row is sent once its tick is certified.
+So it beats every row that was answered before it was sent. The withdrawn fix's second case is two calls that overlap, of which either may win: the distant row is not answered until its tick has passed.
 
-**Test.** `a_distant_client_with_a_slow_clock_is_not_a_tick_behind` is expected to fail.
+**Tests.** `a_distant_client_with_a_slow_clock_dates_no_row_a_tick_behind`, and `reports/dates.rs`.

@@ -20,3 +20,5 @@ An earlier batch or table is [G1123](G1123-a-batch-that-timed-out-undoes-the-nex
 On a gateway that snapshots keep busy, a tester had 37 to 55% of the rate on one channel, since each command waits for a round of the scheduler. The old command won none of that tester's 175 rounds.
 
 **Test.** `test_a_send_that_has_timed_out_does_not_undo_the_next`, which was seen to fail without the fix. The tester's three cases pass: 0 of 40, 0 of 40, and no late command.
+
+**Since.** The turnstile is gone: a connection's writes [run in the order of its frames](../given-up-calls.md). The test is unchanged.

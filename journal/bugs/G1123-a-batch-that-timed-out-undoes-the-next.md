@@ -1,6 +1,6 @@
 # G1123. A batch or table that has timed out undoes its caller's next command
 
-**State:** fixed in most cases, and open for the rest
+**State:** fixed
 
 **Found by.** A tester who checked clients' records, in three mixed loads. Format 9 has it too.
 
@@ -9,11 +9,11 @@ With tables of 10,000 rows, an old removal retired an entity that a later spawn 
 
 **Cause.** A batch or table is handed to the client on a thread, which goes on after its caller has hung up. A later call could be issued meanwhile. [G1122](G1122-a-send-that-timed-out-undid-the-next.md)'s fix covers only single commands.
 
-**Fix.** Batches and tables are handed over one at a time, and a single command waits for those that are in line. Each waits once more when its turn has come, so that a call which has been given up ends there. A table is decoded before it takes its turn.
+**First fix, since removed.** Batches and tables are handed over one at a time, and a single command waits for those that are in line. Each waits once more when its turn has come, so that a call which has been given up ends there. A table is decoded before it takes its turn.
 
 **Rerun.** Batches: 0 of 408 rounds, over gRPC and HTTP. Without that last wait it was 5 of 313. Removals: 0 of 141, with and without it.
 
-**What is left.** Over HTTP/1, the next call comes on a new connection, and can be issued before the gateway has noticed that the old one is closed. A batch of one that was sent during a stall still won in 1 round of 58.
+**What that left.** Over HTTP/1, the next call comes on a new connection, and can be issued before the gateway has noticed that the old one is closed. A batch of one that was sent during a stall still won in 1 round of 58.
 The old report still stopped the truck in 4 rounds of 78, and in 7 of 68 without the last wait. That is no better than before, and was not traced. A `SendMany` learns of its reset through two tasks, which leaves a short time too.
 
 **Cost.** A command can wait while the batches and tables before it are handed over. A tester timed test builds over HTTP/1, three times each, against one that lacks G1122's fix too. A gateway with CPU to spare was as fast as before.
@@ -26,3 +26,9 @@ What is left has no test: it is a race that a test cannot force from outside, so
 
 **Attacked.** The old batch won none of 166 more rounds over gRPC. Slow, unread and hung-up callers, and those of a halted region, held no other up for over 0.4 s. That tester found the changed test as strict.
 No test checks that a single command waits, or that a table takes its turn: only the scripts do.
+
+**The rest was two bugs.** A hang-up gave nothing up in the client, so a table's rows and a `retire` stayed live, with no stall at all. And a link can delay a request together with its hang-up.
+
+**Fix.** [A hang-up or a higher generation gives a call up](../given-up-calls.md), and the locks are gone. What remains for a caller with no id is in [the limits](../../docs/limits.md#calls-that-are-given-up).
+
+**Tests.** `reports/given_up.rs` in the client, `calls/tests.rs` in the gateway, `test_a_table_that_has_timed_out_does_not_undo_the_next_command` and `test_a_call_that_was_given_up_is_refused_if_it_comes_after_any_threads_next`.

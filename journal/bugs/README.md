@@ -32,8 +32,6 @@ open at format 10.
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
-- [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock
-- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
 - [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks
 - [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold
@@ -485,7 +483,9 @@ open at format 10.
 - [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge
 - [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
+- [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock
 - [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
+- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
 - [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed

@@ -1,0 +1,59 @@
+# A call that was given up never undoes a later one
+
+## The problem
+
+The client already kept a write that the *gateway* had given up from undoing a later one ([G804](bugs/G804-an-unknown-command-undid-a-report.md), [G900](bugs/G900-an-unknown-row-undid-a-command.md)). It never heard that the *caller* had.
+So, with no fault at all, a `retire` that timed out erased an entity whose later report was confirmed, in 12 rounds of 12, and a table that timed out undid the next `drive` in 10 of 10 ([G1123](bugs/G1123-a-batch-that-timed-out-undoes-the-next.md)).
+Two locks, a turnstile for each connection and a line for the whole gateway, ordered only the moment of issue. They cost a busy gateway up to four fifths of its rate of small batches.
+
+## The rule
+
+1. A call is given up when its caller hangs up, or makes a call with the same id and a higher generation.
+2. From then on it starts no write, and each write that it has started takes effect before any later write for the same entity, or never.
+3. No write takes effect after its call's last tick.
+
+Each call has one lock, under which it either starts a write or is given up. Calls do not wait for each other.
+
+## The options
+
+**How a caller says that it has given up.**
+
+- *A hang-up alone.* A link that delays a request delays its hang-up too, and the gateway then sees a live call: undone in 10 rounds of 10.
+- *A number for each call,* as in TigerBeetle, allows one call at a time. *An idempotency key* stops repeats, but not reordering. *gRPC's deadline* is relative, and starts late after a stall.
+- *A generation,* like a Kafka producer's epoch, allows many calls at once. Chosen. It is in headers, so one form serves HTTP, gRPC and streams, and no message changed.
+
+**Whose id Python sends.**
+
+- *One for the connection.* One thread's Ctrl-C would give up every other thread's calls, and a fork would share its parent's counter.
+- *One for each thread.* A pool may run the next call on another thread, which would then be unordered.
+- *One for each call.* Chosen. A call that ends unanswered is fenced, by an empty call with its id and generation 1, before any thread's next write. The gateway remembers only ids that have been raised.
+
+A table already began with an empty call, whose answer now brings the tick from which the last tick is counted. Commands pay one more round trip to the gateway for that. It was not timed.
+
+**Callers with no id.** [G1122](bugs/G1122-a-send-that-timed-out-undid-the-next.md)'s promise had to outlive the turnstile: on one connection, a call that was reset does not undo the next.
+Hyper shows a reset only by dropping the handler when that is next polled, and the request's body ends as if it were whole. Yielding before each write would keep the turnstile's cost.
+So a connection's writes are polled by its own task, in the order in which its frames woke them (`in_order.rs`). A large table is therefore decoded on that task. Reads keep tasks of their own.
+
+**The last tick** caps `valid_until` of a command, and of each bulletin that has one of the call's rows. So the regions enforce it, whatever the gateway's clock says.
+
+**A wrong guess.** A row that was given up used to be sent all the same while an older row of its key still had a caller, since it was the newest. So a removal could still undo a later command. Such a row is now dropped, and the older one is sent.
+
+## Dates
+
+A row with no tick gets the latest tick that can be due ([G1121](bugs/G1121-a-later-row-lost-through-a-slow-gateway.md)). The high-water mark is kept as a time and not a tick, so it needs no reset after an outage.
+Three things followed from dates that may be ahead of the client's own time:
+
+- At ten times real time, a round trip of 0.2 s is already the 2 s that a row may be ahead. Undated rows get the uncertainty of the time as their bound, and so are never `out_of_range` for it.
+- A resume can give up a tick that is not yet due by the client's time. Rows with such ticks now end too.
+- A table that waited for memory across a resume was recognised only until its tick came round again. Its terms now keep the schedule that dated it.
+
+## Tests that changed
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `a_later_call_waits_for_a_batch_that_goes_on_without_its_caller` | removed with the lock | It kept a batch from being issued after its caller's next call. `a_hang_up_gives_up_what_a_call_has_started_and_it_starts_no_more` checks that nothing is issued after the hang-up |
+| `a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once` | the handler is dropped at its first poll, and the call once the batch is issued. The timeout is 3 s | It still checks that commands in force keep their room, and give it back. A batch that is dropped before it is issued now holds its room only until each command is refused |
+| `a_row_outlasts_the_impatient_caller_of_one_that_supersedes_it` | the patient row is applied, and not superseded | It still succeeds. The old answer needed a row to be sent after it was given up |
+| `a_distant_client_with_a_slow_clock_is_not_a_tick_behind` | checks the date, and not the time | Same clock and link. It allowed 50 ms, and now allows no tick, at 100 moments |
+| `a_row_that_is_dated_before_the_resume_and_handed_on_after_it_undoes_no_later_one` | a second case | The first is unchanged |
+| `test_a_ctrl_c_ends_the_call_that_would_send_the_rest_of_a_load`, `test_a_part_of_a_table_does_not_race_with_one_that_has_its_keys_first_row` | allow for the greeting | The same call must be cancelled, and the same parts ordered |
