@@ -127,6 +127,7 @@ pub fn scenario_seeds() -> Seeds {
     let (_, text) = EVERY_KEY.split_once('\n').unwrap();
     Scenario::parse(Path::new("seed"), text, &[]).unwrap();
     let standard = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap();
-    let texts = standard.filter_map(|file| fs::read_to_string(file.unwrap().path()).ok());
+    let paths = standard.map(|file| file.unwrap().path()).filter(|it| !it.ends_with("README.md"));
+    let texts = paths.filter_map(|path| fs::read_to_string(path).ok());
     texts.map(|text| format!("seed=1\n{text}").into()).chain([EVERY_KEY.into()]).collect()
 }

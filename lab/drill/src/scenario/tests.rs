@@ -47,8 +47,9 @@ fn error(more: &str, sets: &[&str]) -> String {
 #[test]
 fn every_scenario_in_the_project_is_sound() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let read = |entry: std::io::Result<fs::DirEntry>| Scenario::read(&entry.unwrap().path(), &[]);
-    let scenarios = Vec::from_iter(fs::read_dir(folder).unwrap().map(read));
+    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = files.filter(|path| !path.ends_with("README.md"));
+    let scenarios = Vec::from_iter(files.map(|path| Scenario::read(&path, &[])));
     assert!(scenarios.len() >= 8);
     let errors = Vec::from_iter(scenarios.into_iter().filter_map(|it| Some(it.err()?.to_string())));
     assert_eq!(errors, [""; 0]);
