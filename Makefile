@@ -132,7 +132,7 @@ demo: build
 # Those from `field` on imitate links with real packets, and need root: see scenarios/README.md.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
 	field field-stampede relief reinforcements field-siege field-rogue overrun brownout two-days \
-	field-f2 field-far field-feeds one-border starved bad-days
+	field-f2 field-far field-feeds field-one-down one-border one-border-200k starved bad-days
 
 bench: PROFILE = dist
 bench: build
