@@ -14,6 +14,7 @@ pub mod handoff;
 pub mod late_init;
 pub mod old_disk;
 pub mod one_vote;
+pub mod recorders;
 pub mod rejoin;
 pub mod reseat;
 pub mod rot;

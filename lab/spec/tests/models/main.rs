@@ -10,6 +10,7 @@ mod final_pause;
 mod handoff;
 mod old_disk;
 mod one_vote;
+mod recorders;
 mod rejoin;
 mod reseat;
 mod search;
