@@ -177,6 +177,7 @@ tests:
     interval: 10s
     input_series:
       - { series: 'baton_server_recorder_at_risk{instance="a"}', values: 0x3 1x9 }
+      - { series: 'baton_server_recorders_will_hold{instance="a"}', values: 0x3 1x9 }
     alert_rule_test:
       - { alertname: BatonRecorderAtRisk, eval_time: 30s, exp_alerts: [] }
       - alertname: BatonRecorderAtRisk
@@ -184,7 +185,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Our recorder is down or far behind, and the ticks that it lacks will soon be gone
+              summary: Our recorder is down or far behind
+              runbook: a-recorder-that-is-behind
+      - { alertname: BatonWorldWillBeHeld, eval_time: 30s, exp_alerts: [] }
+      - alertname: BatonWorldWillBeHeld
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No recorder of some region keeps up, so the world is or will be held
               runbook: a-recorder-that-is-behind
 
   - name: recorders that are down, stuck, behind or short of room, beside one that is well

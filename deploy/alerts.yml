@@ -85,7 +85,15 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations:
-          summary: Our recorder is down or far behind, and the ticks that it lacks will soon be gone
+          summary: Our recorder is down or far behind
+          runbook: a-recorder-that-is-behind
+
+      - alert: BatonWorldWillBeHeld
+        expr: max(baton_server_recorders_will_hold) == 1
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: No recorder of some region keeps up, so the world is or will be held
           runbook: a-recorder-that-is-behind
 
       - alert: BatonBorderSevered

@@ -155,5 +155,6 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [machines](machines.md): real partitions and power cuts, on twelve machines.
 - [what-a-reader-does-not-know](what-a-reader-does-not-know.md): a gateway that is behind, and a replay that has yet to read a closure, say `unknown`.
 - [replay](replay.md): a recording feeds the gateway's mirror, and each request names its own time.
+- [named-recorders](named-recorders.md): servers keep what a named recorder lacks, and the world is held before that outgrows their disks.
 - [recordings-in-parts](recordings-in-parts.md): recordings are compressed, indexed and shared out, and read on every core.
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.

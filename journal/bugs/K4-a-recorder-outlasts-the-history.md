@@ -1,6 +1,6 @@
 # K4. A recorder that is down for longer than the servers' history loses ticks
 
-**State:** open
+**State:** fixed
 
 **Found by.** It is what [M160](M160-a-recorder-that-was-down.md) left.
 
@@ -21,3 +21,6 @@ The tests are `a_recorder_gets_the_ticks_that_only_one_server_keeps` and `a_serv
 The first was seen to fail without the fix. On real processes, with one server that kept its history, three of four recorders had left a gap, and none of four does now.
 
 **Weighed.** Keeping a stopped recorder's ticks beyond the budget, while the disk has room, would let any agency fill the others' disks and slow their starts.
+
+**Fixed in format 11.** [Recorders have names](../named-recorders.md), to which the agencies consent, so the objection above has fallen. Servers keep what a named one lacks, and the lease ends an hour beyond it.
+`a_recorder_can_go_on_however_long_it_was_down` is now a plain test, beside `a_recorder_that_is_stopped_until_the_world_is_held_leaves_no_gap`.

@@ -1,6 +1,6 @@
 # R1000. A copy at the same path hid its original's death
 
-**State:** fixed, and open for a clone of a whole volume
+**State:** fixed
 
 **Found by.** A tester of the operator's tools, on real processes.
 
@@ -25,3 +25,6 @@
 
 **Tests.** `a_copy_at_the_same_path_on_another_machine_leaves_its_original_its_place`. It was seen to fail without the fix.
 `a_clone_of_a_whole_volume_leaves_its_original_its_place` is expected to fail.
+
+**Fixed in format 11.** [A recorder is known by its name](../named-recorders.md), and a clone is that recorder: what it signs for is on its disk. One with other regions is refused, and so is a new folder that merely has the same name.
+The test is `a_named_recorder_leaves_no_gap_whatever_the_budget_and_no_namesake_speaks_for_it`.

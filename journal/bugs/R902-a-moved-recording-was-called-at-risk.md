@@ -1,6 +1,6 @@
 # R902. A recording that had been moved was called at risk
 
-**State:** fixed on one machine, and open between two
+**State:** fixed
 
 **Found by.** A tester of the operator's tools, on real processes.
 
@@ -17,3 +17,5 @@
 **Tried again.** On the new machine a move and a copy are the same files. A server cannot tell either, since an original that has died and one that has moved are both silent.
 Ending the old place only at `--until` would still silence a dead original whose copy was merely brought up to date. A false warning ends by itself once the old ticks are gone, and a missing one loses ticks, so it stays.
 `a_recording_that_has_moved_to_another_machine_ends_its_former_place` is expected to fail.
+
+**Fixed in format 11.** [A recorder's name](../named-recorders.md) is in its folder, and moves with it. The test is `a_named_recorder_leaves_no_gap_whatever_the_budget_and_no_namesake_speaks_for_it`.

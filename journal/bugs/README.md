@@ -33,7 +33,6 @@ open at format 10.
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
 - [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities
-- [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks
 - [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold
 - [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times
 - [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id
@@ -95,9 +94,7 @@ open at format 10.
 - [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s
 - [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gave back a key that the first had changed
 - [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
-- [R902](R902-a-moved-recording-was-called-at-risk.md): A recording that had been moved was called at risk
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
-- [R1000](R1000-a-copy-at-the-same-path.md): A copy at the same path hid its original's death
 - [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill
 - [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
 - [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
@@ -489,6 +486,7 @@ open at format 10.
 - [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
+- [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks
 - [K5](K5-rot-waits-for-a-reader.md): Rot was noticed only by a reader
 - [K6](K6-a-trusted-disk-proposes-twice.md): A trusted disk could propose twice, and so halt its group
 - [K8](K8-ditto-marks-swallowed-a-faulty-row.md): Two ditto marks swallowed a faulty row
@@ -797,8 +795,10 @@ open at format 10.
 - [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
 - [R803](R803-a-finished-recorder-may-leave-its-place.md): A finished recorder left its place behind
 - [R901](R901-a-quiet-region-had-few-checkpoints.md): A large, quiet region had a checkpoint only every 16 minutes
+- [R902](R902-a-moved-recording-was-called-at-risk.md): A recording that had been moved was called at risk
 - [R903](R903-custody-named-an-expelled-commander.md): Custody named an expelled agency as commander
 - [R904](R904-a-branch-got-an-old-address.md): A branch gave a server the address that it had left
+- [R1000](R1000-a-copy-at-the-same-path.md): A copy at the same path hid its original's death
 - [R1001](R1001-ending-an-archived-recording.md): Ending a recording whose parts were archived put a gap in it
 - [R1002](R1002-a-late-recorder-kept-few-checkpoints.md): A recorder that caught up kept almost no checkpoints
 - [R1003](R1003-rot-in-a-copy-of-the-notes.md): The audit passed a part whose copy of the notes had rotted

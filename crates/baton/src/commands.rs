@@ -16,6 +16,7 @@ mod init_disks;
 mod inject;
 mod load;
 mod record;
+mod recorders;
 mod send;
 mod serve;
 mod snapshot;
@@ -46,6 +47,7 @@ pub enum Command {
     Inject(inject::Inject),
     Where(whereabouts::Where),
     Record(record::RecordCommand),
+    Recorders(recorders::RecordersCommand),
     Audit(audit::Audit),
     Custody(custody::Custody),
     Export(export::Export),
@@ -87,6 +89,7 @@ impl Command {
             Self::Inject(command) => command.run(),
             Self::Where(command) => command.run(),
             Self::Record(command) => command.run(),
+            Self::Recorders(command) => command.run(),
             Self::Audit(command) => command.run(),
             Self::Custody(command) => command.run(),
             Self::Export(command) => command.run(),

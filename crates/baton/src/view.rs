@@ -5,6 +5,7 @@ mod clock;
 mod council;
 mod entity;
 mod event;
+mod recorders;
 mod world;
 
 use std::fmt;
@@ -15,6 +16,7 @@ pub use clock::{ClockView, PlannedSpeed, utc};
 pub use council::CouncilRow;
 pub use entity::EntityView;
 pub use event::EventView;
+pub use recorders::{RecorderView, RecordersView};
 use serde::Serialize;
 pub use world::WorldView;
 

@@ -8,7 +8,6 @@ mod clock;
 mod counter;
 mod disk;
 mod error;
-mod hearsay;
 mod node;
 mod peer_frame;
 mod shell;

@@ -38,7 +38,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past | Piece => {
             Class::Bulk
         }
-        CrewSlice | Clock | Council | Offer | Recorders => Class::Bulk,
+        CrewSlice | Clock | Council | Offer => Class::Bulk,
         // It must not fall behind its sender's votes.
         Complaint => Class::Votes,
         // They measure how long inputs wait.
@@ -115,10 +115,10 @@ fn bytes_max(kind: MessageKind) -> usize {
         Vote | Polka | Seconding | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
         | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Offer | RoundTrip
         | Holds => SMALL,
-        Complaint | Remembers | Recorders => SMALL,
+        Complaint | Remembers => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX,
-        Clock | Council | Editions => SMALL + BILL_BYTES_MAX,
+        Clock | Council | Editions => SMALL + BILL_BYTES_MAX + RECORDERS_BYTES_MAX,
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         CrewSlice => SMALL + BULK_ROOM_BYTES,
         Piece => SMALL + CHUNK_BYTES_MAX,

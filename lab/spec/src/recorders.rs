@@ -125,7 +125,8 @@ impl Model for Recorders {
             Step::Trim => state.trimmed = last.trimmed.max(self.floor(last)),
             // One whose next tick is gone marks a gap.
             Step::Read(n) => {
-                recorders[n].written = (recorders[n].written.max(last.trimmed) + 1).min(last.played);
+                recorders[n].written =
+                    (recorders[n].written.max(last.trimmed) + 1).min(last.played);
             }
             Step::Sync(n) => recorders[n].synced = recorders[n].written,
             Step::Sign(n) if self.has(Flaw::SignsBeforeItSyncs) => {
@@ -134,7 +135,8 @@ impl Model for Recorders {
             Step::Sign(n) => recorders[n].signed = recorders[n].synced,
             Step::Crash(n) => recorders[n].written = recorders[n].synced,
             Step::Enter(n, tick) => {
-                let least = if self.has(Flaw::OldReceiptReplacesNew) { 0 } else { recorders[n].entered };
+                let least =
+                    if self.has(Flaw::OldReceiptReplacesNew) { 0 } else { recorders[n].entered };
                 recorders[n].entered = tick.max(least);
                 state.leased = last.leased.max(self.lease(&state));
             }

@@ -2,27 +2,36 @@
 
 mod checkpoint_queue;
 mod metrics;
+mod naming;
+mod outcome;
 mod place_file;
+mod receipt;
 mod recording_client;
 mod share;
 mod track;
 
-use std::{fmt, net::SocketAddr, path::PathBuf, process::ExitCode, sync::atomic::Ordering};
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::atomic::Ordering,
+};
 
 use anyhow::{Result, ensure};
-use baton_audit::{Coverage, Recorder, Spans, is_recording};
-use baton_console::OutcomeUnknown;
-use baton_protocol::Tick;
+use baton_audit::{Coverage, Recorder, Span, Spans, is_recording};
+use baton_protocol::{Agency, Party, RegionId, SecretKey, Tick, World};
 use baton_setup::WorldFolder;
 use metrics::Metrics;
-use place_file::PlaceFile;
+use naming::{Application, Naming};
+use outcome::Recorded;
+use place_file::{Place, PlaceFile};
 use recording_client::{RecordingClient, Task};
-use serde::Serialize;
 use share::Share;
 
 use crate::{
-    connection::Connection,
-    output::{Output, exit_code, remark},
+    connection::{Connection, agency_with},
+    output::{Output, remark},
     parse::RegionList,
     stop,
 };
@@ -34,13 +43,18 @@ Examples:
   baton record kept --world town
   baton record kept-2 --world state --share 2/4 --metrics 127.0.0.1:9402
 
+It asks the agencies to name it, and consents with every key in the world's folder. The servers keep
+a named recorder's ticks while it is down, and hold the world if no recorder of a region keeps up for
+an hour of exercise. See `baton recorders`. At its --until it gives its name up.
+
 It begins as far back as the servers keep ticks, which is genesis for a world's first minutes, and
 runs until SIGTERM or Ctrl-C. It waits for regions that are down, and warns of those that are
 silent for --timeout. A recording can be read while it grows, and after a crash. Run the same
 command again to go on with it. If the servers have dropped ticks that it lacks, it marks a gap and
-goes on. `baton status` warns before they do, unless the recording has reached its --until.
+goes on.
 
-Exits with 1 if no tick was recorded in every region, and with 3 if the recording has a gap.")]
+Exits with 1 if no tick was recorded in every region, and with 3 if the recording has a gap. With
+--until it also exits with 3 if it lacks any tick or checkpoint from --from to that.")]
 pub struct RecordCommand {
     /// A new folder for the recording, or one to go on with
     folder: PathBuf,
@@ -56,6 +70,18 @@ pub struct RecordCommand {
     /// Be one of several recorders that divide the world between them, such as 2/4
     #[arg(long, value_name = "K/N", conflicts_with = "regions")]
     share: Option<Share>,
+    /// What the agencies know this recorder by [default: the name that it had, or else its folder's]
+    #[arg(long, value_parser = name)]
+    name: Option<String>,
+    /// For how much exercise time a new name may be behind before the world is held [default: 3600]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    hold: Option<u32>,
+    // With this an agency records without the others' consent, and can never hold the world. It is off
+    // because the servers then keep ticks for it only within their budget. Turn it on for a spare copy
+    // beside a named recorder. See journal/named-recorders.md.
+    /// Record with no name. The servers then do not wait for it, so it may have gaps
+    #[arg(long, conflicts_with_all = ["name", "hold"])]
+    unnamed: bool,
     // With this an alert can tell that a recorder is down long before the servers drop its ticks. It is off
     // because the page needs no token. Turn it on for an exercise, on a private address, as
     // deploy/baton-recorder.service does. See journal/recordings-in-parts.md.
@@ -66,17 +92,6 @@ pub struct RecordCommand {
     output: Output,
     #[command(flatten)]
     connection: Connection,
-}
-
-#[derive(Serialize)]
-struct Recorded {
-    /// The first and the last tick that every region has.
-    ticks: Option<[Tick; 2]>,
-    /// Whether the ticks up to `--until` are in parts that have left the folder.
-    archived: bool,
-    evidence: usize,
-    /// Those that this run has left or found, counted by region.
-    gaps: u64,
 }
 
 impl RecordCommand {
@@ -111,8 +126,10 @@ impl RecordCommand {
             let address = metrics.listen(address, self.folder.clone())?;
             remark(format!("its metrics are at http://{address}/metrics"));
         }
+        let place_file = PlaceFile::open(&self.folder)?;
         let task = Task {
-            place_file: PlaceFile::open(&self.folder, &regions)?,
+            naming: self.naming(&world, &key, &regions, &place_file.place)?,
+            place_file,
             regions,
             spans,
             from: self.from,
@@ -120,7 +137,7 @@ impl RecordCommand {
             patience: self.connection.timeout,
         };
         let mut recording_client = RecordingClient::new(
-            world,
+            world.clone(),
             (&key, self.connection.identity.key_finder()?),
             recorder,
             task,
@@ -134,37 +151,55 @@ impl RecordCommand {
             }
         }
         recording_client.take_leave(&stopping)?;
+        let (ticks, archived) = (recording_client.ticks(), recording_client.is_end_archived());
+        let (evidence, has_ended) =
+            (recording_client.evidence(), recording_client.has_reached_its_end());
+        let place = recording_client.finish()?;
         let recorded = Recorded {
-            ticks: recording_client.ticks().map(|ticks| [ticks.start, ticks.end]),
-            archived: recording_client.is_end_archived(),
-            evidence: recording_client.evidence(),
+            ticks: ticks.map(|ticks| [ticks.start, ticks.end]),
+            archived,
+            evidence,
             gaps: earlier_gaps + metrics.gaps.get(),
         };
-        recording_client.finish()?;
         self.output.show(&recorded)?;
-        ensure!(
-            recorded.gaps == 0,
-            OutcomeUnknown("it has left gaps, which `baton audit` lists".into())
-        );
-        if is_new && recorded.ticks.is_some_and(|[first, _]| until < first) {
-            remark(format!(
-                "The servers no longer have tick {until}, so only later ones are recorded."
-            ));
+        let asked = self.until.map(|end| Span { start: self.from.max(world.first_tick()), end });
+        recorded.exit_code(asked, has_ended, &place)
+    }
+
+    fn naming(
+        &self,
+        world: &World,
+        key: &SecretKey,
+        regions: &BTreeSet<RegionId>,
+        place: &Place,
+    ) -> Result<Option<Naming>> {
+        if self.unnamed {
+            remark(
+                "This recorder has no name, so the servers do not wait for it, and it may have gaps.",
+            );
+            return Ok(None);
         }
-        Ok(exit_code(recorded.ticks.is_some() || recorded.archived))
+        let (chosen, home) = (self.name.clone().or(place.name.clone()), self.connection.folder()?);
+        let read = |agency| home.read_key(world, Party::Agency(agency)).ok();
+        let keys = home.own_agencies(world).into_iter().filter_map(read).chain([key.clone()]);
+        Ok(Some(Naming::new(Application {
+            agency: agency_with(world, key)?,
+            is_chosen: chosen.is_some(),
+            name: chosen.unwrap_or(name_after(&self.folder.canonicalize()?)),
+            regions: regions.iter().copied().collect(),
+            hold_s: self.hold,
+            keys: keys.collect(),
+        })))
     }
 }
 
-impl fmt::Display for Recorded {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.ticks {
-            _ if self.archived => write!(f, "its last ticks are in parts that have been moved")?,
-            Some([first, last]) => write!(f, "ticks {first} to {last} are recorded")?,
-            None => write!(f, "no tick is recorded in every region")?,
-        }
-        if self.gaps > 0 {
-            write!(f, ", but for gaps")?;
-        }
-        writeln!(f, ", with {} proofs of misbehaviour", self.evidence)
-    }
+fn name(text: &str) -> Result<String, &'static str> {
+    Agency::is_name(text).then(|| text.into()).ok_or("expected 1 to 64 letters, digits, - and _")
+}
+
+/// The folder's own name, with a dash for each character that a recorder's cannot have.
+fn name_after(folder: &Path) -> String {
+    let own = folder.file_name().map_or("recording".into(), |it| it.to_string_lossy());
+    let allowed = |c: char| if Agency::is_name(&c.to_string()) { c } else { '-' };
+    own.chars().map(allowed).take(64).collect()
 }

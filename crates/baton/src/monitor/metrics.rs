@@ -34,7 +34,7 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
         metrics.regions(reading);
         metrics.stalls(&reading.status);
         metrics.throttles(&reading.status);
-        metrics.recorders(&reading.status);
+        metrics.recorders(reading);
         metrics.borders(&reading.status);
         metrics.full_links(&reading.status);
         metrics.incidents(reading);
@@ -107,12 +107,21 @@ impl Metrics<'_> {
         }
     }
 
-    fn recorders(&self, status: &ServerStatus) {
+    fn recorders(&self, reading: &Reading) {
+        let (world, entry) = (self.world, reading.clock.entry(self.world));
+        let (ours, recorders) =
+            (world.edition().agency_of(reading.status.server), &entry.annex.recorders);
+        let mut at_risk = recorders.named().filter(|it| it.is_at_risk(world, entry.reached));
+        let help = "1 if a recorder of our agency is behind by a quarter of its hold";
+        self.single("recorder_at_risk", help, at_risk.any(|it| it.terms.agency == ours).into());
         let help =
-            "1 if our agency's recorder lacks ticks that are about to be dropped, or are gone";
-        let ours = self.world.edition().agency_of(status.server);
-        let mut risks = status.replicas.iter().flat_map(|it| &it.recorders_at_risk);
-        self.single("recorder_at_risk", help, risks.any(|it| it.agency == ours).into());
+            "1 if all the recorders of some region are, so that the world is or will be held";
+        self.single("recorders_will_hold", help, entry.held_at(world).is_some().into());
+        self.single(
+            "recorders_named",
+            "How many recorders are named",
+            recorders.named().count() as f64,
+        );
     }
 
     fn borders(&self, status: &ServerStatus) {

@@ -63,6 +63,20 @@ fn assert_thief_is_shut_out(shell: &Shell) {
     assert_eq!(status.out.matches("no replica answers").count(), 4, "{}", status.out);
 }
 
+/// Starts a recorder once the other agencies have named it.
+fn record(shell: &Shell, agency: &str) -> Background {
+    let line = format!("record kept -w {agency}");
+    shell.fails(&line, &format!("must run `baton recorders approve {agency}/kept`"));
+    approve(shell, agency);
+    shell.start(&line)
+}
+
+fn approve(shell: &Shell, agency: &str) {
+    for other in ["health", "police"] {
+        shell.ok(&format!("recorders approve {agency}/kept -w {other}"));
+    }
+}
+
 fn audit(shell: &Shell, recorder: Background, last: &Value) -> Value {
     await_recorded(shell, "kept", last["certificate"]["tick"].as_u64().unwrap());
     assert!(recorder.end("TERM").success());
@@ -72,7 +86,7 @@ fn audit(shell: &Shell, recorder: Background, last: &Value) -> Value {
 #[test]
 fn an_agency_joins_with_a_server_and_inherits_from_one_that_is_expelled() {
     let (shell, mut servers) = running_world();
-    let recorder = shell.start("record kept -w fire");
+    let recorder = record(&shell, "fire");
     let patrol = spawn(&shell, "police");
     steal_key(&shell, "police");
     shell.fails("amend propose expel police --heir fire -w fire", "admit one first");
@@ -134,7 +148,7 @@ fn an_agency_joins_with_a_server_and_inherits_from_one_that_is_expelled() {
 #[test]
 fn a_key_and_a_quota_are_changed_and_an_agency_joins_with_no_server() {
     let (shell, _servers) = running_world();
-    let recorder = shell.start("record kept -w fire");
+    let recorder = record(&shell, "fire");
     let [truck, _] = [(); 2].map(|()| spawn(&shell, "fire"));
     assert_eq!(rejection(&shell, "-w fire spawn vehicle --at 50,50"), "over_quota");
     steal_key(&shell, "fire");
@@ -189,7 +203,7 @@ fn a_key_and_a_quota_are_changed_and_an_agency_joins_with_no_server() {
 #[test]
 fn an_engine_is_lent_driven_over_a_border_and_recalled() {
     let (shell, _servers) = running_world();
-    let recorder = shell.start("record kept -w roads");
+    let recorder = record(&shell, "roads");
     let engine = shell.json("send -w fire spawn vehicle --at 990,50 --name E7")["entity"].take();
     shell.ok("send -w fire offer E7 police");
     let lent = shell.json("send -w police accept E7");
@@ -300,6 +314,8 @@ fn the_recorders_service_keeps_an_amendment_and_stops_if_that_retires_its_key() 
         let line = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/baton"));
         shell.start(line.unwrap())
     };
+    assert_eq!(start().wait().code(), Some(2), "it has no name yet");
+    approve(&shell, "fire");
     let recorder = start();
     await_recorded(&shell, "state/kept", 1);
     agree(&shell, "rekey fire", &["fire", "police"]);
@@ -332,7 +348,10 @@ fn an_old_card_gives_no_retired_key_to_a_branch_of_a_branch() {
     steal_key(&shell, "police");
     fs::rename(shell.path("stolen.key"), shell.path("roads-again/keys/police.key")).unwrap();
     shell.ok("clock start -w roads-again");
-    shell.ok(&format!("record later -w fire-again --until {}", last.as_u64().unwrap() + 1));
+    shell.ok(&format!(
+        "record later -w fire-again --unnamed --until {}",
+        last.as_u64().unwrap() + 1
+    ));
     shell.ok("branch later third -w fire-again --card fire/fire.card.toml");
     let card = fs::read_to_string(shell.path("fire/fire.card.toml")).unwrap();
     let retired = card.lines().find(|line| line.starts_with("key = ")).unwrap();

@@ -35,17 +35,48 @@ fn forgetful_world(history_mib: Option<u32>) -> (Shell, Background) {
 }
 
 /// Such a world that runs fast, and whose recorder has been stopped.
-fn without_its_recorder(
-    history_mib: Option<u32>,
-    beside: Option<&str>,
-) -> (Shell, Vec<Background>) {
+fn without_its_recorder(history_mib: Option<u32>, options: &str) -> (Shell, Background) {
     let (shell, up) = forgetful_world(history_mib);
-    let recorder = shell.start("record kept");
-    let beside = beside.map(|line| shell.start(line));
+    let recorder = shell.start(&format!("record kept {options}"));
     shell.ok("clock start --speed 10");
     await_recorded(&shell, "kept", 20);
     assert!(recorder.end("TERM").success());
-    (shell, beside.into_iter().chain([up]).collect())
+    (shell, up)
+}
+
+fn await_status(shell: &Shell, words: &str) -> Option<i32> {
+    eventually(|| Some(shell.run("status")).filter(|it| it.out.contains(words))).code
+}
+
+/// Waits until no server has the first ticks, so that a new recording begins too late.
+fn await_trimmed(shell: &Shell) {
+    eventually(|| {
+        let probe = shell.run("record probe --until 300 --unnamed");
+        fs::remove_dir_all(shell.path("probe")).unwrap();
+        (probe.code == Some(3) && probe.errors.contains("no longer have tick 300")).then_some(())
+    });
+}
+
+fn await_named(shell: &Shell, count: usize) {
+    let named = || {
+        list(&shell.json("recorders")["recorders"]).iter().filter(|it| it["named"] == true).count()
+    };
+    eventually(|| (named() == count).then_some(()));
+}
+
+/// Returns the tick at which it is held for a recorder that has been killed.
+fn held_world() -> (Shell, Background, u64) {
+    let mut shell = owing_few_ticks("--grid 1x1 --population 10 --lease 5");
+    shell.variables.push(("BATON_HISTORY_MIB", "0".into()));
+    let (up, recorder) = (shell.up(".").0, shell.start("record kept --hold 20"));
+    await_named(&shell, 1);
+    shell.ok("clock start --speed 2");
+    await_recorded(&shell, "kept", 20);
+    recorder.end("KILL");
+    assert_ne!(await_status(&shell, "HELD: the world stands"), Some(0));
+    let held = shell.json("recorders")["held_at"].as_u64().unwrap();
+    assert_eq!(shell.json("clock")["tick"], held);
+    (shell, up, held)
 }
 
 /// A server trims when a segment is full. That takes 3,840 flushes of this small world, and a busy machine
@@ -76,7 +107,7 @@ fn await_full_segments(shell: &Shell) {
 
 #[test]
 fn a_recorder_goes_on_after_many_times_keep_ticks() {
-    let (shell, _up) = without_its_recorder(None, None);
+    let (shell, _up) = without_its_recorder(None, "");
     let tick = || shell.json("clock")["tick"].as_u64().unwrap();
     let later = tick() + 3_000;
     eventually(|| (tick() > later).then_some(()));
@@ -87,7 +118,7 @@ fn a_recorder_goes_on_after_many_times_keep_ticks() {
 
 #[test]
 fn a_recorder_that_has_gone_on_keeps_checkpoints_which_the_audit_compares_with_its_replay() {
-    let (shell, _up) = without_its_recorder(None, None);
+    let (shell, _up) = without_its_recorder(None, "");
     let _recorder = shell.start("record kept");
     eventually(|| {
         (shell.json("audit kept")["checkpoints"]["checked"].as_u64()? >= 2).then_some(())
@@ -95,38 +126,68 @@ fn a_recorder_that_has_gone_on_keeps_checkpoints_which_the_audit_compares_with_i
 }
 
 #[test]
-fn status_says_that_a_recorder_is_losing_its_place_until_its_agency_records_again() {
-    let (shell, _up) = without_its_recorder(Some(0), None);
-    let says = |words| {
-        eventually(|| Some(shell.run("status")).filter(|it| it.out.contains(words))).code.unwrap()
-    };
-    assert_ne!(says("agency-0's stops at tick"), 0);
-    await_full_segments(&shell);
-    assert_ne!(says("RECORDING LOST"), 0);
-    let last = &shell.json("clock pause")["tick"];
-    eventually(|| (shell.run("status --agency agency-1").code == Some(0)).then_some(()));
-    shell.ends_with(3, "status");
-    shell.ends_with(3, &format!("record kept --until {last}"));
-    eventually(|| (shell.run("status").code == Some(0)).then_some(()));
+fn a_recorder_that_is_stopped_until_the_world_is_held_leaves_no_gap() {
+    let (shell, _up, held) = held_world();
+    assert_eq!(shell.json(&format!("record kept --until {}", held + 100))["ticks"][0], 0);
+    assert_eq!(shell.json("audit kept")["gaps"], json!([]));
+    assert_eq!(shell.json("recorders")["recorders"], json!([]), "it has given up its name");
 }
 
 #[test]
-fn a_dead_recorder_is_warned_of_beside_one_with_its_path_and_marks_its_gap_without_its_parts() {
-    let (shell, _up) = without_its_recorder(Some(0), None);
-    shell.ok("clock pause");
-    // As on another machine. A recording that is over is forgotten, but that must be this one alone.
+fn the_other_agencies_drop_a_dead_recorder_while_the_world_is_held() {
+    let (shell, _up, held) = held_world();
+    for agency in 1..=3 {
+        assert_eq!(shell.json("clock")["tick"], held);
+        shell.ok(&format!("recorders drop agency-0/kept --agency agency-{agency}"));
+    }
+    eventually(|| (shell.json("clock")["tick"].as_u64()? > held).then_some(()));
+}
+
+#[test]
+fn a_recorder_needs_the_consent_of_the_agencies_whose_keys_its_folder_lacks() {
+    let (shell, _up) = forgetful_world(None);
+    fs::create_dir(shell.path("alone")).unwrap();
+    fs::copy(shell.path("world.toml"), shell.path("alone/world.toml")).unwrap();
+    let record = "record kept --world alone --key keys/agency-0.key";
+    for (lacking, approver) in [("2 more of agency-1, agency-2, agency-3", 1), ("1 more", 3)] {
+        shell.fails(record, lacking);
+        shell.ok(&format!("recorders approve agency-0/kept --agency agency-{approver}"));
+    }
+    let recorder = shell.start(record);
+    shell.ok("clock start");
+    await_recorded(&shell, "kept", 5);
+    let spare = shell
+        .ends_with(0, "record spare --world alone --key keys/agency-0.key --unnamed --until 60");
+    assert!(spare.errors.contains("may have gaps"), "{}", spare.errors);
+    shell.ok("recorders drop agency-0/kept");
+    assert_eq!(recorder.wait().code(), Some(2), "it must not go on as if it were named");
+}
+
+#[test]
+fn a_named_recorder_leaves_no_gap_whatever_the_budget_and_no_namesake_speaks_for_it() {
+    let (shell, _up) = without_its_recorder(Some(0), "");
+    // As on another machine.
+    shell.fails("record elsewhere/kept", "has a recorder called kept already");
+    await_full_segments(&shell);
+    fs::rename(shell.path("kept"), shell.path("moved")).unwrap();
+    let last = &shell.json("clock pause")["tick"];
+    assert_eq!(shell.json(&format!("record moved --until {last}"))["ticks"][0], 0);
+    assert_eq!(shell.json("audit moved")["gaps"], json!([]));
+    assert_eq!(shell.json("recorders")["recorders"], json!([]), "it was known by its name");
+}
+
+#[test]
+fn a_recorder_with_no_name_marks_its_gap_without_its_parts() {
+    let (shell, _up) = without_its_recorder(Some(0), "--unnamed");
     fs::rename(shell.path("kept"), shell.path("archive")).unwrap();
-    shell.ok("record kept --until 1");
-    fs::remove_dir_all(shell.path("kept")).unwrap();
     fs::create_dir(shell.path("kept")).unwrap();
     for file in fs::read_dir(shell.path("archive")).unwrap().map(Result::unwrap) {
         if !file.file_name().to_string_lossy().starts_with("crew") {
             fs::rename(file.path(), shell.path("kept").join(file.file_name())).unwrap();
         }
     }
-    shell.ok("clock resume");
     await_full_segments(&shell);
-    eventually(|| shell.run("status").out.contains("RECORDING LOST").then_some(()));
+    await_trimmed(&shell);
     let last = &shell.json("clock pause")["tick"];
     shell.ends_with(3, &format!("record kept --until {last}"));
     let findings = shell.ends_with(3, "audit kept --with archive --json").json();
@@ -134,11 +195,19 @@ fn a_dead_recorder_is_warned_of_beside_one_with_its_path_and_marks_its_gap_witho
 }
 
 #[test]
-fn a_recorder_marks_the_ticks_that_it_has_lost_and_another_recording_fills_them_in() {
-    let (shell, _up) = without_its_recorder(Some(0), Some("record theirs --agency agency-1"));
+fn a_dead_recorder_does_not_hold_the_world_beside_another_which_fills_its_gap() {
+    let (shell, _up) = forgetful_world(Some(0));
+    let [ours, _theirs] =
+        ["record kept --hold 10", "record theirs --agency agency-1"].map(|it| shell.start(it));
+    await_named(&shell, 2);
+    shell.ok("clock start --speed 10");
+    await_recorded(&shell, "kept", 20);
+    assert!(ours.end("TERM").success());
+    assert_eq!(await_status(&shell, "RECORDING LOST: agency-0"), Some(3));
     await_full_segments(&shell);
-    eventually(|| shell.run("status").out.contains("RECORDING LOST: agency-0").then_some(()));
+    await_trimmed(&shell);
     let last = shell.json("clock pause")["tick"].as_u64().unwrap();
+    eventually(|| (shell.run("status --agency agency-1").code == Some(0)).then_some(()));
     // The second run finds the gap that the first has left.
     (0..2).for_each(|_| _ = shell.ends_with(3, &format!("record kept --until {last}")));
 
@@ -195,20 +264,20 @@ fn a_recorder_goes_on_though_a_region_has_moved_to_other_servers_meanwhile() {
 }
 
 #[test]
-fn a_recorder_that_stops_before_the_first_tick_is_warned_of() {
-    let (shell, _up) = forgetful_world(Some(0));
-    let recorder = shell.start("record kept");
-    // Before its checksum, the file ends with a count of one, region 0 and tick 0.
-    let has_place = |it: &Vec<u8>| it[..it.len() - 32].ends_with(&[1, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
-    eventually(|| fs::read(shell.path("kept/recorder.place")).ok().filter(has_place));
+fn a_recorder_is_not_at_risk_before_the_first_tick_and_is_warned_of_if_it_stops_then() {
+    let shell = owing_few_ticks("--grid 1x1 --lease 5");
+    let (_up, recorder) = (shell.up("."), shell.start("record kept --hold 100"));
+    await_named(&shell, 1);
+    eventually(|| (shell.run("status").code == Some(0)).then_some(()));
     assert_eq!(recorder.end("TERM").code(), Some(1));
+    assert_eq!(shell.run("status --json").json()["recorders_at_risk"], json!([]));
     shell.ok("clock start --speed 10");
-    eventually(|| shell.run("status").out.contains("agency-0's stops at tick 0").then_some(()));
+    assert_ne!(await_status(&shell, "agency-0's stops at tick 0"), Some(0));
 }
 
 #[test]
 fn ending_a_stopped_recording_adds_no_ticks_to_it() {
-    let (shell, _up) = without_its_recorder(None, None);
+    let (shell, _up) = without_its_recorder(None, "");
     let checked = || shell.json("audit kept")["ticks_checked"].as_u64().unwrap();
     let before = checked();
     eventually(|| (shell.json("clock")["tick"].as_u64()? > before + 200).then_some(()));
@@ -218,11 +287,10 @@ fn ending_a_stopped_recording_adds_no_ticks_to_it() {
 
 #[test]
 fn the_end_of_a_recording_reaches_servers_that_were_down_and_outlasts_their_crash() {
-    let mut shell = owing_few_ticks("--grid 1x1");
-    shell.variables.push(("BATON_HISTORY_MIB", "0".into()));
+    let shell = owing_few_ticks("--grid 1x1 --lease 5");
     let mut servers = Servers::start(&shell, 4);
     let at_risk = || shell.run("status --json").json()["recorders_at_risk"] != json!([]);
-    let recorder = shell.start("record kept");
+    let recorder = shell.start("record kept --hold 8");
     shell.ok("clock start");
     await_recorded(&shell, "kept", 2);
     assert!(recorder.end("TERM").success());
@@ -240,7 +308,7 @@ fn the_end_of_a_recording_reaches_servers_that_were_down_and_outlasts_their_cras
 
 #[test]
 fn ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap() {
-    let (shell, _up) = without_its_recorder(Some(0), None);
+    let (shell, _up) = without_its_recorder(Some(0), "--unnamed");
     fs::create_dir(shell.path("archive")).unwrap();
     for file in fs::read_dir(shell.path("kept")).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().ends_with(".part") {
@@ -248,9 +316,8 @@ fn ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap() {
         }
     }
     await_full_segments(&shell);
-    eventually(|| shell.run("status").out.contains("RECORDING LOST").then_some(()));
+    await_trimmed(&shell);
     shell.ok("record kept --until 20");
     assert_eq!(shell.json("audit archive --with kept")["gaps"], json!([]));
-    let too_late = shell.ends_with(0, "record too-late --until 20");
-    assert!(too_late.errors.contains("no longer have tick 20"), "{}", too_late.errors);
+    shell.is_unknown("record too-late --until 20", "no longer have tick 20");
 }

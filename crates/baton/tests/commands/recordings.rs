@@ -84,7 +84,8 @@ fn a_late_recorder_begins_at_a_checkpoint_when_genesis_is_gone() {
     let mut servers = Servers::start(&shell, 4);
     // A new disk starts from the newest checkpoint, and has nothing older.
     (0..4).for_each(|server| servers.replace_disk(server));
-    let ticks = &shell.json("record kept --until 12001")["ticks"];
+    let ticks = &shell.ends_with(3, "record kept --until 12001 --json").json()["ticks"];
+    shell.ok(&format!("record kept --from {} --until 12001", ticks[0]));
     let findings = shell.json("audit kept");
     assert!(ticks[0].as_u64() > Some(0) && ticks[1].as_u64() >= Some(12_001), "{ticks}");
     assert_eq!((&findings["start_tick"], &findings["entities"]), (&ticks[0], &json!(200)));

@@ -176,20 +176,6 @@ impl<'a> GroupReport<'a> {
         (!is_denied).then(|| GroupStall { seconds, reason: commonest(world, reasons().collect()) })
     }
 
-    /// The agencies whose recorders more than f replicas say are at risk. One is said to have lost
-    /// its place only if no replica that answers has its next tick, since any of them might still serve it.
-    pub fn recorders_at_risk(&self, world: &World) -> Vec<RecorderRisk> {
-        let risk = |agency| {
-            let of = |it: &ReplicaStatus| {
-                it.recorders_at_risk.iter().find(|risk| risk.agency == agency).copied()
-            };
-            let Reverse(tick) = self.vouched(world, |it| of(it).map(|it| Reverse(it.tick)))??;
-            let is_lost = self.said().all(|it| of(it).is_some_and(|it| it.is_lost));
-            Some(RecorderRisk { agency, tick, is_lost })
-        };
-        world.edition().agency_ids().filter_map(risk).collect()
-    }
-
     /// What the members of the sitting roster said.
     fn said(&self) -> impl Iterator<Item = &'a ReplicaStatus> {
         self.sitting.iter().filter_map(|server| self.replicas.get(server).copied())

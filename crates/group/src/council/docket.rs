@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    Agenda, COUNCIL_SEATS_MAX, ClockChange, ClockEntry, EditionId, Hash, Moment, Round, ServerId,
-    SignedMotion,
+    Agenda, COUNCIL_SEATS_MAX, ClockChange, ClockEntry, EditionId, Hash, Height, Moment, Round,
+    ServerId, SignedMotion,
 };
 
-use super::{Chamber, bills::Bills};
+use super::{Chamber, bills::Bills, filings::Filings};
 use crate::tuning::council::{
     BETWEEN_ENTRIES, BETWEEN_REJOINS, NEWCOMERS_AWAITED, PROPOSAL_DELAY, TIME_TOLERANCE,
     TIME_TOLERANCE_ROUNDS, WORD_LASTS,
@@ -18,6 +18,9 @@ pub(super) struct Docket {
     /// The first well-signed one that we have seen with the next number.
     motion: Option<Arc<SignedMotion>>,
     pub bills: Bills,
+    pub filings: Filings,
+    /// The rank of the entry whose successor a client waits for.
+    pub awaited_after: Option<(EditionId, Height)>,
     /// What each seat or newcomer last said of itself, and when: a nonce, or else that it is ready.
     words: BTreeMap<ServerId, (Option<Hash>, Moment)>,
     /// When each server's last heartbeat came.
@@ -71,6 +74,7 @@ impl Docket {
         }
         self.motion.take_if(|signed| !entry.awaits(&signed.motion));
         self.bills.review(chamber);
+        self.filings.review(chamber);
         self.words.retain(|server, (nonce, at)| {
             let is_listed = nonce.is_some_and(|nonce| entry.rejoins.contains(&(*server, nonce)));
             !is_listed && chamber.now - *at < WORD_LASTS
@@ -93,9 +97,9 @@ impl Docket {
             || (is_interrupted && entry.reached_by(moved_us) > entry.reached)
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
             || self.next_edition(chamber) != entry.next_edition;
-        // A liar can ask to rejoin for ever, and each entry goes to every server.
-        let has_rejoins = self.rejoins().next().is_some();
-        is_urgent.then_some(BETWEEN_ENTRIES).or(has_rejoins.then_some(BETWEEN_REJOINS))
+        // A liar can ask to rejoin or for an entry for ever, and each entry goes to every server.
+        let is_asked = self.rejoins().next().is_some() || self.awaited_after == Some(entry.rank());
+        is_urgent.then_some(BETWEEN_ENTRIES).or(is_asked.then_some(BETWEEN_REJOINS))
     }
 
     pub fn agenda(&self, chamber: &Chamber) -> Agenda {
@@ -108,6 +112,7 @@ impl Docket {
             motion: self.motion.clone(),
             act: self.bills.to_enact(chamber).cloned(),
             rejoins: self.rejoins().collect(),
+            filings: self.filings.for_agenda(),
         }
     }
 
@@ -141,6 +146,7 @@ impl Docket {
                 || self.may_hand_over(chamber, agenda.next_edition))
             && agenda.frontier.iter().all(|it| it.verify(chamber.verifier).is_ok())
             && chamber.verifier.sightings(&agenda.sightings).is_ok()
+            && Filings::are_sound(chamber, &agenda.filings)
             && agenda.act.iter().all(|it| self.bills.has_checked(it))
             && agenda.motion.iter().all(|it| chamber.verifier.motion(it).is_ok());
         is_sound.then(|| chamber.entry.next(chamber.world, agenda))

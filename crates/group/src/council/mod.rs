@@ -7,6 +7,7 @@
 mod ballots;
 mod bills;
 mod docket;
+mod filings;
 mod message;
 mod overdue;
 mod sitting;
@@ -18,9 +19,9 @@ use std::{
 };
 
 use baton_protocol::{
-    Bill, CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height, Moment,
-    Party, ProofError, Seal, ServerId, Sightings, SignedMotion, SignedVote, Standing, Tick,
-    Verifier, Vote, World, encoded_len,
+    AgencyId, Bill, CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height,
+    Moment, Party, ProofError, Seal, ServerId, Sightings, SignedFiling, SignedMotion, SignedVote,
+    Standing, Tick, Verifier, Vote, World, encoded_len,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
@@ -197,6 +198,19 @@ impl Councillor {
             self.next_word = Moment(0);
         }
         Ok(())
+    }
+
+    /// Takes a client's filing. It is not passed on: the client tells every seat, and they propose in turn.
+    pub fn on_filing(&mut self, chamber: &mut Chamber, from: AgencyId, signed: Arc<SignedFiling>) {
+        if chamber.council().seat_of(self.me).is_some() {
+            self.docket.review(chamber);
+            self.docket.filings.add(chamber, from, signed);
+        }
+    }
+
+    /// A client waits for the entry after the server's.
+    pub fn hurry(&mut self, chamber: &Chamber) {
+        self.docket.awaited_after = Some(chamber.entry.rank());
     }
 
     /// An error means that the sender has misbehaved. Call [`Councillor::advance`] afterwards.

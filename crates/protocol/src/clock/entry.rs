@@ -4,7 +4,8 @@
 //! - **K2, order.** One motion of each number is carried or refused, for good, and one amendment enacted.
 //! - **K3, lapse.** The world is interrupted if its next tick has been due for over `outage_s`.
 //! - **K4, lease.** Unless it is, each entry lets the regions play on for `lease_s`. One that
-//!   shows when a region moved counts the tick that was due then as reached.
+//!   shows when a region moved counts the tick that was due then as reached. The lease ends sooner if
+//!   the [recorders](Recorders) are far behind.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,8 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Act, AgencyId, Amendment, Annex, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
-    EditionId, Frontier, Hash, Hashable, Height, Lease, Phase, Round, SPANS_MAX, Schedule,
-    ScheduleError, ServerId, Sightings, SignedMotion, Tick, Vote, VoteKind, World,
+    EditionId, Frontier, Hash, Hashable, Height, Lease, Phase, Recorders, Round, SPANS_MAX,
+    Schedule, ScheduleError, ServerId, Sightings, SignedFiling, SignedMotion, Tick, Vote, VoteKind,
+    World,
 };
 
 /// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
@@ -77,6 +79,7 @@ pub struct Agenda {
     pub motion: Option<Arc<SignedMotion>>,
     pub act: Option<Arc<Act>>,
     pub rejoins: Vec<(ServerId, Hash)>,
+    pub filings: Vec<Arc<SignedFiling>>,
 }
 
 impl Hashable for ClockEntry {
@@ -143,6 +146,7 @@ impl ClockEntry {
             rejoins: agenda.rejoins.clone(),
             ..self.clone()
         };
+        next.annex.recorders = self.recorders_after(world, agenda.filings.iter().map(Arc::as_ref));
         let frontier =
             agenda.frontier.as_ref().filter(|it| self.heeds(it, time_us)).map(Frontier::tick);
         if let Some(tick) = frontier.filter(|tick| self.allows(*tick, agenda.overrun, time_us)) {
@@ -162,6 +166,22 @@ impl ClockEntry {
             next.renew(world);
         }
         next
+    }
+
+    /// The recorders that the next entry lists, if it takes in these checked filings.
+    fn recorders_after<'a>(
+        &self,
+        world: &World,
+        filings: impl IntoIterator<Item = &'a SignedFiling>,
+    ) -> Recorders {
+        let edition = world.edition_named(self.next_edition);
+        let edition = edition.expect("a checked entry names a known edition");
+        self.annex.recorders.next(edition, (self.height.next(), self.reached), filings)
+    }
+
+    /// Whether a checked filing would make a difference to the next entry.
+    pub fn is_changed_by(&self, world: &World, signed: &SignedFiling) -> bool {
+        self.recorders_after(world, [signed]) != self.recorders_after(world, [])
     }
 
     /// Whether an honest region could have reached this tick by now. One that is not due must have been
@@ -204,6 +224,12 @@ impl ClockEntry {
     pub fn stop(&self, unix_us: i64) -> Option<Tick> {
         let soon_us = unix_us.saturating_add(AHEAD_US);
         (!self.schedule.phase_at(soon_us).is_running()).then(|| self.schedule.tick_at(soon_us))
+    }
+
+    /// No later change can move the time of a tick up to this one. None touches a tick that was due,
+    /// unless an outage kept it from being reached.
+    pub fn settled(&self) -> Tick {
+        self.reached.min(self.schedule.tick_at(self.time_us))
     }
 
     /// K2: whether this motion has the next number.
@@ -298,12 +324,30 @@ impl ClockEntry {
         }
     }
 
-    /// K4. A split may begin just before a renewal, so the lease is longer by that, with time to spare.
+    /// K4.
     fn renew(&mut self, world: &World) {
-        let spare_us = 2 * self.renewal_period(world).as_micros() as i64;
-        let leased = self.schedule.tick_at(self.time_us + micros(self.lease.seconds) + spare_us);
+        let leased = self.full_lease(world).min(self.recorders_limit(world).unwrap_or(Tick::NEVER));
         // A region may hold an earlier entry that has a later time.
         self.leased = self.leased.max(leased);
+    }
+
+    /// A split may begin just before a renewal, so the lease is longer by that, with time to spare.
+    fn full_lease(&self, world: &World) -> Tick {
+        let spare_us = 2 * self.renewal_period(world).as_micros() as i64;
+        self.schedule.tick_at(self.time_us + micros(self.lease.seconds) + spare_us)
+    }
+
+    /// The tick at which the world is held, unless its recorders get further. One that keeps up costs
+    /// no part of the lease, however fast the clock runs, and none takes back a tick that was leased.
+    fn recorders_limit(&self, world: &World) -> Option<Tick> {
+        let lease_ticks = self.full_lease(world).since(self.schedule.tick_at(self.time_us));
+        let limit = self.annex.recorders.limit(world, lease_ticks)?;
+        Some(limit.max(self.leased).max(self.level_max))
+    }
+
+    /// That tick, once operators should be warned of it.
+    pub fn held_at(&self, world: &World) -> Option<Tick> {
+        self.recorders_limit(world).filter(|_| self.annex.recorders.will_hold(world, self.reached))
     }
 
     /// How often the council makes an entry when it has no other business.

@@ -3,12 +3,18 @@
 use super::{Verifier, known};
 use crate::{
     COUNCIL, Certificate, CertifiedEntry, ClockEntry, EntryProof, Hashable, Hashed, Party,
-    ProofError, ScheduleError, Seal, Seat, Sightings, SignedMotion, SignedVote, Vote, VoteKind,
+    ProofError, ScheduleError, Seal, Seat, Sightings, SignedFiling, SignedMotion, SignedVote, Vote,
+    VoteKind,
 };
 
 impl Verifier {
     pub fn motion(&mut self, signed: &SignedMotion) -> Result<(), ScheduleError> {
         self.charge_for_agencies(signed.signatures.count());
+        signed.check(&self.world)
+    }
+
+    pub fn filing(&mut self, signed: &SignedFiling) -> Result<(), ProofError> {
+        self.charge_for_agencies(signed.signatures.len());
         signed.check(&self.world)
     }
 

@@ -13,6 +13,7 @@ mod labels;
 mod packed;
 mod packing;
 mod quotas;
+mod recorders;
 mod samples;
 mod schedules;
 mod slices;

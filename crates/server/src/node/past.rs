@@ -4,15 +4,11 @@ use baton_group::{Envelope, Message, Path};
 use baton_protocol::*;
 
 use super::{crews::Crews, services::Services};
-use crate::{
-    backfill::{Backfill, blocks_below},
-    hearsay::Hearsay,
-};
+use crate::backfill::{Backfill, blocks_below};
 
 #[derive(Default)]
 pub(super) struct Past {
     backfill: Backfill,
-    hearsay: Hearsay,
 }
 
 impl Past {
@@ -38,8 +34,6 @@ impl Past {
     pub fn review(&mut self, now: Moment, services: &mut Services, crews: &Crews) {
         let hears_all = |region| crews.of(region).is_some_and(|crew| crew.unheard().is_empty());
         self.backfill.review(now, (&services.world, services.me), &mut services.store, hears_all);
-        self.hearsay.age(now);
-        tell_of_recorders(services);
     }
 
     /// Handles a message if it is for the backfill, and otherwise returns it for the replica. Both
@@ -74,11 +68,6 @@ impl Past {
                     services.count(Path::PastFetched);
                 }
             }
-            Message::Recorders(stopped) => {
-                services.world.edition().seat_of(region, from).ok_or(ProofError::Stranger)?;
-                let attested = self.hearsay.hear(now, sender, stopped, services.world.f());
-                services.store.learn_of_recorders(region, &attested);
-            }
             message => {
                 match &message {
                     Message::Chunk(chunk) => {
@@ -102,15 +91,5 @@ impl Past {
             }
         }
         Ok(None)
-    }
-}
-
-fn tell_of_recorders(services: &mut Services) {
-    for (region, stopped) in services.store.stopped_recorders() {
-        let group = services.world.edition().group(region);
-        if group.contains(&services.me) {
-            let mates = group.iter().copied().filter(|it| *it != services.me);
-            services.sender.add(mates, Envelope { region, message: Message::Recorders(stopped) });
-        }
     }
 }

@@ -13,10 +13,10 @@ use super::{
     blocks::{Blocks, Logged},
     checkpoints::{Checkpoints, region::Vouched},
     log::Log,
+    records::clock::StoredClock,
     retention::{
         Retention,
         holdings::{Gap, Holdings, Prospect},
-        recorders::Recorders,
     },
 };
 
@@ -28,7 +28,7 @@ pub(crate) struct HistoryReader<'a> {
     pub(super) blocks: &'a Blocks,
     pub(super) checkpoints: &'a Checkpoints,
     pub(super) retention: &'a Retention,
-    pub(super) recorders: &'a Recorders,
+    pub(super) clock: &'a StoredClock,
 }
 
 impl<'a> HistoryReader<'a> {
@@ -80,20 +80,23 @@ impl<'a> HistoryReader<'a> {
         self.holdings(region)?.prospect(self.retention.prospects(region), ticks)
     }
 
-    /// How many of the region's last ticks the disk should have. That is `keep_ticks`, or more while we
-    /// fetch what a recorder lacks. Any agency can claim to have one, so it lasts only while the budget
-    /// has room and a mate is likely to answer.
+    /// How many of the region's last ticks the disk must have. That is `keep_ticks`, or more if the
+    /// council's entry says that a named recorder lacks them.
     pub fn ticks_wanted(self, region: RegionId) -> u32 {
-        let keep_ticks = self.world.limits().keep_ticks;
-        let for_recorder = || {
-            let stored = self.holdings(region)?;
-            let ticks = stored.chain.newest().since(self.recorders.furthest_behind(region)?);
-            let is_wanted = ticks > keep_ticks
-                && self.retention.fits_budget(self.log, region)
-                && self.prospect(region, ticks) == Some(Prospect::Open);
-            is_wanted.then_some(ticks)
+        let for_recorders = || {
+            let entry = &self.clock.newest()?.entry;
+            let after = entry.annex.recorders.kept_after(self.world, region, entry.reached)?;
+            Some(self.holdings(region)?.chain.newest().since(after))
         };
-        for_recorder().unwrap_or(keep_ticks)
+        for_recorders().unwrap_or(0).max(self.world.limits().keep_ticks)
+    }
+
+    /// The oldest segment with blocks that are kept only for a recorder.
+    pub(super) fn oldest_segment_for_recorders(self) -> Option<u64> {
+        let wanted =
+            self.blocks.chains().keys().map(|region| (*region, self.ticks_wanted(*region)));
+        let longer = wanted.filter(|(_, ticks)| *ticks > self.world.limits().keep_ticks);
+        longer.filter_map(|(region, ticks)| self.holdings(region)?.oldest_segment_of(ticks)).min()
     }
 
     /// What to backfill next: the first of the gaps with the best prospect.
@@ -134,37 +137,6 @@ impl<'a> HistoryReader<'a> {
             None => oldest,
         };
         oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
-    }
-
-    /// For each agency that has a recorder at risk in this region, the one that is furthest behind.
-    pub fn recorders_at_risk(self, region: RegionId) -> Vec<RecorderRisk> {
-        let ticks = self.recorders.ticks_in(region);
-        ticks.filter_map(|(agency, tick)| self.risk(agency, region, tick)).collect()
-    }
-
-    /// A recorder is at risk once it has used up half of `keep_ticks` and half of the budget.
-    pub(super) fn risk(
-        self,
-        agency: AgencyId,
-        region: RegionId,
-        tick: Tick,
-    ) -> Option<RecorderRisk> {
-        let (chain, keep_ticks) =
-            (self.blocks.chains().get(&region)?, self.world.limits().keep_ticks);
-        if tick >= chain.first_owed(keep_ticks / 2) {
-            return None;
-        }
-        let is_lost = match chain.height_at(tick.next()) {
-            Ok(height)
-                if chain.segment_after(height.minus(1))?
-                    >= self.retention.budget().newer_half_from =>
-            {
-                return None;
-            }
-            Ok(_) => false,
-            Err(_) => tick.next() < chain.first_owed(keep_ticks),
-        };
-        Some(RecorderRisk { agency, tick, is_lost })
     }
 }
 

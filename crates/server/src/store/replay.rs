@@ -16,7 +16,7 @@ use super::{
         segments::Segments,
     },
     records::{clock::StoredClock, proofs::Proofs, stamps::Stamps},
-    retention::{Retention, recorders::Recorders},
+    retention::Retention,
     votes::VoteLog,
 };
 use crate::{Disk, ServerError};
@@ -28,7 +28,6 @@ pub(super) struct Replay {
     pub blocks: Blocks,
     pub checkpoints: Checkpoints,
     pub retention: Retention,
-    pub recorders: Recorders,
     pub clock: StoredClock,
     pub proofs: Proofs,
     pub stamps: Stamps,
@@ -45,7 +44,6 @@ impl Replay {
             blocks: Blocks::new(world.clone(), disk.clone(), jobs.clone()),
             checkpoints: Checkpoints::new(disk.clone(), jobs.clone()),
             retention: Retention::new(world.clone()),
-            recorders: Recorders::default(),
             clock: StoredClock::default(),
             proofs: Proofs::default(),
             stamps: Stamps::default(),
@@ -106,7 +104,7 @@ impl Replay {
                 let [run_began, uptime] = [run_began_us, now_us].map(Duration::from_micros);
                 self.retention.horizons.recall(&self.world, run_began, uptime, extent.place);
             }
-            Entry::Recorders(agency, places) => self.recorders.recall(agency, places),
+            Entry::Recorders(..) => {}
             Entry::Evidence(evidence, servers) => self.proofs.recall(evidence, servers, i64::MAX),
             Entry::DatedEvidence(evidence, servers, at) => {
                 self.proofs.recall(evidence, servers, at)

@@ -1,85 +1,142 @@
-//! Disks and seats that are newer than a stopped recorder's last word.
+//! Named recorders, as the council and the servers deal with them.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use baton_protocol::testing::Fixture;
 
 use crate::{
     cluster::*,
+    council::vote_in,
     crews::{Crews, SPARE},
 };
 
-const RECORDING: u64 = 7;
-
-fn with_a_recorder_that_stopped_at(tick: Tick) -> Crews {
-    let mut crews = Crews::with(|charter| {
-        (charter.limits.keep_ticks, charter.limits.checkpoint_ticks) = (200, 100);
-        charter.limits.checkpoint_delay_ticks = 20;
-    });
-    let ticks = [(ABROAD, tick)].into();
-    crews.submit(&Request::Recorded(RecorderPlace { recording: RECORDING, ticks }));
-    crews.run_ms(8_000);
-    crews
+/// A world whose lease is short, and which owes clients few ticks.
+fn brief() -> Crews {
+    Crews::with(|charter| {
+        (charter.limits.keep_ticks, charter.limits.checkpoint_ticks) = (40, 50);
+        (charter.limits.checkpoint_delay_ticks, charter.limits.lease_s) = (20, 5);
+    })
 }
 
-fn warned_of(crews: &Crews, server: u16) -> Vec<Tick> {
-    crews.replica(server, ABROAD).recorders_at_risk.iter().map(|it| it.tick).collect()
+fn file(signed: Arc<SignedFiling>, crews: &mut Crews) {
+    crews.submit(&Request::File(signed));
+    crews.submit(&Request::Renew);
+    crews.run_ms(1_000);
 }
 
-fn replace_disk(crews: &mut Crews, server: u16) {
-    crews.switch_off(server);
-    crews.disk(server).files().clear();
-    crews.switch_on(server);
+/// Its last receipt is for tick 10.
+fn name(crews: &mut Crews, agency: u16, hold_s: u32) -> RecorderTerms {
+    let terms = Fixture::recorder(agency, &[ABROAD], hold_s);
+    file(crews.fixture.filed(Filing::Name(terms.clone()), &[0, 1, 2, agency]), crews);
+    file(crews.fixture.receipt(&terms, Tick(10)), crews);
+    terms
+}
+
+fn last_tick(crews: &Crews) -> u32 {
+    crews.ticks().into_iter().max().unwrap()
+}
+
+/// How many servers give the tick after that receipt.
+fn keepers(crews: &mut Crews) -> usize {
+    crews.submit(&Request::Await { region: ABROAD, tick: Tick(11) });
+    crews.run_ms(200).iter().filter(|it| matches!(it, Response::Block(_))).count()
+}
+
+fn signed_for(crews: &Crews) -> Option<Tick> {
+    Some(crews.entry(0).annex.recorders.named().next()?.progress.as_ref()?.tick)
+}
+
+/// Returns the tick at which it is held.
+fn run_until_held(crews: &mut Crews) -> u32 {
+    crews.run_ms(14_000);
+    let held = crews.entry(0).held_at(&crews.fixture.world).unwrap().0;
+    assert!(crews.ticks().iter().all(|tick| *tick == held), "{:?}, not {held}", crews.ticks());
+    held
 }
 
 #[test]
-fn a_stopped_recorder_is_known_after_every_disk_and_a_seat_are_replaced() {
-    let mut crews = with_a_recorder_that_stopped_at(Tick(10));
+fn the_world_is_held_for_a_stopped_recorder_and_goes_on_with_its_next_receipt() {
+    let mut crews = brief();
+    let terms = name(&mut crews, 0, 10);
+    let held = run_until_held(&mut crews);
+    file(crews.fixture.receipt(&terms, Tick(held)), &mut crews);
+    crews.run_ms(1_000);
+    assert!(crews.ticks().iter().all(|tick| *tick > held));
+}
+
+#[test]
+fn the_other_agencies_drop_a_dead_recorder_while_the_world_is_held_and_its_server_is_down() {
+    let mut crews = brief();
+    let terms = name(&mut crews, 0, 10);
+    let held = run_until_held(&mut crews);
+    crews.switch_off(0);
+    for agency in 1..=3 {
+        assert_eq!(last_tick(&crews), held);
+        file(crews.fixture.filed(Filing::Drop(terms.id()), &[agency]), &mut crews);
+        crews.run_ms(1_000);
+    }
+    assert!(last_tick(&crews) > held);
+}
+
+#[test]
+fn a_dead_recorder_never_holds_the_world_beside_one_that_keeps_up() {
+    let mut crews = brief();
+    let (_dead, live) = (name(&mut crews, 0, 10), name(&mut crews, 4, 10));
+    for _ in 0..25 {
+        let tick = last_tick(&crews);
+        file(crews.fixture.receipt(&live, Tick(tick)), &mut crews);
+        assert!(last_tick(&crews) > tick && crews.node(5).clock().interrupted_at.is_none());
+    }
+}
+
+#[test]
+fn a_stopped_recorders_ticks_outlast_every_disk_and_a_seat() {
+    let mut crews = brief();
+    name(&mut crews, 0, 3_600);
+    crews.run_ms(8_000);
     for server in 4..8 {
-        replace_disk(&mut crews, server);
+        crews.switch_off(server);
+        crews.disk(server).files().clear();
+        crews.switch_on(server);
         crews.run_ms(3_000);
-        assert_eq!(warned_of(&crews, server), [Tick(10)]);
+        assert_eq!(keepers(&mut crews), 4);
     }
     crews.switch_on(SPARE);
     crews.reseat(0);
     crews.run_ms(5_000);
-    assert_eq!(warned_of(&crews, SPARE), [Tick(10)]);
+    crews.switch_off(4);
+    assert_eq!(keepers(&mut crews), 4);
 }
 
 #[test]
-fn one_liar_neither_makes_up_a_recorder_nor_moves_one() {
-    for lie in [Tick(1), Tick(1_000_000)] {
-        let mut crews = with_a_recorder_that_stopped_at(Tick(10));
-        let agency = crews.replica(4, ABROAD).recorders_at_risk[0].agency;
-        replace_disk(&mut crews, 4);
-        for _ in 0..30 {
-            crews.run_screening(100, |from, _, it| {
-                from != 5 || !matches!(it, Message::Recorders(_))
-            });
-            let said = [((agency, RECORDING), lie), ((agency, RECORDING + 1), Tick(2))];
-            crews.tell(5, 4, ABROAD, Message::Recorders(said.into()));
+fn a_seat_that_never_hears_of_a_receipt_does_not_keep_it_out() {
+    let mut crews = brief();
+    let terms = name(&mut crews, 0, 3_600);
+    let request = Request::File(crews.fixture.receipt(&terms, Tick(30)));
+    crews.submit(&request);
+    crews.switch_off_for(0, 1..4);
+    crews.run_ms(8_000);
+    assert_eq!(signed_for(&crews), Some(Tick(30)));
+}
+
+#[test]
+fn a_proposer_cannot_forge_a_receipt() {
+    let mut crews = brief();
+    let terms = name(&mut crews, 0, 3_600);
+    for is_forged in [true, false] {
+        let mut signed = SignedFiling::clone(&crews.fixture.receipt(&terms, Tick(50)));
+        if is_forged {
+            signed.signatures = crews.fixture.receipt(&terms, Tick(10)).signatures.clone();
         }
-        assert_eq!(warned_of(&crews, 4), [Tick(10)]);
+        let last = crews.entry(0).clone();
+        let agenda =
+            Agenda { time_us: crews.unix_us(), filings: vec![signed.into()], ..Agenda::default() };
+        let proposal = crate::council::propose(&mut crews, (&last, Round(0)), agenda);
+        let mut is_prevoted = false;
+        crews.run_screening(3_000, |_, _, message| {
+            is_prevoted |= vote_in(message).is_some_and(|(it, _)| it.value == proposal.value);
+            true
+        });
+        assert_eq!(is_prevoted, !is_forged);
     }
-}
-
-#[test]
-fn the_late_word_of_mates_does_not_bring_back_a_recording_that_has_ended() {
-    let mut crews = with_a_recorder_that_stopped_at(Tick(10));
-    let agency = crews.replica(4, ABROAD).recorders_at_risk[0].agency;
-    let ended = RecorderPlace { recording: RECORDING, ticks: BTreeMap::new() };
-    crews.submit(&Request::Recorded(ended));
-    for mate in [5, 6] {
-        crews.tell(mate, 4, ABROAD, Message::Recorders([((agency, RECORDING), Tick(10))].into()));
-    }
-    crews.run_ms(1_000);
-    assert_eq!(warned_of(&crews, 4), []);
-}
-
-#[test]
-fn of_a_liars_word_and_one_honest_mates_the_earlier_is_taken() {
-    let mut crews = with_a_recorder_that_stopped_at(Tick(10));
-    let agency = crews.replica(4, ABROAD).recorders_at_risk[0].agency;
-    for (mate, tick) in [(5, Tick(1_000_000)), (6, Tick(5))] {
-        crews.tell(mate, 4, ABROAD, Message::Recorders([((agency, RECORDING + 1), tick)].into()));
-    }
-    assert_eq!(warned_of(&crews, 4), [Tick(5)]);
 }

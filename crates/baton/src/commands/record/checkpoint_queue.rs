@@ -1,7 +1,7 @@
 //! The checkpoints that are wanted along the way. A client downloads a few at once, from the lowest
 //! region up, so on a slow link these would keep the higher regions from ever beginning.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use baton_protocol::{RegionId, Tick};
 
@@ -10,7 +10,8 @@ const UNDER_WAY_MAX: usize = 4;
 #[derive(Default)]
 pub struct CheckpointQueue {
     waiting: VecDeque<(RegionId, Tick)>,
-    under_way: usize,
+    under_way: BTreeSet<(RegionId, Tick)>,
+    failed: BTreeSet<(RegionId, Tick)>,
 }
 
 impl CheckpointQueue {
@@ -24,24 +25,34 @@ impl CheckpointQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.under_way == 0
+        self.waiting.is_empty() && self.under_way.is_empty()
     }
 
     pub fn drop_waiting(&mut self) {
-        self.waiting.clear();
+        self.failed.extend(self.waiting.drain(..));
+    }
+
+    /// Those that may yet come, which the servers should keep meanwhile.
+    pub fn awaited(&self) -> impl Iterator<Item = (RegionId, Tick)> {
+        self.waiting.iter().chain(&self.under_way).copied()
+    }
+
+    pub fn lacking(&self) -> BTreeSet<(RegionId, Tick)> {
+        self.awaited().chain(self.failed.iter().copied()).collect()
     }
 
     /// The next to ask for. They go one at a time while some region needs a checkpoint to begin from.
     pub fn pop(&mut self, is_any_seeking: bool) -> Option<(RegionId, Tick)> {
         let most = if is_any_seeking { 1 } else { UNDER_WAY_MAX };
-        let next = self.waiting.pop_front_if(|_| self.under_way < most)?;
-        self.under_way += 1;
+        let next = self.waiting.pop_front_if(|_| self.under_way.len() < most)?;
+        self.under_way.insert(next);
         Some(next)
     }
 
     /// One has come, or failed.
-    pub fn on_done(&mut self) {
-        self.under_way = self.under_way.saturating_sub(1);
+    pub fn on_done(&mut self, asked: (RegionId, Tick), has_come: bool) {
+        self.under_way.remove(&asked);
+        self.failed.extend((!has_come).then_some(asked));
     }
 }
 
@@ -56,8 +67,11 @@ fn regions_take_turns_and_leave_the_link_to_those_that_have_not_begun() {
     };
     assert_eq!(asked(&mut queue, true), [(9, 1)]);
     assert_eq!(asked(&mut queue, false), [(8, 2), (7, 1), (6, 1)]);
-    queue.on_done();
+    queue.on_done((RegionId(9), Tick(1)), true);
     assert_eq!(asked(&mut queue, false), [(0, 1)]);
+    queue.on_done((RegionId(8), Tick(2)), false);
+    assert_eq!(queue.awaited().count(), 3);
+    assert_eq!(Vec::from_iter(queue.lacking().iter().map(|it| it.0.0)), [0, 6, 7, 8]);
 }
 
 #[test]

@@ -12,7 +12,8 @@ use std::{
 use anyhow::{Context, Result};
 use baton_audit::{Entry, Recorder, Span, Spans};
 use baton_client::{
-    Error, Farewell, KeyFinder, News, Options, Session, Ticket, VerifiedBlock, VerifiedCheckpoint,
+    Error, GroupReport, KeyFinder, News, Options, Report, Session, Ticket, VerifiedBlock,
+    VerifiedCheckpoint,
 };
 use baton_protocol::*;
 use baton_transport::{Endpoint, now};
@@ -20,7 +21,9 @@ use baton_transport::{Endpoint, now};
 use super::{
     checkpoint_queue::CheckpointQueue,
     metrics::Metrics,
-    place_file::PlaceFile,
+    naming::Naming,
+    place_file::{Place, PlaceFile},
+    receipt,
     track::{Stage, Track},
 };
 use crate::{connection::agency_with, output::listed};
@@ -43,6 +46,8 @@ const RESCUE_TIME: Duration = Duration::from_secs(10);
 /// What is to be recorded.
 pub struct Task {
     pub place_file: PlaceFile,
+    /// `None` if it is to have no name.
+    pub naming: Option<Naming>,
     pub regions: BTreeSet<RegionId>,
     /// What the recording has already.
     pub spans: Spans,
@@ -60,19 +65,24 @@ pub struct RecordingClient {
     recorder: Recorder,
     metrics: Metrics,
     place_file: PlaceFile,
+    naming: Option<Naming>,
     tracks: BTreeMap<RegionId, Track>,
     /// The subscriptions, and the searches for a checkpoint to begin from. Any other checkpoint is only
     /// wanted along the way.
     requests: BTreeMap<Ticket, RegionId>,
     checkpoints: CheckpointQueue,
+    downloads: BTreeMap<Ticket, (RegionId, Tick)>,
     /// The offences that are recorded. Every server repeats its evidence, and one proof of each is
     /// enough.
     offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
-    /// The tick that the newest renewal in the recording counts as reached.
+    /// The tick up to which the newest renewal in the recording proves the times.
     dated: Tick,
+    /// It has reached its `--until`.
     is_over: bool,
+    /// It takes no more blocks.
+    is_leaving: bool,
     /// Why it cannot go on.
-    failure: Option<Error>,
+    failure: Option<anyhow::Error>,
     /// When it last had a key that the servers take.
     key_held: Moment,
     surveys_open: usize,
@@ -88,13 +98,18 @@ impl RecordingClient {
         world: Arc<World>,
         (key, key_finder): (&SecretKey, KeyFinder),
         mut recorder: Recorder,
-        Task { mut place_file, regions, spans, from, until, patience }: Task,
+        Task { place_file, naming, regions, spans, from, until, patience }: Task,
         metrics: Metrics,
     ) -> Result<Self> {
         let (start, from) = (now().steady, from.max(world.first_tick()));
         let wanted = Span { start: from, end: until };
         let track = |region| {
-            Track::new(spans.get(&region).copied(), place_file.reached(region), wanted, start)
+            Track::new(
+                spans.get(&region).copied(),
+                place_file.place.ticks.get(&region).copied(),
+                wanted,
+                start,
+            )
         };
         let tracks = BTreeMap::from_iter(regions.iter().map(|region| (*region, track(*region))));
         if tracks.values().any(|track| track.written() > track.reached().max(Some(from))) {
@@ -102,7 +117,10 @@ impl RecordingClient {
                 "the newest parts have left the folder, so their ticks are recorded again"
             );
         }
-        place_file.save(&places(&tracks))?;
+        let mut checkpoints = CheckpointQueue::default();
+        for (region, tick) in place_file.place.lacking.iter().filter(|it| regions.contains(&it.0)) {
+            checkpoints.push(*region, *tick, minute_ticks(&world));
+        }
         recorder.sign_as(agency_with(&world, key)?, key.clone());
         metrics.regions.set(regions.len() as f64);
         let options =
@@ -114,12 +132,15 @@ impl RecordingClient {
             recorder,
             metrics,
             place_file,
+            naming,
             tracks,
             requests: BTreeMap::new(),
-            checkpoints: CheckpointQueue::default(),
+            checkpoints,
+            downloads: BTreeMap::new(),
             offences: BTreeSet::new(),
             dated: world.first_tick(),
             is_over: false,
+            is_leaving: false,
             failure: None,
             key_held: start,
             surveys_open: 0,
@@ -129,6 +150,7 @@ impl RecordingClient {
             until,
             patience,
         };
+        recording_client.save_place()?;
         recording_client.session.find_new_keys_with(key_finder);
         regions.into_iter().try_for_each(|region| recording_client.request(region))?;
         Ok(recording_client)
@@ -173,34 +195,65 @@ impl RecordingClient {
             (self.endpoint.me(), self.endpoint.key() != key_before)
             && let Some(key) = (self.key_finder)(self.session.world(), agency)
         {
+            self.naming.iter_mut().for_each(|it| it.add_key(key.clone()));
             self.recorder.sign_as(agency, key);
         }
         // A service gets its key only at a start, so it must stop in order to get the new one.
         if self.session.world().edition().former_holder(&self.endpoint.key()).is_none() {
             self.key_held = moment;
         } else if moment >= self.key_held + self.patience {
-            self.failure.get_or_insert(Error::KeyRetired);
+            self.failure.get_or_insert(Error::KeyRetired.into());
         }
+        self.mind_name()?;
         self.recorder.append_amendments(self.session.world())?;
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
         }
         let is_any_seeking = self.tracks.values().any(Track::is_seeking);
         while let Some((region, tick)) = self.checkpoints.pop(is_any_seeking) {
-            self.session.checkpoint(now(), region, tick, LATER_CHECKPOINT_TIME)?;
+            let ticket = self.session.checkpoint(now(), region, tick, LATER_CHECKPOINT_TIME)?;
+            self.downloads.insert(ticket, (region, tick));
         }
         Ok(())
     }
 
-    /// Saves what has come, and tells the servers how far that goes.
+    fn mind_name(&mut self) -> Result<()> {
+        let Some(naming) = &mut self.naming else { return Ok(()) };
+        if self.is_over && self.checkpoints.is_empty() {
+            naming.give_up(&mut self.session);
+        } else if let Err(why) = naming.seek(&mut self.session, self.until) {
+            self.failure.get_or_insert(why);
+        }
+        match naming.name().filter(|it| self.place_file.place.name.as_deref() != Some(it)) {
+            Some(name) => {
+                self.place_file.place.name = Some(name.into());
+                self.place_file.save()
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Saves what has come, and then tells the council how far that goes.
     fn sync(&mut self) -> Result<()> {
         if now().steady >= self.next_save {
             self.note_renewal()?;
         }
         self.recorder.sync()?;
-        self.note_place()?;
+        let saved = &self.place_file.place.ticks;
+        let has_begun = self
+            .tracks
+            .iter()
+            .any(|(it, track)| track.place().is_some() && !saved.contains_key(it));
+        if now().steady >= self.next_save || has_begun {
+            self.save_place()?;
+        }
+        let (due, world) = (self.session.time(now()).tick, self.session.world().clone());
+        let awaited = self.checkpoints.awaited();
+        let progress = receipt::progress(&self.tracks, awaited, now().steady, due);
+        if let Some((naming, progress)) = self.naming.as_ref().zip(progress) {
+            naming.confirm(&mut self.session, progress);
+        }
 
-        let (due, world) = (self.session.time(now()).tick, self.session.world());
         let saved = self.tracks.values().map(|track| track.ticks.map(|it| it.end)).min();
         let saved = saved.flatten().unwrap_or(world.first_tick());
         self.metrics.tick.set(saved.0.into());
@@ -212,27 +265,26 @@ impl RecordingClient {
     /// The council's newest entry proves to a reader that no earlier change of the clock was left out.
     fn note_renewal(&mut self) -> Result<()> {
         let newest = self.session.clock().certified.clone();
-        if let Some(certified) = newest.filter(|it| it.entry.reached > self.dated) {
-            self.dated = certified.entry.reached;
+        if let Some(certified) = newest.filter(|it| it.entry.settled() > self.dated) {
+            self.dated = certified.entry.settled();
             self.recorder.append(&Entry::Clock(certified))?;
         }
         Ok(())
     }
 
-    fn note_place(&mut self) -> Result<()> {
-        let (ticks, file) = (places(&self.tracks), &mut self.place_file);
-        for &recording in &file.former_ids {
-            self.session.tell_recorded(&RecorderPlace { recording, ticks: BTreeMap::new() });
-        }
-        if now().steady >= self.next_save || ticks.keys().any(|it| file.reached(*it).is_none()) {
-            file.save(&ticks)?;
-            self.next_save = now().steady + SAVE_PLACE_EVERY;
-        }
-        self.session.tell_recorded(&RecorderPlace { recording: file.id(), ticks });
-        Ok(())
+    /// Call it only when all that is written has been synced.
+    fn save_place(&mut self) -> Result<()> {
+        let (ticks, place) = (self.ticks(), &mut self.place_file.place);
+        place.began = place.began.or(ticks.map(|it| it.start));
+        place
+            .ticks
+            .extend(self.tracks.iter().filter_map(|(region, it)| Some((*region, it.place()?))));
+        place.lacking = self.checkpoints.lacking();
+        self.next_save = now().steady + SAVE_PLACE_EVERY;
+        self.place_file.save()
     }
 
-    /// Nobody will go on with the recording, so the servers need not warn that it is behind.
+    /// Nobody will go on with the recording, so it needs no name.
     pub fn end_for_good(&mut self) {
         self.is_over = true;
     }
@@ -241,14 +293,17 @@ impl RecordingClient {
         self.is_over || self.failure.is_some()
     }
 
-    /// Tells the servers where we stop, and asks once more for what they have proven.
+    /// Tells the council where we stop, and asks once more for what the servers have proven.
     pub fn take_leave(&mut self, stopping: &AtomicBool) -> Result<()> {
         self.sync()?;
-        self.next_sync = Moment::NEVER;
+        (self.next_sync, self.is_leaving) = (Moment::NEVER, true);
+        self.requests.keys().for_each(|ticket| self.session.unsubscribe(*ticket));
         if self.is_over {
-            self.tell_of_the_end(stopping)?;
             self.await_checkpoints(stopping)?;
+            self.recorder.sync()?;
+            self.give_up_name(stopping)?;
         }
+        self.await_entry()?;
         self.survey()?;
         while self.surveys_open > 0 {
             self.turn()?;
@@ -256,20 +311,35 @@ impl RecordingClient {
         self.note_renewal()
     }
 
-    fn tell_of_the_end(&mut self, stopping: &AtomicBool) -> Result<()> {
-        let (file, deadline) = (&self.place_file, now().steady + self.patience);
-        let mut farewell = Farewell::new([&file.former_ids[..], &[file.id()]].concat());
-        let mut unaware = Vec::from_iter(self.tracks.keys().copied());
-        while !unaware.is_empty() {
-            self.session.tell_ended(now(), &mut farewell);
+    fn give_up_name(&mut self, stopping: &AtomicBool) -> Result<()> {
+        let deadline = now().steady + self.patience;
+        while self.naming.as_ref().is_some_and(|it| !it.is_over()) {
             if now().steady > deadline || stopping.load(Ordering::Relaxed) {
                 tracing::warn!(
-                    regions = listed(unaware),
-                    "the servers may not know that the recording is over: if `baton status` warns of it, run this again"
+                    "the council may not know that the recording is over: if `baton recorders` lists it, drop it"
                 );
                 break;
             }
-            unaware.retain(|region| !farewell.is_heard_in(self.session.world(), *region));
+            self.turn()?;
+        }
+        Ok(())
+    }
+
+    /// Only an entry that was made after our last tick proves its time. It is not waited for while the
+    /// council is out of reach.
+    fn await_entry(&mut self) -> Result<()> {
+        let (deadline, world) = (now().steady + self.patience, self.session.world().clone());
+        let last = self.tracks.values().filter_map(|it| Some(it.ticks?.end)).max();
+        let is_awaited = |it: &Self| {
+            Some(it.session.clock().entry(&world).settled()) < last
+                || it.naming.as_ref().is_some_and(Naming::is_waiting)
+        };
+        while is_awaited(self)
+            && self.failure.is_none()
+            && now().steady < deadline
+            && self.session.reach_council(now()).is_ok()
+        {
+            self.session.hurry_council(now());
             self.turn()?;
         }
         Ok(())
@@ -277,23 +347,23 @@ impl RecordingClient {
 
     /// Blocks come faster than checkpoints to a recorder that catches up.
     fn await_checkpoints(&mut self, stopping: &AtomicBool) -> Result<()> {
-        self.requests.keys().for_each(|ticket| self.session.unsubscribe(*ticket));
         while !self.checkpoints.is_empty() && !stopping.load(Ordering::Relaxed) {
             self.turn()?;
         }
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish(mut self) -> Result<Place> {
+        self.recorder.sync()?;
+        self.save_place()?;
         self.recorder.finish()?;
-        self.place_file.save(&places(&self.tracks))?;
-        self.failure.map_or(Ok(()), Err).context("the recording ends here")
+        self.failure.map_or(Ok(self.place_file.place), Err).context("the recording ends here")
     }
 
     fn on_news(&mut self, news: News) -> Result<()> {
         match news {
             News::Checkpoint(ticket, _) | News::Block(ticket, _) | News::Failed(ticket, _)
-                if self.is_over && self.requests.contains_key(&ticket) =>
+                if self.is_leaving && self.requests.contains_key(&ticket) =>
             {
                 Ok(())
             }
@@ -302,6 +372,7 @@ impl RecordingClient {
             News::Failed(ticket, error) => self.on_failure(ticket, error),
             News::Status(_, reports) => {
                 self.surveys_open -= 1;
+                self.note_offers(&reports);
                 let reports = reports.into_iter().filter_map(|(_, report)| report);
                 let mut convictions = reports.flat_map(|report| report.convictions);
                 convictions.try_for_each(|proven| self.on_evidence(proven.evidence, proven.servers))
@@ -345,11 +416,12 @@ impl RecordingClient {
             Some(proof) => Entry::Checkpoint { proof: proof.clone(), bytes },
             None => Entry::Genesis { region, bytes },
         };
-        if self.requests.remove(&ticket).is_none() {
-            self.checkpoints.on_done();
+        if let Some(asked) = self.downloads.remove(&ticket) {
+            self.checkpoints.on_done(asked, asked.1 == tick);
             self.metrics.checkpoints.inc();
             return Ok(self.recorder.append(&entry)?);
         }
+        self.requests.remove(&ticket);
         self.track(region).on_checkpoint(tick, entry);
         self.request(region)
     }
@@ -372,7 +444,7 @@ impl RecordingClient {
             }
             self.recorder.append(&entry)?;
         }
-        let minute_ticks = 60 * self.session.world().tick_hz();
+        let minute_ticks = minute_ticks(self.session.world());
         if self.track(region).wants(checkpoint, minute_ticks) {
             self.checkpoints.push(region, checkpoint.tick, minute_ticks);
         }
@@ -381,7 +453,10 @@ impl RecordingClient {
 
     fn on_failure(&mut self, ticket: Ticket, error: Error) -> Result<()> {
         let Some(region) = self.requests.remove(&ticket) else {
-            self.checkpoints.on_done();
+            self.downloads
+                .remove(&ticket)
+                .into_iter()
+                .for_each(|it| self.checkpoints.on_done(it, false));
             // The servers may be down, and the end must not wait as long for each of the others.
             if self.is_over && matches!(error, Error::TimedOut(_)) {
                 self.checkpoints.drop_waiting();
@@ -394,7 +469,7 @@ impl RecordingClient {
             Error::TimedOut(_) => self.track(region).on_timeout(),
             Error::Trimmed { oldest, .. } => self.track(region).on_trimmed(oldest, stride),
             error => {
-                self.failure.get_or_insert(error);
+                self.failure.get_or_insert(error.into());
                 return Ok(());
             }
         }
@@ -407,6 +482,16 @@ impl RecordingClient {
         self.surveys_open += 1;
         self.next_survey = now().steady + SURVEY_EVERY;
         Ok(())
+    }
+
+    fn note_offers(&mut self, reports: &[(ServerId, Option<Report>)]) {
+        let world = self.session.world();
+        for group in GroupReport::all(world, reports) {
+            if let Some((track, it)) = self.tracks.get_mut(&group.region).zip(group.progress(world))
+            {
+                track.offered = track.offered.max(it.tick);
+            }
+        }
     }
 
     fn on_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) -> Result<()> {
@@ -434,10 +519,6 @@ impl RecordingClient {
     }
 }
 
-/// The tick after which each region is to go on, even if it has no block yet.
-fn places(tracks: &BTreeMap<RegionId, Track>) -> BTreeMap<RegionId, Tick> {
-    tracks
-        .iter()
-        .filter_map(|(region, it)| Some((*region, it.written().or(it.reached())?)))
-        .collect()
+fn minute_ticks(world: &World) -> u32 {
+    60 * world.tick_hz()
 }

@@ -1,9 +1,12 @@
 //! How far the recording of one region has got, and which of its checkpoints are worth keeping.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use baton_audit::{Entry, Span};
 use baton_protocol::{CertifiedBlock, CheckpointId, Moment, Tick, encoded_len};
+
+/// A region that gives no block for this long, and whose servers tell of none, has halted.
+const HALTED_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Track {
     /// The first and the last tick that are written, whatever gaps lie between.
@@ -21,6 +24,9 @@ pub struct Track {
     pub at_most: Tick,
     /// When it last gave a block, or was warned of.
     pub noted: Moment,
+    last_block: Moment,
+    /// The furthest tick that f+1 of its servers have said that they have.
+    pub offered: Tick,
     /// The tick of the newest checkpoint that its headers have named.
     named: Option<Tick>,
     /// The bytes of blocks since the last checkpoint that was kept.
@@ -60,6 +66,8 @@ impl Track {
             stage,
             at_most: from,
             noted: now,
+            last_block: now,
+            offered: Tick(0),
             named: None,
             replay_bytes: u64::MAX,
         }
@@ -68,6 +76,17 @@ impl Track {
     /// The last tick that is written, whether or not it is still in the folder.
     pub fn written(&self) -> Option<Tick> {
         self.ticks.map(|ticks| ticks.end).max(self.archived)
+    }
+
+    /// The tick after which it is to go on, even if it has no block yet.
+    pub fn place(&self) -> Option<Tick> {
+        self.written().or(self.reached())
+    }
+
+    /// Whether it is behind the clock only because its group has no more to give.
+    pub fn has_halted(&self, now: Moment, due: Tick) -> bool {
+        let place = self.place().unwrap_or_default();
+        now - self.last_block >= HALTED_AFTER && (self.offered..due).contains(&place)
     }
 
     pub fn reached(&self) -> Option<Tick> {
@@ -132,7 +151,7 @@ impl Track {
             entries.extend(state.map(|it| *it));
         }
         self.ticks = Some(Span { end: span.end, ..self.ticks.unwrap_or(span) });
-        self.noted = now;
+        (self.noted, self.last_block) = (now, now);
         self.replay_bytes = self.replay_bytes.saturating_add(encoded_len(&block) as u64);
         entries.push(Entry::Block(block));
         entries

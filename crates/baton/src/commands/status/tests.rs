@@ -315,23 +315,3 @@ fn a_leavers_key_and_a_liar_do_not_bring_back_a_roster_that_is_over() {
     assert!(survey.regions[0].to_string().ends_with("server 4 (agency-0)\t0\t4/4\t"), "{survey}");
     assert!(while_replacing([None, Some(1), Some(1), Some(1), Some(1)]).is_whole);
 }
-
-#[test]
-fn a_recorder_is_at_risk_on_the_word_of_two_and_has_lost_its_place_only_on_that_of_all() {
-    let world = Fixture::grid(1, 1, 1).world;
-    let said = |losses: [Option<bool>; 4]| {
-        let reports = losses.map(|is_lost| {
-            let mut report = report(Standing::Voting, 60, 0);
-            let risk = |is_lost| RecorderRisk { agency: AgencyId(2), tick: Tick(7), is_lost };
-            report.replicas[0].recorders_at_risk.extend(is_lost.map(risk));
-            Some(report)
-        });
-        let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-        let text = Survey::new(&world, world.edition().council(), Tick(60), &reports).to_string();
-        ["AT RISK", "LOST"].map(|it| text.contains(&format!("{it}: agency-2's stops at tick 7,")))
-    };
-    assert_eq!(said([Some(true), None, None, None]), [false, false]);
-    assert_eq!(said([Some(true), Some(false), None, None]), [true, false]);
-    assert_eq!(said([Some(true), Some(true), Some(true), Some(false)]), [true, false]);
-    assert_eq!(said([Some(true); 4]), [false, true]);
-}

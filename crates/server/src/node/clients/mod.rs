@@ -67,7 +67,14 @@ impl ClientService {
             Request::Window { region, blocks } => {
                 self.subscribers.set_window(now, (link, region), blocks, &mut services.shares);
             }
-            Request::Recorded(place) => services.store.note_recorder(agency, place),
+            Request::File(signed) => {
+                control.with_councillor(now, services, crews, |it, chamber| {
+                    it.on_filing(chamber, agency, signed)
+                });
+            }
+            Request::Renew => {
+                control.with_councillor(now, services, crews, |it, chamber| it.hurry(chamber));
+            }
             Request::Motion(signed) => {
                 control.with_councillor(now, services, crews, |it, chamber| {
                     it.on_motion(chamber, signed)
@@ -146,7 +153,6 @@ impl ClientService {
             },
             awaits_closing: services.awaits_closing(status.region),
             lacks_history: history.lacks_history(status.region),
-            recorders_at_risk: history.recorders_at_risk(status.region),
             ..status
         };
         let mut replicas = Vec::from_iter(crews.iter().flat_map(Crew::statuses).map(status));

@@ -46,8 +46,8 @@ pub(crate) enum Entry {
     Stamp(ServerId, Stamp),
     /// Only format 8 wrote this.
     Pledged(Pledged),
-    /// How far an agency's recorders have got.
-    Recorders(AgencyId, Vec<RecorderPlace>),
+    /// Only formats 9 and 10 wrote this.
+    Recorders(AgencyId, Vec<(u64, BTreeMap<RegionId, Tick>)>),
     /// The newest entry of the clock's log.
     Clock(Arc<CertifiedEntry>),
     CouncilVotes(CouncilVotes),

@@ -1,6 +1,6 @@
 //! History beyond `keep_ticks`, which a server keeps for as long as it fits a budget of disk.
 //!
-//! It lets a recorder that was down go on, and is backfilled only as far as one needs it.
+//! It lets a recorder that has no name go on, or a new one begin earlier. It is not backfilled.
 
 use std::collections::BTreeMap;
 
@@ -13,14 +13,12 @@ const IDLE_SEGMENTS: u64 = 2;
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
     bytes: u64,
-    /// The oldest segment that fits.
+    /// The oldest segment that fits, or that a named recorder needs.
     pub kept_from: u64,
-    /// The oldest segment that fits half of it.
-    pub newer_half_from: u64,
 }
 
 impl Budget {
-    pub const NONE: Self = Self { bytes: 0, kept_from: u64::MAX, newer_half_from: u64::MAX };
+    pub const NONE: Self = Self { bytes: 0, kept_from: u64::MAX };
 
     pub fn bytes(self) -> u64 {
         self.bytes
@@ -29,15 +27,18 @@ impl Budget {
     /// How far back so many bytes reach.
     pub fn of(bytes: u64, log: &Log, blocks: &Blocks, checkpoints: &Checkpoints) -> Self {
         let sizes = segment_sizes(log, blocks, checkpoints);
-        let oldest_within = |bytes: u64| {
-            let mut total = IDLE_SEGMENTS * log.segment_bytes();
-            let fitting = sizes.iter().rev().take_while(|(_, size)| {
-                total += **size;
-                total <= bytes
-            });
-            fitting.last().map_or(u64::MAX, |(segment, _)| *segment)
-        };
-        Self { bytes, kept_from: oldest_within(bytes), newer_half_from: oldest_within(bytes / 2) }
+        let mut total = IDLE_SEGMENTS * log.segment_bytes();
+        let fitting = sizes.iter().rev().take_while(|(_, size)| {
+            total += **size;
+            total <= bytes
+        });
+        Self { bytes, kept_from: fitting.last().map_or(u64::MAX, |(segment, _)| *segment) }
+    }
+
+    /// What lies before the budget and is still needed gets copied to the end of the log. An hour of
+    /// ticks would be copied over and over.
+    pub fn reaching_back_to(self, segment: Option<u64>) -> Self {
+        Self { kept_from: self.kept_from.min(segment.unwrap_or(u64::MAX)), ..self }
     }
 }
 

@@ -84,6 +84,11 @@ impl<'a> Holdings<'a> {
         Some(Self { chain: blocks.chains().get(&region)?, checkpoints: checkpoints.of(region)? })
     }
 
+    /// The oldest segment in which the blocks after a checkpoint of the last so many ticks begin.
+    pub fn oldest_segment_of(self, ticks: u32) -> Option<u64> {
+        self.owed(ticks).filter_map(|it| self.chain.segment_after(it.id.height)).min()
+    }
+
     /// The checkpoint that the last `keep_ticks` start from, and those after it, newest first.
     fn owed(self, keep_ticks: u32) -> impl Iterator<Item = &'a Vouched> {
         let mut has_start = false;

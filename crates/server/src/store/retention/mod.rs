@@ -1,11 +1,10 @@
-//! Which blocks and checkpoints are kept: the last `keep_ticks`, whatever a mate has claimed, and older
-//! ones for as long as they fit the budget.
+//! Which blocks and checkpoints are kept: the last `keep_ticks`, what a named recorder lacks, whatever a
+//! mate has claimed, and older ones for as long as they fit the budget.
 
-mod budget;
+pub(super) mod budget;
 mod claims;
 pub(super) mod holdings;
 mod horizons;
-pub(super) mod recorders;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -28,7 +27,7 @@ struct Kept {
 pub(crate) struct Retention {
     world: Arc<World>,
     pub horizons: Horizons,
-    budget: Budget,
+    pub budget: Budget,
     regions: BTreeMap<RegionId, Kept>,
 }
 
@@ -57,22 +56,6 @@ impl Retention {
 
     pub fn note_prospect(&mut self, region: RegionId, missing: Missing, prospect: Prospect) {
         self.regions.entry(region).and_modify(|it| it.prospects.note(missing, prospect));
-    }
-
-    pub fn budget(&self) -> Budget {
-        self.budget
-    }
-
-    /// Keeps old blocks and checkpoints until the disk holds this much. The last `keep_ticks` are
-    /// kept whatever they take.
-    pub fn apportion(&mut self, bytes: u64, log: &Log, blocks: &Blocks, checkpoints: &Checkpoints) {
-        self.budget = Budget::of(bytes, log, blocks, checkpoints);
-    }
-
-    /// Whether the budget reaches back to all that the log holds of a region.
-    pub fn fits_budget(&self, log: &Log, region: RegionId) -> bool {
-        let mut older = log.segments.range(..self.budget.kept_from);
-        older.all(|(_, segment)| segment.heights.get(&region) <= Some(&self.floor(region)))
     }
 
     /// A mate or a client has asked for a chunk of this checkpoint.

@@ -1,0 +1,53 @@
+//! What a recorder signs for.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::{Moment, RecorderProgress, RegionId, Tick};
+
+use super::track::Track;
+
+/// How far these tracks have got, short of the checkpoints that are still awaited. It is `None` while a
+/// running region has yet to find the checkpoint that it begins from.
+pub fn progress(
+    tracks: &BTreeMap<RegionId, Track>,
+    awaited: impl Iterator<Item = (RegionId, Tick)>,
+    now: Moment,
+    due: Tick,
+) -> Option<RecorderProgress> {
+    let mut oldest = BTreeMap::new();
+    for (region, tick) in awaited {
+        oldest.entry(region).and_modify(|it: &mut Tick| *it = tick.min(*it)).or_insert(tick);
+    }
+    let (mut running, mut halted) = (Vec::new(), BTreeMap::new());
+    for (region, track) in tracks {
+        let place = track.place().map(|it| it.min(*oldest.get(region).unwrap_or(&it)));
+        match track.has_halted(now, due) {
+            true => _ = halted.insert(*region, place.unwrap_or_default()),
+            false => running.push(place?),
+        }
+    }
+    Some(RecorderProgress { tick: running.into_iter().min().unwrap_or(due), halted })
+}
+
+#[test]
+fn a_recorder_is_excused_only_in_a_silent_region_that_has_no_more_to_give() {
+    use baton_audit::Span;
+
+    let (late, due) = (Moment(60_000_000), Tick(900));
+    let track = |end: Option<u32>, offered, heard| {
+        let ticks = end.map(|end| Span { start: Tick(0), end: Tick(end) });
+        let mut track = Track::new(ticks, None, Span::ALL, heard);
+        track.offered = Tick(offered);
+        track
+    };
+    let signed = |second, awaited: Option<u32>| {
+        let tracks = [(RegionId(0), track(Some(890), 800, late)), (RegionId(1), second)].into();
+        let awaited = awaited.map(|tick| (RegionId(0), Tick(tick))).into_iter();
+        progress(&tracks, awaited, late, due).map(|it| (it.tick.0, it.of(RegionId(1)).0))
+    };
+    assert_eq!(signed(track(Some(100), 100, Moment(0)), None), Some((890, 100)));
+    assert_eq!(signed(track(Some(100), 800, Moment(0)), None), Some((100, 100)));
+    assert_eq!(signed(track(Some(100), 100, late), None), Some((100, 100)));
+    assert_eq!(signed(track(None, 800, Moment(0)), None), None);
+    assert_eq!(signed(track(Some(890), 800, late), Some(600)), Some((600, 600)));
+}

@@ -1,0 +1,156 @@
+//! The recorders that the council lists, and whether they will hold the world.
+
+use std::fmt;
+
+use baton_protocol::*;
+use serde::Serialize;
+
+use super::agency_name;
+use crate::{output::listed, parse::RegionList};
+
+#[derive(Clone, Serialize)]
+pub struct RecorderView {
+    #[serde(skip)]
+    owner: AgencyId,
+    agency: String,
+    name: String,
+    /// Such as `0-7,12`.
+    regions: String,
+    hold_s: u32,
+    named: bool,
+    /// How many more agencies with seats must consent, and which have yet to.
+    consents_lacking: usize,
+    yet_to_consent: Vec<String>,
+    would_drop: Vec<String>,
+    /// The last tick that it has signed for, in all its regions that have not halted.
+    tick: Option<Tick>,
+    halted_regions: Vec<RegionId>,
+    at_risk: bool,
+    /// Whether the servers need no longer keep its next tick, since another recorder has that.
+    lost: bool,
+}
+
+impl RecorderView {
+    pub fn new(world: &World, entry: &ClockEntry, it: &ListedRecorder) -> Self {
+        let (edition, named) = (world.edition(), it.named_at.is_some());
+        let (seated, name) = (edition.seated_agencies(), |id: &AgencyId| agency_name(world, *id));
+        let consents = seated.intersection(&it.backers).count();
+        let is_lost = |region| {
+            let kept_after = entry.annex.recorders.kept_after(world, region, entry.reached);
+            kept_after > Some(it.tick())
+        };
+        Self {
+            owner: it.terms.agency,
+            agency: name(&it.terms.agency),
+            name: it.terms.name.clone(),
+            regions: RegionList::from_iter(it.terms.regions.iter()).to_string(),
+            hold_s: it.terms.hold_s,
+            named,
+            consents_lacking: match named {
+                true => 0,
+                false => Recorders::consents_needed(edition).saturating_sub(consents).max(1),
+            },
+            yet_to_consent: seated.difference(&it.backers).filter(|_| !named).map(name).collect(),
+            would_drop: it.opponents.iter().map(name).collect(),
+            tick: it.progress.as_ref().map(|it| it.tick).or(it.named_at),
+            halted_regions: it.progress.iter().flat_map(|it| it.halted.keys().copied()).collect(),
+            at_risk: it.is_at_risk(world, entry.reached),
+            lost: named && it.terms.regions.iter().any(is_lost),
+        }
+    }
+
+    fn all(world: &World, entry: &ClockEntry) -> Vec<Self> {
+        entry.annex.recorders.listed().iter().map(|it| Self::new(world, entry, it)).collect()
+    }
+
+    pub fn how_to_approve(&self) -> String {
+        let Self { agency, name, consents_lacking, yet_to_consent, .. } = self;
+        let others = listed(yet_to_consent);
+        format!(
+            "{consents_lacking} more of {others} must run `baton recorders approve {agency}/{name}`."
+        )
+    }
+
+    /// What to tell operators if it is at risk.
+    fn warning(&self) -> String {
+        let (Self { agency, name, .. }, tick) = (self, self.tick.unwrap_or_default());
+        let (state, advice) = match self.lost {
+            true => {
+                ("LOST", "Another recording has the ticks that the servers may have dropped since")
+            }
+            false => ("AT RISK", "The servers keep the next for now"),
+        };
+        format!(
+            "RECORDING {state}: {agency}'s stops at tick {tick}. {advice}.\n  Run its `baton record` \
+             again now. If it is over, run `baton recorders drop {agency}/{name}`."
+        )
+    }
+}
+
+impl fmt::Display for RecorderView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { agency, name, regions, hold_s, .. } = self;
+        write!(f, "{agency}/{name} records regions {regions}, may be {hold_s} s behind, and ")?;
+        match self.tick {
+            Some(tick) => write!(f, "has reached tick {tick}.")?,
+            None => write!(f, "is not named yet. {}", self.how_to_approve())?,
+        }
+        if !self.halted_regions.is_empty() {
+            write!(f, " It gets no ticks from regions {}.", listed(&self.halted_regions))?;
+        }
+        if !self.would_drop.is_empty() {
+            write!(f, " It would be dropped by {}.", listed(&self.would_drop))?;
+        }
+        writeln!(f)
+    }
+}
+
+#[derive(Default, Serialize)]
+pub struct RecordersView {
+    recorders: Vec<RecorderView>,
+    recorders_at_risk: Vec<RecorderView>,
+    /// The tick at which the world is or will be held, if all the recorders of some region are at risk.
+    held_at: Option<Tick>,
+    held: bool,
+}
+
+impl RecordersView {
+    pub fn new(world: &World, entry: &ClockEntry, tick_due: Tick) -> Self {
+        let recorders = RecorderView::all(world, entry);
+        let held_at = entry.held_at(world);
+        Self {
+            recorders_at_risk: recorders.iter().filter(|it| it.at_risk).cloned().collect(),
+            recorders,
+            held_at,
+            held: held_at.is_some_and(|tick| tick <= tick_due),
+        }
+    }
+
+    /// Whether this agency should act. Another's recorder is its own affair, until it would hold the world.
+    pub fn concern(&self, agency: AgencyId) -> bool {
+        self.held_at.is_some() || self.recorders_at_risk.iter().any(|it| it.owner == agency)
+    }
+
+    /// Nothing, unless some recorder is far behind.
+    pub fn warnings(&self) -> String {
+        let hold = self.held_at.map(|tick| match self.held {
+            true => format!(
+                "HELD: the world stands at tick {tick} until such a recorder catches up, or is dropped.\n  \
+                 If it is still interrupted then, run `baton clock resume`."
+            ),
+            false => format!("WILL BE HELD: the world stops at tick {tick}, unless such a recorder catches up."),
+        });
+        let lines = self.recorders_at_risk.iter().map(RecorderView::warning).chain(hold);
+        lines.map(|line| format!("\n{line}\n")).collect()
+    }
+}
+
+impl fmt::Display for RecordersView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.recorders.is_empty() {
+            writeln!(f, "No recorder is named, so the servers keep only recent ticks.")?;
+        }
+        self.recorders.iter().try_for_each(|it| write!(f, "{it}"))?;
+        write!(f, "{}", self.warnings())
+    }
+}

@@ -1,0 +1,204 @@
+//! Naming and dropping recorders, their receipts, and the lease that they bound.
+
+use std::sync::Arc;
+
+use baton_protocol::{testing::Fixture, *};
+
+const WEST: RegionId = RegionId(0);
+const EAST: RegionId = RegionId(1);
+const HOUR: u32 = 72_000;
+
+/// A council of a running world, which takes in whatever it is given.
+struct Log {
+    fixture: Fixture,
+    entry: ClockEntry,
+}
+
+impl Log {
+    fn new() -> Self {
+        let fixture = Fixture::grid(2, 1, 1);
+        Self { entry: ClockEntry::clone(fixture.world.first_entry()), fixture }
+    }
+
+    /// Makes an entry at the time at which this tick is due, and has been played if it was leased.
+    fn enter(&mut self, tick: u32, filings: Vec<Arc<SignedFiling>>) {
+        let header = Header { last_tick: Tick(tick).min(self.entry.leased), ..Header::default() };
+        let frontier = Some(Frontier::Committed(self.fixture.certify(header).into()));
+        let time_us = self.entry.schedule.due_us(Tick(tick));
+        let agenda = Agenda { time_us, frontier, filings, ..Agenda::default() };
+        self.entry = self.entry.next(&self.fixture.world, &agenda);
+    }
+
+    fn file(&mut self, filing: Filing, signers: &[u16]) {
+        self.enter(self.entry.reached.0, vec![self.fixture.filed(filing, signers)]);
+    }
+
+    fn terms(&self, agency: u16, regions: &[RegionId]) -> RecorderTerms {
+        RecorderTerms { asked_at: self.entry.height, ..Fixture::recorder(agency, regions, 3_600) }
+    }
+
+    fn name(&mut self, agency: u16, regions: &[RegionId]) -> RecorderTerms {
+        let terms = self.terms(agency, regions);
+        self.file(Filing::Name(terms.clone()), &[0, 1, 2, 3]);
+        terms
+    }
+
+    /// The world plays on to this tick if it may, and these recorders keep up.
+    fn play(&mut self, until: u32, keeping_up: &[&RecorderTerms]) {
+        for tick in (self.entry.reached.0..=until).step_by(1_000) {
+            let receipts = keeping_up.iter().map(|it| self.fixture.receipt(it, Tick(tick)));
+            self.enter(tick, receipts.collect());
+        }
+    }
+
+    fn named(&self) -> usize {
+        self.entry.annex.recorders.named().count()
+    }
+
+    fn kept_after(&self, region: RegionId) -> Option<u32> {
+        let Self { fixture, entry } = self;
+        Some(entry.annex.recorders.kept_after(&fixture.world, region, entry.reached)?.0)
+    }
+
+    fn held_at(&self) -> Option<u32> {
+        self.entry.held_at(&self.fixture.world).map(|it| it.0)
+    }
+}
+
+#[test]
+fn a_recorder_is_named_by_over_two_thirds_and_only_at_its_own_agencys_request() {
+    let mut log = Log::new();
+    let name = Filing::Name(log.terms(0, &[WEST]));
+    log.file(name.clone(), &[1, 2, 3]);
+    assert!(log.entry.annex.recorders.listed().is_empty());
+    for (signer, named) in [(0, 0), (1, 0), (1, 0), (2, 1)] {
+        log.file(name.clone(), &[signer]);
+        assert_eq!(log.named(), named);
+    }
+    assert_eq!([WEST, EAST].map(|it| log.kept_after(it)), [Some(0), None]);
+    assert_eq!(decode::<ClockEntry>(&encode(&log.entry)).unwrap(), log.entry);
+}
+
+#[test]
+fn one_that_waits_for_consent_keeps_nothing_holds_nothing_and_cannot_fill_the_entry() {
+    let mut log = Log::new();
+    for n in 0..2 * UNNAMED_RECORDERS_MAX {
+        log.file(
+            Filing::Name(RecorderTerms { name: n.to_string(), ..log.terms(0, &[WEST]) }),
+            &[0],
+        );
+    }
+    assert_eq!(log.entry.annex.recorders.listed().len(), UNNAMED_RECORDERS_MAX);
+    log.play(2 * HOUR, &[]);
+    assert_eq!((log.entry.reached.0, log.kept_after(WEST)), (2 * HOUR, None));
+}
+
+#[test]
+fn the_lease_ends_an_hour_beyond_a_stopped_recorder_and_operators_are_warned_long_before() {
+    let mut log = Log::new();
+    let terms = log.name(0, &[WEST, EAST]);
+    log.play(5_000, &[&terms]);
+    log.play(5_000 + HOUR / 4, &[]);
+    assert_eq!(log.held_at(), None);
+    log.play(6_000 + HOUR / 4, &[]);
+    assert_eq!(log.held_at(), Some(5_000 + HOUR));
+    log.play(3 * HOUR, &[]);
+    assert_eq!((log.entry.leased.0, log.kept_after(WEST)), (5_000 + HOUR, Some(5_000)));
+}
+
+#[test]
+fn each_region_needs_one_recorder_that_keeps_up_and_a_slower_one_is_kept_for_within_its_hold() {
+    let mut log = Log::new();
+    let [_dead, west, east] =
+        [(0, &[WEST, EAST][..]), (1, &[WEST]), (2, &[EAST])].map(|it| log.name(it.0, it.1));
+    log.play(HOUR, &[&west, &east]);
+    assert_eq!(log.kept_after(WEST), Some(0));
+    log.play(3 * HOUR, &[&west, &east]);
+    assert_eq!(
+        (log.entry.reached.0, log.kept_after(WEST), log.held_at()),
+        (3 * HOUR, Some(2 * HOUR), None)
+    );
+    log.play(5 * HOUR, &[&west]);
+    assert_eq!((log.entry.leased.0, log.kept_after(EAST)), (4 * HOUR, Some(3 * HOUR)));
+}
+
+#[test]
+fn a_halted_region_holds_nothing_and_its_next_ticks_are_kept_however_late_they_come() {
+    let mut log = Log::new();
+    let id = log.name(0, &[WEST, EAST]).id();
+    for tick in (0..=3 * HOUR).step_by(1_000) {
+        let progress = RecorderProgress { tick: Tick(tick), halted: [(EAST, Tick(70))].into() };
+        log.enter(tick, vec![log.fixture.filed(Filing::Receipt(id, progress), &[0])]);
+    }
+    assert_eq!([WEST, EAST].map(|it| log.kept_after(it)), [Some(3 * HOUR), Some(70)]);
+    log.file(Filing::Receipt(id, RecorderProgress { tick: Tick(900), halted: [].into() }), &[0]);
+    assert_eq!([WEST, EAST].map(|it| log.kept_after(it)), [Some(3 * HOUR), Some(900)]);
+}
+
+#[test]
+fn a_recorder_that_keeps_up_leaves_a_lease_that_is_longer_than_its_hold_whole() {
+    let (mut log, mut without) = (Log::new(), Log::new());
+    let terms = RecorderTerms { hold_s: 10, ..log.terms(0, &[WEST]) };
+    log.file(Filing::Name(terms.clone()), &[0, 1, 2]);
+    log.play(20_000, &[&terms]);
+    without.play(20_000, &[]);
+    assert_eq!(log.entry.leased, without.entry.leased);
+}
+
+#[test]
+fn only_its_own_agency_moves_a_recorder_on_and_nobody_moves_it_back() {
+    let mut log = Log::new();
+    let terms = log.name(0, &[WEST]);
+    log.play(5_000, &[&terms]);
+    let receipt = |tick| Filing::Receipt(terms.id(), RecorderProgress { tick, halted: [].into() });
+    log.file(receipt(Tick(9_000)), &[1, 2, 3]);
+    log.file(receipt(Tick(10)), &[0]);
+    assert_eq!(log.kept_after(WEST), Some(5_000));
+
+    let signatures = log.fixture.receipt(&terms, Tick(10)).signatures.clone();
+    let forged = SignedFiling { filing: receipt(Tick(9_000)), signatures };
+    assert!(Verifier::new(log.fixture.world.clone()).filing(&forged).is_err());
+}
+
+#[test]
+fn no_filing_from_before_a_drop_counts_after_it() {
+    for droppers in [&[0][..], &[1, 2, 3]] {
+        let mut log = Log::new();
+        let first = log.name(0, &[WEST]);
+        log.file(Filing::Drop(first.id()), &[1, 2]);
+        assert_eq!(log.named(), 1);
+        log.file(Filing::Drop(first.id()), droppers);
+        log.file(Filing::Name(first.clone()), &[0, 1, 2, 3]);
+        assert_eq!(log.named(), 0);
+
+        log.name(0, &[WEST]);
+        log.file(Filing::Drop(first.id()), droppers);
+        log.enter(0, vec![log.fixture.receipt(&first, Tick(9_000))]);
+        assert_eq!((log.named(), log.kept_after(WEST)), (1, Some(0)));
+    }
+}
+
+#[test]
+fn a_new_recorder_lifts_the_hold_and_gives_up_no_tick_that_the_dead_one_lacks() {
+    let mut log = Log::new();
+    let dead = log.name(0, &[WEST]);
+    log.play(1_000, &[&dead]);
+    log.play(HOUR, &[]);
+    log.name(1, &[WEST]);
+    log.play(2 * HOUR, &[]);
+    assert_eq!((log.entry.reached.0, log.kept_after(WEST)), (2 * HOUR, Some(1_000)));
+}
+
+#[test]
+fn a_filing_that_names_no_region_or_an_unknown_one_or_a_bad_name_is_refused() {
+    let log = Log::new();
+    let named = |name: &str| RecorderTerms { name: name.into(), ..log.terms(0, &[WEST]) };
+    let check = |terms| {
+        Verifier::new(log.fixture.world.clone())
+            .filing(&log.fixture.filed(Filing::Name(terms), &[0]))
+    };
+    assert_eq!(check(named("kept-2")), Ok(()));
+    for terms in [log.terms(0, &[]), log.terms(0, &[RegionId(2)]), named(""), named("a\nb")] {
+        assert_eq!(check(terms), Err(ProofError::WrongContent));
+    }
+}

@@ -1,0 +1,59 @@
+# Named recorders
+
+**The problem.** A recorder that was down for longer than the servers' history lost ticks ([K4](bugs/K4-a-recorder-outlasts-the-history.md)): ten minutes, on a busy server.
+Any agency could claim a recorder, so servers could only warn. To warn, they had to guess who a recorder was, by its folder's inodes ([R1000](bugs/R1000-a-copy-at-the-same-path.md), [R902](bugs/R902-a-moved-recording-was-called-at-risk.md)),
+and to tell new disks of it by hearsay. The warning was also false before the world's start.
+
+**The rule** is in `protocol/src/recorders.rs`. The agencies name a recorder, its agency signs for what it has synced, servers keep what follows, and the lease ends an hour beyond.
+
+## Choices
+
+Only the chosen ones were built. The others were thought through.
+
+| question | chosen | the others |
+| --- | --- | --- |
+| Where is a name kept? | In the council's entry, with an amendment's threshold. Each consent is filed by itself. | As a clause of an amendment, which was the first plan. Every start and end of a recording would take an edition, void any waiting draft, and wait for each region to adopt it, which none does in a pause. Eight shares would take eight rounds. |
+| How much progress does an entry hold? | One tick for each recorder, and a tick for each of its regions that has halted. Regions are a bit each: 512 bytes for 4,096. | A tick for each region is 16 KB for each recorder, in each entry, to 800 servers. One tick alone lets a group that is down hold the whole world, and keeps every region's history meanwhile. |
+| What do servers keep? | All that no recorder has, and the last hold's worth of what any lacks. | Only what the fastest lacks: a second recorder would take away the first's protection, and a liar could sign everything away. All that the slowest lacks: a dead one fills the disks. |
+| Where does the lease end? | A hold beyond the best recorder of the worst region, but no less than a lease beyond it. | At the hold alone. At ten times real time that is 360 s, so a world with healthy recorders would outlast its council by less than `lease_s`. |
+| Ticks or bytes? | The hold counts ticks, and what it covers is kept outside the budget, as `keep_ticks` is. | A hold in bytes would need every server's word about its disk, and one liar could then stop the world. |
+| What follows a hold? | It is an outage. A short one is caught up, and after a long one the agencies choose. | To go on unasked would add a rule to the clock, and decide for them whether the missed time is played. |
+| Is a clone refused? | It is that recorder. What it signs for is on its disk, so no tick is lost. | One live connection for each name misses an original that died first. |
+| Does `--until` need a name? | Only if that tick is yet to come. | For a copy of the past, getting consent takes longer than the copy. |
+
+## What a liar can do
+
+- **A proposer** can leave a filing out, or bring an old one. Clients file with every seat, and the seats propose in turn. Receipts only raise each region's tick.
+  A name's id hashes the height at which it was asked for, and no request from before its agency's last drop counts, so nothing can be replayed onto a later name.
+  My first idea was one counter of drops in every signature. An agency could then have voided the votes against its recorder for ever, by adding and dropping others.
+- **Any agency** can ask for an entry twice a second, as any seat already could, and can have eight names waiting.
+- **A named recorder's agency** can sign for ticks that it lacks, or call a running region halted. The first costs others nothing within their own hold. The second makes that region's servers keep its ticks without a bound, until the recorder is dropped.
+  An honest recorder that reaches the council, and for hours fewer than f+1 servers of a running group, does the same. No tick is lost. `baton recorders` lists such regions, and the recorder's own alert fires.
+
+## The model
+
+`lab/spec/src/recorders.rs` has two recorders, crashes, replayed receipts and a drop, in 45,080 states. Each of its six flaws gives a counter-example, of 4 to 17 steps. It leaves out halted regions and naming, which the protocol's tests have.
+
+## Promises that changed
+
+The agencies may name only one agency's recorders for a region. That agency can then hold the world, until over two thirds drop them. These were the words before:
+
+- P7: "No one agency can stop a group whose other members are sound and connected, or take more than a stated share of an honest server. Nor can it change the agencies, the servers, the quotas or the clock alone."
+- 29: "A group that has 2f+1 sound and connected servers goes on committing, and so do its neighbours, for at least `lease_s` after they last heard from the clock's council."
+- 63: "No one agency can stop a group, or take more than its stated share of an honest server's time, memory, disk or link."
+- 225 spoke of any recorder, and warned "once half of their history is newer". A recorder with no name is no longer warned of by servers. It must be asked for, and says that it may have gaps.
+
+## Tests that changed
+
+| the old test's fault and promise | now |
+| --- | --- |
+| A stopped recorder is warned of long before its ticks go, across restarts, however many recorders there are and whichever regions they have (five tests of the store, and `status_says_that_a_recorder_is_losing_its_place…`). | Its ticks do not go: `a_recorder_can_go_on_however_long_it_was_down` has ten power cuts. The warning is in `the_lease_ends_an_hour_beyond…`, `each_region_needs_one_recorder…` and, on real processes, `held_world`. |
+| It is known after every disk and a seat are replaced, and to a server that is given a region later. | `a_stopped_recorders_ticks_outlast_every_disk_and_a_seat` has the same faults, and asks for the block itself. |
+| A liar neither makes up a recorder nor moves one, late word does not bring one back, and one server's word is no warning (three tests of hearsay, and one of `status`). | `a_proposer_cannot_forge_a_receipt`, `only_its_own_agency_moves_a_recorder_on…`, `no_filing_from_before_a_drop_counts_after_it` and `a_recorder_is_named_by_over_two_thirds…`. Status reads a certified entry. |
+| No recorder makes a disk fetch more than its budget. | A named one does, by consent. `one_that_waits_for_consent_keeps_nothing…` has the agency that acts alone. |
+| A move, a copy or a namesake neither hides a dead recorder nor leaves a false warning (five tests of the place file, and half of `a_dead_recorder_is_warned_of_beside_one_with_its_path…`). | `…no_namesake_speaks_for_it`, and `a_copy_or_a_move_keeps_the_name…`. |
+| A recorder marks its gap, with or without its parts, and another fills it. | The same checks. A gap now takes `--unnamed`, or a second recorder and a short hold. The tests wait for the trimming itself, and not for a warning. |
+| A recorder that stops before the first tick is warned of, and the end of one outlasts the servers' crash. | The same, with a short hold in place of a small budget. |
+| `record --until` exits with 0 for a recording that begins late (two tests). | It exits with 3, and with 0 once `--from` says so. |
+
+The consortium's tests approve their recorders first.
