@@ -91,8 +91,9 @@ class Play:
     def begin(self):
         stage, world = self.stage, self.world
         self.write_event_list()
-        for process in world.servers + world.gateways + stage.recorders + [stage.player]:
+        for process in world.servers + world.gateways + [stage.player]:
             process.start()
+        stage.start_recorders()
         genesis = stage.eventually(
             46, "snapshot before the start", lambda: stage.operate("snapshot").value
         )

@@ -50,6 +50,14 @@ class Stage:
             self.baton, "player", f"inject events.csv {self.director('first')}", may_end=True
         )
 
+    def start_recorders(self) -> None:
+        """Each asks for its name and ends, and is started again once the operators approve it."""
+        agency = self.world.agencies[0]
+        for recorder in self.recorders:
+            self.baton.run(f"record {recorder.name} {self.world.client_of(agency)}")
+            self.baton.must(f"recorders approve {agency}/{recorder.name} --world operator")
+            recorder.start()
+
     def director(self, folder):
         return f"--world {folder} --key operator/keys/{self.world.agencies[3]}.key"
 
