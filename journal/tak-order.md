@@ -39,6 +39,8 @@ A delay that is constant still looks like a slow clock.
 
 ## The rule
 
+This was the rule of format 10. [The present one](tak-memory.md) never drops a move of a marker, and gives a greeting no age.
+
 Events count in the order of their coming. One is late only if it has been heard before, or if the clock of the event in force stamped it earlier.
 Whether it was that clock is one guess, in one function, by what the two events do:
 

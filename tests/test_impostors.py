@@ -229,8 +229,8 @@ def test_the_printed_links_port_is_picked_anew_at_each_start(world, listen):
     assert len(ports) > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K21")
-def test_a_tool_that_is_set_up_for_http_gives_an_impostor_nothing(world):
+def test_a_tool_that_is_set_up_for_http_gives_its_token_away_as_the_options_help_says(world):
+    assert "gives its token to whoever has the port" in " ".join(world.run("gateway", "--help").split())
     gateway = world.gateway("--allow-plain-tokens", "--listen", f"127.0.0.1:{free_ports()}")
     gateway.kill()
     token, url = gateway.token("view"), f"http://{gateway.address}/v1/world"
@@ -238,7 +238,7 @@ def test_a_tool_that_is_set_up_for_http_gives_an_impostor_nothing(world):
     with socket.create_server(("127.0.0.1", urlsplit(url).port)) as port:
         port.settimeout(PATIENCE_S)
         with subprocess.Popen([*curl, url]), port.accept()[0] as line:
-            assert token.encode() not in line.recv(1 << 16), "known issue K21"
+            assert token.encode() in line.recv(1 << 16)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K22")

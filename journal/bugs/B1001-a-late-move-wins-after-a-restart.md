@@ -1,6 +1,6 @@
 # B1001. After a restart, a TAK marker takes a move that came late
 
-**State:** open
+**State:** fixed
 
 **Found by.** A reader of the bridges, as a lead.
 
@@ -17,4 +17,7 @@ It mended 1,800 late moves among 3,000 fires, through five restarts. But a teste
 
 One tombstone for each marker would cure the first two, but not the third. So it risks a lost or unmoved fire, to mend a place that is under 5 s older, and that [may be the right one](B800-a-slow-clock-looks-like-a-slow-link.md).
 
-**Tests.** `test_a_move_that_came_late_stays_so_when_the_bridge_is_restarted` is expected to fail.
+**Fix.** A repeat is no new event, also for the next bridge, which shows the event in force from [the bridge's memory](../tak-memory.md). So a restart changes nothing.
+A marker's late move now counts when it comes, and is tagged ([B800](B800-a-slow-clock-looks-like-a-slow-link.md)). A machine's late report stays late.
+
+**Tests.** `test_a_restart_changes_nothing_for_events_that_came_out_of_order` and `whichever_event_a_server_repeats_the_next_bridge_has_the_one_in_force_until_that_is_stale`.

@@ -1,6 +1,6 @@
 # B744. A TAK deletion that was held up removes a marker that was placed anew
 
-**State:** open, and no rule can close it without losing deletions
+**State:** limit
 
 **Found by.** A tester of the bridges, on real processes.
 
@@ -12,4 +12,6 @@
 
 **Why no rule has both.** [The proof](../tak-order.md#no-rule-is-always-right) has a pair of histories that the bridge cannot tell apart. The manual promises the other of the two: "A deletion counts whatever its `time`".
 
-**Tests.** `a_deletion_that_was_held_up_leaves_a_marker_that_was_placed_anew` and `deeds_on_a_link_that_stalls_never_beat_later_ones`, which are expected to fail.
+**The answer.** The deletion counts, and the log names the marker. Nothing is left to tag.
+
+**Tests.** `a_deletion_counts_whatever_its_time` and `deeds_that_are_held_up_never_beat_later_ones_unnoticed`.

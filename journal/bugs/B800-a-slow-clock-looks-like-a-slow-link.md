@@ -1,6 +1,6 @@
 # B800. A TAK phone with a slow clock cannot be told from one with a slow link
 
-**State:** open, and no rule can close it
+**State:** limit
 
 **Found by.** It is what remains of B742 and B744.
 
@@ -9,4 +9,6 @@ A marker that a library sends with `how="m-g"` counts as a machine's report, so 
 
 **Cause.** The two give the same bytes at the same times: see [the proof](../tak-order.md#no-rule-is-always-right).
 
-**Tests.** `a_slow_phone_moves_a_marker_just_as_its_clock_nears_the_markers_time`, `a_move_of_a_marker_that_was_held_up_for_long_is_late`, `a_slow_phone_moves_a_marker_whose_events_say_that_a_machine_sent_them` and `a_single_event_shows_its_clock`, which are expected to fail.
+**The answer.** Every move of a marker counts, in the order of arrival. If the stamps disagree, the thing is tagged `unconfirmed`, also where a machine's report is dropped. A greeting has no velocity, and so needs no date. See [the bridge's memory](../tak-memory.md).
+
+**Tests.** `every_move_of_a_marker_counts_and_one_whose_stamp_disagrees_is_unconfirmed`, `a_machines_report_that_is_overtaken_leaves_its_thing_unconfirmed_until_the_next` and `a_greeting_stands_and_is_unconfirmed`.

@@ -1,6 +1,6 @@
 # K21. A tool that is set up for `http://` gives its token to whoever has the port
 
-**State:** open, and no gateway can close it on a port that every user may take
+**State:** limit
 
 **Found by.** A reader of the journal.
 
@@ -18,4 +18,4 @@ Python, given an `http://` address, sent an impostor only the start of a handsha
 | Take a plain token only from the gateway's own user | Not built. The thief would send it over TLS, where other users' tools must be served. |
 | systemd holds the port | Not built. The service takes no token without TLS, so no working tool of its is exposed. |
 
-**Tests.** `test_a_tool_that_is_set_up_for_http_gives_an_impostor_nothing`, which is expected to fail.
+**The answer.** The option stays, and its help and the limits state the risk. `test_a_tool_that_is_set_up_for_http_gives_its_token_away_as_the_options_help_says` shows it.

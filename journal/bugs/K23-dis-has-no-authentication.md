@@ -1,6 +1,6 @@
 # K23. Whoever reaches a DIS bridge's port makes the agency's entities
 
-**State:** fixed for other addresses, and open for whoever can send from a simulator's
+**State:** limit
 
 **Found by.** A reader of the journal.
 
@@ -22,4 +22,5 @@ An unchanged simulator answers no challenge, so the bridge has the same inputs i
 **Cost.** A bridge that listens to several machines, a broadcast address or a group needs `--from`.
 
 **Tests.** `test_it_is_not_open_to_every_machine_unless_it_is_told_so`, which was seen to fail without the fix, `test_only_the_named_machines_make_entities` and `unless_senders_are_named_a_third_machine_is_not_heard`.
-`test_a_stranger_who_reaches_the_port_makes_no_entity`, whose stranger is on the bridge's machine, is expected to fail.
+
+**The answer.** Loopback stays trusted by default, since a simulator on the bridge's machine is the usual first try. The option's help, the bridge's page and the limits say so. `test_any_user_of_the_bridges_machine_is_heard_unless_the_senders_are_named` shows both sides.

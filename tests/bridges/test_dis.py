@@ -392,13 +392,15 @@ def test_it_is_not_open_to_every_machine_unless_it_is_told_so(make_world):
     assert (refused.returncode != 0, b"--from" in refused.stderr) == (True, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K23")
-def test_a_stranger_who_reaches_the_port_makes_no_entity(make_world):
-    bridge = Bridge(make_world(), "dis", "--listen", "127.0.0.1:0")
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
-        stranger.bind(("127.0.0.9", 0))
-        stranger.sendto(tanker(1), bridge.address)
-    assert "taken" not in eventually(bridge.received, "the packet"), "known issue K23"
+def test_any_user_of_the_bridges_machine_is_heard_unless_the_senders_are_named(make_world):
+    world = make_world()
+    for more, outcome in [((), "taken"), (("--from", "127.0.0.8"), "other_sender")]:
+        bridge = Bridge(world, "dis", "--listen", "127.0.0.1:0", *more)
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
+            stranger.bind(("127.0.0.9", 0))
+            stranger.sendto(tanker(1), bridge.address)
+        assert eventually(bridge.received, "the packet") == {outcome: 1}
+        bridge.kill()
 
 
 def test_it_has_no_address_of_its_own(tmp_path):

@@ -1,7 +1,6 @@
 """`baton bridge tak`, with taky for the server and its certificates, and pytak for a phone."""
 
 import asyncio
-import contextlib
 import re
 import socket
 import subprocess
@@ -192,7 +191,15 @@ def confirmed(bridge):
     return sum(map(int, re.findall(r'reports_total{outcome="confirmed"} (\d+)', bridge.counts())))
 
 
-# At one tick a second, the answer to a question takes as long as on a very busy machine.
+def heard(bridge):
+    return sum(bridge.received().get(outcome, 0) for outcome in ("taken", "late"))
+
+
+def is_unconfirmed(seen):
+    return seen.get("tags") == ["unconfirmed"]
+
+
+# At one tick a second, the world's answers take as long as on a very busy machine.
 @pytest.mark.parametrize("rate", [(), ("--tick-hz", 1)], ids=["default", "1 Hz"])
 def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky, loop, rate):
     world, phone = make_world(*rate), Phone(taky, loop)
@@ -204,7 +211,7 @@ def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky
     phone.send(position("fire"), position("anew"), position("kept"), fast, moved, overtaken)
     eventually(lambda: confirmed(bridge) >= 5, "the markers")
     phone.send(*map(deletion, ["fire", "anew", "fast", "moved"]))
-    eventually(lambda: confirmed(bridge) >= 13, "the removals and their tombstones")
+    eventually(lambda: confirmed(bridge) >= 9 and len(by_key(gateway)) == 1, "the removals")
     kept = entity(gateway, "tak/kept")["id"]
     expected, first = {"tak/kept"}, gateway.json("/v1/snapshot")["tick"]
     for placed in ["anew", "other"]:
@@ -212,8 +219,9 @@ def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky
         phone.send(position(placed))
         expected.add(f"tak/{placed}")
         bridge = taky.bridge(world, "--only", "in")
-        # A row for each marker, and a tombstone for each of the three that are deleted.
-        eventually(lambda it=bridge: confirmed(it) >= len(expected) + 6, "the greeting's rows")
+        # The server repeats each of the three that are deleted too.
+        eventually(lambda it=bridge: heard(it) >= len(expected) + 3, "the greeting")
+        eventually(lambda it=bridge: confirmed(it) >= len(expected), "the greeting's rows")
         eventually(lambda: by_key(gateway).keys() >= expected, "the live markers")
         assert by_key(gateway)["tak/kept"]["id"] == kept
     for tick in range(first, gateway.json("/v1/snapshot")["tick"] + 1):
@@ -221,83 +229,102 @@ def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky
         assert {it["key"] for it in then} <= expected, f"one was back at tick {tick}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")
-def test_a_marker_that_was_deleted_while_the_bridge_was_down_stays_so(make_world, taky, loop):
-    # With one region, the marker that is confirmed first is also the first to be seen.
+def test_a_marker_that_may_have_been_deleted_while_the_bridge_was_down_is_unconfirmed(
+    make_world, taky, loop
+):
     world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
-    phone.send(position("fire"), deletion("fire"), position("last"))
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    phone.send(position("known"), position("known", stale=700))
+    known = entity(gateway, "tak/known", lambda it: not it.get("tags"))["id"]
+    bridge.kill()
+    phone.send(deletion("known"), position("new"), deletion("new"), position("last"))
     other = Phone(taky, loop)
     other.run(other.reader.readuntil(b'uid="last"'))
+    taky.bridge(world, "--only", "in")
+    assert is_unconfirmed(entity(gateway, "tak/new"))
+    entity(gateway, "tak/known", is_unconfirmed)
+    phone.send(position("known"))
+    assert entity(gateway, "tak/known", lambda it: not it.get("tags"))["id"] == known
+
+
+def test_a_deletion_in_a_pause_outlasts_a_kill(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
-    eventually(lambda: confirmed(bridge) >= 2, "the greeting's rows")
-    phone.send(position("later"))
-    entity(gateway, "tak/later")
-    assert "tak/fire" not in by_key(gateway), "known issue B732: the marker is taken in again"
+    phone.send(position("fire"))
+    entity(gateway, "tak/fire")
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    phone.send(deletion("fire"), position("last"))
+    memory = world.folder / "bridges/agency-1/tak.memory"
+    eventually(lambda: b"tak/last" in memory.read_bytes(), "the memory")
+    bridge.kill()
+    taky.bridge(world, "--only", "in")
+    world.run("clock", "resume")
+    eventually(lambda: by_key(gateway).keys() == {"tak/last"}, "the fire to go")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B732")
 def test_a_marker_that_was_deleted_stays_so_in_a_branch(make_world, taky, loop):
     world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
     phone.send(position("fire"))
     eventually(lambda: confirmed(bridge) >= 1, "the marker")
     phone.send(deletion("fire"))
-    eventually(lambda: confirmed(bridge) >= 3, "the removal and its tombstone")
+    eventually(lambda: confirmed(bridge) >= 2, "the removal")
     bridge.kill()
     world.run("record", "kept", "--until", gateway.json("/v1/time")["tick_due"] + 1)
     gateway.kill()
     world.go_on_as_a_branch()
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
-    eventually(lambda: confirmed(bridge) >= 1, "the greeting's row")
+    eventually(lambda: heard(bridge) >= 1, "the greeting")
     phone.send(position("later"))
     entity(gateway, "tak/later")
-    assert "tak/fire" not in by_key(gateway), "known issue B732: a branch has no tombstone"
+    assert "tak/fire" not in by_key(gateway)
 
 
-def fire_at(altitude_m):
-    fire = position("fire", "a-h-X-i-f")
-    fire.find("point").set("hae", str(altitude_m))
-    return fire
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B1001")
-def test_a_move_that_came_late_stays_so_when_the_bridge_is_restarted(make_world, taky, loop):
+def test_a_restart_changes_nothing_for_events_that_came_out_of_order(make_world, taky, loop):
     world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
-    overtaken, moved = fire_at(500), fire_at(931)
-    before = datetime.fromisoformat(moved.get("time")) - timedelta(seconds=1)
-    overtaken.set("time", before.isoformat())
-    phone.send(moved)
-    eventually(lambda: confirmed(bridge) >= 1, "the marker")
-    phone.send(overtaken)
-    eventually(lambda: bridge.received().get("late"), "the late move")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    for uid, code in [("fire", "a-h-X-i-f"), ("crew", "a-f-G")]:
+        older, newer = position(uid, code), position(uid, code)
+        older.find("point").set("hae", "500")
+        before = datetime.fromisoformat(newer.get("time")) - timedelta(seconds=1)
+        older.set("time", before.isoformat())
+        phone.send(newer, older)
+    # A marker goes by the order of arrival, and a machine's report by its stamp.
+    altitudes = {"tak/fire": 500, "tak/crew": 931}
+    for key, altitude_m in altitudes.items():
+        entity(gateway, key, lambda it, due=altitude_m: is_unconfirmed(it) and it["altitude_m"] == due)
     bridge.kill()
-    taky.bridge(world, "--only", "in")
-    # It waits for the bug itself, so that no race can let the test pass.
-    with contextlib.suppress(AssertionError):
-        entity(gateway, "tak/fire", lambda it: it["altitude_m"] == 500)
-    fire = by_key(gateway)["tak/fire"]
-    assert fire["altitude_m"] == 931, "known issue B1001: the greeting is the move that came late"
+    bridge = taky.bridge(world, "--only", "in")
+    eventually(lambda: confirmed(bridge) >= 2, "the greeting's rows")
+    phone.send(position("later"))
+    entity(gateway, "tak/later")
+    assert {key: by_key(gateway)[key]["altitude_m"] for key in altitudes} == altitudes
 
 
-def test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it(make_world, taky, loop):
+def test_events_wait_for_the_servers_time_and_only_a_live_one_is_carried_on(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()
     for server in world.servers.values():
         server.pause()
-    bridge = taky.bridge(world, "--only", "in")
+    linking, bridge = datetime.now(UTC), taky.bridge(world, "--only", "in")
     eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
     phone.send(position("mark"))
     time.sleep(1)
     assert bridge.received() == {}
 
-    plane = position("plane", "a-f-A", course="90", speed="20")
-    sent = datetime.now(UTC) - timedelta(seconds=3)
-    plane.set("time", sent.isoformat())
-    phone.send(plane)
+    plane, old = (position(uid, "a-f-A", course="90", speed="20") for uid in ("plane", "old"))
+    sent = datetime.fromisoformat(plane.get("time"))
+    old.set("time", (linking - timedelta(seconds=3)).isoformat())
+    phone.send(plane, old)
+    time.sleep(3)
     for server in world.servers.values():
         server.resume()
     mark, seen = entity(gateway, "tak/mark"), entity(gateway, "tak/plane")
+    old = entity(gateway, "tak/old")
+    assert (old["x_m"], old["vx_mps"], is_unconfirmed(old)) == (mark["x_m"], 0, True)
     # After 15 s it rightly stands, as it may on a busy machine.
     if seen["vx_mps"]:
         at_s = gateway.json(f"/v1/time?tick={seen['tick']}")["unix_ms"] / 1000

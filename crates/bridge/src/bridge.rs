@@ -5,10 +5,15 @@ use std::{io, net::SocketAddrV4, sync::Arc, time::Duration};
 use baton_client::Client;
 use baton_gateway::{Gateway, Selection};
 use baton_protocol::AgencyId;
+use baton_setup::FileError;
 use prometheus::Registry;
 use tokio::runtime::{self, EnterGuard, Runtime};
 
-use crate::{inlet::Inlet, metrics::Metrics};
+use crate::{
+    inlet::Inlet,
+    memory::{Memory, Record},
+    metrics::Metrics,
+};
 
 /// With fewer, packets would wait while blocks are applied.
 const WORKER_THREADS: usize = 4;
@@ -30,6 +35,8 @@ pub enum StartError {
     Socket(SocketAddrV4, io::Error),
     #[error("{0:?} is neither a host's name nor an address")]
     Host(String),
+    #[error("{0}. The bridge keeps its memory there, unless --memory names another file")]
+    Memory(FileError),
     #[error(transparent)]
     Gateway(#[from] baton_gateway::StartError),
 }
@@ -37,7 +44,7 @@ pub enum StartError {
 pub struct Bridge {
     runtime: Runtime,
     gateway: Arc<Gateway>,
-    client: Arc<Client>,
+    pub(crate) client: Arc<Client>,
     prefix: String,
     pub(crate) metrics: Metrics,
 }
@@ -75,9 +82,13 @@ impl Bridge {
         self.runtime.enter()
     }
 
-    pub(crate) fn inlet(&self, grace: Duration) -> Arc<Inlet> {
+    pub(crate) fn inlet(
+        &self,
+        grace: Duration,
+        memory: Option<(Memory, Vec<Record>)>,
+    ) -> Arc<Inlet> {
         let world = (self.gateway.clone(), self.client.clone());
-        Inlet::open(world, self.prefix.clone(), self.metrics.clone(), grace)
+        Inlet::open(world, self.prefix.clone(), self.metrics.clone(), grace, memory)
     }
 
     /// What came in by this bridge does not go out by it.

@@ -72,7 +72,7 @@ pub fn start(bridge: &Bridge, settings: Settings) -> Result<Option<SocketAddr>, 
     }
     Ok(incoming.and_then(|socket| {
         let address = socket.local_addr().ok();
-        tokio::spawn(receive(socket, is_known, identity, bridge.inlet(decode::TIMEOUT)));
+        tokio::spawn(receive(socket, is_known, identity, bridge.inlet(decode::TIMEOUT, None)));
         address
     }))
 }

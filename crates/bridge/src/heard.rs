@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::{Kind, Label};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Heard {
@@ -22,7 +23,7 @@ pub enum Stamp {
 }
 
 /// Only `sent_us` is by the sender's clock. The other times are by the servers'.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct EventStamp {
     pub sent_us: i64,
     pub came_us: i64,
@@ -34,7 +35,7 @@ pub struct EventStamp {
 }
 
 /// What a TAK event does, which tells who may have sent it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Act {
     /// A machine tells where a thing is, as it will again.
     Report,
@@ -74,7 +75,7 @@ pub enum Dropped {
     OtherSender,
     /// A bridge or a gateway sent it.
     Echo,
-    /// It is stale, or a newer one has overtaken it.
+    /// It is stale, has been heard before, or a newer one has overtaken it.
     Late,
     OutsideTheWorld,
     /// The bridge follows as many things as it may.

@@ -5,18 +5,24 @@ use std::{
     mem,
     ops::Range,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, Failure, KeyRow, RowFailure, Time};
+use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
-use baton_protocol::EntityKey;
-use tokio::time::{sleep, timeout};
+use baton_protocol::{Action, EntityId, EntityKey, LabelChange, Order, Tags};
+use tokio::{
+    task::block_in_place,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Dropped, Heard,
-    deletions::EventId,
+    memory::{Memory, Record},
     metrics::Metrics,
     stalls::{STALL, Stalls, Wait},
     stopwatch::{Stopwatch, run_between},
@@ -29,8 +35,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const RETRY_REJECTED: Duration = Duration::from_secs(5);
 /// By now the last reports of an earlier bridge have made their entities.
 const ADOPTION_DELAY: Duration = Duration::from_secs(3);
-/// A question that has ended as unknown cannot be asked again, so it must outlast a halt or a pause.
-const QUESTION_TIME: Duration = Duration::from_secs(30 * 24 * 3_600);
+/// A search for tags reads all of the agency's entities, so it takes this share of the time at most.
+const RESTS_PER_SEARCH: u32 = 10;
 
 pub struct Inlet {
     gateway: Arc<Gateway>,
@@ -41,6 +47,9 @@ pub struct Inlet {
     tracks: Mutex<Tracks>,
     stopwatch: Mutex<Stopwatch>,
     stalls: Mutex<Stalls>,
+    /// DIS needs none, since nothing repeats its packets.
+    memory: Option<tokio::sync::Mutex<Memory>>,
+    is_disk_failing: AtomicBool,
 }
 
 impl Inlet {
@@ -50,8 +59,10 @@ impl Inlet {
         prefix: String,
         metrics: Metrics,
         grace: Duration,
+        memory: Option<(Memory, Vec<Record>)>,
     ) -> Arc<Self> {
-        let tracks = Mutex::new(Tracks::new(client.world().clone()));
+        let (memory, saved) = memory.unzip();
+        let tracks = Mutex::new(Tracks::new(client.world().clone(), saved.unwrap_or_default()));
         let inlet = Arc::new(Self {
             gateway,
             client,
@@ -60,7 +71,13 @@ impl Inlet {
             tracks,
             stopwatch: Mutex::new(Stopwatch::stopped()),
             stalls: Mutex::new(Stalls::new(Instant::now())),
+            memory: memory.map(Into::into),
+            is_disk_failing: false.into(),
         });
+        if inlet.memory.is_some() {
+            tokio::spawn(inlet.clone().keep_saving());
+            tokio::spawn(inlet.clone().keep_tagging());
+        }
         tokio::spawn(inlet.clone().watch_for_stalls());
         tokio::spawn(inlet.clone().keep_reporting());
         tokio::spawn(inlet.clone().adopt_leftovers(grace));
@@ -72,8 +89,7 @@ impl Inlet {
         let wait = wait.map(|it| (it, self.unix_us(now)));
         let take = |Heard { id, stamp, sighting }| {
             let is_live = sighting.as_ref().is_some_and(|seen| !seen.lifetime.is_zero());
-            let key: EntityKey =
-                format!("{}{id}", self.prefix).parse().map_err(|_| Dropped::Malformed)?;
+            let key = self.key_of(&id)?;
             let (mut tracks, stopwatch) = (lock(&self.tracks), lock(&self.stopwatch));
             tracks.hear(key.clone(), stamp, sighting, stopwatch.read())?;
             if !stopwatch.is_running() {
@@ -94,6 +110,15 @@ impl Inlet {
             Ok(())
         };
         self.metrics.count_received(heard.and_then(take));
+    }
+
+    pub fn key_of(&self, id: &str) -> Result<EntityKey, Dropped> {
+        format!("{}{id}", self.prefix).parse().map_err(|_| Dropped::Malformed)
+    }
+
+    /// Call it before the first event of each link to a TAK server.
+    pub fn note_link(&self) {
+        lock(&self.tracks).doubt_all();
     }
 
     /// The stall in which something that was read then may have come.
@@ -178,35 +203,81 @@ impl Inlet {
                 continue;
             }
             tracks.date_those_that_waited(now, |since| self.run_since(since));
-            for rows in [tracks.rows(now, beat), tracks.deletions.rows(now, beat.tick)] {
-                if !rows.is_empty() {
-                    // A row that waits for a halted region must not hold up the next tick's.
-                    tokio::spawn(self.clone().report(rows));
-                }
-            }
-            for event in tracks.deletions.take_questions() {
-                tokio::spawn(self.clone().ask_if_deleted(event));
+            let rows = tracks.rows(now, beat);
+            if !rows.is_empty() {
+                // A row that waits for a halted region must not hold up the next tick's.
+                tokio::spawn(self.clone().report(rows));
             }
         }
     }
 
-    /// With no answer the marker stays, since a lost fire is worse than one too many.
-    async fn ask_if_deleted(self: Arc<Self>, event: EventId) {
-        let question = event.question(self.client.world());
-        let is_deleted = loop {
-            match self.client.report(vec![question.clone()], 0, QUESTION_TIME).await {
-                Ok(tally) if tally.failures.iter().all(|it| it.1 == RowFailure::Unknown) => {
-                    break tally.superseded > 0;
-                }
-                Err(Failure::Unknown(_)) => break false,
-                // It has had no effect, as when a pause overtakes it.
-                _ => sleep(RETRY).await,
-            }
+    /// Events are saved in a pause or an outage too, when nothing is reported.
+    async fn keep_saving(self: Arc<Self>) {
+        loop {
+            let is_saved = self.save().await;
+            self.is_disk_failing.store(!is_saved, Ordering::Relaxed);
+            sleep(if is_saved { GLANCE } else { RETRY_REJECTED }).await;
+        }
+    }
+
+    /// Syncs all that has been heard. If the disk fails, the bridge goes on without it: a lost fire
+    /// is worse than one that the next bridge shows as unconfirmed.
+    async fn save(&self) -> bool {
+        let Some(memory) = &self.memory else { return true };
+        let mut memory = memory.lock().await;
+        let (has_room, records) = {
+            let order = &mut lock(&self.tracks).order;
+            let has_room = memory.has_room(order.tak_things());
+            (has_room, if has_room { order.take_unsaved() } else { order.take_all() })
         };
-        lock(&self.tracks).on_answer(event, is_deleted, self.now());
+        let saved = match has_room {
+            true if records.is_empty() => Ok(()),
+            true => block_in_place(|| memory.append(&records)),
+            false => block_in_place(|| memory.replace(&records)),
+        };
+        saved.inspect_err(|error| tracing::error!(%error, "the memory cannot be saved")).is_ok()
+    }
+
+    async fn keep_tagging(self: Arc<Self>) {
+        let ours = Selection::of_own_agency(self.gateway.clone(), self.client.clone());
+        let mut rest = RETRY;
+        loop {
+            sleep(rest).await;
+            if !lock(&self.stopwatch).is_running() || !lock(&self.tracks).has_tags_due() {
+                continue;
+            }
+            let began = Instant::now();
+            let Ok(present) = ours.present().await else { continue };
+            rest = (RESTS_PER_SEARCH * began.elapsed()).clamp(RETRY, 30 * RETRY);
+            for entity in present.entities.iter().map(|seen| &seen.entity) {
+                if let Some(key) =
+                    entity.extras.key.as_ref().filter(|it| it.starts_with(&self.prefix))
+                    && let Some(tags) = lock(&self.tracks).retag(key, &entity.extras.label.tags)
+                {
+                    tokio::spawn(self.clone().tag(key.clone(), entity.id, tags));
+                }
+            }
+        }
+    }
+
+    async fn tag(self: Arc<Self>, key: EntityKey, id: EntityId, tags: Tags) {
+        let change = LabelChange { tags: Some(tags), ..LabelChange::default() };
+        let answer = match self.client.send(Order::Entity(id, Action::Label(change.into()))) {
+            Ok((_, reply)) => reply.await.ok().filter(|answer| answer.result.is_ok()),
+            Err(_) => None,
+        };
+        match &answer {
+            // The next search must see this change.
+            Some(answer) => self.client.note_answer(answer.tick),
+            None => sleep(RETRY_REJECTED).await,
+        }
+        lock(&self.tracks).on_retagged(&key, answer.is_some());
     }
 
     async fn report(self: Arc<Self>, rows: Vec<KeyRow>) {
+        if !self.is_disk_failing.load(Ordering::Relaxed) {
+            self.save().await;
+        }
         let reply = self.client.report(rows.clone(), 0, self.gateway.timeout());
         let failures: HashMap<_, _> = match reply.await {
             Ok(tally) => tally.failures.into_iter().collect(),

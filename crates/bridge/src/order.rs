@@ -1,74 +1,108 @@
-//! Which packets are late, and for how long the others have waited. It remembers things that are
-//! gone too, since a TAK server greets each new link with markers that have been deleted.
+//! Which packets are late, and which can be vouched for. It remembers things that are gone too, since
+//! a TAK server greets each new link with markers that have been deleted.
 
 mod events;
+mod recent;
 
-use std::{collections::HashMap, mem, time::Duration};
+use std::{collections::HashSet, mem, time::Duration};
 
 use baton_protocol::EntityKey;
-use events::{Events, NEAR_US};
+use events::NEAR_US;
+pub use events::{Arrival, Events, Lateness};
+use recent::Recent;
 
-use crate::Stamp;
+use crate::{Sighting, Stamp, memory::Record};
 
 const NEAR: Duration = Duration::from_micros(NEAR_US as u64);
 
 const HOUR_US: i64 = 3_600_000_000;
 
 pub struct Order {
-    room: usize,
-    recent: HashMap<EntityKey, Past>,
-    earlier: HashMap<EntityKey, Past>,
-}
-
-enum Past {
-    Tak(Events),
-    /// The stamp that a thing was last taken with, and when that came.
-    Dis(i64, Duration),
+    /// The stamp that each DIS thing was last taken with, and when that came.
+    dis: Recent<(i64, Duration)>,
+    tak: Recent<Events>,
+    /// These are kept apart, so that no flood of positions brings one back.
+    deleted: Recent<Events>,
+    unsaved: HashSet<EntityKey>,
 }
 
 impl Order {
-    /// A thing is remembered at least until `room` others have been heard since.
-    pub fn new(room: usize) -> Self {
-        Self { room, recent: HashMap::new(), earlier: HashMap::new() }
-    }
-
-    pub fn knows(&self, key: &EntityKey) -> bool {
-        self.recent.contains_key(key) || self.earlier.contains_key(key)
-    }
-
-    pub fn expected_us(&self, key: &EntityKey) -> Option<i64> {
-        match self.recent.get(key).or_else(|| self.earlier.get(key))? {
-            Past::Tak(events) => events.expected_us(),
-            Past::Dis(..) => None,
+    /// A thing is remembered at least until `room` others have been heard since, or been deleted if it was.
+    pub fn new(room: usize, saved: Vec<Record>) -> Self {
+        let [tak, deleted] = [(); 2].map(|()| Recent::new(room));
+        let mut order = Self { dis: Recent::new(room), tak, deleted, unsaved: HashSet::new() };
+        for (key, events) in saved {
+            order.change(&key, |known| *known = events);
         }
+        order.unsaved = HashSet::new();
+        order
     }
 
-    pub fn is_late(&mut self, key: &EntityKey, stamp: Stamp, now: Duration) -> bool {
-        match (self.recent.get_mut(key).or_else(|| self.earlier.get_mut(key)), stamp) {
-            (Some(Past::Tak(events)), Stamp::Utc(event)) => events.is_late(event),
-            (Some(Past::Dis(last_us, heard)), Stamp::PastTheHour(us)) => {
-                (1..NEAR_US).contains(&(*last_us - us).rem_euclid(HOUR_US)) && now < *heard + NEAR
-            }
-            _ => false,
-        }
+    pub fn events(&self, key: &EntityKey) -> Option<&Events> {
+        self.tak.get(key).or_else(|| self.deleted.get(key))
     }
 
-    /// Puts a packet in force, and says for how long it had waited at its server.
-    pub fn take(&mut self, key: EntityKey, stamp: Stamp, now: Duration) -> Duration {
-        let known = self.recent.remove(&key).or_else(|| self.earlier.remove(&key));
-        let (past, waited) = match stamp {
-            Stamp::PastTheHour(us) => (Past::Dis(us, now), Duration::ZERO),
+    /// Whether a thing that has no track is known to be gone. An earlier bridge may have heard it live.
+    pub fn is_gone(&self, key: &EntityKey) -> bool {
+        self.dis.get(key).is_some() || self.events(key).is_some_and(|it| !it.has_a_place())
+    }
+
+    pub fn lateness(&mut self, key: &EntityKey, stamp: Stamp, now: Duration) -> Option<Lateness> {
+        match stamp {
             Stamp::Utc(event) => {
-                let mut events =
-                    if let Some(Past::Tak(it)) = known { it } else { Events::default() };
-                let waited = events.take(event);
-                (Past::Tak(events), waited)
+                let lateness = self.events(key)?.lateness(event)?;
+                // An event that is late stays so, if it is repeated.
+                self.change(key, |events| events.remember(event));
+                Some(lateness)
             }
-        };
-        self.recent.insert(key, past);
-        if self.recent.len() > self.room {
-            self.earlier = mem::take(&mut self.recent);
+            Stamp::PastTheHour(us) => {
+                let &(last_us, heard) = self.dis.get(key)?;
+                let is_older = (1..NEAR_US).contains(&(last_us - us).rem_euclid(HOUR_US));
+                (is_older && now < heard + NEAR).then_some(Lateness::Overtaken)
+            }
         }
-        waited
+    }
+
+    /// Puts a packet in force. With no sighting, its thing is not in the world.
+    pub fn take(
+        &mut self,
+        key: &EntityKey,
+        stamp: Stamp,
+        seen: Option<&Sighting>,
+        now: Duration,
+    ) -> Arrival {
+        match stamp {
+            Stamp::Utc(event) => self.change(key, |events| events.take(event, seen)),
+            Stamp::PastTheHour(us) => {
+                self.dis.insert(key.clone(), (us, now));
+                Arrival::Live
+            }
+        }
+    }
+
+    fn change<T>(&mut self, key: &EntityKey, change: impl FnOnce(&mut Events) -> T) -> T {
+        let known = self.tak.remove(key).or_else(|| self.deleted.remove(key));
+        let mut events = known.unwrap_or_default();
+        let outcome = change(&mut events);
+        let kept = if events.is_deleted() { &mut self.deleted } else { &mut self.tak };
+        kept.insert(key.clone(), events);
+        self.unsaved.insert(key.clone());
+        outcome
+    }
+
+    pub fn tak_things(&self) -> usize {
+        self.tak.len() + self.deleted.len()
+    }
+
+    /// The records that have changed since this or [`Self::take_all`] was last called.
+    pub fn take_unsaved(&mut self) -> Vec<Record> {
+        let keys = mem::take(&mut self.unsaved).into_iter();
+        keys.filter_map(|key| self.events(&key).map(|events| (key, events.clone()))).collect()
+    }
+
+    pub fn take_all(&mut self) -> Vec<Record> {
+        self.unsaved.clear();
+        let all = self.tak.iter().chain(self.deleted.iter());
+        all.map(|(key, events)| (key.clone(), events.clone())).collect()
     }
 }

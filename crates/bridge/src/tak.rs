@@ -1,20 +1,26 @@
 //! Cursor-on-Target, to and from a TAK server, as one of its clients.
 
 mod decode;
+mod format10;
 mod framing;
 mod intake;
 mod link;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_gateway::{CotFeed, Tls};
 pub use decode::decode;
+use format10::Tombstones;
 pub use framing::Framer;
 use intake::Intake;
 use link::Link;
 use tokio_rustls::rustls::pki_types::ServerName;
 
-use crate::{Bridge, StartError};
+use crate::{Bridge, StartError, memory::Memory};
 
 /// A phone that is not moving may report only every few minutes.
 const LEFTOVER_GRACE: Duration = Duration::from_secs(300);
@@ -28,14 +34,15 @@ pub struct Settings {
     pub tls: Tls,
     /// A file with the authority that issued the server's.
     pub authority: PathBuf,
-    pub receives: bool,
+    /// The file that keeps what it has heard. Without one it takes nothing in.
+    pub memory: Option<PathBuf>,
     pub sends: bool,
     /// What to send, as the query of a gateway's `/v1/cot`.
     pub filter: String,
 }
 
 pub fn start(bridge: &Bridge, settings: Settings) -> Result<(), StartError> {
-    let Settings { host, port, certified_name, tls, authority, receives, sends, filter } = settings;
+    let Settings { host, port, certified_name, tls, authority, memory, sends, filter } = settings;
     let _inside = bridge.enter();
     let name = certified_name.unwrap_or_else(|| host.clone());
     let link = Link {
@@ -44,9 +51,19 @@ pub fn start(bridge: &Bridge, settings: Settings) -> Result<(), StartError> {
         connector: Arc::new(tls.client_config(&authority)?).into(),
         feed: CotFeed::from(bridge.outgoing(&filter)?),
         sends,
-        intake: receives.then(|| Intake::open(bridge.inlet(LEFTOVER_GRACE))),
+        intake: memory.map(|path| open_intake(bridge, &path)).transpose()?,
         metrics: bridge.metrics.clone(),
     };
     tokio::spawn(link.keep_up());
     Ok(())
+}
+
+fn open_intake(bridge: &Bridge, memory: &Path) -> Result<Intake, StartError> {
+    let (memory, saved) = Memory::open(memory).map_err(StartError::Memory)?;
+    let (is_new, client, timeout) =
+        (saved.is_empty(), bridge.client.clone(), bridge.gateway().timeout());
+    let tombstones = async move {
+        if is_new { Tombstones::fetch(&client, timeout).await } else { Tombstones::default() }
+    };
+    Ok(Intake::open(bridge.inlet(LEFTOVER_GRACE, Some((memory, saved))), tombstones))
 }

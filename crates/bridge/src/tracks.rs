@@ -15,15 +15,16 @@ use std::{
 use baton_client::{KeyRow, Statement};
 use baton_gateway::Beat;
 use baton_protocol::{
-    Attributes, COAST_SECONDS, EntityKey, Fix, Point, PositionReport, SPEED_MAX, Tick, Velocity,
-    World,
+    Attributes, COAST_SECONDS, EntityKey, Fix, Point, PositionReport, SPEED_MAX, Tags, Tick,
+    Velocity, World,
 };
 use baton_setup::{Projection, centidegrees, metres, millimetres};
 
 use crate::{
     Act, Dropped, Sighting, Stamp,
-    deletions::{Deletions, EventId},
-    order::Order,
+    memory::Record,
+    order::{Arrival, Lateness, Order},
+    unconfirmed::Doubt,
 };
 
 const TRACKS_MAX: usize = 100_000;
@@ -35,10 +36,9 @@ const RENEWAL_SECONDS: u32 = COAST_SECONDS * 2 / 3;
 const REPRIEVE: Duration = Duration::from_secs(12);
 
 pub struct Tracks {
-    pub deletions: Deletions,
+    pub order: Order,
     world: Arc<World>,
     all: HashMap<EntityKey, Track>,
-    order: Order,
     /// Until then, a key with no track may have an entity that an earlier bridge left.
     has_adopted_all: bool,
     /// That of the last beat.
@@ -58,11 +58,9 @@ struct Track {
     came_in_pause: Option<Instant>,
     /// When that came, if it was left unread and has yet to be aged for that.
     waited_since: Option<Instant>,
-    /// Of the TAK event that gave the sighting.
-    digest: Option<u64>,
-    /// What a server may repeat, and until when: the last live event that was taken, and the last
-    /// that has come late since.
-    repeated: [Option<(u64, Duration)>; 2],
+    doubt: Doubt,
+    /// Whether the world has confirmed one of its positions.
+    has_entity: bool,
     /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
     owes_removal: bool,
     /// Whether its last row has set its entity moving.
@@ -76,10 +74,9 @@ struct Track {
 }
 
 impl Tracks {
-    pub fn new(world: Arc<World>) -> Self {
-        let order = Order::new(TRACKS_MAX);
+    pub fn new(world: Arc<World>, saved: Vec<Record>) -> Self {
+        let order = Order::new(TRACKS_MAX, saved);
         Self {
-            deletions: Deletions::new(TRACKS_MAX),
             world,
             all: HashMap::new(),
             order,
@@ -98,18 +95,15 @@ impl Tracks {
         now: Duration,
     ) -> Result<(), Dropped> {
         let event = if let Stamp::Utc(event) = stamp { Some(event) } else { None };
-        let (act, digest) = event.map(|it| (it.act, it.digest)).unzip();
-        if self.order.is_late(&key, stamp, now) {
-            if let Some((digest, seen)) = digest.zip(sighting) {
-                self.note_late(EventId { key, digest }, &seen, now);
-            }
+        if let Some(lateness) = self.order.lateness(&key, stamp, now) {
+            event.inspect(|event| self.hear_late(key, lateness, event.came_us, now));
             return Err(Dropped::Late);
         }
-        if act == Some(Act::Lapsed)
+        if event.is_some_and(|it| it.act == Act::Lapsed)
             && let Some(Track { expires: Some(expires), .. }) = self.all.get_mut(&key)
         {
             *expires = now.max(self.caught_up);
-            self.order.take(key, stamp, now);
+            self.order.take(&key, stamp, None, now);
             return Ok(());
         }
         let is_followed = self.all.contains_key(&key);
@@ -126,60 +120,57 @@ impl Tracks {
                 Err(why) => return Err(why),
             },
         };
-        let is_new = !self.order.knows(&key);
-        let waited = self.order.take(key.clone(), stamp, now);
+        let arrival = self.order.take(&key, stamp, live.as_ref(), now);
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
         if let Some(seen) = live {
             let lifetime = seen.lifetime.max(self.caught_up.saturating_sub(now));
-            let seen = Sighting { age: seen.age + waited, lifetime, ..seen };
-            let track = self.all.entry(key.clone()).or_default();
-            track.see(seen, digest, now);
-            if let Some(digest) = digest.filter(|_| is_new)
-                && self.deletions.ask(EventId { key, digest })
-                && !is_followed
-            {
-                track.due = None;
-            }
+            let a_second_on = if arrival == Arrival::Greeting { seen.at } else { seen.a_second_on };
+            let may_have_a_tag = event.is_some() && !self.has_adopted_all;
+            let doubt = if may_have_a_tag { Doubt::unknown() } else { Doubt::default() };
+            let track = self.all.entry(key).or_insert(Track { doubt, ..Track::default() });
+            track.see(Sighting { a_second_on, lifetime, ..seen }, now);
+            track.doubt.set(arrival != Arrival::Live);
         } else if is_followed || (has_room && may_be_left) {
-            let track = self.all.entry(key).or_default();
-            track.end(now);
-            if outcome == Err(Dropped::OutsideTheWorld) {
-                track.repeated = [None; 2];
+            if is_followed && arrival == Arrival::OutOfOrder {
+                tracing::warn!(%key, "it was removed by an event that is dated before its last");
             }
+            self.all.entry(key).or_default().end(now);
         }
         outcome
     }
 
-    /// A late event changes nothing here, but it is the one that its server will repeat.
-    fn note_late(&mut self, event: EventId, seen: &Sighting, now: Duration) {
-        if seen.lifetime.is_zero() || report(&self.world, seen, 0.0, Tick(0), 1.0).is_err() {
-            return;
-        }
-        match self.all.get_mut(&event.key).filter(|it| it.expires.is_some()) {
-            Some(track) => track.repeated[1] = Some((event.digest, now + seen.lifetime)),
-            None => self.deletions.keep(&self.world, event, now + seen.lifetime),
-        }
-    }
-
-    /// The world has said whether an earlier bridge heard this event's marker deleted.
-    pub fn on_answer(&mut self, event: EventId, is_deleted: bool, now: Duration) {
-        let Some(track) = self.all.get_mut(&event.key).filter(|it| it.digest == Some(event.digest))
-        else {
-            return;
-        };
-        if is_deleted {
-            track.end(now);
-        } else {
-            track.stop_waiting();
+    /// A late TAK event moves nothing. But it shows that the server has the thing, of which only an
+    /// earlier bridge may have heard.
+    fn hear_late(&mut self, key: EntityKey, lateness: Lateness, came_us: i64, now: Duration) {
+        let has_room = self.all.len() < TRACKS_MAX;
+        match self.all.get_mut(&key) {
+            Some(track) if track.sighting.is_some() => {
+                if lateness == Lateness::Overtaken {
+                    track.doubt.set(true);
+                }
+            }
+            None if !has_room => {}
+            _ => {
+                if let Some(seen) = self.order.events(&key).and_then(|it| it.recall(came_us)) {
+                    let track = self.all.entry(key).or_default();
+                    track.see(seen, now);
+                    track.doubt.set(true);
+                }
+            }
         }
     }
 
-    /// Takes on an entity that an earlier bridge left. A thing that was heard of and has no track is gone.
+    /// Any thing may have been deleted while there was no link to the TAK server.
+    pub fn doubt_all(&mut self) {
+        self.all.values_mut().for_each(|track| track.doubt.set(true));
+    }
+
+    /// Takes on an entity that an earlier bridge left.
     pub fn adopt(&mut self, key: EntityKey, expires: Duration) {
-        let expires = if self.order.knows(&key) { Duration::ZERO } else { expires };
-        let left = Track { expires: Some(expires), ..Track::default() };
-        self.all.entry(key).or_insert(left).stop_waiting();
+        let expires = if self.order.is_gone(&key) { Duration::ZERO } else { expires };
+        let left = Track { expires: Some(expires), doubt: Doubt::unknown(), ..Track::default() };
+        self.all.entry(key).or_insert(left);
     }
 
     /// Gives back time for which the clock has turned out to have stood still. Nor was a thing silent
@@ -215,7 +206,7 @@ impl Tracks {
 
     /// When a thing's last TAK event should have come, by its own time.
     pub fn expected_us(&self, key: &EntityKey) -> Option<i64> {
-        self.order.expected_us(key)
+        self.order.events(key)?.expected_us()
     }
 
     /// The sighting that has just been taken had been left unread.
@@ -251,12 +242,6 @@ impl Tracks {
             if track.expires.is_some_and(|expires| expires <= now) {
                 track.end(now);
             }
-            if track.expires.is_none() {
-                let repeated = mem::take(&mut track.repeated).into_iter().flatten();
-                for (digest, stale) in repeated.filter(|(_, stale)| now < *stale) {
-                    self.deletions.keep(&self.world, EventId { key: key.clone(), digest }, stale);
-                }
-            }
             let is_due = track.due.is_some_and(|due| due <= now)
                 || track.last_said > Some(beat.tick)
                 || (track.is_moving
@@ -270,6 +255,11 @@ impl Tracks {
     /// If the clock has gone back, an older row with a later tick may have won, or may yet. Then the
     /// thing is said again after `retry`, until the clock has passed that tick.
     pub fn on_confirmed(&mut self, row: &KeyRow, now: Duration, retry: Duration) {
+        if let (Statement::Position { .. }, Some(track)) =
+            (&row.statement, self.all.get_mut(&row.key))
+        {
+            track.has_entity = !track.owes_removal;
+        }
         let Some(track) = self.with_last_word(row) else { return };
         if track.last_said <= track.said_before {
             track.due.get_or_insert(now + retry);
@@ -284,9 +274,24 @@ impl Tracks {
     }
 
     pub fn on_failed(&mut self, row: &KeyRow, retry_at: Duration) {
-        self.deletions.on_failed(row, retry_at);
         if let Some(track) = self.with_last_word(row) {
             track.due.get_or_insert(retry_at);
+        }
+    }
+
+    /// Whether any thing's entity may have the tag `unconfirmed` wrongly, or lack it.
+    pub fn has_tags_due(&self) -> bool {
+        self.all.values().any(Track::is_tag_due)
+    }
+
+    /// What the tags of this key's entity must become, if they are wrong.
+    pub fn retag(&mut self, key: &EntityKey, present: &Tags) -> Option<Tags> {
+        self.all.get_mut(key).filter(|track| track.is_tag_due())?.doubt.tell(present)
+    }
+
+    pub fn on_retagged(&mut self, key: &EntityKey, has_succeeded: bool) {
+        if let Some(track) = self.all.get_mut(key) {
+            track.doubt.on_told(has_succeeded);
         }
     }
 
@@ -301,8 +306,11 @@ impl Track {
         self.sighting.as_ref().is_some_and(|(seen, heard)| now + seen.age > *heard + COAST)
     }
 
-    fn see(&mut self, seen: Sighting, digest: Option<u64>, now: Duration) {
-        (self.digest, self.repeated) = (digest, [digest.map(|it| (it, now + seen.lifetime)), None]);
+    fn is_tag_due(&self) -> bool {
+        self.has_entity && self.doubt.awaits_telling()
+    }
+
+    fn see(&mut self, seen: Sighting, now: Duration) {
         (self.expires, self.sighting) = (Some(now + seen.lifetime), Some((seen, now)));
         self.waited_since = None;
         if !self.owes_removal {
@@ -310,15 +318,8 @@ impl Track {
         }
     }
 
-    /// A TAK thing's first row waits until it is known not to be deleted, or to have an entity.
-    fn stop_waiting(&mut self) {
-        if self.sighting.is_some() && self.last_said.is_none() {
-            self.due = Some(Duration::ZERO);
-        }
-    }
-
     fn end(&mut self, now: Duration) {
-        (self.expires, self.sighting, self.digest) = (None, None, None);
+        (self.expires, self.sighting, self.has_entity) = (None, None, false);
         if !mem::replace(&mut self.owes_removal, true) {
             self.due = Some(now);
         }
@@ -335,6 +336,7 @@ impl Track {
         let report = report(world, &seen, lead_s, beat.tick, beat.speed).ok()?;
         self.is_moving = report.velocity != Velocity::default();
         let Sighting { kind, label, .. } = seen;
+        let label = self.doubt.label(label);
         Some(Statement::Position { report, kind, attributes: Attributes::default(), label })
     }
 }

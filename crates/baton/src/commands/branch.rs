@@ -162,6 +162,7 @@ impl Branch {
             ),
         }
         injects::inherit((&parent, &parent_folder), (&world, &folder), timeline.recording())?;
+        parent_folder.copy_bridge_memories(&folder, &world)?;
         // It goes last, so that a branch that was cut short cannot be taken for a whole one.
         folder.write_world(&world)?;
         let omissions = Omissions::of(timeline.recording(), timeline.gaps());

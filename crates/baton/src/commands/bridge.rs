@@ -13,6 +13,7 @@ use crate::{
     monitor::http::{self, Page},
     output::say,
     stop,
+    view::agency_name,
 };
 
 /// Join a DIS network or a TAK server to a world
@@ -61,6 +62,7 @@ impl BridgeCommand {
         if self.filter.is_some() {
             glance_at_amendments(&client);
         }
+        let agency = agency_name(client.world(), client.agency());
         let bridge = Bridge::new(client, self.connection.timeout, name)?;
         let (registry, gateway) = (bridge.registry(), bridge.gateway().clone());
         let page = move |path: &str| match path {
@@ -75,7 +77,10 @@ impl BridgeCommand {
         stop::on_signal(stop)?;
         match self.protocol {
             Protocol::Dis(dis) => dis.start(&bridge, self.filter)?,
-            Protocol::Tak(tak) => tak.start(&bridge, self.filter)?,
+            Protocol::Tak(tak) => {
+                let memory = self.connection.folder()?.bridge_memory(&agency, name);
+                tak.start(&bridge, self.filter, memory)?;
+            }
         }
         if let Some(address) = metrics {
             say(format!("its metrics are at http://{address}/metrics"))?;

@@ -58,7 +58,7 @@ pub struct Gateway {
     // This serves tools that cannot be told to trust a certificate. It is off because such a tool
     // gives its token to whoever takes the port of a stopped gateway. Turn it on only if every user
     // of the machine may have the tokens, as in a container. See journal/gateway-tls.md.
-    /// Also take tokens without TLS, on loopback. Any user of this machine may then come by them
+    /// Also take tokens without TLS, on loopback. A tool that uses http:// gives its token to whoever has the port, which any user of this machine can take while the gateway is stopped
     #[arg(long, conflicts_with = "tls_cert")]
     allow_plain_tokens: bool,
     /// Serve these files in place of the map that is built in. Whoever can change them gets the tokens

@@ -1,14 +1,18 @@
-//! The order of one thing's TAK events.
+//! What is remembered of one thing's TAK events, which is also its record on disk.
 //!
-//! **Events count in the order of their coming. One is late only if it has been heard before, or if
-//! the clock of the event in force has stamped it earlier.**
+//! **Events count in the order of their coming, and one that is repeated is no new event.** Only a
+//! machine's report, which is soon followed by another, and a stale event can be overtaken.
 //!
 //! An event does not name its clock, and one that was held up has the same bytes as one from a slow
-//! phone. So [`is_one_clock`] is a guess. `journal/tak-order.md` says what it costs.
+//! phone. So where the stamps disagree with that order, the thing cannot be vouched for.
+//! `journal/tak-order.md` has the proof.
 
 use std::time::Duration;
 
-use crate::{Act, EventStamp};
+use baton_protocol::{Kind, LabelParts};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Act, EventStamp, Sighting};
 
 /// Stamps that are further apart may be from two clocks, or from one that has begun again.
 pub const NEAR_US: i64 = 5_000_000;
@@ -16,45 +20,103 @@ pub const NEAR_US: i64 = 5_000_000;
 const JITTER_US: i64 = 1_000_000;
 /// A server has greeted a new link by then.
 const GREETING_US: i64 = 5_000_000;
+/// A machine whose stamps stay behind an earlier one for so long has had its clock set back.
+const SET_BACK_US: i64 = 60_000_000;
 /// A server repeats a thing's last event, and a few late ones may have followed that.
 const DIGESTS: usize = 4;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lateness {
+    Repeated,
+    Overtaken,
+}
+
+/// How an event came that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    Live,
+    /// Its server may have kept it for any time, and the thing may have been deleted since.
+    Greeting,
+    /// An event that came before it is stamped later.
+    OutOfOrder,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Events {
     in_force: Option<EventStamp>,
-    /// By how much that one's clock is slow.
+    /// `None` if that event leaves the thing out of the world.
+    place: Option<Place>,
+    /// The latest stamp, and when that came.
+    newest_us: Option<(i64, i64)>,
+    /// By how much the clock of the event in force is slow.
     slow_us: i64,
     /// Those of deletions and stale events, and then those of live ones, which they must not push out.
     digests: [[u64; DIGESTS]; 2],
 }
 
+/// A [`Sighting`] without its motion.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Place {
+    at: [f64; 2],
+    altitude_m: Option<f64>,
+    heading_deg: Option<f64>,
+    kind: Kind,
+    label: LabelParts,
+    stale_us: i64,
+}
+
 impl Events {
-    /// An event that is late stays so, if it is repeated.
-    pub fn is_late(&mut self, event: EventStamp) -> bool {
-        let overtakes =
-            |last: EventStamp| event.sent_us < last.sent_us && is_one_clock(last, event);
-        let is_late = self.digests.as_flattened().contains(&event.digest)
-            || self.in_force.is_some_and(overtakes);
-        if is_late {
-            self.remember(event);
+    pub fn lateness(&self, event: EventStamp) -> Option<Lateness> {
+        if self.digests.as_flattened().contains(&event.digest) {
+            return Some(Lateness::Repeated);
         }
-        is_late
+        self.in_force.filter(|last| overtakes(*last, event)).map(|_| Lateness::Overtaken)
     }
 
-    /// Says for how long the event had waited for its link, as only a thing's first on it can have.
-    /// Any other is from now. A clock is taken to be right until two events show that it is slow.
-    pub fn take(&mut self, event: EventStamp) -> Duration {
-        let EventStamp { sent_us, came_us, linked_us, .. } = event;
+    /// A clock is taken to be right until two events show that it is slow.
+    pub fn take(&mut self, event: EventStamp, seen: Option<&Sighting>) -> Arrival {
+        let EventStamp { sent_us, came_us, linked_us, act, .. } = event;
         self.remember(event);
+        self.place = seen.cloned().map(|seen| {
+            let Sighting { at, altitude_m, heading_deg, kind, label, lifetime, .. } = seen;
+            let stale_us = came_us + lifetime.as_micros() as i64;
+            Place { at, altitude_m, heading_deg, kind, label: LabelParts::clone(&label), stale_us }
+        });
+        let is_out_of_order = self.newest_us.is_some_and(|(newest_us, since_us)| {
+            sent_us < newest_us && (act != Act::Report || came_us < since_us + SET_BACK_US)
+        });
+        if !is_out_of_order {
+            self.newest_us = Some((sent_us, came_us));
+        }
         let (last, delay_us) = (self.in_force.replace(event), came_us - sent_us);
         let is_first = last.is_none_or(|it| it.linked_us != linked_us);
-        if is_first && sent_us + self.slow_us < linked_us && came_us < linked_us + GREETING_US {
-            return Duration::from_micros((delay_us - self.slow_us).try_into().unwrap_or_default());
+        let made_us = sent_us + self.slow_us;
+        // A stamp that is ahead tells nothing of when its event was made.
+        let is_undated = made_us > came_us + JITTER_US && came_us < linked_us + GREETING_US;
+        if is_first && (made_us < linked_us || is_undated) {
+            return Arrival::Greeting;
         }
         if delay_us < self.slow_us || last.is_some_and(|last| keeps_pace(last, event)) {
             self.slow_us = delay_us;
         }
-        Duration::ZERO
+        if is_out_of_order { Arrival::OutOfOrder } else { Arrival::Live }
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.in_force.is_some_and(|it| it.act == Act::Removal)
+    }
+
+    pub fn has_a_place(&self) -> bool {
+        self.place.is_some()
+    }
+
+    /// The thing, standing where the event in force put it, unless that is stale by now.
+    pub fn recall(&self, now_us: i64) -> Option<Sighting> {
+        let Place { at, altitude_m, heading_deg, kind, label, stale_us } =
+            self.place.clone().filter(|it| it.stale_us > now_us)?;
+        let (lifetime, age) = (Duration::from_micros(stale_us.abs_diff(now_us)), Duration::ZERO);
+        let label = label.into();
+        Some(Sighting { at, a_second_on: at, altitude_m, heading_deg, kind, label, lifetime, age })
     }
 
     /// When the event in force should have come, by the servers' clocks.
@@ -62,7 +124,7 @@ impl Events {
         self.in_force.map(|it| it.sent_us + self.slow_us)
     }
 
-    fn remember(&mut self, event: EventStamp) {
+    pub fn remember(&mut self, event: EventStamp) {
         let digests = &mut self.digests[usize::from(matches!(event.act, Act::Report | Act::Mark))];
         if !digests.contains(&event.digest) {
             digests.rotate_right(1);
@@ -77,19 +139,21 @@ fn keeps_pace(last: EventStamp, event: EventStamp) -> bool {
     (event.sent_us - last.sent_us - apart_us).abs() < JITTER_US.min(apart_us / 2)
 }
 
-/// Whether the clock of `last`, or one that agrees with it, has given `event` its earlier stamp.
-fn is_one_clock(last: EventStamp, event: EventStamp) -> bool {
+/// Whether `event` is taken to have been made before `last`, which came before it.
+fn overtakes(last: EventStamp, event: EventStamp) -> bool {
     let (before_us, after_us) = (last.sent_us - event.sent_us, event.came_us - last.came_us);
     let is_near = before_us < NEAR_US;
-    match (last.act, event.act) {
-        // If it is from a slow phone, that did not mean to remove the thing.
-        (_, Act::Lapsed) => true,
-        // A deletion counts whatever its stamp.
-        (Act::Report | Act::Mark | Act::Lapsed, Act::Removal) => false,
-        // One machine sends both, but its clock may be set back.
-        (Act::Report, Act::Report) => is_near || after_us < NEAR_US && event.sent_us < last.came_us,
-        _ => is_near,
-    }
+    before_us > 0
+        && match (last.act, event.act) {
+            (_, Act::Mark | Act::Removal) => false,
+            // If it is from a slow phone, that did not mean to remove the thing.
+            (_, Act::Lapsed) => true,
+            // One machine sends both, but its clock may be set back.
+            (Act::Report, Act::Report) => {
+                is_near || after_us < NEAR_US && event.sent_us < last.came_us
+            }
+            (_, Act::Report) => is_near,
+        }
 }
 
 #[cfg(test)]

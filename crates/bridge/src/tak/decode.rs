@@ -68,7 +68,7 @@ fn act_of(fields: &Fields, seen: &Sighting) -> Act {
     }
 }
 
-/// A server may spell an event anew when it repeats it, so this goes by what it says.
+/// A server may spell an event anew when it repeats it, so this goes by what it says. Digests are stored.
 fn digest(fields: &Fields, sent_us: i64) -> u64 {
     let bits = |element, name| fields.number(element, name).map(f64::to_bits);
     let place = ["lat", "lon", "hae"].map(|name| bits("point", name));

@@ -8,8 +8,8 @@ use std::{
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::decode::decode_unread;
-use crate::{Dropped, Heard, Stamp, inlet::Inlet, stalls::Wait};
+use super::{LEFTOVER_GRACE, decode::decode_unread, format10::Tombstones};
+use crate::{Act, Dropped, Heard, Stamp, inlet::Inlet, stalls::Wait};
 
 /// Over 100,000 positions. Beyond that, events wait in the socket.
 const WAITING_BYTES_MAX: usize = 128 << 20;
@@ -27,9 +27,15 @@ struct Arrival {
 }
 
 impl Intake {
-    pub fn open(inlet: Arc<Inlet>) -> Self {
+    pub fn open(
+        inlet: Arc<Inlet>,
+        tombstones: impl Future<Output = Tombstones> + Send + 'static,
+    ) -> Self {
         let (queue, arrivals) = mpsc::unbounded_channel();
-        tokio::spawn(pass_on(arrivals, inlet));
+        tokio::spawn(async move {
+            inlet.confirmed_time().await;
+            pass_on(arrivals, &inlet, tombstones.await).await;
+        });
         Self { queue, room: Arc::new(Semaphore::new(WAITING_BYTES_MAX)) }
     }
 
@@ -44,13 +50,17 @@ impl Intake {
     }
 }
 
-async fn pass_on(mut arrivals: mpsc::UnboundedReceiver<Arrival>, inlet: Arc<Inlet>) {
-    inlet.confirmed_time().await;
+async fn pass_on(
+    mut arrivals: mpsc::UnboundedReceiver<Arrival>,
+    inlet: &Inlet,
+    tombstones: Tombstones,
+) {
     let known = Instant::now();
-    let (mut link, mut linked_us) = (None, 0);
+    let (mut link, mut linked_us, mut first_came) = (None, 0, None);
     while let Some(Arrival { event, linked, came, .. }) = arrivals.recv().await {
         if link.replace(linked) != Some(linked) {
-            linked_us = inlet.unix_us(linked.max(known));
+            linked_us = inlet.unix_us(linked);
+            inlet.note_link();
         }
         // Nothing ages while the clock stands still.
         let aged = if came < known { inlet.run_since(came) } else { Duration::ZERO };
@@ -58,8 +68,14 @@ async fn pass_on(mut arrivals: mpsc::UnboundedReceiver<Arrival>, inlet: Arc<Inle
         let (stall, now_us) = (inlet.stall_before(came), came_us + aged.as_micros() as i64);
         let since_us = stall.as_ref().map_or(now_us, |it| inlet.unix_us(it.start));
         let mut heard = event.and_then(|event| decode_unread(&event, since_us, now_us));
-        if let Ok(Heard { stamp: Stamp::Utc(stamp), sighting, .. }) = &mut heard {
+        if let Ok(Heard { id, stamp: Stamp::Utc(stamp), sighting }) = &mut heard {
             (stamp.came_us, stamp.linked_us) = (came_us, linked_us);
+            let may_be_greeting = came < *first_came.get_or_insert(came) + LEFTOVER_GRACE;
+            if may_be_greeting
+                && inlet.key_of(id).is_ok_and(|key| tombstones.has(&key, stamp.digest))
+            {
+                (stamp.act, *sighting) = (Act::Removal, None);
+            }
             if let Some(seen) = sighting {
                 seen.age = aged;
             }

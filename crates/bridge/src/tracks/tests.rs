@@ -2,16 +2,16 @@ use std::time::{Duration, Instant};
 
 use baton_client::{KeyRow, Statement};
 use baton_gateway::Beat;
-use baton_protocol::{EntityKey, Kind, Label, Point, Tick, testing::Fixture};
+use baton_protocol::{EntityKey, Kind, Label, Point, Tags, Tick, decode, encode, testing::Fixture};
 use baton_setup::Projection;
 
 use super::{TRACKS_MAX, Tracks, tick_of};
-use crate::{Act, Dropped, EventStamp, Sighting, Stamp, deletions::EventId};
+use crate::{Act, Dropped, EventStamp, Sighting, Stamp};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 fn tracks() -> Tracks {
-    Tracks::new(Fixture::grid(1, 1, 1).world)
+    Tracks::new(Fixture::grid(1, 1, 1).world, Vec::new())
 }
 
 fn key() -> EntityKey {
@@ -271,25 +271,46 @@ fn a_phone_whose_clock_is_slow_moves_a_marker_that_another_has_just_placed() {
     assert_eq!(taken_as(Act::Mark, [(100, 100, LIVE), (73, 103, LIVE)]), [true; 2]);
 }
 
-#[test]
-#[should_panic(expected = "known issue B800")]
-fn a_slow_phone_moves_a_marker_just_as_its_clock_nears_the_markers_time() {
-    let [_, is_moved] = taken_as(Act::Mark, [(100, 100, LIVE), (99, 129, LIVE)]);
-    assert!(is_moved, "known issue B800: the move is taken for an event that was held up");
+/// The tags of the thing's next row.
+fn tags(tracks: &mut Tracks, tick: u32) -> String {
+    match rows(tracks, tick).remove(0).statement {
+        Statement::Position { label, .. } => label.tags.to_list(),
+        other => panic!("{other:?}"),
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue B800")]
-fn a_move_of_a_marker_that_was_held_up_for_long_is_late() {
-    let [_, is_moved] = taken_as(Act::Mark, [(100, 100, LIVE), (70, 101, LIVE)]);
-    assert!(!is_moved, "known issue B800: it is taken for a slow phone's");
+fn every_move_of_a_marker_counts_and_one_whose_stamp_disagrees_is_unconfirmed() {
+    for last in [(100, 100, LIVE), (100, 100, None)] {
+        for (sent_s, came_s) in [(99, 129), (70, 101), (99, 900), (73, 103)] {
+            let mut tracks = tracks();
+            tracks.finish_adopting();
+            assert!(is_taken(&mut tracks, Act::Mark, last));
+            // The second is in order with the first, but may still be older than the last.
+            for more_s in [0, 1] {
+                let moved = (sent_s - 1 + more_s, came_s + more_s, LIVE);
+                assert!(is_taken(&mut tracks, Act::Mark, moved));
+                assert_eq!(tags(&mut tracks, came_s + more_s), "unconfirmed");
+            }
+            assert!(is_taken(&mut tracks, Act::Mark, (950, 950, LIVE)));
+            assert_eq!(tags(&mut tracks, 950), "");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue B800")]
-fn a_slow_phone_moves_a_marker_whose_events_say_that_a_machine_sent_them() {
-    let [_, is_moved] = taken_as(Act::Report, [(100, 100, LIVE), (73, 103, LIVE)]);
-    assert!(is_moved, "known issue B800: the move is taken for a report that was held up");
+fn a_machines_report_that_is_overtaken_leaves_its_thing_unconfirmed_until_the_next() {
+    let mut tracks = tracks();
+    assert!(is_taken(&mut tracks, Act::Report, (100, 100, LIVE)));
+    assert!(!is_taken(&mut tracks, Act::Report, (73, 103, LIVE)));
+    assert_eq!(tags(&mut tracks, 103), "unconfirmed");
+    assert!(is_taken(&mut tracks, Act::Report, (104, 104, LIVE)));
+    assert_eq!(tags(&mut tracks, 104), "");
+    // Its clock is set back.
+    for (event, tag) in [((10, 110, LIVE), "unconfirmed"), ((70, 170, LIVE), "")] {
+        assert!(is_taken(&mut tracks, Act::Report, event));
+        assert_eq!(tags(&mut tracks, event.1), tag);
+    }
 }
 
 #[test]
@@ -350,9 +371,9 @@ fn under_a_slow_clock_a_silent_thing_is_stopped_after_fifteen_seconds_of_wall_ti
 }
 
 #[test]
-fn an_event_that_is_a_little_older_is_late_however_long_it_was_held_up() {
-    assert_eq!(taken([(100, 100, LIVE), (99, 900, LIVE)]), [true, false]);
-    assert_eq!(taken([(100, 100, None), (99, 106, LIVE)]), [true, false]);
+fn a_report_that_is_a_little_older_is_late_however_long_it_was_held_up() {
+    assert_eq!(taken_as(Act::Report, [(100, 100, LIVE), (99, 900, LIVE)]), [true, false]);
+    assert_eq!(taken_as(Act::Report, [(100, 100, None), (99, 106, LIVE)]), [true, false]);
 }
 
 #[test]
@@ -361,13 +382,6 @@ fn a_marker_that_was_deleted_many_times_is_late_when_it_is_repeated() {
     let [.., is_back] =
         taken([(100, 100, LIVE), gone(110), gone(111), gone(112), gone(113), (100, 200, LIVE)]);
     assert!(!is_back);
-}
-
-#[test]
-#[should_panic(expected = "known issue B744")]
-fn a_deletion_that_was_held_up_leaves_a_marker_that_was_placed_anew() {
-    let [_, is_deleted] = taken_as(Act::Mark, [(100, 100, LIVE), (99, 106, None)]);
-    assert!(!is_deleted, "known issue B744: it is taken for a slow phone's");
 }
 
 #[test]
@@ -483,104 +497,116 @@ fn an_event_is_expected_at_its_own_time_and_the_error_that_its_clock_has_shown()
     }
 }
 
-/// A new bridge that has been greeted with a marker, and what it asks the world.
-fn greeted() -> (Tracks, EventId) {
-    let mut tracks = tracks();
-    let stamp = EventStamp { sent_us: 0, came_us: 9, linked_us: 9, digest: 0, act: Act::Mark };
-    let seen = Sighting { lifetime: 2_500 * SECOND, ..sighting(&tracks, 20) };
-    tracks.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO).unwrap();
-    let event = tracks.deletions.take_questions().remove(0);
-    (tracks, event)
+/// The next bridge, which has only what this one has saved.
+fn restarted(tracks: &mut Tracks) -> Tracks {
+    Tracks::new(tracks.world.clone(), decode(&encode(&tracks.order.take_unsaved())).unwrap())
+}
+
+fn place_and_speed(row: &KeyRow) -> (i32, i32) {
+    let Statement::Position { report, .. } = row.statement else { panic!("{row:?}") };
+    (report.at.x, report.velocity.x)
 }
 
 #[test]
-fn a_greeting_that_the_world_knows_as_deleted_is_kept_so_until_it_is_stale() {
-    let mut earlier = tracks();
-    assert!(is_taken(&mut earlier, Act::Mark, (0, 0, LIVE)));
-    assert!(is_taken(&mut earlier, Act::Mark, (1, 1, None)));
-    let (mut tracks, event) = greeted();
-    assert_eq!(tombstones(&mut earlier, 1), [event.question(&tracks.world).key]);
-    assert_eq!(rows(&mut tracks, 0), []);
-    tracks.on_answer(event, true, Duration::ZERO);
-    assert_eq!(rows(&mut tracks, 1), [removal(1)]);
-    let renewed =
-        (1..9_000).filter(|it| !tracks.deletions.rows(*it * SECOND, Tick(*it)).is_empty());
-    assert_eq!(Vec::from_iter(renewed), [1, 1_001, 2_001]);
-}
-
-#[test]
-fn many_tombstones_are_all_kept_and_are_renewed_less_often() {
-    let Tracks { mut deletions, world, .. } = tracks();
-    (0..50_000).for_each(|digest| deletions.keep(&world, EventId { key: key(), digest }, SECOND));
-    let renewed = [0, 2_999, 3_000].map(|tick| deletions.rows(Duration::ZERO, Tick(tick)).len());
-    assert_eq!(renewed, [50_000, 0, 50_000]);
-}
-
-#[test]
-fn a_greeting_waits_for_an_answer_or_a_later_event_unless_it_has_an_entity() {
-    let releases: [fn(&mut Tracks, EventId); 3] = [
-        |tracks, event| tracks.on_answer(event, false, SECOND),
-        |tracks, _| tracks.adopt(key(), 300 * SECOND),
-        |tracks, event| {
-            assert!(is_taken(tracks, Act::Mark, (900, 900, LIVE)));
-            tracks.on_answer(event, true, SECOND);
-        },
-    ];
-    for release in releases {
-        let (mut tracks, event) = greeted();
-        assert!(!tracks.deletions.ask(event.clone()));
-        assert_eq!(rows(&mut tracks, 900), []);
-        release(&mut tracks, event);
-        assert!(matches!(rows(&mut tracks, 901)[0].statement, Statement::Position { .. }));
-    }
-}
-
-#[test]
-fn a_question_needs_only_the_region_that_its_marker_needs() {
-    let world = Fixture::grid(4, 4, 1).world;
-    let home = |key: &EntityKey| key.digest().home(world.regions().len());
-    for digest in 0..100 {
-        assert_eq!(home(&EventId { key: key(), digest }.question(&world).key), home(&key()));
-    }
-}
-
-fn tombstones(tracks: &mut Tracks, tick: u32) -> Vec<EntityKey> {
-    rows(tracks, tick);
-    tracks.deletions.rows(tick * SECOND, Tick(tick)).into_iter().map(|it| it.key).collect()
-}
-
-#[test]
-fn whichever_event_a_server_repeats_of_a_thing_that_is_gone_the_next_bridge_finds_its_tombstone() {
+fn whichever_event_a_server_repeats_of_a_thing_that_is_gone_the_next_bridge_leaves_it_gone() {
     let (placed, late, deleted) = ((100, 100, LIVE), (99, 101, LIVE), (101, 101, None));
     let (from_a_fast_phone, lapsed) = ((700, 100, LIVE), (101, 101, Some(0)));
-    for events in [
-        &[placed, late, deleted][..],
-        &[placed, deleted, late],
-        &[placed, lapsed],
-        &[from_a_fast_phone, deleted],
+    for (act, events) in [
+        (Act::Mark, &[placed, late, deleted][..]),
+        (Act::Report, &[placed, late, deleted]),
+        (Act::Report, &[placed, deleted, late]),
+        (Act::Mark, &[placed, lapsed]),
+        (Act::Mark, &[from_a_fast_phone, deleted]),
     ] {
-        let (mut earlier, mut next) = (tracks(), tracks());
-        events.iter().for_each(|it| _ = is_taken(&mut earlier, Act::Mark, *it));
-        let (sent_s, ..) = *events.iter().rfind(|it| it.2 == LIVE).unwrap();
-        assert!(is_taken(&mut next, Act::Mark, (sent_s, 200, LIVE)));
-        let asked = next.deletions.take_questions().remove(0).question(&next.world).key;
-        assert!(tombstones(&mut earlier, 102).contains(&asked), "{events:?}");
+        let mut earlier = tracks();
+        events.iter().for_each(|it| _ = is_taken(&mut earlier, act, *it));
+        let (mut next, (sent_s, ..)) =
+            (restarted(&mut earlier), *events.iter().rfind(|it| it.2 == LIVE).unwrap());
+        assert!(!is_taken(&mut next, act, (sent_s, 200, LIVE)));
+        assert_eq!(rows(&mut next, 200), [], "{events:?}");
+        // The earlier one was killed before the world heard of it.
+        next.adopt(key(), 300 * SECOND);
+        assert_eq!(rows(&mut next, 201), [removal(201)]);
     }
 }
 
 #[test]
-fn a_thing_that_is_there_or_has_only_gone_stale_gets_no_tombstone() {
-    let mut tracks = tracks();
-    let events = [(100, 100, LIVE), (101, 101, None), (102, 102, LIVE), (99, 102, LIVE)];
-    events.iter().for_each(|it| _ = is_taken(&mut tracks, Act::Mark, *it));
-    assert!((102..4_000).all(|tick| tombstones(&mut tracks, tick).is_empty()));
+fn whichever_event_a_server_repeats_the_next_bridge_has_the_one_in_force_until_that_is_stale() {
+    for (act, x_m) in [(Act::Report, 20), (Act::Mark, 30)] {
+        let hear = |tracks: &mut Tracks, (sent_s, x_m): (i64, i32), came_s: i64| {
+            let [sent_us, came_us] = [sent_s, came_s].map(|it| it * 1_000_000);
+            let stamp = EventStamp { sent_us, came_us, linked_us: 0, digest: sent_s as u64, act };
+            let seen = Sighting { lifetime: 900 * SECOND, ..sighting(tracks, x_m) };
+            tracks.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO)
+        };
+        let (mut earlier, events) = (tracks(), [(100, 20), (99, 30)]);
+        events.into_iter().for_each(|it| _ = hear(&mut earlier, it, 100));
+        for (repeated, is_adopted) in events.into_iter().zip([false, true]) {
+            let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
+            is_adopted.then(|| next.adopt(key(), 300 * SECOND));
+            assert_eq!(hear(&mut next, repeated, 200), Err(Dropped::Late));
+            assert_eq!(place_and_speed(&rows(&mut next, 1)[0]), (x_m * 1_000, 0));
+            assert_eq!((2..999).find(|it| rows(&mut next, *it) == [removal(*it)]), Some(800));
+        }
+    }
 }
 
 #[test]
-fn a_tombstone_that_has_failed_is_sent_again() {
-    let (mut tracks, event) = greeted();
-    tracks.on_answer(event, true, Duration::ZERO);
-    let key = tombstones(&mut tracks, 1).remove(0);
-    tracks.on_failed(&KeyRow { key, ..removal(1) }, 5 * SECOND);
-    assert_eq!((2..99).find(|it| !tombstones(&mut tracks, *it).is_empty()), Some(5));
+fn a_remembered_thing_that_is_not_heard_of_again_goes_after_its_grace() {
+    let mut earlier = tracks();
+    assert!(is_taken(&mut earlier, Act::Mark, (100, 100, LIVE)));
+    let mut next = restarted(&mut earlier);
+    next.adopt(key(), 300 * SECOND);
+    assert_eq!((0..999).find(|it| !rows(&mut next, *it).is_empty()), Some(300));
+}
+
+#[test]
+fn no_flood_of_positions_brings_a_deleted_marker_back() {
+    let mut tracks = tracks();
+    assert!(is_taken(&mut tracks, Act::Mark, (100, 100, LIVE)));
+    assert!(is_taken(&mut tracks, Act::Mark, (101, 101, None)));
+    let elsewhere = sighting(&tracks, -20);
+    let stamp = EventStamp { sent_us: 0, came_us: 0, linked_us: 0, digest: 1, act: Act::Report };
+    for n in 0..3 * TRACKS_MAX {
+        let key = n.to_string().parse().unwrap();
+        _ = tracks.hear(key, Stamp::Utc(stamp), Some(elsewhere.clone()), Duration::ZERO);
+    }
+    assert!(tracks.order.tak_things() <= 2 * TRACKS_MAX + 2);
+    assert!(!is_taken(&mut restarted(&mut tracks), Act::Mark, (100, 200, LIVE)));
+}
+
+#[test]
+fn a_greeting_stands_and_is_unconfirmed() {
+    let mut tracks = tracks();
+    let stamp = EventStamp { sent_us: 0, came_us: 9, linked_us: 9, digest: 1, act: Act::Report };
+    tracks.hear(key(), Stamp::Utc(stamp), Some(sighting(&tracks, 20)), Duration::ZERO).unwrap();
+    let row = rows(&mut tracks, 2).remove(0);
+    assert_eq!(place_and_speed(&row), (20_000, 0));
+    tracks.on_failed(&row, Duration::ZERO);
+    assert_eq!(tags(&mut tracks, 3), "unconfirmed");
+}
+
+#[test]
+fn an_entitys_tag_follows_the_doubt_by_one_command_at_a_time_and_other_tags_stay() {
+    let [plain, tagged] = ["north", "north,unconfirmed"].map(|it| it.parse::<Tags>().unwrap());
+    let mut tracks = tracks();
+    tracks.finish_adopting();
+    assert!(is_taken(&mut tracks, Act::Mark, (100, 100, LIVE)));
+    let row = rows(&mut tracks, 100).remove(0);
+    confirm(&mut tracks, &row);
+    assert!(!tracks.has_tags_due());
+
+    tracks.doubt_all();
+    assert!(!is_taken(&mut tracks, Act::Mark, (100, 110, LIVE)));
+    for has_succeeded in [false, true] {
+        assert_eq!(tracks.retag(&key(), &plain), Some(tagged.clone()));
+        if has_succeeded {
+            assert!(is_taken(&mut tracks, Act::Mark, (120, 120, LIVE)));
+        }
+        assert!(!tracks.has_tags_due());
+        tracks.on_retagged(&key(), has_succeeded);
+    }
+    assert_eq!(tracks.retag(&key(), &tagged), Some(plain));
+    tracks.on_retagged(&key(), true);
+    assert!(!tracks.has_tags_due());
 }

@@ -14,7 +14,7 @@ use crate::output::say;
 /// Take in and send out DIS Entity State PDUs
 #[derive(clap::Args)]
 pub struct Dis {
-    /// Take in PDUs here. DIS has no authentication: whoever can send as --from can make entities
+    /// Take in PDUs here. DIS has no authentication: any user of a machine in --from, or of this one by default, and whoever forges such an address, can make and move your entities
     #[arg(long, value_name = "IP:PORT", required_unless_present = "send")]
     listen: Option<SocketAddrV4>,
     /// Take them in only from these machines or networks [default: this machine, and the one that --send names]

@@ -32,6 +32,9 @@ pub struct Tak {
     /// Only take in, or only send out [default: both]
     #[arg(long, value_name = "DIRECTION")]
     only: Option<Direction>,
+    /// Where it remembers what it has heard, so that no deleted marker comes back after a restart [default: bridges/AGENCY/NAME.memory in the world's folder]
+    #[arg(long, value_name = "FILE")]
+    memory: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -41,7 +44,12 @@ enum Direction {
 }
 
 impl Tak {
-    pub fn start(self, bridge: &Bridge, filter: Option<String>) -> Result<()> {
+    pub fn start(
+        self,
+        bridge: &Bridge,
+        filter: Option<String>,
+        usual_memory: PathBuf,
+    ) -> Result<()> {
         let ((host, port), sends) = (self.server, self.only != Some(Direction::In));
         ensure!(filter.is_none() || sends, "--filter chooses what is sent, and nothing is");
         let said = format!("dialling port {port} of {host}");
@@ -51,7 +59,8 @@ impl Tak {
             certified_name: self.tls_name,
             tls: Tls::given(self.tls_cert.clone(), self.tls_key.unwrap_or(self.tls_cert)),
             authority: self.tls_ca,
-            receives: self.only != Some(Direction::Out),
+            memory: (self.only != Some(Direction::Out))
+                .then(|| self.memory.unwrap_or(usual_memory)),
             sends,
             filter: filter.unwrap_or_default(),
         };

@@ -2,7 +2,9 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use super::Events;
+use baton_protocol::{decode, encode};
+
+use super::{Arrival, Events, Lateness};
 use crate::{Act, EventStamp};
 
 const SECOND: i64 = 1_000_000;
@@ -42,37 +44,43 @@ fn history(phones: &Phones, dice: &mut Dice) -> Vec<EventStamp> {
 }
 
 /// The server greets each link with the last live event, as taky does. After each event the last
-/// deed that has come must be in force.
-fn the_last_deed_is_in_force(phones: &Phones) {
+/// deed that has come must be in force. If `may_doubt`, the bridge may instead have said that the
+/// stamps disagree.
+fn judge(phones: &Phones, may_doubt: bool) {
     for seed in 0..2_000 {
         let mut dice = Dice(DefaultHasher::new());
         seed.hash(&mut dice.0);
         let (mut bridge, mut linked_us, mut kept, mut newest) = (Events::default(), 0, None, 0);
+        let mut is_in_doubt = false;
         for event in history(phones, &mut dice) {
             newest = event.digest.max(newest);
-            let hear = |bridge: &mut Events, event: EventStamp| {
-                if !bridge.is_late(event) {
-                    bridge.take(event);
+            let mut hear = |bridge: &mut Events, event: EventStamp| {
+                match bridge.lateness(event) {
+                    Some(lateness) => {
+                        bridge.remember(event);
+                        is_in_doubt |= lateness == Lateness::Overtaken;
+                    }
+                    None => is_in_doubt = bridge.take(event, None) != Arrival::Live,
                 }
-                let known = if event.act == Act::Removal { "known issue B744, " } else { "" };
-                assert_eq!(
-                    bridge.in_force.unwrap().digest,
-                    newest,
-                    "{known}seed {seed}: {event:?}"
-                );
+                let is_right = bridge.in_force.unwrap().digest == newest;
+                assert!(is_right || (may_doubt && is_in_doubt), "seed {seed}: {event:?}");
             };
             hear(&mut bridge, EventStamp { linked_us, ..event });
             kept = if event.act == Act::Removal { kept } else { Some(event) };
             if let Some(kept) = kept.filter(|_| dice.pick(&[true, false, false])) {
-                // A new bridge knows no better than its server: that is B732.
-                if kept.digest == newest && dice.pick(&[true, false]) {
-                    bridge = Events::default();
-                }
+                // A restart keeps the memory. One without it knows no better than its server.
+                let is_lost = kept.digest == newest && dice.pick(&[true, false]);
+                bridge =
+                    if is_lost { Events::default() } else { decode(&encode(&bridge)).unwrap() };
                 linked_us = event.came_us;
                 hear(&mut bridge, EventStamp { came_us: linked_us, linked_us, ..kept });
             }
         }
     }
+}
+
+fn the_last_deed_is_in_force(phones: &Phones) {
+    judge(phones, false);
 }
 
 const BY_HAND: &[Act] = &[Act::Mark, Act::Removal];
@@ -95,68 +103,58 @@ fn phones_whose_clocks_differ_by_less_than_their_deeds_do_are_all_heard() {
 }
 
 #[test]
-fn reports_and_moves_that_are_held_up_never_beat_later_ones() {
-    let acts = &[Act::Report, Act::Mark];
+fn reports_that_are_held_up_never_beat_later_ones() {
+    let acts = &[Act::Report];
     the_last_deed_is_in_force(&Phones { acts, apart: &[1, 2, 9], slow: &[0], held: &[0, 1, 2, 5] });
 }
 
 #[test]
-fn moves_on_a_link_that_stalls_never_beat_later_ones() {
-    let (acts, held) = (&[Act::Mark], &[0, 0, 7]);
-    the_last_deed_is_in_force(&Phones { acts, apart: &[4, 9], slow: &[0], held });
+fn deeds_that_are_held_up_never_beat_later_ones_unnoticed() {
+    for (acts, apart, held) in [
+        (&[Act::Report, Act::Mark][..], &[1, 2, 9][..], &[0, 1, 2, 5][..]),
+        (&[Act::Mark], &[4, 9], &[0, 0, 7]),
+        (BY_HAND, &[4, 9], &[0, 0, 7]),
+        (BY_HAND, &[0, 1, 20], &[0, 0, 3, 60]),
+    ] {
+        judge(&Phones { acts, apart, slow: &[0], held }, true);
+    }
 }
 
-#[test]
-#[should_panic(expected = "known issue B744")]
-fn deeds_on_a_link_that_stalls_never_beat_later_ones() {
-    let held = &[0, 0, 7];
-    the_last_deed_is_in_force(&Phones { acts: BY_HAND, apart: &[4, 9], slow: &[0], held });
-}
-
-/// For how long each report has waited. It has the true seconds of its making, its coming and its link.
-fn waited<const N: usize>(slow_s: i64, reports: [(i64, i64, i64); N]) -> [u64; N] {
+/// Which reports are greetings. Each has the true seconds of its making, its coming and its link.
+fn greetings<const N: usize>(slow_s: i64, reports: [(i64, i64, i64); N]) -> [bool; N] {
     let mut events = Events::default();
     reports.map(|(done_s, came_s, linked_s)| {
         let [sent_us, came_us, linked_us] =
             [done_s - slow_s, came_s, linked_s].map(|it| it * SECOND);
         let (digest, act) = (done_s as u64, Act::Report);
-        events.take(EventStamp { sent_us, came_us, linked_us, digest, act }).as_secs()
+        let event = EventStamp { sent_us, came_us, linked_us, digest, act };
+        events.take(event, None) == Arrival::Greeting
     })
 }
 
 #[test]
-fn only_a_greeting_has_waited_and_for_as_long_whatever_its_clock() {
+fn only_an_event_that_has_waited_for_its_link_is_a_greeting_whatever_its_clock() {
     let reports = [(99, 99, 0), (100, 100, 0), (101, 104, 104), (105, 105, 104), (109, 109, 108)];
     for slow_s in [-3_600, -10, 0, 2, 10] {
-        assert_eq!(waited(slow_s, reports), [0, 0, 3, 0, 0], "{slow_s} s slow");
+        assert_eq!(
+            greetings(slow_s, reports),
+            [false, false, true, false, false],
+            "{slow_s} s slow"
+        );
+        assert_eq!(greetings(slow_s, [(100, 100, 0), (101, 104, 104)]), [false, true]);
+        assert_eq!(greetings(slow_s, [(101, 104, 104), (105, 105, 104)]), [true, false]);
     }
 }
 
 #[test]
 fn events_that_were_held_up_are_not_taken_for_a_slow_clock() {
-    assert_eq!(waited(0, [(91, 100, 0), (101, 108, 108)]), [0, 7]);
-    assert_eq!(waited(0, [(30, 30, 0), (91, 100, 0), (101, 108, 108)]), [0, 0, 7]);
-    assert_eq!(waited(0, [(90, 100, 0), (91, 100, 0), (101, 108, 108)]), [0, 0, 7]);
+    assert!(greetings(0, [(91, 100, 0), (101, 108, 108)])[1]);
+    assert!(greetings(0, [(30, 30, 0), (91, 100, 0), (101, 108, 108)])[2]);
+    assert!(greetings(0, [(90, 100, 0), (91, 100, 0), (101, 108, 108)])[2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue B800")]
-fn a_single_event_shows_its_clock() {
-    let reports = [(100, 100, 0), (101, 104, 104)];
-    assert_eq!([-3_600, -10, 0].map(|slow_s| waited(slow_s, reports)), [[0, 3]; 3]);
-    assert_eq!(waited(10, reports), [0, 3], "known issue B800: it is taken to have been held up");
-}
-
-#[test]
-fn a_slow_phones_live_event_long_after_the_greeting_is_not_aged() {
-    let at = |came_s: i64| EventStamp {
-        sent_us: (came_s - 10) * SECOND,
-        came_us: came_s * SECOND,
-        linked_us: 60 * SECOND,
-        digest: came_s as u64,
-        act: Act::Report,
-    };
-    assert!(Events::default().take(at(68)).is_zero());
-    let mut restarted = Events::default();
-    assert_eq!([60, 61].map(|came_s| restarted.take(at(came_s)).as_secs()), [10, 0]);
+fn a_greeting_that_takes_long_to_come_is_still_one() {
+    assert_eq!(greetings(0, [(50, 90, 60)]), [true]);
+    assert_eq!(greetings(10, [(71, 71, 60)]), [false]);
 }
