@@ -1,6 +1,6 @@
 # T1004. Three hours from pandas were an eighth of a second
 
-**State:** fixed in `.xlsx` and `.ods`
+**State:** fixed
 
 **Found by.** A tester of the operator's tools.
 
@@ -28,4 +28,6 @@ And a column with a duration beyond the column's range is taken for seconds, unl
 
 **Tests.** `three_hours_from_pandas_are_not_taken_for_an_eighth_of_a_second`. Its file loaded without the fix.
 `a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half` was seen to fail without the second, and `a_few_seconds_are_not_taken_for_days` guards its bounds.
-`three_hours_in_an_old_workbook_are_not_taken_for_an_eighth_of_a_second` is expected to fail.
+
+**Third fix.** One rule replaces the writers' signs, in every kind of workbook: see [ambiguous cells](../ambiguous-cells.md).
+`three_hours_in_an_old_workbook_are_not_taken_for_an_eighth_of_a_second` failed before it.

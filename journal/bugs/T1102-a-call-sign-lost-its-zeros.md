@@ -1,6 +1,6 @@
 # T1102. A call sign that a workbook showed as `007` loaded as `7`
 
-**State:** fixed in `.xlsx` and `.ods`
+**State:** fixed
 
 **Found by.** A tester of the operator's tools, on real processes.
 
@@ -15,10 +15,10 @@ An event list's `number` is read as before, since a list that is under way must 
 
 **Cost.** A workbook in which such a format was not meant is refused until those cells are text.
 
-**What is left.** `.xls`, whose formats the library does not give.
+**In `.xls`,** whose formats the library does not give, any number in those columns is refused: see [ambiguous cells](../ambiguous-cells.md).
 
 **Tests.** `a_call_sign_is_not_stripped_of_what_its_format_shows`. It was seen to fail without the fix.
-`a_call_sign_in_an_old_workbook_is_not_stripped_of_what_its_format_shows` is expected to fail.
+`a_call_sign_in_an_old_workbook_is_not_stripped_of_what_its_format_shows` failed before that was so for `.xls`.
 
 **Attacked.** The first fix also refused 13 of 27 formats that add nothing, such as `[$-409]General` and `[Blue]0`. Colours, locales and spaces no longer count: `a_colour_a_locale_or_a_space_adds_nothing_to_a_number`.
 Of 399 files from seven programs, none loaded wrongly that had loaded rightly.

@@ -14,6 +14,7 @@ mod open_document;
 mod padding;
 mod parquet_file;
 mod row;
+mod source;
 mod workbook;
 
 use std::path::Path;
@@ -35,8 +36,7 @@ pub fn read_table(
     layout: &Layout,
     mut take: impl FnMut(&Row) -> Result<(), String>,
 ) -> Result<ColumnsRead, FileError> {
-    let ending = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
-    match &*ending {
+    match &*source::ending(path) {
         "geojson" | "json" => geojson::read(path, layout, &mut take),
         "parquet" | "geoparquet" => parquet_file::read(path, layout, &mut take),
         "xlsx" | "xlsm" | "xls" | "ods" => workbook::read(path, layout, &mut take),

@@ -45,8 +45,12 @@ pub enum Readers {
 
 /// The file is in UTF-8, unless it begins with the byte order mark of UTF-16. No mark is kept.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
-    let bytes = fs::read(path).map_err(|error| FileError::new(path, error))?;
-    match encoding_rs::UTF_8.decode(&bytes) {
+    text_of(path, &fs::read(path).map_err(|error| FileError::new(path, error))?)
+}
+
+/// [`read_text`], for a file whose bytes have been read.
+pub fn text_of(path: &Path, bytes: &[u8]) -> Result<String, FileError> {
+    match encoding_rs::UTF_8.decode(bytes) {
         (text, _, false) => Ok(text.into_owned()),
         (text, _, true) => {
             let before = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();

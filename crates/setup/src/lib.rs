@@ -21,7 +21,7 @@ mod world_file;
 
 pub use card::*;
 pub use draft::*;
-pub use file::{FileError, NewFile, Readers, make_folder, make_private_folder, read_text};
+pub use file::{FileError, NewFile, Readers, make_folder, make_private_folder, read_text, text_of};
 pub use folder::*;
 pub use founding::FoundingFile;
 pub use key_file::*;

@@ -22,6 +22,8 @@ pub enum Cell {
     /// It is trimmed, and never empty.
     Text(String),
     Number(f64),
+    /// A workbook's number in a column of seconds, which may count days.
+    SecondsOrDays(f64),
     Bytes(Vec<u8>),
     Duration(Duration),
     /// A list of texts, such as tags.
@@ -58,7 +60,10 @@ impl Cell {
             Value::Number(number) => number.as_f64().map_or(Self::Empty, Self::Number),
             Value::Bool(truth) => Self::Text(truth.to_string()),
             Value::Object(_) => Self::Object(value.clone()),
-            Value::Array(_) => Vec::deserialize(value).map_or(Self::Other("a list"), Self::List),
+            Value::Array(_) => match Vec::<Option<String>>::deserialize(value) {
+                Ok(items) => Self::List(items.into_iter().flatten().collect()),
+                Err(_) => Self::Other("a list"),
+            },
         }
     }
 
@@ -71,6 +76,7 @@ impl Cell {
             // Some writers do not mark a column of text as such.
             Self::Bytes(bytes) => str::from_utf8(bytes).map_err(|_| "bytes")?.trim().into(),
             Self::Duration(since) => ExerciseTime::from(*since).to_string().into(),
+            Self::SecondsOrDays(_) => return Err("seconds or days"),
             Self::List(_) => return Err("a list"),
             Self::Object(_) => return Err("an object"),
             Self::Other(what) => return Err(what),

@@ -2,15 +2,16 @@
 
 use std::{borrow::Cow, collections::BTreeSet, iter, ops::RangeInclusive, path::Path};
 
-use baton_setup::{FileError, read_text};
+use baton_setup::FileError;
 use csv::{ReaderBuilder, StringRecord};
 
 use super::{
     Cell, Column, ColumnsRead, Layout, Take, error_at, header::Header, heading::Heading,
-    notation::Notation,
+    notation::Notation, source::read_text,
 };
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const BYTE_ORDER_MARK: char = '\u{feff}';
 const BREAKS: [char; 2] = ['\r', '\n'];
 const FORMATS: &str =
     ". A table is CSV UTF-8, or its name ends in .xlsx, .ods, .geojson or .parquet";
@@ -20,6 +21,7 @@ const UNCLOSED: &str = "a quotation mark is not closed";
 struct Csv<'a> {
     text: &'a str,
     separator: u8,
+    first_line: usize,
 }
 
 struct Record<'a> {
@@ -32,15 +34,39 @@ struct Record<'a> {
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
     let advised = |error: FileError| FileError { problem: error.problem + FORMATS, ..error };
     let text = read_text(path).map_err(|it| if it.line.is_some() { advised(it) } else { it })?;
-    let with_header = |separator| {
-        let csv = Csv { text: &text, separator };
-        let texts = |it: Record| {
-            (it.line, it.filled().map(|at| (at, it.cells[at].trim().into())).collect())
-        };
-        Some((csv, Heading::find(layout, csv.records().map(texts))?))
-    };
-    let found = SEPARATORS.into_iter().filter_map(with_header).min_by_key(|(_, it)| it.line);
-    let (csv, mut heading) = found.ok_or_else(|| advised(error_at(path, 1, layout.no_header())))?;
+    let (mut read, mut first_line) = (ColumnsRead::new(path), 1);
+    for text in joined_files(&text, layout) {
+        let found = Csv::with_header(text, first_line, layout);
+        let table = found.ok_or_else(|| advised(error_at(path, 1, layout.no_header())))?;
+        read_rows(table, (path, layout), take, &mut read)?;
+        first_line += line_breaks(text.as_bytes());
+    }
+    Ok(read)
+}
+
+/// Excel begins each file with a byte order mark, and may end it with no line break. So where files
+/// have been joined, a mark that a header follows begins the next, which has its own title and columns.
+fn joined_files<'a>(text: &'a str, layout: &Layout) -> Vec<&'a str> {
+    let (mut files, mut start) = (Vec::new(), 0);
+    for (at, mark) in text.match_indices(BYTE_ORDER_MARK) {
+        let next = text[at + mark.len()..].split(BYTE_ORDER_MARK).next().unwrap_or_default();
+        // A stray mark may be in any cell, and the rest of that row is no title.
+        let begins_a_line = text[..at].ends_with(BREAKS);
+        if Csv::with_header(next, 1, layout).is_some_and(|(_, it)| begins_a_line || it.line == 1) {
+            files.extend(Some(&text[start..at]).filter(|it| !it.trim().is_empty()));
+            start = at + mark.len();
+        }
+    }
+    files.push(&text[start..]);
+    files
+}
+
+fn read_rows(
+    (csv, mut heading): (Csv, Heading),
+    (path, layout): (&Path, &Layout),
+    take: Take,
+    read: &mut ColumnsRead,
+) -> Result<(), FileError> {
     let Heading { line, last_line, .. } = heading;
     let rows = || csv.records().filter(|record| record.line > last_line);
     let (mut narrowest, mut filled) = (usize::MAX, BTreeSet::new());
@@ -69,18 +95,28 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
             .and_then(|()| header.give((Some(record.line), Some(notation)), cell, take));
         given.map_err(|problem| error_at(path, record.line, problem))?;
     }
-    let mut read = ColumnsRead::new(path);
-    header.add_to(&mut read);
-    Ok(read)
+    header.add_to(read);
+    Ok(())
 }
 
 impl<'a> Csv<'a> {
+    fn with_header(text: &'a str, first_line: usize, layout: &Layout) -> Option<(Self, Heading)> {
+        let with_header = |separator| {
+            let csv = Self { text, separator, first_line };
+            let texts = |it: Record| {
+                (it.line, it.filled().map(|at| (at, it.cells[at].trim().into())).collect())
+            };
+            Some((csv, Heading::find(layout, csv.records().map(texts))?))
+        };
+        SEPARATORS.into_iter().filter_map(with_header).min_by_key(|(_, it)| it.line)
+    }
+
     /// Those with only empty cells are left out: a spreadsheet writes a blank line as `,,`.
     fn records(self) -> impl Iterator<Item = Record<'a>> {
         let (text, mut builder) = (self.text, ReaderBuilder::new());
         builder.delimiter(self.separator).has_headers(false).flexible(true);
         let mut reader = builder.from_reader(text.as_bytes());
-        let (mut line, mut counted) = (1, 0);
+        let (mut line, mut counted) = (self.first_line, 0);
         let records = iter::from_fn(move || {
             let (after_last, mut cells) = (reader.position().byte() as usize, StringRecord::new());
             let is_record = reader.read_record(&mut cells).expect("it is text, and in memory");

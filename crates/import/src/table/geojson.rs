@@ -36,7 +36,7 @@ struct Feature {
 type Headers<'a> = BTreeMap<(bool, Vec<String>), Header<'a>>;
 
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
-    let text = baton_setup::read_text(path)?;
+    let text = super::source::read_text(path)?;
     let Collection { crs, features } = serde_json::from_str(&text).map_err(|error| {
         let problem = format!("is not a FeatureCollection: {}", without_place(&error));
         error_at(path, error.line(), problem)

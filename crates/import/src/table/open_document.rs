@@ -23,8 +23,6 @@ pub struct Looks {
     pub times: Vec<(Dimensions, String)>,
     /// The row and column of each formula that has neither a value nor a text, not even an empty one.
     pub bare_formulas: Vec<(u32, u32)>,
-    /// The same for each number that is stored with a point or an exponent, as Python writes a float.
-    pub floats: Vec<(u32, u32)>,
     /// Each run of equal cells that show more than their number.
     pub padded: Vec<Dimensions>,
 }
@@ -83,7 +81,6 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
                     looks.bare_formulas.push((row, column));
                 }
                 if let Some(value) = attribute(&tag, "office:value")? {
-                    looks.floats.extend(value.contains(['.', 'e']).then_some((row, column)));
                     let is_padded = shown.as_ref().is_some_and(|it| is_padded_in(it, &value));
                     looks.padded.extend(is_padded.then(|| area(rows.max(1), columns)));
                 }

@@ -89,14 +89,13 @@ impl<'a> Row<'a> {
 
     /// A number of seconds, a duration in its own unit, or a time such as `00:20:00`.
     pub fn seconds(&self, column: &str, range: RangeInclusive<f64>) -> Result<Option<f64>, String> {
-        // pandas and Polars write a duration to a workbook as a bare fraction of a day.
-        if let Cell::Number(days @ 0.0..1.0) = *self.cell(column)
-            && seems_days(days)
-        {
-            let seconds = (days * DAY_S).round();
-            return Err(format!(
-                "{column}: {days} seems to count days. For seconds, write {seconds}"
-            ));
+        match *self.cell(column) {
+            Cell::SecondsOrDays(number) => return Err(seconds_or_days(column, number)),
+            // Such a workbook may have been converted to another format.
+            Cell::Number(days @ 0.0..1.0) if seems_days(days) => {
+                return Err(seconds_or_days(column, days));
+            }
+            _ => {}
         }
         let time = self.cell(column).text().ok().and_then(|it| it.parse::<ExerciseTime>().ok());
         match time.map(ExerciseTime::seconds).filter(|seconds| range.contains(seconds)) {
@@ -162,5 +161,13 @@ fn ambiguous(column: &str, text: &str, one: f64, other: f64) -> String {
     format!(
         "{column}: {text} could be {one} or {other}. Write it with no mark for thousands, and not \
          with three decimals"
+    )
+}
+
+fn seconds_or_days(column: &str, number: f64) -> String {
+    let seconds = (number * DAY_S * 1e3).round() / 1e3;
+    format!(
+        "{column}: {number} could be seconds, or a duration, in days, as pandas and Polars save one \
+         in a workbook. Save the column as text, with {number} for seconds or {seconds} for days"
     )
 }

@@ -1,9 +1,8 @@
 //! A workbook from Excel or LibreOffice. Its table is on the one visible sheet that names the columns.
 
-mod days;
 mod formulas;
 
-use std::{collections::BTreeMap, fs, io::Cursor, mem, path::Path};
+use std::{collections::BTreeMap, io::Cursor, mem, path::Path};
 
 use baton_setup::FileError;
 use calamine::{
@@ -18,13 +17,14 @@ use super::{
     heading::Heading,
     open_document::{self, Looks},
     padding::is_padded_by,
+    source::read_bytes,
 };
 
 const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
 const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For a time since the \
                           start, format the cells as [h]:mm:ss";
-const DAYS: &str = "one that may be a duration, in days, which is how pandas and Polars save \
-                    one. Save the whole column as text";
+const UNSEEN: &str = "a number, which its format may show as 007 or 7.10. Formats cannot be read \
+                      from .xls: save the workbook as .xlsx, or type the cell as text";
 const PADDED: &str = "a number to which its format adds zeros or words. Format the cells as text, \
                       and type them as they are shown";
 const SHARED: &str = "merged with the row above: give each row its share";
@@ -39,19 +39,12 @@ struct Sheet {
     name: String,
     heading: Heading,
     cells: Cells,
-    styles: Styles,
-}
-
-/// What the formats of an `.xlsx` sheet say of its numbers.
-#[derive(Default)]
-struct Styles {
-    formats: days::Formats,
-    /// As in [`Looks`].
+    /// As in [`Looks`], for an `.xlsx` sheet.
     padded: Vec<Dimensions>,
 }
 
 pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, FileError> {
-    let bytes = fs::read(path).map_err(|error| FileError::new(path, error))?;
+    let bytes = read_bytes(path)?;
     let wrong = |problem| FileError::new(path, problem);
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(&bytes[..]))
         .map_err(|_| wrong("is not a workbook, or has a password".into()))?;
@@ -59,10 +52,14 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut sheet = find_sheet(&mut workbook, layout, &mut read).map_err(wrong)?;
     let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
     sheet.doubt_times(&looks.times);
-    let Styles { formats, padded } = mem::take(&mut sheet.styles);
-    sheet.doubt_labels(layout, padded.iter().chain(&looks.padded));
-    let signs = days::Signs::of((&workbook, &bytes), formats, &looks);
-    sheet.doubt_seconds(layout, &signs);
+    if matches!(workbook, Sheets::Xls(_)) {
+        let everywhere = Dimensions { start: (0, 0), end: (u32::MAX, u32::MAX) };
+        sheet.doubt_labels(layout, &[everywhere], UNSEEN);
+    } else {
+        let padded = [mem::take(&mut sheet.padded), looks.padded].concat();
+        sheet.doubt_labels(layout, &padded, PADDED);
+    }
+    sheet.doubt_seconds(layout);
     let unsaved = formulas::without_result((&mut workbook, &bytes), &sheet.name, &sheet.cells);
     for (row, column) in
         unsaved.map_err(|error| wrong(error.to_string()))?.into_iter().chain(looks.bare_formulas)
@@ -99,8 +96,8 @@ fn find_sheet(
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
             continue;
         }
-        let mut styles = Styles::default();
-        let cells = cells_of(workbook, &name, &mut styles).map_err(|error| error.to_string())?;
+        let mut padded = Vec::new();
+        let cells = cells_of(workbook, &name, &mut padded).map_err(|error| error.to_string())?;
         let text = |(place, cell): (_, &Cell)| Some((place, cell.text().ok()?.into_owned()));
         let texts = |(row, cells)| (row as usize + 1, filled(cells).filter_map(text).collect());
         let rows = cells.iter().map(|(row, cells)| texts((*row, cells)));
@@ -111,7 +108,7 @@ fn find_sheet(
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
-        found = Some(Sheet { name, heading, cells, styles });
+        found = Some(Sheet { name, heading, cells, padded });
     }
     found.ok_or_else(|| layout.no_header())
 }
@@ -123,7 +120,7 @@ fn filled(row: &BTreeMap<u32, Cell>) -> impl Iterator<Item = (usize, &Cell)> {
 fn cells_of(
     workbook: &mut Workbook,
     sheet: &str,
-    Styles { formats, padded }: &mut Styles,
+    padded: &mut Vec<Dimensions>,
 ) -> Result<Cells, calamine::Error> {
     let mut cells = Cells::new();
     let mut put =
@@ -134,7 +131,6 @@ fn cells_of(
             if *cell.get_value() != DataRef::Empty {
                 let format = values.styles().get(style).and_then(|it| it.number_format.as_ref());
                 let format = format.map_or("", |it| &it.format_code);
-                formats.extend(days::Format::of(format).map(|it| (cell.get_position(), it)));
                 let (at, value) =
                     (cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
                 if matches!(value, Cell::Number(number) if is_padded_by(format, number)) {
@@ -178,7 +174,8 @@ impl Sheet {
         }
     }
 
-    fn doubt_labels<'a>(&mut self, layout: &Layout, padded: impl Iterator<Item = &'a Dimensions>) {
+    /// A label's numbers in these areas may be shown as more than their values.
+    fn doubt_labels(&mut self, layout: &Layout, padded: &[Dimensions], why: &'static str) {
         let is_label =
             |name| layout.column_named(name).is_some_and(|it| layout.columns[it.0].is_label);
         let labels = self.heading.names.iter().filter(|(_, name)| is_label(name));
@@ -186,19 +183,31 @@ impl Sheet {
         for Dimensions { start: (top, left), end: (bottom, right) } in padded {
             let rows = self.cells.range_mut(top..=bottom);
             let cells = rows.flat_map(|(_, row)| row.range_mut(left..=right));
-            for (_, cell) in cells.filter(|(column, _)| labels.contains(column)) {
-                *cell = Cell::Other(PADDED);
+            for (column, cell) in cells {
+                if labels.contains(column) && matches!(cell, Cell::Number(_)) {
+                    *cell = Cell::Other(why);
+                }
             }
         }
     }
 
-    fn doubt_seconds(&mut self, layout: &Layout, signs: &days::Signs) {
+    /// pandas and Polars write a duration as a bare number of days, and leave no sure sign of that. So a
+    /// number that would be in range as days is ambiguous, unless it is whole and its column has one
+    /// that would not be.
+    fn doubt_seconds(&mut self, layout: &Layout) {
+        let top = self.heading.last_line as u32;
         for (column, name) in &self.heading.names {
             let days_max = layout.column_named(name).and_then(|it| layout.columns[it.0].days_max);
-            let (top, column) = (self.heading.last_line as u32, *column as u32);
-            let rows = days_max.map(|max| signs.rows(&self.cells, (top, column), max));
-            for row in rows.into_iter().flatten() {
-                self.cells.entry(row).or_default().insert(column, Cell::Other(DAYS));
+            let (Some(days_max), column) = (days_max, *column as u32) else { continue };
+            let mut cells = self.cells.range(top..).filter_map(|(_, row)| row.get(&column));
+            let has_seconds = cells.any(|it| matches!(it, Cell::Number(it) if *it > days_max));
+            for cell in self.cells.range_mut(top..).filter_map(|(_, row)| row.get_mut(&column)) {
+                if let Cell::Number(number) = *cell
+                    && (f64::MIN_POSITIVE..=days_max).contains(&number)
+                    && !(has_seconds && number.fract() == 0.0)
+                {
+                    *cell = Cell::SecondsOrDays(number);
+                }
             }
         }
     }
@@ -236,7 +245,8 @@ fn cell_of(data: &Data, format: &str) -> Cell {
     match data {
         Data::Empty => Cell::Empty,
         Data::String(text) => Cell::from_text(text),
-        Data::Int(_) | Data::Bool(_) => Cell::Text(data.to_string()),
+        Data::Bool(_) => Cell::Text(data.to_string()),
+        Data::Int(number) => Cell::Number(*number as f64),
         Data::Float(number) => Cell::from_number(as_shown(*number)),
         // Excel counts in days. It shows a time of day without them, so those must be none.
         Data::DateTime(time) if time.is_duration() || time.as_f64() < 1.0 => {

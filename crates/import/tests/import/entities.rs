@@ -1,6 +1,6 @@
 //! An agency's entities, from every format.
 
-use std::{fs, path::Path};
+use std::{fs, io::Read, path::Path};
 
 use baton_import::{ColumnsRead, Importer};
 use baton_protocol::{
@@ -161,18 +161,26 @@ fn a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half() {
 }
 
 #[test]
-fn a_few_seconds_are_not_taken_for_days() {
-    let departs = |book| load_text("a.xlsx", book).map(|it| it[0].departs);
-    assert_eq!(departs(edited("buses.xlsx", "<v>1200</v>", "<v>1.5</v>")), Ok(Tick(30)));
-    assert_eq!(leaving_after("duration-pandas.ods", "2").map(|it| it[0].departs), Ok(Tick(40)));
+fn a_few_seconds_are_read_once_they_cannot_be_days() {
+    let departs = |from: &str, to: &str| {
+        let book = edited("buses.xlsx", from, to);
+        load_text("a.xlsx", book).map(|it| Vec::from_iter(it.iter().map(|bus| bus.departs.0)))
+    };
+    let first_is = |number: &str| departs("<v>1200</v>", &format!("<v>{number}</v>"));
+    assert_says(first_is("1.5").unwrap_err(), "with 1.5 for seconds or 129600 for days");
+    assert_says(first_is("20").unwrap_err(), ":4: depart_s: 20 could be seconds");
+    assert_eq!(first_is("21"), Ok(vec![420, 0]));
+    assert_eq!(departs("<v>0</v>", "<v>5</v>"), Ok(vec![24_000, 100]));
+    // Only the first has been put right.
+    assert_says(departs("<v>0</v>", "<v>0.125</v>").unwrap_err(), "depart_s: 0.125 could");
+    let as_text = ("n\"><v>1200</v>", "inlineStr\"><is><t>1.5</t></is>");
+    assert_eq!(departs(as_text.0, as_text.1), Ok(vec![30, 0]));
 }
 
 /// pandas wrote such files until its version 2.
 #[test]
-#[should_panic(expected = "known issue T1004")]
 fn three_hours_in_an_old_workbook_are_not_taken_for_an_eighth_of_a_second() {
-    let departs = load(&sample("duration-three-hours.xls")).map(|it| it.0[0].departs);
-    assert!(!departs.is_ok_and(|it| it < Tick(20)), "known issue T1004");
+    assert_says(load(&sample("duration-three-hours.xls")).unwrap_err(), "or 10800 for days");
 }
 
 #[test]
@@ -213,10 +221,8 @@ fn a_call_sign_is_not_stripped_of_what_its_format_shows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue T1102")]
 fn a_call_sign_in_an_old_workbook_is_not_stripped_of_what_its_format_shows() {
-    let name = load(&sample("name-007.xls")).map(|it| it.0[0].spawn.attributes.clone());
-    assert_ne!(name, Ok(b"7"[..].into()), "known issue T1102");
+    assert_says(load(&sample("name-007.xls")).unwrap_err(), "name: must be text, and is a number");
 }
 
 #[test]
@@ -250,7 +256,7 @@ fn a_quoted_name_after_a_space_is_not_split_into_two_columns() {
 
 #[test]
 fn a_duration_that_pandas_wrote_in_days_is_not_read_as_seconds() {
-    assert_says(load(&sample("duration-pandas.xlsx")).unwrap_err(), "For seconds, write 1200");
+    assert_says(load(&sample("duration-pandas.xlsx")).unwrap_err(), "or 1200 for days");
 }
 
 #[test]
@@ -433,11 +439,21 @@ fn a_list_of_tags_is_read_as_each_program_prints_it() {
         ("c(\"north\", \"reserve\")", "north,reserve"),
         ("[\"s\\u00fcd\"]", "süd"),
         ("(old)", "(old)"),
+        ("(1:4wd)", "4wd"),
+        ("(1:100)", "(1:100)"),
+        ("(1:50 000)", "(1:50 000)"),
+        ("['north', None]", "north"),
+        ("[None None 'north' nan]", "north"),
+        ("{north,NULL}", "north"),
+        ("c(\"north\", NA)", "north"),
+        ("[\"s\\u00fcd\", null]", "süd"),
+        ("['None', 'north']", "None,north"),
+        ("[None left, NATO]", "None left,NATO"),
         ("[a], [b]", "[a],[b]"),
     ] {
         assert_eq!(tags(cell).unwrap(), plain.parse().unwrap(), "{cell}");
     }
-    for cell in ["[]", "{}", "()", "(0:)", "set()"] {
+    for cell in ["[]", "{}", "()", "(0:)", "set()", "None", "[None]"] {
         assert!(tags(cell).unwrap().is_empty(), "{cell}");
     }
     assert_says(tags("['north, 'reserve']").unwrap_err(), ":2: tags: it is in brackets");
@@ -448,4 +464,40 @@ fn a_name_is_not_shortened_for_how_its_accents_were_saved() {
     let csv = format!("kind,x_m,y_m,name\nvehicle,1,2,{}", "e\u{302}\u{301}".repeat(30));
     let spawn = load_text("a.csv", csv).unwrap().remove(0).spawn;
     assert_eq!(spawn.label.name.as_deref(), Some(&*"\u{1ebf}".repeat(30)));
+}
+
+#[test]
+fn files_from_excel_that_were_joined_read_like_one() {
+    let [header, first, second] = *Vec::from_iter(BUSES.lines()) else { panic!() };
+    let quoted = header.replace("kind", "\"kind\"");
+    let (other_header, other_row) = (format!("note;{header}"), format!("x;{second}"));
+    for (between, next) in [
+        ("\r\n", format!("{header}\r\n{second}\r\n")),
+        ("", format!("{header}\r\n{second}")),
+        ("\r\n", format!("{quoted}\r\n{second}\r\n")),
+        ("\r\n", format!("Depot B,,,,,,,\r\n,,,,,,,\r\n{header}\r\n{second}\r\n")),
+        ("\r\n", format!("{other_header}\r\n{other_row}\r\n").replace(',', ";")),
+    ] {
+        let joined = format!("\u{feff}{header}\r\n{first}{between}\u{feff}{next}");
+        assert_eq!(load_text("b.csv", &joined), Ok(buses()), "{joined}");
+    }
+    let faulty = format!("{BUSES}\u{feff}{header}\n{}", second.replace("vehicle", "bus"));
+    assert_says(load_text("b.csv", faulty).unwrap_err(), "b.csv:5: kind");
+}
+
+#[test]
+fn a_table_that_is_compressed_with_gzip_is_read() {
+    let gzip = |bytes: &[u8]| {
+        let mut packed = Vec::new();
+        flate2::read::GzEncoder::new(bytes, Default::default()).read_to_end(&mut packed).unwrap();
+        packed
+    };
+    for name in ["right.geojson", "buses.xlsx"] {
+        let packed = gzip(&fs::read(sample(name)).unwrap());
+        assert_eq!(load_text(&format!("{name}.gz"), packed), Ok(buses()));
+    }
+    let packed = [gzip(&BUSES.as_bytes()[..90]), gzip(&BUSES.as_bytes()[90..])].concat();
+    assert_eq!(load_text("b.CSV.GZ", &packed), Ok(buses()));
+    let cut = load_text("b.csv.gz", &packed[..packed.len() - 20]);
+    assert_says(cut.unwrap_err(), "cannot be unpacked as gzip");
 }

@@ -50,7 +50,7 @@ fn places(workbook: &mut Workbook, sheet: &str) -> Result<Vec<(u32, u32)>> {
     Ok(places)
 }
 
-pub fn may_be_uncalculated(xlsx: &[u8]) -> Result<bool> {
+fn may_be_uncalculated(xlsx: &[u8]) -> Result<bool> {
     let xml = io::read_to_string(ZipArchive::new(Cursor::new(xlsx))?.by_name("xl/workbook.xml")?)?;
     let mut reader = quick_xml::Reader::from_str(&xml);
     loop {
