@@ -1,6 +1,6 @@
 # B808. From a saved state, random flows give other cars
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the bridges, as a lead.
 
@@ -18,4 +18,6 @@ Three causes were found, by saving a state again straight after loading it:
 To set that generator back in the state by the extra draws did not mend it. To load the state once more with `simulation.loadState` made it worse.
 Without the route file three runs of four were right, but the demand that SUMO had yet to read would be lost. To play from the beginning is exact, and is what the bridge does without `--load-state`.
 
-**Tests.** `test_random_flows_go_on_from_a_saved_state_as_they_would_have`, which is expected to fail.
+**Fix.** `--load-state` is refused if the routes, the additional files or the state have a flow with `probability` or `period="exp(…)"`. Whether other draws, such as a random `departPos`, come out the same after a load was not tried.
+
+**Tests.** `test_a_saved_state_is_refused_unless_its_flows_go_on_as_they_would_have`.

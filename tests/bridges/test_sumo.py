@@ -275,12 +275,20 @@ def test_a_saved_state_with_a_waiting_container_plays_its_last_car(scenario, tmp
         assert 700 < end_s(scenario, tmp_path, f"--load-state {name}") < 900
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B808")
-def test_random_flows_go_on_from_a_saved_state_as_they_would_have(scenario, tmp_path):
-    flows = (f'<flow id="{it}" from="{it}" to="{it}" end="900" period="exp(0.5)"/>' for it in EDGES)
-    (tmp_path / "r.xml").write_text(f"<routes>{''.join(flows)}</routes>")
+@pytest.mark.parametrize("rate", ['period="exp(0.5)"', 'probability="0.2"', 'period="5"'])
+def test_a_saved_state_is_refused_unless_its_flows_go_on_as_they_would_have(
+    scenario, tmp_path, capfd, rate
+):
+    flows = (f'<flow id="{it}" from="{it}" to="{it}" begin="300" end="900" {rate}/>' for it in EDGES)
+    (tmp_path / "r.xml").write_text(f"""<routes><trip id="first" depart="0" from="ab" to="bc"/>
+        {"".join(flows)}</routes>""")
     whole_s = end_s(scenario, tmp_path, f"{SAVE_AT_10_S} --save-state.rng")
-    assert end_s(scenario, tmp_path, "--load-state s.xml") == whole_s, "known issue B808"
+    if rate == 'period="5"':
+        assert end_s(scenario, tmp_path, "--load-state s.xml") == whole_s
+    else:
+        with pytest.raises(subprocess.CalledProcessError):
+            end_s(scenario, tmp_path, "--load-state s.xml")
+        assert "r.xml is random, so after --load-state" in capfd.readouterr().err
 
 
 def test_from_now_is_not_reckoned_while_no_region_answers(make_world, scenario):

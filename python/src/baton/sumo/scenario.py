@@ -22,6 +22,7 @@ Points = NDArray[np.float64]
 PEDESTRIAN = "pedestrian"
 # Its place among the counts that SUMO saves of its people, and of its containers.
 WAITING_FOR_A_RIDE = 7
+FLOWS = {"flow", "personFlow", "containerFlow"}
 GZIP_MAGIC = b"\x1f\x8b"
 
 
@@ -57,7 +58,9 @@ class Scenario:
         # SUMO leaves those who wait for a ride out of its count of what is still to happen. If they
         # come from a saved state it subtracts them twice, and the count stays short by that many.
         state = libsumo.simulation.getOption("load-state")
-        self._uncounted = _waiting_in(state) if state else 0
+        self._uncounted = _waiting_in(Path(state)) if state else 0
+        if state:
+            _refuse_random_flows(state)
 
     @staticmethod
     def close() -> None:
@@ -120,18 +123,38 @@ class Scenario:
             raise ScenarioError(f"SUMO cannot play {self._config}: {error}") from None
 
 
-def _waiting_in(state: str) -> int:
+def _waiting_in(state: Path) -> int:
     """Those who wait for a ride in a saved state. libsumo would not list the containers."""
-    waiting = 0
+    counts = (it.attrib["state"] for it in _elements(state) if it.tag == "transportables")
+    return sum(int(it.split()[WAITING_FOR_A_RIDE]) for it in counts)
+
+
+def _refuse_random_flows(state: str) -> None:
+    """SUMO draws their departures anew as it loads a state, even one that has its generators."""
+    lists = [libsumo.simulation.getOption(it) for it in ("route-files", "additional-files")]
+    names = [name.strip() for names in lists for name in names.split(",") if name.strip()]
+    for path in map(Path, [*names, state]):
+        for element in _elements(path):
+            is_random = "probability" in element.attrib or "exp" in element.get("period", "")
+            if element.tag in FLOWS and is_random:
+                raise ScenarioError(
+                    f"the flow {element.get('id')} in {path} is random, so after --load-state SUMO "
+                    "would give other traffic than before. Leave out --load-state: the scenario is "
+                    "then played from its beginning, which is exact"
+                )
+
+
+def _elements(path: Path) -> Iterator[ElementTree.Element]:
+    """Those of one of SUMO's files, and of the files that it includes."""
     # SUMO too goes by a file's first bytes, whatever its name.
-    with Path(state).open("rb") as start:
+    with path.open("rb") as start:
         is_packed = start.read(len(GZIP_MAGIC)) == GZIP_MAGIC
-    with gzip.open(state) if is_packed else Path(state).open("rb") as file:
+    with gzip.open(path) if is_packed else path.open("rb") as file:
         for _, element in ElementTree.iterparse(file):
-            if element.tag == "transportables":
-                waiting += int(element.attrib["state"].split()[WAITING_FOR_A_RIDE])
+            if element.tag == "include":
+                yield from _elements(path.parent / element.attrib["href"])
+            yield element
             element.clear()
-    return waiting
 
 
 def _table(rows: Iterator[tuple[float, ...]], width: int) -> NDArray[np.float64]:
