@@ -12,6 +12,8 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [keys](keys.md): a key's home binds it to one id, and a census proves an entity gone.
 - [bridges](bridges.md): SUMO, DIS and TAK keep no state, and share one mark against echoes.
 - [tak-order](tak-order.md): which of two TAK events is the newer, when clocks and links may be slow.
+- [tak-memory](tak-memory.md): the TAK bridge keeps a file, takes markers in the order of arrival, and tags what it cannot vouch for.
+- [ambiguous-cells](ambiguous-cells.md): one rule for durations in workbooks, and numbers as names, missing tags, joined and compressed files.
 - [one-copy](one-copy.md): a command has one copy outstanding, pinned to one stay of its entity, which replaced recalls, permits and set-backs.
 - [given-up-calls](given-up-calls.md): a hang-up or a higher generation gives a call up, and its writes then undo no later one.
 - [chase](chase.md): one rule for catching an entity that keeps crossing was built, and failed the simulator.

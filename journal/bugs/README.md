@@ -12,13 +12,8 @@ open at format 10.
 - [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means
 - [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out
 - [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
-- [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
-- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew
-- [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link
-- [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars
-- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late
 - [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions
@@ -38,9 +33,7 @@ open at format 10.
 - [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause
-- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
-- [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
@@ -99,6 +92,13 @@ open at format 10.
 - [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
 - [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
+
+## Limits
+
+- [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew
+- [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link
+- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
+- [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
 
 ## Not bugs, or not reproduced
 
@@ -190,6 +190,7 @@ open at format 10.
 - [B729](B729-a-greeting-by-the-wrong-clock.md): A TAK bridge whose machine's clock was ahead dropped the server's greeting
 - [B730](B730-a-greeting-moved-a-track-back.md): A TAK event that was heard again moved its entity back
 - [B731](B731-a-silent-track-raced.md): A change of speed did not reach a track that was heard over 15 s ago
+- [B732](B732-a-deleted-marker-after-a-restart.md): A deleted TAK marker comes back when the bridge is restarted
 - [B733](B733-a-slow-phone-was-ignored.md): A deletion or a move from a TAK phone with a slow clock was lost
 - [B734](B734-unread-tak-events-were-lost.md): A TAK bridge that started in a pause, before the servers, lost events
 - [B735](B735-a-greeted-track-overshot.md): After a new link, a TAK track went on for more than 15 s
@@ -208,6 +209,7 @@ open at format 10.
 - [B805](B805-a-busy-page-blamed-the-gateway.md): A busy page said that the gateway had stopped answering
 - [B806](B806-a-stalled-bridge-removed-things.md): A bridge that was stalled removed things that had never been silent
 - [B807](B807-the-feed-and-wall-time.md): TAK's markers expired in a pause with the servers off, and their speed ignored the clock's
+- [B808](B808-random-flows-from-a-saved-state.md): From a saved state, random flows give other cars
 - [B809](B809-a-steered-entity-drove-backwards.md): A reported entity that was steered kept its old heading
 - [B820](B820-a-slow-phones-deletion-was-lost.md): A slow TAK phone's deletion was lost
 - [B821](B821-a-stalled-tak-bridge-gave-new-ids.md): A stalled TAK bridge gave its things new entities
@@ -222,6 +224,7 @@ open at format 10.
 - [B901](B901-a-rider-kept-its-own-altitude.md): A rider went out to DIS and TAK at its own old altitude
 - [B902](B902-a-replays-remarks-named-no-heir.md): A replay's Cursor-on-Target named an expelled agency as commander
 - [B1000](B1000-a-bridge-that-was-cut-off-missed-a-pause.md): A bridge that was cut off in a pause removed its things
+- [B1001](B1001-a-late-move-wins-after-a-restart.md): After a restart, a TAK marker takes a move that came late
 - [B1002](B1002-an-alighted-rider-has-its-old-altitude.md): A rider that alights has its old altitude again
 - [B1003](B1003-a-packet-that-waited-out-a-stall.md): A packet that waited for a stalled bridge is taken to be from now
 - [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
