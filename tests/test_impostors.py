@@ -230,7 +230,9 @@ def test_the_printed_links_port_is_picked_anew_at_each_start(world, listen):
 
 
 def test_a_tool_that_is_set_up_for_http_gives_its_token_away_as_the_options_help_says(world):
-    assert "gives its token to whoever has the port" in " ".join(world.run("gateway", "--help").split())
+    assert "gives its token to whoever has the port" in " ".join(
+        world.run("gateway", "--help").split()
+    )
     gateway = world.gateway("--allow-plain-tokens", "--listen", f"127.0.0.1:{free_ports()}")
     gateway.kill()
     token, url = gateway.token("view"), f"http://{gateway.address}/v1/world"

@@ -279,7 +279,9 @@ def test_a_saved_state_with_a_waiting_container_plays_its_last_car(scenario, tmp
 def test_a_saved_state_is_refused_unless_its_flows_go_on_as_they_would_have(
     scenario, tmp_path, capfd, rate
 ):
-    flows = (f'<flow id="{it}" from="{it}" to="{it}" begin="300" end="900" {rate}/>' for it in EDGES)
+    flows = (
+        f'<flow id="{it}" from="{it}" to="{it}" begin="300" end="900" {rate}/>' for it in EDGES
+    )
     (tmp_path / "r.xml").write_text(f"""<routes><trip id="first" depart="0" from="ab" to="bc"/>
         {"".join(flows)}</routes>""")
     whole_s = end_s(scenario, tmp_path, f"{SAVE_AT_10_S} --save-state.rng")

@@ -295,7 +295,9 @@ def test_a_restart_changes_nothing_for_events_that_came_out_of_order(make_world,
     # A marker goes by the order of arrival, and a machine's report by its stamp.
     altitudes = {"tak/fire": 500, "tak/crew": 931}
     for key, altitude_m in altitudes.items():
-        entity(gateway, key, lambda it, due=altitude_m: is_unconfirmed(it) and it["altitude_m"] == due)
+        entity(
+            gateway, key, lambda it, due=altitude_m: is_unconfirmed(it) and it["altitude_m"] == due
+        )
     bridge.kill()
     bridge = taky.bridge(world, "--only", "in")
     eventually(lambda: confirmed(bridge) >= 2, "the greeting's rows")
