@@ -17,7 +17,10 @@ And an answer does not name its question, so a late one passed for the next surv
 | --- | --- |
 | Survey over connections of their own | The best answer, since the status would stay true under any load. It doubles each gateway's 800 connections, and a faster load may make it needless. Not built |
 | Call the gateway behind when its thread is never idle | One agency that floods it could then hide every dead server. Not built |
-| **A server whose frames are still coming is not silent** | Chosen. It is judged for each server, so a liar can put only itself in `behind_with` |
+| **A server whose frames are still coming is not silent** | Chosen, with the addition below |
+
+With that rule alone, a gateway of the same world still called two servers unreachable in one status of seven. Which way their answers were lost was not traced: one that is behind asks late, and may lose links.
+So for 10 s after it has found itself behind, it blames no server that it has heard in the last 10 s. A liar can put off the naming of a dead server by that long, and no longer. In 36 statuses of the same run it then blamed no server. It once found 32 regions late, as did a gateway that was not behind.
 
 A region is `unknown` only if the unread answers could give it the quorum that it lacks. So f liars cannot hide a region that has lost more.
 A server that owes an answer is not asked again until that has come, or until a later answer about the time shows that it never will. Counting the answers owed would be simpler, but the frames of a shunned server are dropped unread, and the count would then be wrong for good.

@@ -1,11 +1,13 @@
 //! Asking servers how they are. Only the evidence in an answer can be checked, and it is.
 
 mod alarms;
+mod backlog;
 mod group;
 
 use std::{collections::BTreeMap, time::Duration};
 
 pub use alarms::Alarms;
+pub(crate) use backlog::Backlog;
 use baton_protocol::*;
 pub use group::{GroupReport, GroupStall, Progress};
 
