@@ -14,8 +14,8 @@ import { AgencyTag, ServerTag } from "./ServerTag";
 export function EntityCard({ picture }: { picture: Picture }) {
   const [id, found] = [picture.selected.value, picture.found.value];
   const card = useRef<HTMLElement>(null);
-  // On a narrow screen the panels are below the map.
-  useEffect(() => void card.current?.scrollIntoView({ block: "nearest" }), [id]);
+  // On a narrow screen the panels are below the map. The card grows when the find is answered.
+  useEffect(() => void card.current?.scrollIntoView({ block: "nearest" }), [id, !found]);
   if (id === null) return null;
   const close = () => {
     picture.selected.value = null;
