@@ -1,6 +1,6 @@
 # A21. Nobody could say which of two live entities an id means
 
-**State:** fixed in part
+**State:** limit
 
 **Since format 9.** With [one copy outstanding](../one-copy.md), a client follows an entity that it has seen by certified releases, and asks its last region before any other. What is left is [a limit](../../docs/limits.md#what-more-than-f-colluders-can-do): a bare id, a last region that is silent, and the live picture. The rest of this file is of format 8, up to the verdict at its end.
 
@@ -63,3 +63,6 @@ A sighting says since when its entity has been live. So a search can show that t
 
 The two ways past the last claim were read again, and neither can be closed by a client alone. A region gives a copy that is `Awaiting` to any entity that is live with that id, so to bind it to one border takes a new kind of copy.
 A summary's notice of an arrival names no border. Whole blocks do, but then every client with a command under way would read all of a region's events. Both fixes change the protocol.
+
+**In format 11.** By reading, every answer names its region: a command's certificate, the gateway's `Answer`, and each entity of a snapshot, a watch or a search. A search, and a command by a bare id, are refused where they see both.
+The expected failure is now `a_forgerys_retirement_looks_like_that_of_an_entity_which_came_through_an_unheard_region`.

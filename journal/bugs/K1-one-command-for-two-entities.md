@@ -1,6 +1,6 @@
 # K1. With a forged id, one command could apply to both entities
 
-**State:** fixed in part
+**State:** limit
 
 **Found by.** A reader of the documents.
 
@@ -14,3 +14,6 @@
 **A second reader's verdict.** That stands. The copy that is sent again could be spared by a recall, as a retirement's is. But regions recall only retirements, and the two old copies would remain.
 
 **Tests.** `one_command_does_not_retire_a_forgery_in_one_region_and_the_real_entity_in_another`. `a_command_of_format_8_that_is_sent_again_changes_only_one_of_two_entities` is expected to fail.
+
+**In format 11.** It takes more than f colluders, and a command that was under way in format 8. The answer names one region in which it applied.
+Test: `a_command_of_format_8_that_reaches_two_entities_applies_once_to_each_and_its_answer_names_a_region`.

@@ -1,6 +1,6 @@
 # K15. A recorder's audit cannot tell a replay from a reused id
 
-**State:** open
+**State:** limit
 
 **Found by.** A reader of the journal.
 
@@ -22,3 +22,6 @@
 | Serve the seals too | No block commits to them, and no server stores them, so a missing seal accuses nobody |
 
 So a fix needs headers that commit to the seals, which is a new format of blocks, logs and recordings. A lost command would still be known only to the client that holds its receipt.
+
+**In format 11.** Every verdict on a recorder's recording says that commands' origin was not checked. A replay takes more than f colluders.
+Tests: `a_watcher_lists_a_repeated_id_and_says_that_it_has_not_seen_what_was_sent`, and `a_recording_is_read_against_the_readers_own_world_and_the_audit_says_what_it_checked`.

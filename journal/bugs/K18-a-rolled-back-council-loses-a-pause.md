@@ -1,6 +1,6 @@
 # K18. A council whose disks are all rolled back loses a pause
 
-**State:** open
+**State:** limit
 
 **Found by.** Reading, and listed among [the older faults](../older-faults.md).
 
@@ -20,3 +20,7 @@ It takes something that is not rolled back, which is what `--counter` on another
 Once the cut heals, the most that is left to do is to pause later. An entry holds only the hash of its motion, so the council could not check the agencies' signatures and carry it again. That takes a new item in the agenda.
 
 **Test.** `a_pause_that_another_group_holds_outlasts_a_rollback_of_the_whole_council` is expected to fail.
+
+**In format 11.** A server that holds the lost change refuses the newer entry, and stands still (`CertifiedEntry::undoes`). `baton status` says `COUNCIL ROLLED BACK`, and exits with 1. That takes two true certificates of the same seats, which no f liars can make.
+It ends once the council has decided more motions than were lost. If it has done so before it is heard again, nothing shows the loss, since an entry names only its last motion.
+Tests: `servers_that_hold_a_change_which_the_council_has_lost_keep_it_and_stop`, the two after it, and `a_rollback_of_the_council_takes_two_true_entries_of_the_same_seats`.

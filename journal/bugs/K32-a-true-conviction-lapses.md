@@ -1,6 +1,6 @@
 # K32. A true conviction was forgotten when an accuser left
 
-**State:** fixed, but for a server whose clock is behind
+**State:** fixed
 
 **Found by.** Reading. It was the cost of [C33](C33-framed-by-a-retired-key.md)'s fix.
 
@@ -15,3 +15,6 @@ A server or reader that first meets the proof after the change still refuses it,
 
 **Test.** `a_conviction_that_rests_on_a_leavers_word_lapses_and_no_other_does`. Its late accusation used to come before the amendment, and stand for one that came after. Now both orders are played.
 `a_server_whose_clock_is_behind_drops_a_conviction_that_a_retired_key_forged` is expected to fail.
+
+**In format 11.** The council's log orders proofs and amendments, so no clock dates a proof ([convictions](../convictions.md)).
+Test: `a_retired_key_convicts_nobody_through_a_server_that_was_away_whatever_its_clock_says`.

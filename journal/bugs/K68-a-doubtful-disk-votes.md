@@ -1,6 +1,6 @@
 # K68. After a power cut, an old disk that nothing exposes votes before it has rejoined
 
-**State:** open
+**State:** limit
 
 **Found by.** A reader of the list of promises.
 
@@ -16,3 +16,6 @@ Promise 217 says that this group goes on by itself. Rejoining takes a block, and
 And a group would halt if one of two doubtful servers restarted after the other's nonce was committed. Not built.
 
 **Test.** `after_a_power_cut_an_old_disk_that_no_mate_knows_of_rejoins_before_it_votes`, which is expected to fail.
+
+**In format 11.** Status, the audit and the log say of two votes "signed twice: a lie or an old disk", and a pardon lifts the conviction. Honest mates make no evidence of a doubtful vote.
+Test: `after_a_power_cut_an_old_disk_that_no_mate_knows_of_casts_only_doubtful_votes_until_it_has_rejoined`.

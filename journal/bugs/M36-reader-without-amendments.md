@@ -1,6 +1,6 @@
 # M36. Retired keys mislead a reader that knows of no amendment
 
-**State:** narrowed. The rest is [a limit](../../docs/limits.md#retired-keys).
+**State:** limit
 
 **Found by.** Not recorded.
 
@@ -46,3 +46,6 @@ In a world older than five minutes a first command is sent only after the wait. 
   That is not built: it gains nothing where the council is one group, and would make every reader depend on the newest entry. So the limit could be narrower than it is.
 
 Its test, `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment`, is [restored](../restored-tests.md), and is expected to fail.
+
+**In format 11.** `baton status` and each audit's verdict print the edition's id. `--edition ID` makes `audit`, `custody`, `export` and `branch` refuse a world that lacks it. It is an option, since only a person can bring the id.
+Tests: `retired_keys_mislead_a_reader_only_if_it_goes_by_another_edition_than_the_present` and `an_audit_and_a_rejoin_can_be_held_to_the_edition_that_status_prints`.

@@ -1,6 +1,6 @@
 # M713. A change of speed that the council finishes late takes effect in the past
 
-**State:** fixed if a quorum of the seats has not had its polka in time, and votes for a fresh one. The rest is open. Where a certificate may exist, no fix can keep all the promises
+**State:** limit
 
 **Found by.** A tester with liars, though it takes none.
 
@@ -46,3 +46,6 @@ The proof's two runs are `a_change_that_one_seat_had_in_force_in_time_is_not_mov
 The reader proposed to give way only while a certificate is still possible. That would halt the council for good: with one seat locked, a liar can show that there is no certificate, and then refuse every fresh entry.
 The quorum then needs the locked seat. To free it, a quorum's precommits for nothing would have to be shown for its round and every one before, and a seat logs only its last round. That is a new message, a new record, and a new rule for locks.
 The fair try gets as near as can be without those, and changes no lock.
+
+**In format 11.** Each seat reports by how many ticks its clock leapt when it took up the last change. If more seats than may lie say so, `baton clock` and `baton status` print "the last change was decided late: N ticks were caught up".
+The figure is not stored, so after the seats restart it is only in their logs. Tests: the two that end in `is_said_to_be_late`, and `a_late_change_is_shown_on_the_word_of_more_seats_than_may_lie`.

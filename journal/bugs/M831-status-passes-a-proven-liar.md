@@ -1,6 +1,6 @@
 # M831. `baton status` exited with 0 while a proven liar had a seat
 
-**State:** fixed, but for two votes that seem to be from different runs
+**State:** fixed
 
 **Found by.** A tester of the operator's tools.
 
@@ -26,3 +26,6 @@ The mates would have to log, and report, whether more than f of them had lost th
 `a_world_is_degraded_by_a_liar_that_feigns_a_lost_disk` is expected to fail.
 
 **A second look.** Could a trusted disk be told by what it signs? Since [M1000](M1000-trusted-disks-complete-an-old-round.md) it votes for a block only after f+1 mates. But either of a liar's two votes may agree with those too, and a vote for no block follows nobody. Nothing was built.
+
+**In format 11.** Any two votes convict, until the server is replaced or pardoned ([convictions](../convictions.md)). A trusted disk leaves no evidence with the mates that saw the group halt.
+Tests: `a_world_is_degraded_while_a_proven_liar_has_a_seat_even_if_it_feigns_a_lost_disk` and `two_votes_are_excused_only_while_their_server_and_f_mates_wait_to_rejoin`.

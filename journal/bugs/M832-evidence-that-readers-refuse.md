@@ -1,6 +1,6 @@
 # M832. After a change of seats, readers refuse a true proof of a false block or a fork
 
-**State:** open for a fork. A false block whose accuser has left is attested, and not proven
+**State:** fixed
 
 **Found by.** A reader of the documents. `limits.md` says that evidence never expires, and `operating.md` that these two kinds are no longer shown.
 
@@ -25,3 +25,6 @@ The first needs a report to say which amendments its server knows of, and the se
 **Tests.** `a_reader_can_check_a_conviction_whose_accusers_have_kept_their_seats` was seen to fail without the fix. `a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so` and `a_proof_that_needs_a_leavers_word_convicts_nobody_but_is_noted` were seen to fail without the second, each with its own half of it taken out.
 On real processes, with a liar and two of its mates replaced, `baton status` exited with 0 before that fix and with 3 after. `a_reader_can_check_a_true_conviction_after_a_change_of_seats` is expected to fail.
 So are, for the two gaps, `a_liar_stays_known_while_a_pause_keeps_its_accusers_seat_from_being_handed_over` and `a_newcomer_takes_over_a_true_conviction_so_that_it_outlasts_a_second_change_of_seats`.
+
+**In format 11.** The council logs each conviction ([convictions](../convictions.md)), and `ATTESTED` is gone. A proof that it first sees after the signers have retired "cannot be verified", which is [a limit](../../docs/limits.md#what-cannot-be-told-apart).
+Tests: `crates/server/tests/node/convictions.rs`.

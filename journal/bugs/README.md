@@ -9,7 +9,6 @@ open at format 10.
 
 ## Open, wholly or in part
 
-- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means
 - [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out
 - [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
@@ -27,20 +26,17 @@ open at format 10.
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
-- [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities
 - [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold
 - [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times
-- [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause
+- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
 - [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
-- [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
 - [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
-- [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
 - [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
@@ -56,7 +52,6 @@ open at format 10.
 - [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
 - [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds
 - [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
-- [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined
 - [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced
 - [K85](K85-a-bad-leader-lasts-longer.md): A slow or censoring leader lasts two to six blocks longer than in format 8
 - [K87](K87-commands-after-a-gap-or-a-start.md): Commands end as unknown after a gap, and a first command is slower
@@ -70,11 +65,7 @@ open at format 10.
 - [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
-- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment
-- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
-- [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat
-- [M832](M832-evidence-that-readers-refuse.md): After a change of seats, readers refuse a true proof of a false block or a fork
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start does not notice a rotten checkpoint
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
@@ -99,6 +90,14 @@ open at format 10.
 - [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link
 - [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
 - [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
+- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means
+- [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities
+- [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id
+- [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause
+- [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice
+- [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined
+- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment
+- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past
 
 ## Not bugs, or not reproduced
 
@@ -500,6 +499,7 @@ open at format 10.
 - [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
 - [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
+- [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
 - [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
@@ -675,6 +675,8 @@ open at format 10.
 - [M802](M802-a-missed-pause-lengthened-a-commands-life.md): A missed pause lengthened a command's life
 - [M803](M803-a-leap-moves-a-planned-speed.md): A leap moves a planned change of speed
 - [M830](M830-a-rebooted-pause-refuses-a-replacement.md): After a reboot in a pause, no seat could be changed
+- [M831](M831-status-passes-a-proven-liar.md): `baton status` exited with 0 while a proven liar had a seat
+- [M832](M832-evidence-that-readers-refuse.md): After a change of seats, readers refuse a true proof of a false block or a fork
 - [M833](M833-documents-on-history-and-addresses.md): The documents disagreed on how much history is kept, and on how an address changes
 - [M900](M900-a-branch-loses-the-foundings-lease.md): A branch of an upgraded world lost its lease
 - [M901](M901-an-old-draft-gets-an-unclear-refusal.md): A draft for the clock of format 8 got an unclear refusal

@@ -44,6 +44,7 @@ pub enum Change {
     },
     Rekey(AgencyId, PublicKey),
     Quotas(AgencyId, Quotas),
+    Pardon(Vec<ServerId>),
 }
 
 impl Change {
@@ -114,6 +115,10 @@ impl Change {
                 return Ok(steps.into_iter().filter(|it| !it.is_empty()).collect());
             }
             Self::Expel { agency, heir } => expelling(world, conditions, agency, heir)?,
+            Self::Pardon(servers) => {
+                let pardon = |server| active(edition, server).map(Clause::Pardon);
+                servers.into_iter().map(pardon).collect::<Result<_>>()?
+            }
             Self::Rekey(agency, key) => vec![Clause::Rekey { agency, key }],
             Self::Quotas(agency, quotas) => {
                 ensure!(edition.agency(agency).quotas != quotas, "it has those quotas already");

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use baton_client::GroupReport;
-use baton_protocol::{ServerId, World};
+use baton_client::{GroupReport, convicted};
+use baton_protocol::{ClockEntry, ServerId, World};
 
 use crate::Reports;
 
@@ -16,10 +16,10 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    pub fn new(world: &World, reports: &Reports) -> Self {
+    /// `entry` is the council's newest.
+    pub fn new(world: &World, entry: &ClockEntry, reports: &Reports) -> Self {
         let answers = reports.iter().filter_map(|(server, it)| Some((*server, it.as_ref()?)));
-        let proofs = answers.clone().flat_map(|(_, report)| &report.convictions);
-        let liars = BTreeSet::from_iter(proofs.flat_map(|it| &it.servers));
+        let liars = convicted(world, entry, reports);
         let is_sound = |it: &ServerId| !liars.contains(it) && !world.edition().is_retired(*it);
         let count = |group: &GroupReport| group.progress(world).map_or(0, |it| it.entities);
         Self {

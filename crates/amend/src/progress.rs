@@ -205,6 +205,7 @@ mod tests {
                     Some(Report {
                         replicas,
                         council: Some(Standing::Voting),
+                        caught_up_ticks: 0,
                         convictions,
                         lapsed,
                         false_evidence,
@@ -224,7 +225,15 @@ mod tests {
         let edition = world.edition().id();
         let replicas = vec![ReplicaStatus { standing, edition, ..replica_status(9, 0) }];
         let (council, convictions, lapsed, false_evidence, full_links) = Default::default();
-        let report = Report { replicas, council, convictions, lapsed, false_evidence, full_links };
+        let report = Report {
+            replicas,
+            council,
+            caught_up_ticks: 0,
+            convictions,
+            lapsed,
+            false_evidence,
+            full_links,
+        };
         (ServerId(server), Some(report))
     }
 
@@ -291,6 +300,7 @@ mod tests {
                 let report = Report {
                     replicas,
                     council: Some(Standing::Voting),
+                    caught_up_ticks: 0,
                     convictions,
                     false_evidence: 0,
                     lapsed: Vec::new(),

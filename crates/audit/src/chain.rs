@@ -6,7 +6,6 @@ use baton_protocol::*;
 
 use crate::{
     Breach, Conviction,
-    evidence::FORK,
     log::{Log, Site},
 };
 
@@ -133,7 +132,8 @@ impl Chain {
         let edition = world.edition_named(header.edition).expect("the commit has been verified");
         let seats = edition.group(header.region).iter().enumerate();
         let servers = seats.filter(|(seat, _)| both >> seat & 1 == 1).map(|(_, server)| *server);
-        let conviction = Conviction::new(world, FORK, header.region, servers.collect());
+        let conviction =
+            Conviction::new(world, OffenceKind::Fork, header.region, servers.collect());
         conviction.report_fork(header, log);
         if !self.forks.contains(&conviction) {
             self.forks.push(conviction);

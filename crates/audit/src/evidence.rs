@@ -12,14 +12,15 @@ pub const FORK: &str = "fork";
 impl Conviction {
     pub(crate) fn new(
         world: &World,
-        offence: &'static str,
+        kind: OffenceKind,
         region: RegionId,
         servers: Vec<ServerId>,
     ) -> Self {
         let agencies = servers
             .iter()
             .map(|s| world.edition().agency(world.edition().agency_of(*s)).name.clone());
-        Self { offence, region, agencies: agencies.collect(), servers }
+        let (offence, meaning) = (kind.name(), kind.meaning());
+        Self { offence, meaning, region, agencies: agencies.collect(), servers }
     }
 
     /// Reports a fork as a violation. Other lies are only noted, since a group tolerates them, but

@@ -162,6 +162,8 @@ impl AddAssign for Tally {
 pub struct Conviction {
     /// [`Evidence::name`].
     pub offence: &'static str,
+    /// See [`OffenceKind::meaning`].
+    pub meaning: &'static str,
     pub region: RegionId,
     /// Empty for a fork across two rounds, where an honest seat may have signed both sides.
     pub servers: Vec<ServerId>,

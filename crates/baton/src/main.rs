@@ -4,6 +4,7 @@ mod as_signed;
 mod blueprint;
 mod commands;
 mod connection;
+mod held_edition;
 mod injects;
 mod labels;
 mod loads;

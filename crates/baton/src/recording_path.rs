@@ -12,7 +12,7 @@ use baton_protocol::{AgencyId, Party, World};
 use baton_setup::WorldFolder;
 use serde::Serialize;
 
-use crate::{progress::ProgressLine, world_path::open_world};
+use crate::{held_edition::HeldEdition, progress::ProgressLine, world_path::open_world};
 
 /// Says that a recording has no end, and how much of it could not be read.
 pub fn cut_short_note(unread_bytes: u64) -> String {
@@ -67,6 +67,8 @@ pub struct RecordingPath {
     /// Believe the world file that is in the recording, in place of --world
     #[arg(long)]
     its_own_world: bool,
+    #[command(flatten)]
+    edition: HeldEdition,
 }
 
 /// A recording, with the reader's world and the folder that its file is in.
@@ -82,7 +84,11 @@ pub struct OpenRecording<'a> {
 
 impl RecordingPath {
     pub fn new(folder: PathBuf, others: Vec<PathBuf>, world: PathBuf, its_own_world: bool) -> Self {
-        Self { folder, others, world, its_own_world }
+        Self { folder, others, world, its_own_world, edition: HeldEdition::default() }
+    }
+
+    pub fn is_held_to_an_edition(&self) -> bool {
+        self.edition.is_named()
     }
 
     pub fn open(&self) -> Result<OpenRecording<'_>> {
@@ -96,6 +102,7 @@ impl RecordingPath {
             && is_recording(&self.folder)
             && self.folder.canonicalize().ok() == self.world.canonicalize().ok();
         ensure!(self.its_own_world || !is_inside, "this folder is the recording: {advice}");
+        self.edition.number_in(&world)?;
         let mut ours = home.own_agencies(&world);
         ours.retain(|agency| home.read_key(&world, Party::Agency(*agency)).is_ok());
         let line = ProgressLine::new();

@@ -3,6 +3,7 @@
 mod certificate;
 mod clock;
 mod council;
+mod edition;
 mod entity;
 mod event;
 mod recorders;
@@ -14,6 +15,7 @@ use baton_protocol::{AgencyId, FullLink, ServerId, World};
 pub use certificate::CertificateView;
 pub use clock::{ClockView, PlannedSpeed, utc};
 pub use council::CouncilRow;
+pub use edition::EditionView;
 pub use entity::EntityView;
 pub use event::EventView;
 pub use recorders::{RecorderView, RecordersView};
@@ -21,7 +23,7 @@ use serde::Serialize;
 pub use world::WorldView;
 
 /// A server is always named with its agency, since that is who answers for it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct ServerView {
     server: ServerId,
     agency: String,

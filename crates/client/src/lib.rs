@@ -72,7 +72,7 @@ pub use mirror::{Frozen, Mirror};
 pub use options::Options;
 pub use present::Present;
 pub use reckoning::Reckoning;
-pub use report::{Conviction, Report};
+pub use report::{Conviction, Report, convicted};
 pub use reporting::{KeyHolder, KeyRow, RowFailure, Statement, Tally, Terms};
 pub use session::{KeyFinder, Session};
 pub use status::{Alarms, GroupReport, GroupStall, Progress};

@@ -14,11 +14,13 @@ pub struct Report {
     pub replicas: Vec<ReplicaStatus>,
     /// What it says of its seat in the council, unproven.
     pub council: Option<Standing>,
-    /// The server's evidence that passed verification.
+    /// See [`ServerStatus::caught_up_ticks`]. Unproven.
+    pub caught_up_ticks: u32,
+    /// The server's evidence that passed verification, without those who have been pardoned.
     pub convictions: Vec<Conviction>,
-    /// The region and the proposer of each false block whose proof it holds, if that needs the word of a
-    /// server that has since left. Unproven, since a retired key could have signed it.
-    pub lapsed: Vec<(RegionId, ServerId)>,
+    /// The region of each proof that cannot be verified, because retired keys could have signed it. The
+    /// server is the one that it accuses of a false block, which may be honest.
+    pub lapsed: Vec<(RegionId, Option<ServerId>)>,
     /// How many pieces of its evidence failed verification.
     pub false_evidence: usize,
     /// The links that it says are full, unproven.
@@ -29,6 +31,26 @@ pub struct Report {
 pub struct Conviction {
     pub evidence: Evidence,
     pub servers: Vec<ServerId>,
+}
+
+impl Conviction {
+    /// What a checked proof still convicts of, unless all whom it names have been pardoned.
+    pub fn by(evidence: Evidence, world: &World) -> Option<Self> {
+        let servers = evidence.standing_offences(world).iter().map(|it| it.server).collect();
+        (!evidence.is_pardoned(world)).then_some(Self { evidence, servers })
+    }
+}
+
+/// The servers that stand convicted: those that the council has logged, and those against which a report
+/// holds a proof. So a council that has halted hides nothing.
+pub fn convicted(
+    world: &World,
+    entry: &ClockEntry,
+    reports: &[(ServerId, Option<Report>)],
+) -> BTreeSet<ServerId> {
+    let proofs = reports.iter().flat_map(|(_, report)| report).flat_map(|it| &it.convictions);
+    let logged = entry.annex.convictions.standing(world).map(|it| it.server);
+    proofs.flat_map(|it| it.servers.iter().copied()).chain(logged).collect()
 }
 
 impl Report {
@@ -59,15 +81,16 @@ impl Report {
         let (mut convictions, mut lapsed, mut false_evidence) = (Vec::new(), Vec::new(), 0);
         for evidence in status.evidence {
             match evidence.verify(verifier) {
-                Ok(servers) => convictions.push(Conviction { evidence, servers }),
+                Ok(_) => convictions.extend(Conviction::by(evidence, verifier.world())),
                 // It may have been true when the server took it.
-                Err(ProofError::Retired) => lapsed.extend(accused(verifier.world(), &evidence)),
+                Err(ProofError::Retired) => lapsed.push(accused(verifier.world(), &evidence)),
                 Err(_) => false_evidence += 1,
             }
         }
         Self {
             replicas: status.replicas,
             council: status.council,
+            caught_up_ticks: status.caught_up_ticks,
             false_evidence,
             convictions,
             lapsed,
@@ -76,10 +99,9 @@ impl Report {
     }
 }
 
-fn accused(world: &World, evidence: &Evidence) -> Option<(RegionId, ServerId)> {
-    let Evidence::FalseBlock { proposal, .. } = evidence else { return None };
-    let Vote { edition, region, .. } = proposal.vote;
-    Some((region, world.edition_named(edition)?.server_at(region, proposal.seat)?))
+fn accused(world: &World, evidence: &Evidence) -> (RegionId, Option<ServerId>) {
+    let proposer = evidence.offences(world).pop().filter(|it| it.kind == OffenceKind::FalseBlock);
+    (evidence.region(), proposer.map(|it| it.server))
 }
 
 #[cfg(test)]
@@ -97,6 +119,7 @@ mod tests {
             server: ServerId(0),
             replicas,
             council: None,
+            caught_up_ticks: 0,
             evidence: Vec::new(),
             full_links: Vec::new(),
         };
@@ -117,17 +140,30 @@ mod tests {
         let verifier = &mut Verifier::new(fixture.world.clone());
         verifier.learn(fixture.enact(fixture.bill(amendment, &[0, 1]))).unwrap();
         let (server, replicas, full_links) = (ServerId(3), Vec::new(), Vec::new());
-        let status = ServerStatus { server, replicas, council: None, evidence, full_links };
+        let status = ServerStatus {
+            server,
+            replicas,
+            council: None,
+            caught_up_ticks: 0,
+            evidence,
+            full_links,
+        };
         let Report { convictions, lapsed, .. } = Report::check(server, status, verifier);
-        assert_eq!((convictions, lapsed), (vec![], vec![(RegionId(0), ServerId(1))]));
+        assert_eq!((convictions, lapsed), (vec![], vec![(RegionId(0), Some(ServerId(1)))]));
     }
 
     #[test]
     fn a_full_link_is_named_once_and_leads_to_a_server_that_exists() {
         let to = |server| (FullLink::To(ServerId(server)), 9);
         let (replicas, evidence, full_links) = (Vec::new(), Vec::new(), [3, 4, 3].map(to).into());
-        let status =
-            ServerStatus { server: ServerId(0), replicas, council: None, evidence, full_links };
+        let status = ServerStatus {
+            server: ServerId(0),
+            replicas,
+            council: None,
+            caught_up_ticks: 0,
+            evidence,
+            full_links,
+        };
         let verifier = &mut Verifier::new(Fixture::grid(2, 1, 1).world);
         assert_eq!(Report::check(ServerId(0), status, verifier).full_links, [to(3)]);
     }

@@ -2,7 +2,6 @@
 //! for the log.
 
 use std::{
-    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,6 +13,7 @@ use tokio::sync::Mutex;
 use crate::{
     api::{self, Health, clock, outgoing},
     error::Result,
+    offences::Offences,
 };
 
 /// Everyone who asks within this time of a survey's beginning shares it.
@@ -28,8 +28,7 @@ pub struct Surveyor(Mutex<Memory>);
 #[derive(Default)]
 struct Memory {
     last: Option<(Instant, Arc<api::Status>)>,
-    /// When each offence was first seen. A liar stays named when those who caught it have restarted.
-    evidence: BTreeMap<(RegionId, &'static str, Vec<ServerId>), Tick>,
+    offences: Offences,
     alarms: Alarms,
 }
 
@@ -57,7 +56,8 @@ impl Surveyor {
         let time = client.time().earlier(&client.schedule(), asked.elapsed());
         let due = time.tick;
         let offered = reports.iter().flat_map(|(_, report)| report).flat_map(|r| &r.convictions);
-        offered.chain(&own_convictions(client)).for_each(|it| memory.note(it, due));
+        offered.chain(&own_convictions(client)).for_each(|it| memory.offences.note(world, it, due));
+        memory.offences.follow(world, client.clock().entry(world), due);
 
         let news = memory.alarms.update(world, &reports, &unread);
         news.iter().for_each(|news| tracing::warn!("{news}"));
@@ -69,9 +69,6 @@ impl Surveyor {
         }
 
         let silent = reports.iter().filter(|(it, report)| report.is_none() && !unread.contains(it));
-        let evidence = memory.evidence.iter().map(|((region, offence, by), seen)| {
-            outgoing::evidence(world, (*region, offence), by, *seen)
-        });
         let status = Arc::new(api::Status {
             tick_due: due.0,
             unix_ms: (time.unix_us / 1_000) as u64,
@@ -81,28 +78,18 @@ impl Surveyor {
             regions: regions(world, (due, time.phase), &reports, &unread),
             behind_with: outgoing::servers(world, &unread),
             unreachable: silent.map(|(server, _)| outgoing::server(world, *server)).collect(),
-            evidence: evidence.collect(),
+            evidence: memory.offences.shown(world),
         });
         memory.last = Some((asked, status.clone()));
         Ok(status)
     }
 }
 
-impl Memory {
-    fn note(&mut self, Conviction { evidence, servers }: &Conviction, due: Tick) {
-        let (region, offence) = (evidence.region(), evidence.name());
-        self.evidence.entry((region, offence, servers.clone())).or_insert_with(|| {
-            tracing::warn!(%region, offence, ?servers, "servers are proven to have lied");
-            due
-        });
-    }
-}
-
 /// The forks that the gateway's own client has come across.
 fn own_convictions(client: &Client) -> Vec<Conviction> {
     let convict = |evidence: Evidence| {
-        let servers = evidence.verify(&mut Verifier::new(client.world().clone())).ok()?;
-        Some(Conviction { evidence, servers })
+        evidence.verify(&mut Verifier::new(client.world().clone())).ok()?;
+        Conviction::by(evidence, client.world())
     };
     client.forks().into_iter().filter_map(convict).collect()
 }
@@ -215,6 +202,7 @@ mod tests {
             ReplicaStatus { leader: Seat(leader), entities, ..replica_status(tick, held) };
         Some(Report {
             council: Some(Standing::Voting),
+            caught_up_ticks: 0,
             replicas: vec![replica; 3],
             convictions: Vec::new(),
             false_evidence: 0,

@@ -66,6 +66,8 @@ pub enum Clause {
     Retire(ServerId),
     /// Blocks are played by the rules of format 11 from now on. Only an older world needs it.
     Format11,
+    /// Nothing that the server has signed under an earlier edition convicts it any more.
+    Pardon(ServerId),
 }
 
 /// What agencies sign.

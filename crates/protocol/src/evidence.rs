@@ -6,9 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
 
-/// A run numbers its flushes in turn, from its start's time in microseconds. No two starts are this close.
-const ONE_RUN: u64 = 10_000;
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
     /// One seat signed two different votes for the same step of the same round.
@@ -28,67 +25,75 @@ impl Evidence {
         }
     }
 
-    pub fn name(&self) -> &'static str {
+    pub fn kind(&self) -> OffenceKind {
         match self {
-            Self::Equivocation(_) => "equivocation",
-            Self::FalseBlock { .. } => "false block",
-            Self::Fork(_) => "fork",
+            Self::Equivocation(_) => OffenceKind::Equivocation,
+            Self::FalseBlock { .. } => OffenceKind::FalseBlock,
+            Self::Fork(_) => OffenceKind::Fork,
         }
     }
 
-    /// Whether it is two votes from different runs of their server, as a trusted disk leaves though it
-    /// never lies. A liar can imitate that.
-    pub fn may_be_forgetting(&self) -> bool {
-        matches!(self, Self::Equivocation(pair) if pair[0].seal.sequence.abs_diff(pair[1].seal.sequence) > ONE_RUN)
+    pub fn name(&self) -> &'static str {
+        self.kind().name()
     }
 
-    /// Whether a proof that was verified at this time has since lost its worth. A server that was away during
-    /// an amendment may have taken an accusation by a key that was already retired. So a false block stays
-    /// proven only if more than f of its accusers still had their seats then.
-    pub fn has_lapsed(&self, world: &World, verified_us: i64) -> bool {
-        let Self::FalseBlock { proposal, accusers } = self else { return false };
-        let Vote { edition, region, .. } = proposal.vote;
-        let Some(then) = world.edition_named(edition) else { return false };
-        let later = world.amendments_after(edition).find(|it| it.time_us() > Some(verified_us));
-        let seated = later.and_then(|it| world.edition_named(it.bill.amendment.amends));
-        let seated = seated.unwrap_or(world.edition());
-        let stays = |(seat, _): &&(Seat, Seal)| {
-            then.server_at(region, *seat) == seated.server_at(region, *seat)
-        };
-        accusers.iter().filter(stays).count() <= world.f()
-    }
-
-    /// Checks the proof, and names the servers that it convicts.
-    ///
-    /// A fork counts only until its region's seats are changed, and a false block while more than f accusers
-    /// keep theirs. Each is then [`ProofError::Retired`]. One retired key and f liars could otherwise frame an
-    /// honest proposer, or forge a rival to an old header and so freeze the region's borders.
+    /// Checks the proof, and names the servers that it shows to be guilty, pardoned or not.
+    /// It is [`ProofError::Retired`] unless it [is verifiable](Evidence::is_verifiable).
     pub fn verify(&self, verifier: &mut Verifier) -> Result<Vec<ServerId>, ProofError> {
         let holds = |condition: bool| condition.then_some(()).ok_or(ProofError::WrongContent);
-        let (vote, seats) = match self {
+        match self {
             Self::Equivocation(pair) => {
                 let [a, b] = &**pair;
                 holds(a.seat == b.seat && a.vote.shares_slot_with(&b.vote) && a.vote != b.vote)?;
                 verifier.vote(a).and(verifier.vote(b))?;
-                (a.vote, vec![a.seat])
             }
             Self::FalseBlock { proposal, accusers } => {
                 holds(matches!(proposal.vote.kind, VoteKind::Proposal { .. }))?;
                 verifier.vote(proposal)?;
                 let accusation = Vote { kind: VoteKind::Accusation, ..proposal.vote };
                 verifier.seals(&accusation, accusers, verifier.world().f() + 1)?;
-                if self.has_lapsed(verifier.world(), i64::MAX) {
-                    return Err(ProofError::Retired);
-                }
-                (proposal.vote, vec![proposal.seat])
             }
             Self::Fork([a, b]) => {
                 holds(a.header.rivals(&b.header))?;
                 verifier.certificate(a).and(verifier.certificate(b))?;
-                verifier.require_newest(a.header.region, a.header.edition.min(b.header.edition))?;
-                // Seats are convicted only if both certificates are from one round, since an honest
-                // seat may precommit different blocks in different rounds. Otherwise the fork is
-                // proven, but these two certificates do not say who caused it.
+            }
+        }
+        let world = verifier.world();
+        self.is_verifiable(world).then_some(()).ok_or(ProofError::Retired)?;
+        Ok(self.offences(world).iter().map(|it| it.server).collect())
+    }
+
+    /// V1: a fork counts only until its region's seats are changed, and a false block while more than f
+    /// accusers keep theirs. One retired key and f liars could otherwise frame an honest proposer, or forge
+    /// a rival to an old header and so freeze the region's borders. The signatures must have been checked.
+    pub fn is_verifiable(&self, world: &World) -> bool {
+        let newest = world.edition();
+        match self {
+            Self::Equivocation(_) => true,
+            Self::FalseBlock { proposal, accusers } => {
+                let Vote { edition, region, .. } = proposal.vote;
+                let Some(then) = world.edition_named(edition) else { return false };
+                let stays = |(seat, _): &&(Seat, Seal)| {
+                    then.server_at(region, *seat) == newest.server_at(region, *seat)
+                };
+                accusers.iter().filter(stays).count() > world.f()
+            }
+            Self::Fork([a, b]) => {
+                let edition = a.header.edition.min(b.header.edition);
+                newest.roster_age(a.header.region, edition) == RosterAge::Present
+            }
+        }
+    }
+
+    /// What it says of each server, if it is true.
+    pub fn offences(&self, world: &World) -> Vec<Offence> {
+        let (vote, seats) = match self {
+            Self::Equivocation(pair) => (pair[0].vote, vec![pair[0].seat]),
+            Self::FalseBlock { proposal, .. } => (proposal.vote, vec![proposal.seat]),
+            // Seats are guilty only if both certificates are from one round, since an honest seat may
+            // precommit different blocks in different rounds. Otherwise the fork is proven, but these
+            // two certificates do not say who caused it.
+            Self::Fork([a, b]) => {
                 let same_round = a.vote().shares_slot_with(&b.vote());
                 let signed_b =
                     |seat: &Seat| b.certificate.seals.iter().any(|(other, _)| other == seat);
@@ -96,6 +101,22 @@ impl Evidence {
                 (a.vote(), seats.filter(|s| same_round && signed_b(s)).collect())
             }
         };
-        seats.into_iter().map(|seat| verifier.seated(&vote, seat)).collect()
+        let (kind, region, edition) = (self.kind(), self.region(), vote.edition);
+        let server = |seat| world.edition_named(edition)?.server_at(vote.region, seat);
+        let servers = seats.into_iter().filter_map(server);
+        servers.map(|server| Offence { server, kind, region, edition }).collect()
+    }
+
+    /// V1 and V3: the offences of which a proof that was once checked still convicts.
+    pub fn standing_offences(&self, world: &World) -> Vec<Offence> {
+        let mut offences = self.offences(world);
+        offences.retain(|it| self.is_verifiable(world) && !it.is_pardoned(world.edition()));
+        offences
+    }
+
+    /// Whether it names some server, and each that it names has been pardoned.
+    pub fn is_pardoned(&self, world: &World) -> bool {
+        let offences = self.offences(world);
+        !offences.is_empty() && offences.iter().all(|it| it.is_pardoned(world.edition()))
     }
 }

@@ -41,6 +41,8 @@ pub enum Flaw {
     LeaverGoesEarly,
     /// The higher entry is the newer, whichever council has certified it.
     RankByHeight,
+    /// A disk that is lost after the handover is not held to the new edition by its operator.
+    NotHeldToEdition,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +99,8 @@ struct Server {
     next_edition: Edition,
     /// It votes only above this height. `None` if it may have forgotten votes.
     fence: Option<u8>,
+    /// The first council that can let it rejoin.
+    rejoins_from: Edition,
     was_wiped: bool,
 }
 
@@ -186,7 +190,8 @@ impl Council {
             true => height > server.height,
             false => (edition, height) > (server.edition, server.height),
         };
-        let fence = server.fence.or(is_listed.then_some(height));
+        let fence =
+            server.fence.or((is_listed && edition >= server.rejoins_from).then_some(height));
         is_newer.then(|| *server = Server { edition, height, next_edition, fence, ..*server })
     }
 
@@ -241,7 +246,9 @@ impl Model for Council {
                 state.was_misled |= before.servers[me].edition == Edition::New;
             }
             Step::Wipe => {
-                state.servers[me] = Server { was_wiped: true, ..self.empty_disk() };
+                let is_held = !state.has_leaver && !self.has(Flaw::NotHeldToEdition);
+                let rejoins_from = if is_held { Edition::New } else { Edition::Old };
+                state.servers[me] = Server { was_wiped: true, rejoins_from, ..self.empty_disk() };
                 state.wipes_left -= 1;
                 for proposal in state.proposals.iter_mut().flatten().flatten() {
                     proposal.entry.rejoins[me] &= self.has(Flaw::StaleNonce);

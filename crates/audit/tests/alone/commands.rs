@@ -250,9 +250,10 @@ fn only_an_agency_that_is_declared_unrecorded_may_command_without_an_offer() {
     story.at(WEST, 11, applied(1)).and([Entry::Unrecorded(OWNER)]).breaks(&[(AppliedTwice, "")]);
 }
 
+/// The agency may have reused the id, or colluders replayed the command. The blocks are the same.
 #[test]
-#[should_panic(expected = "known issue K15")]
-fn a_watcher_tells_a_command_that_was_replayed_later_from_a_reused_id() {
+fn a_watcher_lists_a_repeated_id_and_says_that_it_has_not_seen_what_was_sent() {
     let again = story().at(WEST, 10, applied(1)).at(WEST, 20, applied(1));
-    assert!(watched(&again).passes().reused_ids.is_empty(), "known issue K15");
+    let findings = watched(&again).passes();
+    assert_eq!((findings.reused_ids.len(), findings.coverage), (1, Coverage::Passive));
 }

@@ -190,7 +190,8 @@ impl Amend {
     fn draft(&self, client: &Client, what: &Drafting) -> Result<Draft> {
         let (world, reports) = (client.world(), self.survey(client)?);
         let change = what.change(world, &self.connection.folder()?)?;
-        let draft = change.draft(world, &Conditions::new(world, &reports))?;
+        let conditions = Conditions::new(world, client.clock().entry(world), &reports);
+        let draft = change.draft(world, &conditions)?;
         check_addresses(world, &draft, &reports).context(REFUSED)?;
         Ok(draft)
     }

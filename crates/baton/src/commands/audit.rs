@@ -3,7 +3,9 @@
 use std::{fmt, process::ExitCode};
 
 use anyhow::{Result, ensure};
-use baton_audit::{Breach, CommandCounts, Coverage, Findings, HandoffCounts, audit_recording};
+use baton_audit::{
+    Breach, CommandCounts, Conviction, Coverage, Findings, HandoffCounts, audit_recording,
+};
 use baton_console::OutcomeUnknown;
 use baton_protocol::Hash;
 use serde::Serialize;
@@ -11,6 +13,7 @@ use serde::Serialize;
 use crate::{
     output::{Output, exit_code, listed},
     recording_path::{RecordingPath, cut_short_note},
+    view::EditionView,
 };
 
 /// Check a recording against the promises, trusting only your own world file
@@ -33,6 +36,9 @@ pub struct Audit {
 #[derive(Serialize)]
 struct Audited {
     world: Hash,
+    /// The newest that the reader's folder or the recording has. Later ones may have retired its keys.
+    edition: EditionView,
+    is_held_to_an_edition: bool,
     #[serde(flatten)]
     findings: Findings,
 }
@@ -42,7 +48,12 @@ impl Audit {
         let recording = self.recording.open()?;
         let findings = audit_recording(recording.world.clone(), recording.source())?;
         recording.line.erase();
-        let audited = Audited { world: recording.world.id(), findings };
+        let audited = Audited {
+            world: recording.world.id(),
+            edition: EditionView::of(recording.world.edition()),
+            is_held_to_an_edition: self.recording.is_held_to_an_edition(),
+            findings,
+        };
         self.output.show(&audited)?;
         let is_open = !audited.findings.ok && !audited.findings.shows_a_breach();
         ensure!(!is_open, OutcomeUnknown("the recording cannot be checked in full".into()));
@@ -52,7 +63,7 @@ impl Audit {
 
 impl fmt::Display for Audited {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { world, findings } = self;
+        let Self { world, findings, .. } = self;
         let Findings { start_tick, ticks_checked, entities, checkpoints, snapshots, .. } = findings;
         let HandoffCounts { done, refused, abandoned, open_at_end, .. } = findings.handoffs;
         writeln!(f, "world\t{world}")?;
@@ -77,12 +88,13 @@ impl fmt::Display for Audited {
             let culprits = proof.servers.iter().zip(&proof.agencies);
             let culprits =
                 listed(culprits.map(|(server, agency)| format!("server {server} ({agency})")));
-            writeln!(f, "evidence\t{} in region {}: {culprits}", proof.offence, proof.region)?;
+            let Conviction { offence, region, meaning, .. } = proof;
+            writeln!(f, "evidence\t{offence} in region {region}: {culprits}; {meaning}")?;
         }
         if findings.lapsed_evidence > 0 {
             write!(
                 f,
-                "evidence\t{} of a fork or a false block not weighed: ",
+                "evidence\t{} of a fork or a false block cannot be verified: ",
                 findings.lapsed_evidence
             )?;
             writeln!(
@@ -99,7 +111,8 @@ impl fmt::Display for Audited {
         if findings.cut_short {
             write!(f, "\n{}", cut_short_note(findings.unread_bytes))?;
         }
-        self.write_verdict(f)
+        self.write_verdict(f)?;
+        self.write_scope(f)
     }
 }
 
@@ -131,11 +144,28 @@ impl Audited {
         writeln!(f, "\nThe promises about entities, handoffs and blocks held {ticks}.")?;
         match coverage {
             Coverage::Complete => writeln!(f, "So did those about commands."),
-            Coverage::Passive => writeln!(
+            Coverage::Passive => Ok(()),
+        }
+    }
+
+    /// What no recording can show, whatever the verdict.
+    fn write_scope(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.findings.coverage == Coverage::Passive {
+            writeln!(
                 f,
                 "Not checked: that each command which took effect was sent, and that none which was \
-                 acknowledged is lost. A recorder does not see commands being sent."
-            ),
+                 acknowledged is lost. A recorder does not see commands being sent, so commands' \
+                 origin was not checked."
+            )?;
         }
+        writeln!(f, "This verdict goes by {}.", self.edition)?;
+        if !self.is_held_to_an_edition {
+            writeln!(
+                f,
+                "If the world has been amended since, retired keys could have forged the recording. \
+                 For one that somebody else made, give --edition the id that `baton status` prints."
+            )?;
+        }
+        Ok(())
     }
 }

@@ -20,6 +20,7 @@ use baton_transport::{Endpoint, now};
 use signal_hook::consts::SIGXFSZ;
 
 use crate::{
+    held_edition::HeldEdition,
     monitor::Monitor,
     output::say,
     own_server::{HistoryBudget, OwnServer, ServerPaths},
@@ -33,7 +34,8 @@ Example:
   baton serve --world ours --key ours/keys/fire.server-0.key --data /var/lib/baton
 
 It prints a line when it is listening, and logs to standard error. With an empty data folder it
-rejoins from its peers: that is how a lost disk is replaced. See docs/operating.md.")]
+rejoins from its peers: that is how a lost disk is replaced. Then also give --edition, with the id
+that `baton status` printed when `baton amend status` last exited with 0. See docs/operating.md.")]
 pub struct Serve {
     #[command(flatten)]
     server: ServerPaths,
@@ -50,6 +52,8 @@ pub struct Serve {
     metrics: Option<SocketAddr>,
     #[command(flatten)]
     history: HistoryBudget,
+    #[command(flatten)]
+    edition: HeldEdition,
     /// Where it keeps the counter that shows whether its disk is old. A snapshot of the data should
     /// not include it [default: the key's folder]
     #[arg(long, env = "BATON_COUNTER", value_name = "FOLDER")]
@@ -95,6 +99,7 @@ impl Serve {
         };
         keep_amendments_off_the_disk(&server, &counter_folders.lasting);
         let (world, name) = (&server.world, server.name());
+        let edition = self.edition.number_in(world)?;
         let public = &world.edition().server(server.id).address;
         let address = self.listen.unwrap_or_else(|| local_side(public));
         let endpoint = Endpoint::new(world.clone(), &server.key, Some(address))?;
@@ -129,6 +134,7 @@ impl Serve {
         if self.one_vote {
             node.vote_once();
         }
+        node.hold_to(edition);
         // A leaver still has the regions that have yet to hand its seats over.
         let regions = node.status().replicas.len();
         tracing::info!(world = %world.id(), %address, regions, "{name} has started");

@@ -95,6 +95,11 @@ impl TrustDisk {
                 say(format!("in the council, a trusted seat must hear {seats} such seats"))?;
             }
         }
+        say(format!(
+            "if `baton status` then names it as a liar for signing twice, have it pardoned: \
+             `baton amend propose pardon {}`",
+            server.id
+        ))?;
         Ok(ExitCode::SUCCESS)
     }
 

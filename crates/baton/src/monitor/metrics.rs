@@ -152,12 +152,16 @@ impl Metrics<'_> {
     fn incidents(&self, reading: &Reading) {
         let labels = ["server", "agency", "offence"];
         let proofs = self.gauge("evidence", "Proofs of misbehaviour, by culprit", &labels);
-        let mut verifier = Verifier::new(self.world.clone());
-        for evidence in &reading.status.evidence {
-            for culprit in evidence.verify(&mut verifier).unwrap_or_default() {
-                let labels = [culprit.to_string(), self.agency(culprit), evidence.name().into()];
-                proofs.with_label_values(&labels).inc();
+        let proven = reading.status.evidence.iter().flat_map(|it| it.standing_offences(self.world));
+        let mut offences = Vec::from_iter(proven);
+        for logged in reading.clock.entry(self.world).annex.convictions.standing(self.world) {
+            if offences.iter().all(|it| it.server != logged.server) {
+                offences.push(logged);
             }
+        }
+        for Offence { server, kind, .. } in offences {
+            let labels = [server.to_string(), self.agency(server), kind.name().into()];
+            proofs.with_label_values(&labels).inc();
         }
         let paths = self.counter("paths_total", "How often each rarer path was taken", "path");
         for path in Path::iter() {

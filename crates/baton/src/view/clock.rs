@@ -33,6 +33,8 @@ pub struct ClockView {
     /// The schedule's number. Number 0 is the world file's own, and has no signers.
     schedule: u64,
     pub signers: Vec<String>,
+    /// The ticks that fell due at once, because the council decided the last change after its time.
+    caught_up_ticks: u32,
     /// No command can change the clock, so none is advised.
     #[serde(skip)]
     lacks_council: bool,
@@ -115,12 +117,13 @@ impl ClockView {
             planned_speeds: schedule.planned_speeds(unix_us).map(Into::into).collect(),
             schedule: schedule.number(),
             signers: signers.map(|agency| agency_name(world, agency)).collect(),
+            caught_up_ticks: 0,
             lacks_council: false,
         }
     }
 
     pub fn with_council(self, council: &CouncilRow) -> Self {
-        Self { lacks_council: !council.quorum, ..self }
+        Self { lacks_council: !council.quorum, caught_up_ticks: council.caught_up_ticks(), ..self }
     }
 }
 
@@ -142,6 +145,10 @@ impl fmt::Display for ClockView {
             "the world is {phase}, at tick {tick} ({hours}:{minutes:02}:{:02})",
             seconds % 60
         )?;
+        if self.caught_up_ticks > 0 {
+            let ticks = self.caught_up_ticks;
+            write!(f, "\nthe last change was decided late: {ticks} ticks were caught up")?;
+        }
         if let Some(from) = &self.runs_from {
             match phase {
                 Phase::Interrupted => write!(f, "\nit runs from {from}, and catches up")?,

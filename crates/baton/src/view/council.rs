@@ -12,6 +12,9 @@ use super::ServerView;
 pub struct CouncilRow {
     /// Without one the clock cannot be changed, and the regions stop when their lease ends.
     pub quorum: bool,
+    /// The leap that more seats than may lie have each seen. The clock's view shows it.
+    #[serde(skip)]
+    caught_up_ticks: u32,
     seats: Vec<CouncilSeat>,
 }
 
@@ -25,18 +28,28 @@ struct CouncilSeat {
 
 impl CouncilRow {
     pub fn new(world: &World, council: &Council, reports: &[(ServerId, Option<Report>)]) -> Self {
+        let report = |server: &ServerId| reports.iter().find(|(id, _)| id == server)?.1.as_ref();
         let seat = |server: &ServerId| {
-            let report = reports.iter().find(|(id, _)| id == server).and_then(|it| it.1.as_ref());
-            let standing = report.and_then(|report| report.council);
+            let standing = report(server).and_then(|report| report.council);
             CouncilSeat { server: ServerView::new(world, *server), standing }
         };
+        let mut leaps = Vec::from_iter(
+            council.servers().iter().filter_map(report).map(|it| it.caught_up_ticks),
+        );
+        leaps.sort_unstable();
+        let caught_up_ticks = leaps.into_iter().nth_back(council.faults()).unwrap_or(0);
         let seats = Vec::from_iter(council.servers().iter().map(seat));
         // A newcomer that is catching up has only yet to hear that it sits.
         let voters = seats
             .iter()
             .filter_map(|it| it.standing)
             .filter(|it| it.votes() || *it == Standing::CatchingUp);
-        Self { quorum: council.count(voters.map(|it| it == Standing::Doubtful)).is_met(), seats }
+        let quorum = council.count(voters.map(|it| it == Standing::Doubtful)).is_met();
+        Self { quorum, caught_up_ticks, seats }
+    }
+
+    pub fn caught_up_ticks(&self) -> u32 {
+        self.caught_up_ticks
     }
 
     /// The doubtful seats, if the council would have a quorum but for their doubt and its lost disks.

@@ -164,6 +164,7 @@ fn a_recording_is_read_against_the_readers_own_world_and_the_audit_says_what_it_
     assert!(
         verdict.contains("blocks held from tick 0 to") && verdict.contains("Not checked: that")
     );
+    assert!(verdict.contains("commands' origin was not checked"), "{verdict}");
     assert!(!verdict.contains("Every promise") && !verdict.contains("0 lost"), "{verdict}");
 
     let lines = ["audit kept", "custody 0 kept", "export kept a.parquet", "branch kept again"];

@@ -74,6 +74,7 @@ mod tests {
             let report = Report {
                 replicas,
                 council: None,
+                caught_up_ticks: 0,
                 convictions: Vec::new(),
                 false_evidence: 0,
                 lapsed: Vec::new(),

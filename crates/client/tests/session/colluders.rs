@@ -360,8 +360,8 @@ fn a_command_by_a_bare_id_is_refused_if_its_search_sees_two_entities() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K1")]
-fn a_command_of_format_8_that_is_sent_again_changes_only_one_of_two_entities() {
+fn a_command_of_format_8_that_reaches_two_entities_applies_once_to_each_and_its_answer_names_a_region()
+ {
     let mut bench = two_trucks_with(|options| options.first_number = 2);
     let (tick, client) = (bench.tick().next(), ClientId(4));
     let command = Command {
@@ -377,6 +377,13 @@ fn a_command_of_format_8_that_is_sent_again_changes_only_one_of_two_entities() {
     bench.run_ticks(5);
     bench.ask(|session, now| session.send_again(now, issued)).unwrap();
     bench.finish();
-    let effects = bench.history().into_iter().filter(|it| matches!(it.2, Outcome::Applied(_)));
-    assert_eq!(effects.count(), 1, "known issue K1: it changes both");
+    let applied_in = |group: &Group| {
+        let is_applied =
+            |it: &Event| matches!(it, Event::Answered { outcome: Outcome::Applied(_), .. });
+        Vec::from_iter(group.events().filter(|(_, it)| is_applied(it)).map(|(tick, _)| tick))
+    };
+    let ticks = Vec::from_iter(bench.groups.iter().map(applied_in));
+    let answer = bench.answers().last().unwrap();
+    assert!(ticks.iter().all(|it| it.len() <= 1), "{ticks:?}");
+    assert_eq!(ticks[answer.block.region().index()], [answer.tick]);
 }

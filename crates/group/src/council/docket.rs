@@ -7,7 +7,7 @@ use baton_protocol::{
     ServerId, SignedMotion,
 };
 
-use super::{Chamber, bills::Bills, filings::Filings};
+use super::{Chamber, bills::Bills, charges, filings::Filings};
 use crate::tuning::council::{
     BETWEEN_ENTRIES, BETWEEN_REJOINS, NEWCOMERS_AWAITED, PROPOSAL_DELAY, TIME_TOLERANCE,
     TIME_TOLERANCE_ROUNDS, WORD_LASTS,
@@ -93,6 +93,7 @@ impl Docket {
         let (moved_us, _) = chamber.sightings.proof(chamber.world);
         let is_urgent = self.motion.is_some()
             || self.bills.to_enact(chamber).is_some()
+            || !chamber.charges.is_empty()
             || furthest.is_some_and(moves_clock)
             || (is_interrupted && entry.reached_by(moved_us) > entry.reached)
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
@@ -113,6 +114,7 @@ impl Docket {
             act: self.bills.to_enact(chamber).cloned(),
             rejoins: self.rejoins().collect(),
             filings: self.filings.for_agenda(),
+            charges: charges::to_bring(chamber),
         }
     }
 
@@ -147,6 +149,7 @@ impl Docket {
             && agenda.frontier.iter().all(|it| it.verify(chamber.verifier).is_ok())
             && chamber.verifier.sightings(&agenda.sightings).is_ok()
             && Filings::are_sound(chamber, &agenda.filings)
+            && charges::are_sound(chamber, &agenda.charges)
             && agenda.act.iter().all(|it| self.bills.has_checked(it))
             && agenda.motion.iter().all(|it| chamber.verifier.motion(it).is_ok());
         is_sound.then(|| chamber.entry.next(chamber.world, agenda))

@@ -6,6 +6,7 @@
 
 mod ballots;
 mod bills;
+mod charges;
 mod docket;
 mod filings;
 mod message;
@@ -19,9 +20,9 @@ use std::{
 };
 
 use baton_protocol::{
-    AgencyId, Bill, CertifiedEntry, ClockEntry, Council, EditionId, Frontier, Hash, Hashed, Height,
-    Moment, Party, ProofError, Seal, ServerId, Sightings, SignedFiling, SignedMotion, SignedVote,
-    Standing, Tick, Verifier, Vote, World, encoded_len,
+    AgencyId, Bill, CertifiedEntry, ClockEntry, Council, EditionId, Evidence, Frontier, Hash,
+    Hashed, Height, Moment, Party, ProofError, Seal, ServerId, Sightings, SignedFiling,
+    SignedMotion, SignedVote, Standing, Tick, Verifier, Vote, World, encoded_len,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
@@ -46,6 +47,8 @@ pub struct Chamber<'a> {
     /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
     pub overrun: Tick,
     pub sightings: &'a Sightings,
+    /// Checked proofs against servers that the entry has yet to convict.
+    pub charges: &'a [Evidence],
     pub verifier: &'a mut Verifier,
     pub effects: &'a mut Vec<CouncilEffect>,
 }
@@ -106,6 +109,8 @@ pub struct Councillor {
     fence: Fence,
     /// Any vote that we have forgotten is older than an entry that lists this.
     nonce: Hash,
+    /// Only the council of this edition, or a later one, can let us rejoin.
+    rejoins_from: EditionId,
     /// The colleagues that have said that they remember their votes.
     survivors: BTreeSet<ServerId>,
     logged: CouncilVotes,
@@ -128,6 +133,7 @@ impl Councillor {
             me,
             fence,
             nonce,
+            rejoins_from: EditionId::FIRST,
             survivors: BTreeSet::new(),
             logged,
             docket,
@@ -169,8 +175,15 @@ impl Councillor {
     /// Stops voting and asks to rejoin, because the server's disk has been shown to be old. `nonce`
     /// must be fresh.
     pub fn forget_votes(&mut self, chamber: &mut Chamber, nonce: Hash) {
-        *self = Self::new(self.me, Fence::Forgotten, CouncilVotes::default(), nonce);
+        let forgetful = Self::new(self.me, Fence::Forgotten, CouncilVotes::default(), nonce);
+        *self = Self { rejoins_from: self.rejoins_from, ..forgetful };
         chamber.effects.push(CouncilEffect::LogFence(self.fence));
+    }
+
+    /// The operator says that this edition's council has sat. An empty disk cannot know that, and would
+    /// take its nonce from the retired keys of an earlier one.
+    pub fn hold_to(&mut self, edition: EditionId) {
+        self.rejoins_from = edition;
     }
 
     pub fn on_heartbeat(&mut self, now: Moment, from: ServerId) {
@@ -285,7 +298,10 @@ impl Councillor {
         if self.followed.take_if(|(rank, _)| *rank != entry.rank()).is_some() {
             self.sitting = None;
         }
-        if self.must_rejoin() && entry.rejoins.contains(&(self.me, self.nonce)) {
+        if self.must_rejoin()
+            && entry.edition >= self.rejoins_from
+            && entry.rejoins.contains(&(self.me, self.nonce))
+        {
             self.fence = Fence::Above(entry.height);
             chamber.effects.push(CouncilEffect::LogFence(self.fence));
             self.next_word = Moment(0);

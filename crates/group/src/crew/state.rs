@@ -223,6 +223,9 @@ impl State {
     ) -> Result<(), ProofError> {
         let Some(evidence) = evidence else { return Ok(()) };
         let servers = evidence.verify(turn.verifier)?;
+        if self.is_of_a_trusted_disk(turn, &evidence) {
+            return Ok(());
+        }
         let lied_at = match &evidence {
             Evidence::Equivocation(pair) => Some(pair[0].vote.height),
             Evidence::FalseBlock { proposal, .. } => Some(proposal.vote.height),
@@ -244,5 +247,18 @@ impl State {
         }
         turn.outbox.emit(Effect::Convict(evidence, servers));
         Ok(())
+    }
+
+    /// Two votes at the height where the group has halted for lost disks prove no lie against one of those.
+    /// Only its mates can know that, and only now. f liars alone are one too few to feign it.
+    fn is_of_a_trusted_disk(&self, turn: &Turn, evidence: &Evidence) -> bool {
+        let (Evidence::Equivocation(pair), Some(session)) = (evidence, &self.session) else {
+            return false;
+        };
+        let (vote, seat) = (pair[0].vote, pair[0].seat);
+        let anchor = self.patch.running().next();
+        vote.region == turn.me.region
+            && vote.height >= session.consensus.height()
+            && anchor.is_some_and(|it| it.mempool.rejoins.may_be_trusted(seat, turn.me.world.f()))
     }
 }

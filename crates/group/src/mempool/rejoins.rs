@@ -41,6 +41,15 @@ impl Rejoins {
             && !self.doubters.contains(&Role::Mate(seat))
     }
 
+    /// Whether the seat has asked to rejoin, and so have f others that may not vote. The group then goes on
+    /// only if an operator trusts a disk, which may contradict the votes that it has forgotten.
+    pub fn may_be_trusted(&self, seat: Seat, f: usize) -> bool {
+        let others = self.waiting.keys().filter(|from| **from != Role::Mate(seat));
+        let lost = others.filter(|from| matches!(from, Role::Mate(it) if self.is_asking(*it)));
+        self.waiting.get(&Role::Mate(seat)).is_some_and(|(rejoin, _)| rejoin.seat == seat)
+            && lost.count() >= f
+    }
+
     pub fn waiting(&self) -> Vec<Rejoin> {
         self.ours.into_iter().chain(self.waiting.values().map(|(rejoin, _)| *rejoin)).collect()
     }

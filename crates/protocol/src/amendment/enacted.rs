@@ -35,14 +35,6 @@ impl Enacted {
         Some(Arc::new(Self { bill, proof: Enactment::Council(certified.clone()) }))
     }
 
-    /// The council's time of day when it was enacted. A clerk gave none.
-    pub fn time_us(&self) -> Option<i64> {
-        match &self.proof {
-            Enactment::Clerk(..) => None,
-            Enactment::Council(certified) => Some(certified.entry.time_us),
-        }
-    }
-
     /// About the tick at which the world stood when it was enacted.
     pub fn tick(&self, world: &World) -> Tick {
         match &self.proof {

@@ -80,7 +80,9 @@ impl Amendment {
             Clause::AddServer { agency, .. } | Clause::Rekey { agency, .. } => {
                 Some([Some(*agency), None])
             }
-            Clause::Address { server, .. } | Clause::Retire(server) => Some([owner(server), None]),
+            Clause::Address { server, .. } | Clause::Retire(server) | Clause::Pardon(server) => {
+                Some([owner(server), None])
+            }
             Clause::Reseat { region, seat, server } => {
                 Some([edition.server_at(*region, *seat).as_ref().and_then(owner), owner(server)])
             }

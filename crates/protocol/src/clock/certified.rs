@@ -27,6 +27,23 @@ impl CertifiedEntry {
         let entry = Hashed::new(signed.founding.entry(world));
         Ok(Self { entry, proof: EntryProof::Founding(Box::new(signed)) })
     }
+
+    /// Whether this entry outranks the `earlier`, and lacks a motion that the same seats decided there. In
+    /// one log that never happens. So if both are true, more seats than the council bears have lost votes.
+    /// Another council's entry shows nothing, since its keys may have been retired.
+    pub fn undoes(&self, earlier: &Self, world: &World) -> bool {
+        let seats = |it: &Self| match it.proof {
+            EntryProof::Council(_) => {
+                Some(world.edition_named(it.entry.edition)?.council().servers())
+            }
+            EntryProof::Founding(_) => None,
+        };
+        let (old, new) = (&earlier.entry, &self.entry);
+        new.rank() > old.rank()
+            && (new.motions < old.motions
+                || (new.motions == old.motions && new.decision != old.decision))
+            && seats(self).is_some_and(|ours| Some(ours) == seats(earlier))
+    }
 }
 
 impl Hashed<ClockEntry> {

@@ -13,9 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Act, AgencyId, Amendment, Annex, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
-    EditionId, Frontier, Hash, Hashable, Height, Lease, Phase, Recorders, Round, SPANS_MAX,
-    Schedule, ScheduleError, ServerId, Sightings, SignedFiling, SignedMotion, Tick, Vote, VoteKind,
-    World,
+    EditionId, Evidence, Frontier, Hash, Hashable, Height, Lease, Phase, Recorders, Round,
+    SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings, SignedFiling, SignedMotion, Tick,
+    Vote, VoteKind, World,
 };
 
 /// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
@@ -80,6 +80,8 @@ pub struct Agenda {
     pub act: Option<Arc<Act>>,
     pub rejoins: Vec<(ServerId, Hash)>,
     pub filings: Vec<Arc<SignedFiling>>,
+    /// Proofs against servers that the council has yet to convict.
+    pub charges: Vec<Evidence>,
 }
 
 impl Hashable for ClockEntry {
@@ -147,6 +149,8 @@ impl ClockEntry {
             ..self.clone()
         };
         next.annex.recorders = self.recorders_after(world, agenda.filings.iter().map(Arc::as_ref));
+        let sitting = world.edition_named(self.next_edition).expect("this entry has been checked");
+        next.annex.convictions = self.annex.convictions.next(world, sitting, &agenda.charges);
         let frontier =
             agenda.frontier.as_ref().filter(|it| self.heeds(it, time_us)).map(Frontier::tick);
         if let Some(tick) = frontier.filter(|tick| self.allows(*tick, agenda.overrun, time_us)) {

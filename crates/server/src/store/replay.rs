@@ -105,9 +105,8 @@ impl Replay {
                 self.retention.horizons.recall(&self.world, run_began, uptime, extent.place);
             }
             Entry::Recorders(..) => {}
-            Entry::Evidence(evidence, servers) => self.proofs.recall(evidence, servers, i64::MAX),
-            Entry::DatedEvidence(evidence, servers, at) => {
-                self.proofs.recall(evidence, servers, at)
+            Entry::Evidence(evidence, servers) | Entry::DatedEvidence(evidence, servers, _) => {
+                self.proofs.recall(evidence, servers)
             }
             Entry::Stamp(mate, stamp) => self.stamps.recall(mate, stamp),
             Entry::Clock(_) | Entry::Sightings(_) | Entry::Overrun(_) | Entry::Schedule(..) => {

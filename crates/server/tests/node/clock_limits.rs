@@ -1,5 +1,6 @@
 //! Faults at the limit of what the clock bears.
 
+use baton_group::{ClockNews, CouncilMessage};
 use baton_protocol::ClockChange::Pause;
 
 use crate::{cluster::*, crews::*};
@@ -43,19 +44,96 @@ fn a_council_whose_clocks_are_fast_carries_a_change() {
 }
 
 /// The council is cut off until its new log has outgrown the one that the group abroad holds.
-#[test]
-#[should_panic(expected = "known issue K18")]
-fn a_pause_that_another_group_holds_outlasts_a_rollback_of_the_whole_council() {
+fn rolled_back_after(change: ClockChange) -> (Crews, Schedule) {
     let mut crews = Crews::new();
     let old = [0, 1, 2, 3].map(|server| crews.disk(server).files().clone());
-    crews.change(Pause);
+    crews.change(change);
     crews.run_ms(1_000);
-    let paused = crews.last_ticks();
-    assert!(matches!(paused[..], [Some(_)]));
+    let confirmed = crews.entry(4).schedule.clone();
+    assert_eq!(confirmed.number(), 1);
     (0..4).for_each(|server| crews.switch_off(server));
     (0..).zip(old).for_each(|(server, files)| *crews.disk(server).files() = files);
     (0..4).for_each(|server| crews.switch_on(server));
     crews.run_split(30_000, 0..4);
     crews.run_ms(5_000);
-    assert!(!crews.last_ticks().contains(&None), "known issue K18: the pause is lost");
+    (crews, confirmed)
+}
+
+#[test]
+fn servers_that_hold_a_change_which_the_council_has_lost_keep_it_and_stop() {
+    for change in [Pause, ClockChange::Speed(Speed::SLOWEST)] {
+        let (mut crews, confirmed) = rolled_back_after(change);
+        crews.switch_off_for(0, 4..5);
+        crews.run_ms(2_000);
+        let tick = crews.replica(5, ABROAD).tick;
+        crews.run_ms(15_000);
+        assert_eq!(crews.replica(5, ABROAD).tick, tick);
+        let certified = |server| crews.node(server).clock().certified.clone().unwrap();
+        for server in 4..8 {
+            assert_eq!(crews.entry(server).schedule, confirmed);
+            assert!(crews.node(server).clock().interrupted_at.is_some());
+            assert!(certified(0).undoes(&certified(server), &crews.fixture.world));
+        }
+    }
+}
+
+#[test]
+fn they_go_on_once_the_agencies_have_made_more_changes_than_were_lost() {
+    let (mut crews, confirmed) = rolled_back_after(Pause);
+    crews.change(Pause);
+    crews.run_ms(1_000);
+    assert_eq!(crews.entry(4).schedule, confirmed);
+    crews.change(ClockChange::Resume(None));
+    crews.run_ms(10_000);
+    crews.assert_level();
+}
+
+/// The liar shows a true entry from before the pause, and a newer one that lacks a signature.
+#[test]
+fn a_liar_cannot_make_a_server_believe_that_the_council_was_rolled_back() {
+    let mut crews = Crews::new();
+    crews.run_ms(10_000);
+    let old = crews.node(0).clock().certified.clone().unwrap();
+    crews.change(ClockChange::Speed(Speed::REAL));
+    crews.run_ms(1_000);
+    let undoing = ClockEntry { height: Height(99), ..ClockEntry::clone(&old.entry) };
+    let mut forged = CertifiedEntry::clone(&crews.fixture.certify_entry(undoing));
+    let EntryProof::Council(certificate) = &mut forged.proof else { unreachable!() };
+    certificate.seals.pop();
+    for entry in [old, forged.into()] {
+        let news = ClockNews { entry: Some(entry), ..ClockNews::default() };
+        [4, 6, 7].into_iter().for_each(|to| crews.tell(5, to, HOME, Message::Clock(news.clone())));
+    }
+    crews.run_ms(2_000);
+    crews.assert_level();
+}
+
+/// The keys of the first council have leaked since it handed over, and certify an entry with its nonce.
+#[test]
+fn an_empty_disk_that_is_held_to_an_edition_takes_its_nonce_from_no_earlier_council() {
+    for is_held in [false, true] {
+        let mut crews = Crews::new();
+        crews.reseat(0);
+        crews.run_ms(2_000);
+        assert_eq!(crews.entry(0).next_edition, EditionId(1));
+        crews.wipe(0);
+        if is_held {
+            crews.testnet.machines[0].0.as_mut().unwrap().hold_to(EditionId(1));
+        }
+        let mut rejoins = Vec::new();
+        crews.run_screening(500, |from, to, message| {
+            if let (0, Message::Council(CouncilMessage::Rejoin(nonce))) = (from, message) {
+                rejoins = vec![(ServerId(0), *nonce)];
+            }
+            from != 0 && to != 0
+        });
+        let first = ClockEntry::clone(crews.fixture.world.first_entry());
+        let entry = crews.fixture.certify_entry(ClockEntry { height: Height(1), rejoins, ..first });
+        let news = ClockNews { entry: Some(entry), ..ClockNews::default() };
+        crews.tell(1, 0, HOME, Message::Clock(news));
+        crews.run_screening(10, |from, to, _| from != 0 && to != 0);
+        assert_eq!(crews.node(0).status().council == Some(Standing::Rejoining), is_held);
+        crews.run_ms(3_000);
+        assert_eq!(crews.node(0).status().council, Some(Standing::Voting));
+    }
 }

@@ -30,6 +30,26 @@ fn changes_the_past(crews: &mut Crews) -> bool {
     crews.entry(4).schedule.tick_at(unix_us) != due
 }
 
+/// Lets the council decide. Each seat must say by how many ticks its clock has then leapt, until the next change.
+fn assert_leap_is_reported(crews: &mut Crews) {
+    let old = crews.entry(1).schedule.clone();
+    let is_decided = (0..6_000).any(|_| {
+        crews.run_ms(1);
+        crews.entry(1).motions == 1
+    });
+    assert!(is_decided);
+    let now_us = crews.unix_us();
+    let leap = crews.entry(1).schedule.tick_at(now_us).since(old.tick_at(now_us));
+    crews.run_ms(100);
+    let said = |crews: &Crews| [1, 2, 3].map(|seat| crews.node(seat).status().caught_up_ticks);
+    assert!(leap > 100 && said(crews).iter().all(|it| it.abs_diff(leap) <= 2), "{leap}");
+    let pause =
+        crews.node(1).clock().draft(&crews.fixture.world, ClockChange::Pause, now_us + 500_000);
+    crews.submit(&Request::Motion(crews.fixture.agree(pause)));
+    crews.run_ms(2_000);
+    assert_eq!(said(crews), [0; 3]);
+}
+
 #[test]
 fn an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it() {
     for locked in [&[][..], &[0], &[1], &[2], &[3]] {
@@ -38,6 +58,7 @@ fn an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it
             halt_with_locks(&mut crews, FASTER, locked, ms);
             assert!(!changes_the_past(&mut crews), "{locked:?} were locked for {ms} ms");
             assert_eq!(crews.entry(4).decision.unwrap().refusal, refusal);
+            assert!((0..4).all(|seat| crews.node(seat).status().caught_up_ticks == 0));
         }
     }
 }
@@ -58,8 +79,7 @@ fn a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it() {
 
 /// Each seat hears too few prevotes for the change, and precommits nothing. The last comes just afterwards.
 #[test]
-#[should_panic(expected = "known issue M713")]
-fn an_overdue_change_whose_polka_came_in_time_is_dated_afresh_if_nobody_locked_on_it() {
+fn an_overdue_change_whose_polka_came_in_time_is_said_to_be_late() {
     let mut crews = Crews::new();
     let late = (crews.entry(0).height.0 as u16 + 2) % 4;
     crews.submit(&Request::Motion(crews.agreed(FASTER, 1_000_000)));
@@ -72,7 +92,7 @@ fn an_overdue_change_whose_polka_came_in_time_is_dated_afresh_if_nobody_locked_o
     });
     kept_back.into_iter().for_each(|(from, to, vote)| crews.tell(from, to, HOME, vote));
     crews.run_screening(3_000, |_, _, it| !is_vote(it, VoteKind::Precommit));
-    assert!(!changes_the_past(&mut crews), "known issue M713: the clock leaps");
+    assert_leap_is_reported(&mut crews);
 }
 
 /// No proposal gets through for the first rounds after the halt, though every seat answers.
@@ -160,12 +180,11 @@ fn a_change_that_one_seat_had_in_force_in_time_is_not_moved_by_the_rest() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M713")]
-fn an_overdue_change_on_which_every_seat_has_locked_leaves_the_past_alone() {
+fn an_overdue_change_on_which_every_seat_has_locked_is_said_to_be_late() {
     let mut crews = Crews::new();
     halt_with_locks(&mut crews, FASTER, &[0, 1, 2, 3], 5_000);
     crews.switch_off(0);
-    assert!(!changes_the_past(&mut crews), "known issue M713: the clock leaps");
+    assert_leap_is_reported(&mut crews);
 }
 
 /// One seat alone locks in round 0. It alone gets the polka of a fresh entry in round 2, just after it has

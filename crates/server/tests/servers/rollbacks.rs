@@ -541,8 +541,8 @@ fn with_second_stores_a_power_cut_needs_no_operator_beside_an_old_disk_or_a_dead
 }
 
 #[test]
-#[should_panic(expected = "known issue K68")]
-fn after_a_power_cut_an_old_disk_that_no_mate_knows_of_rejoins_before_it_votes() {
+fn after_a_power_cut_an_old_disk_that_no_mate_knows_of_casts_only_doubtful_votes_until_it_has_rejoined()
+ {
     let mut group = Group::new();
     let old = group.copy_disk(D);
     group.run_losing(100, |from, _, message| from == D || is_precommit(message));
@@ -554,7 +554,12 @@ fn after_a_power_cut_an_old_disk_that_no_mate_knows_of_rejoins_before_it_votes()
     *group.disks[D.index()].files() = old;
     group.lose_power(&[A, B, C, D]);
     group.run_ms(5_000, |_, _| false);
-    assert!(!has_voted(&group), "known issue K68: it has cast a doubtful vote");
+    let mut again = group.signed.iter().filter(|((by, it), _)| (*by, it.height) == (D, open));
+    assert!(has_voted(&group) && again.all(|(_, seal)| seal.is_doubtful()));
+    for server in [A, B, C, D] {
+        assert_eq!(group.testnet.machines[server.index()].status().evidence, []);
+        assert!(group.status(server).height > open.plus(50));
+    }
 }
 
 #[test]

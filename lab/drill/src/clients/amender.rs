@@ -96,7 +96,8 @@ impl Amender<'_> {
 
     fn signed_draft(&self, number: usize) -> Result<Draft> {
         let (stage, world) = (self.context.stage(), self.submitter.client.world());
-        let conditions = Conditions::new(world, &self.submitter.survey()?);
+        let (reports, clock) = (self.submitter.survey()?, self.submitter.client.clock());
+        let conditions = Conditions::new(world, clock.entry(world), &reports);
         let mut draft = change(stage, number)?.draft(world, &conditions)?;
         review(world, &draft)?;
         for (agency, key) in stage.keys_in(world) {

@@ -16,7 +16,7 @@ const JOINING: Council = Council {
     leaks: false,
     flaw: None,
 };
-pub const WIPED: Council = Council { heights: 2, is_newcomer_ready: true, wipes: 2, ..JOINING };
+const WIPED: Council = Council { heights: 2, is_newcomer_ready: true, wipes: 2, ..JOINING };
 const LEAKED: Council = Council { leaks: true, ..JOINING };
 
 fn assert_sound(model: Council, reached: &[&'static str]) {
@@ -36,6 +36,13 @@ fn a_seat_changes_hands_with_a_liar_and_two_lost_disks() {
 #[test]
 fn the_keys_of_a_retired_council_do_not_outbid_its_successor() {
     assert_sound(LEAKED, &[SEATED]);
+}
+
+#[test]
+fn retired_keys_make_an_empty_disk_vote_twice_only_if_it_is_not_held_to_the_new_edition() {
+    let model = Council { leaks: true, wipes: 1, ..WIPED };
+    assert_sound(model, &[REJOINED]);
+    assert_breaks(Flaw::NotHeldToEdition, model, ONE_VOTE);
 }
 
 #[test]

@@ -1,14 +1,13 @@
 //! Which disks may vote: trusted, vouched for, rotten, or initialised late. Each rule is needed.
 
 use baton_spec::{
-    council::{Council, ONE_VOTE},
     counter::{self, Counter},
     late_init::{self, LateInit},
     rot::{self, Rot},
     trust::{self, Trust},
     trust_rounds::{self, TrustRounds},
 };
-use stateright::{Checker, HasDiscoveries, Model};
+use stateright::{Checker, Model};
 
 use crate::search::{assert_sound, counter_example};
 
@@ -66,13 +65,4 @@ fn a_disk_that_is_initialised_late_has_forgotten_no_vote() {
     for flaw in [late_init::Flaw::NoNonce, late_init::Flaw::AnyEntry] {
         counter_example(LateInit { flaw: Some(flaw) }, late_init::NO_VOTE_FORGOTTEN);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue K34")]
-fn retired_keys_cannot_make_an_empty_disk_vote_twice() {
-    let model = Council { leaks: true, wipes: 1, ..crate::council::WIPED };
-    let found = HasDiscoveries::AnyOf([ONE_VOTE].into());
-    let checker = model.checker().finish_when(found).spawn_bfs().join();
-    assert!(checker.discovery(ONE_VOTE).is_none(), "known issue K34: it signs two entries");
 }

@@ -84,6 +84,13 @@ pub enum Drafting {
         #[command(flatten)]
         quotas: QuotaOptions,
     },
+    /// Lift the convictions of servers, for everything that they have signed so far
+    ///
+    /// Do so only if an old disk, or a fault that has been mended, explains what they signed.
+    Pardon {
+        #[arg(required = true, value_name = "SERVER")]
+        servers: Vec<ServerId>,
+    },
     /// Make an agency the steward of these regions, so that it alone may close and open them
     Steward {
         #[arg(value_name = "AGENCY")]
@@ -118,6 +125,7 @@ impl Drafting {
                 Change::Move { regions: regions.clone(), from: *from, to: *to }
             }
             &Self::Relocate { region, beside } => Change::Relocate { region, beside },
+            Self::Pardon { servers } => Change::Pardon(servers.clone()),
             Self::Steward { name, regions } => Change::Steward(named(name)?, regions.clone()),
             Self::Admit { card, quotas } => {
                 let Card { name, key, servers, .. } = Card::read(card)?;

@@ -118,6 +118,9 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
         let [old, new] = agencies.map(|agency| &after.agency(agency).name);
         format!("makes {new} the steward of regions {}, in place of {old}", listed(regions))
     }));
+    lines.extend(after.server_ids().filter(|it| after.pardons(*it, before.id())).map(|server| {
+        format!("pardons {} for everything that it has signed so far", name(server))
+    }));
     let retired = before.active_servers().filter(|server| after.is_retired(*server));
     lines.extend(
         retired.map(|server| format!("retires {}, which is left with no seat", name(server))),

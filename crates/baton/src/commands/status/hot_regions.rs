@@ -3,7 +3,7 @@
 use std::fmt;
 
 use baton_amend::{Conditions, Relief, Reports, worth_relocating};
-use baton_protocol::{RegionId, World};
+use baton_protocol::{ClockEntry, RegionId, World};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -15,13 +15,16 @@ pub struct HotRegionRow {
 }
 
 impl HotRegionRow {
-    pub fn all(world: &World, reports: &Reports) -> Vec<Self> {
+    pub fn all(world: &World, entry: &ClockEntry, reports: &Reports) -> Vec<Self> {
         let row = |Relief { region, before, after }| Self {
             region,
             entities_now: before,
             entities_after: after,
         };
-        worth_relocating(world, &Conditions::new(world, reports)).into_iter().map(row).collect()
+        worth_relocating(world, &Conditions::new(world, entry, reports))
+            .into_iter()
+            .map(row)
+            .collect()
     }
 }
 

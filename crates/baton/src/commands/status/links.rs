@@ -68,6 +68,7 @@ mod tests {
                 Some(Report {
                     replicas,
                     council: Some(Standing::Voting),
+                    caught_up_ticks: 0,
                     convictions,
                     false_evidence: 0,
                     lapsed: Vec::new(),

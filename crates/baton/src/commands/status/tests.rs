@@ -8,6 +8,7 @@ fn report(standing: Standing, tick: u32, held: u64) -> Report {
     Report {
         replicas: vec![replica],
         council: Some(Standing::Voting),
+        caught_up_ticks: 0,
         convictions: Vec::new(),
         false_evidence: 0,
         lapsed: Vec::new(),
@@ -27,8 +28,7 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
         None,
     ];
     let reports = Vec::from_iter(fixture.world.edition().server_ids().zip(reports));
-    let survey =
-        Survey::new(&fixture.world, fixture.world.edition().council(), Tick(100), &reports);
+    let survey = Survey::new(&fixture.world, fixture.world.first_entry(), Tick(100), &reports);
     assert!(!survey.ok);
     assert_eq!(survey.regions[0].progress.as_ref().unwrap().lag_ticks, 40);
     let text = survey.to_string();
@@ -36,7 +36,7 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
         "NO QUORUM; 3 held at the border with 1; server 1 (agency-1) is rejoining",
         "no replica answers",
         "unreachable: server 3 (agency-3)",
-        "PROVEN: equivocation in region 0, by server 2 (agency-2)",
+        "PROVEN: equivocation in region 0, by server 2 (agency-2); signed twice: a lie or an old disk",
     ] {
         assert_eq!(text.matches(expected).count(), 1, "{expected} in {text}");
     }
@@ -51,62 +51,103 @@ fn exit_code_with(proof: fn(&Fixture, Seat) -> Evidence) -> ExitCode {
 }
 
 #[test]
-fn a_world_is_degraded_while_a_proven_liar_has_a_seat_but_not_by_a_trusted_disks_second_vote() {
+fn a_world_is_degraded_while_a_proven_liar_has_a_seat_even_if_it_feigns_a_lost_disk() {
     assert_eq!(exit_code_with(Fixture::equivocation), DEGRADED.into());
-    assert_eq!(exit_code_with(Fixture::forgetting), ExitCode::SUCCESS);
+    assert_eq!(exit_code_with(Fixture::forgetting), DEGRADED.into());
 }
 
-/// A fix needs reports that say whether the group had lost more than f disks. Here it had not.
-#[test]
-#[should_panic(expected = "known issue M831")]
-fn a_world_is_degraded_by_a_liar_that_feigns_a_lost_disk() {
-    assert_eq!(exit_code_with(Fixture::forgetting), DEGRADED.into(), "known issue M831");
-}
-
-/// The liars that are named once server 0 has been replaced, if these servers hold a proof against server 1
-/// that needs its word. The `late` ones have not adopted the amendment.
-fn attested_liars(holders: &[u16], late: &[u16]) -> String {
-    let mut fixture = Fixture::grid(1, 1, 1);
-    let amendment = fixture.replacement(ServerId(0), 50);
-    let enacted = fixture.enact(fixture.bill(amendment, &[0, 1]));
+fn enact(fixture: &Fixture, amendment: Amendment) {
+    let enacted = fixture.enact(fixture.bill(amendment, &[0, 1, 2]));
     Verifier::new(fixture.world.clone()).learn(enacted).unwrap();
-    let said = |server: ServerId| {
-        let mut said = report(Standing::Voting, 100, 0);
-        said.replicas[0].edition = EditionId((!late.contains(&server.0)).into());
-        if holders.contains(&server.0) {
-            said.lapsed = vec![(RegionId(0), ServerId(1)); 2];
-        }
-        (server, Some(said))
+}
+
+/// An entry that has logged a conviction of this seat.
+fn convicting(fixture: &Fixture, seat: Seat) -> ClockEntry {
+    let agenda = Agenda { charges: vec![fixture.equivocation(seat)], ..Agenda::default() };
+    fixture.world.first_entry().next(&fixture.world, &agenda)
+}
+
+fn survey_of(fixture: &Fixture, entry: &ClockEntry, said: &Report) -> Survey {
+    let all = fixture.world.edition().server_ids().map(|server| (server, Some(said.clone())));
+    Survey::new(&fixture.world, entry, Tick(100), &Vec::from_iter(all))
+}
+
+#[test]
+fn a_conviction_that_only_the_council_has_degrades_the_world_until_it_is_pardoned() {
+    let (fixture, said) = (Fixture::grid(1, 1, 1), report(Standing::Voting, 100, 0));
+    let entry = convicting(&fixture, Seat(1));
+    let survey = survey_of(&fixture, &entry, &said);
+    assert_eq!(survey.exit_code(), DEGRADED.into());
+    assert!(survey.to_string().contains("PROVEN: equivocation in region 0, by server 1"));
+
+    let pardon = vec![Clause::Pardon(ServerId(1))];
+    enact(&fixture, Amendment::to(fixture.world.edition(), pardon));
+    assert_eq!(survey_of(&fixture, &entry, &said).exit_code(), ExitCode::SUCCESS);
+    assert_eq!(Conviction::by(fixture.equivocation(Seat(1)), &fixture.world), None);
+}
+
+/// Server 0 has been replaced, and every server holds a proof against server 1 that needs its word.
+#[test]
+fn a_proof_that_cannot_be_verified_names_nobody_unless_the_council_logged_it_in_time() {
+    let mut fixture = Fixture::grid(1, 1, 1);
+    let logged = convicting(&fixture, Seat(1));
+    let replacement = fixture.replacement(ServerId(0), 50);
+    enact(&fixture, replacement);
+    let lapsed = vec![(RegionId(0), Some(ServerId(1)))];
+    let said = Report { lapsed, ..report(Standing::Voting, 100, 0) };
+    let shown = |entry| survey_of(&fixture, entry, &said).convictions.to_string();
+    let (late, in_time) = (shown(fixture.world.first_entry()), shown(&logged));
+    assert!(late.contains("region 0 cannot be verified") && !late.contains("server 1"), "{late}");
+    assert!(in_time.contains("LIAR: server 1") && !in_time.contains("verified"), "{in_time}");
+}
+
+#[test]
+fn a_rollback_of_the_council_takes_two_true_entries_of_the_same_seats() {
+    let mut fixture = Fixture::grid(1, 1, 1);
+    let first = ClockEntry::clone(fixture.world.first_entry());
+    let state = |fixture: &Fixture, edition, height, motions| {
+        let (edition, height) = (EditionId(edition), Height(height));
+        let entry = ClockEntry { edition, next_edition: edition, height, motions, ..first.clone() };
+        ClockState { certified: Some(fixture.certify_entry(entry)), interrupted_at: None }
     };
-    let (world, edition) = (&fixture.world, fixture.world.edition());
-    let reports = Vec::from_iter(edition.server_ids().map(said));
-    let survey = Survey::new(world, edition.council(), Tick(100), &reports);
-    assert!(survey.evidence.is_empty());
-    listed(&survey.seated_liars)
+    let find = |fixture: &Fixture, newest, held: &ClockState| {
+        let found = Rollback::find(&fixture.world, &newest, &[(ServerId(3), held.clone())]);
+        found.map(|it| it.to_string())
+    };
+    let held = state(&fixture, 0, 5, 2);
+    let text = find(&fixture, state(&fixture, 0, 9, 1), &held).unwrap();
+    assert!(text.starts_with("COUNCIL ROLLED BACK") && text.contains("made 2 more"), "{text}");
+    assert_eq!(find(&fixture, state(&fixture, 0, 9, 2), &held), None);
+
+    let mut forged = held.clone();
+    let proof = &mut std::sync::Arc::make_mut(forged.certified.as_mut().unwrap()).proof;
+    let EntryProof::Council(certificate) = proof else { unreachable!() };
+    certificate.seals.pop();
+    assert_eq!(find(&fixture, state(&fixture, 0, 9, 1), &forged), None);
+
+    let replacement = fixture.replacement(ServerId(0), 50);
+    enact(&fixture, replacement);
+    assert_eq!(find(&fixture, state(&fixture, 1, 9, 1), &held), None, "its keys may have leaked");
 }
 
 #[test]
-fn a_liar_stays_known_when_its_accuser_leaves_if_an_honest_server_in_the_new_seats_says_so() {
-    assert_eq!(attested_liars(&[2, 3], &[0]), "server 1 (agency-1)");
-    let none = attested_liars(&[], &[0]);
-    assert_eq!(attested_liars(&[2], &[0]), none, "it may be the liar");
-    assert_eq!(attested_liars(&[0, 2], &[4]), none, "one is the leaver");
-    assert_eq!(attested_liars(&[2, 3], &[3]), none, "one may not know of the amendment");
-}
-
-/// A fix needs reports that say which amendments their servers know of. Here all know of it.
-#[test]
-#[should_panic(expected = "known issue M832")]
-fn a_liar_stays_known_while_a_pause_keeps_its_accusers_seat_from_being_handed_over() {
-    let liars = attested_liars(&[2, 3], &[0, 1, 2, 3, 4]);
-    assert_eq!(liars, "server 1 (agency-1)", "known issue M832");
+fn a_late_change_is_shown_on_the_word_of_more_seats_than_may_lie() {
+    let world = Fixture::grid(1, 1, 1).world;
+    let shown = |leaps: [u32; 4]| {
+        let said = leaps.map(|it| Some(Report { caught_up_ticks: it, ..committing().unwrap() }));
+        let reports = Vec::from_iter(world.edition().server_ids().zip(said));
+        let council = CouncilRow::new(&world, world.edition().council(), &reports);
+        ClockView::new(&world, world.first_entry(), None, 0).with_council(&council).to_string()
+    };
+    assert!(shown([9_999, 900, 899, 0]).contains("decided late: 900 ticks were caught up"));
+    assert!(!shown([9_999, 0, 0, 0]).contains("late"));
 }
 
 /// The row of region 0, when its four servers say this.
 fn row(reports: [Option<Report>; 4]) -> String {
     let world = Fixture::grid(2, 1, 1).world;
     let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-    Survey::new(&world, world.edition().council(), Tick(100), &reports).regions[0].to_string()
+    Survey::new(&world, world.first_entry(), Tick(100), &reports).regions[0].to_string()
 }
 
 #[test]
@@ -158,7 +199,7 @@ fn survey(f: u8, honest: &[Option<Report>], lie: &Option<Report>, turn: usize) -
     reports.rotate_right(turn);
     Survey::new(
         &world,
-        world.edition().council(),
+        world.first_entry(),
         Tick(100),
         &Vec::from_iter(world.edition().server_ids().zip(reports)),
     )
@@ -221,7 +262,7 @@ fn a_throttle_is_shown_with_its_quota_and_how_to_raise_it_unless_only_a_liar_rep
             Some(report)
         });
         let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-        Survey::new(&world, world.edition().council(), Tick(100), &reports).to_string()
+        Survey::new(&world, world.first_entry(), Tick(100), &reports).to_string()
     };
     assert!(!shown([2, 0, 0, 0]).contains("THROTTLED"));
     let text = shown([1, 0, 1, 0]);
@@ -285,12 +326,9 @@ fn while_replacing(editions: [Option<u16>; 5]) -> Survey {
         report
     };
     let reports = fixture.world.edition().server_ids().zip(editions.map(|it| it.map(says)));
-    Survey::new(
-        &fixture.world,
-        fixture.world.edition().council(),
-        Tick(100),
-        &Vec::from_iter(reports),
-    )
+    let entry =
+        ClockEntry { next_edition: EditionId(1), ..ClockEntry::clone(fixture.world.first_entry()) };
+    Survey::new(&fixture.world, &entry, Tick(100), &Vec::from_iter(reports))
 }
 
 #[test]

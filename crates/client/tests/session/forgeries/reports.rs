@@ -8,6 +8,7 @@ fn account(replicas: Vec<ReplicaStatus>, evidence: Vec<Evidence>) -> Response {
     Response::Status(Box::new(ServerStatus {
         server: ServerId(0),
         council: None,
+        caught_up_ticks: 0,
         replicas,
         evidence,
         full_links: Vec::new(),
@@ -56,6 +57,7 @@ fn progress(said: &[&[ReplicaStatus]]) -> (usize, Option<Progress>) {
         Some(Report {
             replicas: replicas.to_vec(),
             council: None,
+            caught_up_ticks: 0,
             convictions: Vec::new(),
             false_evidence: 0,
             lapsed: Vec::new(),
@@ -131,6 +133,7 @@ fn a_group_is_stalled_if_more_than_f_say_so_and_at_most_f_deny_it() {
             Some(Report {
                 replicas,
                 council: None,
+                caught_up_ticks: 0,
                 convictions: Vec::new(),
                 false_evidence: 0,
                 lapsed: Vec::new(),

@@ -243,11 +243,15 @@ fn a_forgerys_retirement_hides_nothing_from_a_reader_of_other_regions() {
     }
 }
 
+/// The unheard region alone knows which of the two it was. So the picture goes by the colluders' word only
+/// for a reader that asks for their region.
 #[test]
-#[should_panic(expected = "known issue A21")]
-fn a_forgerys_retirement_hides_no_open_release_from_a_reader_of_the_colluders_region() {
+fn a_forgerys_retirement_looks_like_that_of_an_entity_which_came_through_an_unheard_region() {
+    let honest = Story::new().drive(5, HOME, UNHEARD).drive(7, UNHEARD, FOURTH);
+    let honest = honest.and(10, FOURTH, Event::Retired(TRUCK));
     let story = forged().send(5, HOME, UNHEARD);
-    assert_eq!(story.last_shown(&[HOME, UNHEARD, FOURTH]), END, "known issue A21");
+    assert_eq!([&story, &honest].map(|it| it.last_shown(&[HOME, UNHEARD, FOURTH])), [9, 9]);
+    assert_eq!(story.last_shown(&[HOME, UNHEARD]), END);
 }
 
 #[test]

@@ -161,6 +161,7 @@ impl ClientService {
             server: services.me,
             replicas,
             council: control.council_standing(&services.world),
+            caught_up_ticks: control.clock().caught_up_ticks,
             evidence: services.store.proofs.evidence().cloned().collect(),
             full_links: self.full_links.clone(),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_group::{Chamber, CouncilEffect, Councillor, Envelope, LogRecord, Message};
-use baton_protocol::{COUNCIL, CertifiedEntry, Moment};
+use baton_protocol::{COUNCIL, CertifiedEntry, Evidence, Moment};
 
 use crate::{clock::Clock, node::services::Services};
 
@@ -11,11 +11,17 @@ pub(super) struct Seat {
     pub councillor: Councillor,
     /// When the councillor next needs a turn.
     pub alarm: Moment,
+    /// See [`Chamber::charges`].
+    charges: Vec<Evidence>,
 }
 
 impl Seat {
     pub fn new(councillor: Councillor) -> Self {
-        Self { councillor, alarm: Moment(0) }
+        Self { councillor, alarm: Moment(0), charges: Vec::new() }
+    }
+
+    pub fn bring(&mut self, charges: Vec<Evidence>) {
+        (self.charges, self.alarm) = (charges, Moment(0));
     }
 
     /// Calls the councillor, and returns its effects too.
@@ -35,6 +41,7 @@ impl Seat {
             frontier: clock.frontier(),
             overrun: clock.overrun(),
             sightings: &clock.movement.proven.1,
+            charges: &self.charges,
             verifier: &mut services.verifier,
             effects: &mut effects,
         };

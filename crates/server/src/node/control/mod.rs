@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use baton_group::{Chamber, ClockNews, Councillor, Envelope, Message, Replica};
 use baton_protocol::*;
-use convictions::Convictions;
+use convictions::ProofGossip;
 use council::Seat;
 use members::{Change, Members};
 
@@ -25,7 +25,7 @@ pub(super) struct Control {
     own_epoch_us: i64,
     council: Seat,
     pub members: Members,
-    convictions: Convictions,
+    proofs: ProofGossip,
 }
 
 impl Control {
@@ -43,14 +43,14 @@ impl Control {
             own_epoch_us: now.unix_us.saturating_sub_unsigned(now.steady.0),
             council: Seat::new(councillor),
             members: Members::default(),
-            convictions: Convictions::default(),
+            proofs: ProofGossip::default(),
         };
         control.learn_from_entry(&mut services.verifier);
         let Services { world, store, verifier, .. } = services;
         store.amendments.closings()?.iter().for_each(|closing| _ = verifier.commit(closing));
         control.clock.movement.add(world, store.clock.sightings().clone());
         control.clock.note_overrun(store.clock.overrun());
-        convictions::review(services);
+        control.review_convictions(services);
         control.members.choose_contacts(services, &mut control.clock);
         Ok(control)
     }
@@ -84,18 +84,24 @@ impl Control {
         self.council.councillor.on_heartbeat(now, from);
     }
 
-    pub fn convict(
-        &mut self,
-        now: Moment,
-        services: &mut Services,
-        proof: (Evidence, Vec<ServerId>),
-    ) {
-        let unix_us = self.own_epoch_us.saturating_add_unsigned(now.0);
-        self.convictions.convict(services, self.members.contacts(), proof, unix_us);
+    /// See [`Councillor::hold_to`].
+    pub fn hold_to(&mut self, edition: EditionId) {
+        self.council.councillor.hold_to(edition);
+    }
+
+    pub fn convict(&mut self, services: &mut Services, evidence: Evidence, servers: Vec<ServerId>) {
+        if self.proofs.take(services, self.members.contacts(), evidence, servers) {
+            self.review_convictions(services);
+        }
+    }
+
+    /// Call it whenever the proofs, the entry or the edition change.
+    fn review_convictions(&mut self, services: &mut Services) {
+        self.council.bring(convictions::review(services, self.clock.entry()));
     }
 
     pub fn spread_proofs(&mut self, services: &mut Services) {
-        self.convictions.spread(services);
+        self.proofs.spread(services, self.members.contacts(), self.clock.entry());
     }
 
     /// Makes durable any amendment or closing that is new since the last call. Unless there is none, the
@@ -103,7 +109,7 @@ impl Control {
     pub fn save_news(&mut self, services: &mut Services) -> io::Result<Change> {
         let change = self.members.save_news(services, &self.clock)?;
         if change != Change::None {
-            convictions::review(services);
+            self.review_convictions(services);
         }
         Ok(change)
     }
@@ -176,6 +182,11 @@ impl Control {
         if let Some(certified) = news.entry.filter(|it| it.entry.rank() > self.clock.entry().rank())
         {
             services.verifier.clock_entry(&certified)?;
+            if self.clock.is_undone_by(&certified) {
+                self.clock.stop_for_rollback(self.last_tick_played(crews));
+                self.review_clock(now, services, crews);
+                return Ok(());
+            }
             self.adopt(now, services, crews, certified);
         }
         // A region whose clocks are faster than ours seems ahead to us and not to itself. If the clock leapt
@@ -217,7 +228,7 @@ impl Control {
         crews: &mut Crews,
         certified: Arc<CertifiedEntry>,
     ) {
-        let played = crews.last_tick().unwrap_or_default().max(self.clock.furthest());
+        let played = self.last_tick_played(crews);
         if played > services.store.clock.overrun()
             && certified.entry.is_overrun(self.clock.entry(), played)
         {
@@ -226,9 +237,14 @@ impl Control {
         }
         services.store.clock.keep_entry(&mut services.store.log, certified.clone());
         services.signer.flush_soon();
-        self.clock.adopt(certified, services.store.log.written());
+        self.clock.adopt(certified, services.store.log.written(), self.unix_us(now, crews));
         self.learn_from_entry(&mut services.verifier);
+        self.review_convictions(services);
         self.review_clock(now, services, crews);
+    }
+
+    fn last_tick_played(&self, crews: &Crews) -> Tick {
+        crews.last_tick().unwrap_or_default().max(self.clock.furthest())
     }
 
     /// Adds to the world any amendment that our entry enacts.

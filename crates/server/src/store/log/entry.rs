@@ -54,7 +54,7 @@ pub(crate) enum Entry {
     /// An operator says that the disk is whole. That holds for as long as this flush is the last.
     Vouched,
     Sightings(Sightings),
-    /// `Evidence`, which only formats 8 and 9 wrote, with the time of day at which it was verified.
+    /// `Evidence` as format 10 wrote it, with the time of day at which it was verified.
     DatedEvidence(Evidence, Vec<ServerId>, i64),
     /// The last tick that was played before the server heard of a change that put it off.
     Overrun(Tick),

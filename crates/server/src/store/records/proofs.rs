@@ -2,62 +2,65 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{Evidence, RegionId, ServerId, World};
+use baton_protocol::{Evidence, OffenceKind, RegionId, ServerId, World};
 
 use crate::store::log::{Log, entry::Entry};
 
 /// The key of a stored proof. One is kept for each set of culprits and kind of offence, and for
-/// each forked region. A vote that a server may have forgotten does not stand for a later lie.
-type Offence = (Vec<ServerId>, &'static str, Option<RegionId>, bool);
+/// each forked region.
+type Offence = (Vec<ServerId>, OffenceKind, Option<RegionId>);
 
 fn offence(evidence: &Evidence, servers: Vec<ServerId>) -> Offence {
     let forked = matches!(evidence, Evidence::Fork(_)).then(|| evidence.region());
-    (servers, evidence.name(), forked, evidence.may_be_forgetting())
+    (servers, evidence.kind(), forked)
 }
 
-/// Each with a time of day by which it had been verified.
+/// One that can no longer be verified convicts nobody. It is kept so that readers can be told of it.
 #[derive(Default)]
-pub(crate) struct Proofs(BTreeMap<Offence, (Evidence, i64)>);
+pub(crate) struct Proofs(BTreeMap<Offence, Evidence>);
 
 impl Proofs {
     pub fn evidence(&self) -> impl Iterator<Item = &Evidence> {
-        self.0.values().map(|(evidence, _)| evidence)
+        self.0.values()
     }
 
-    /// Each proof, with the servers that it convicts.
-    pub fn convictions(&self) -> impl Iterator<Item = (&[ServerId], &Evidence)> {
-        self.0.iter().map(|((servers, ..), (evidence, _))| (&servers[..], evidence))
+    /// One that still convicts this server.
+    pub fn against(&self, world: &World, liar: ServerId) -> Option<&Evidence> {
+        let naming = self.0.iter().filter(|((servers, ..), _)| servers.contains(&liar));
+        let mut proofs = naming.map(|(_, proof)| proof);
+        proofs.find(|proof| proof.standing_offences(world).iter().any(|it| it.server == liar))
     }
 
     /// The log is not told. A start drops them again, and a new segment does not repeat them.
-    pub fn drop_lapsed(&mut self, world: &World) {
-        self.0.retain(|_, (it, unix_us)| !it.has_lapsed(world, *unix_us));
+    pub fn drop_pardoned(&mut self, world: &World) {
+        self.0.retain(|_, it| !it.is_pardoned(world));
     }
 
-    /// Stores a proof unless we have one of the same offence, and returns whether it was new.
+    /// Stores a proof unless we have one of the same offence that still counts. Returns whether it was new.
     pub fn add(
         &mut self,
         log: &mut Log,
+        world: &World,
         evidence: Evidence,
         servers: Vec<ServerId>,
-        unix_us: i64,
     ) -> bool {
         let offence = offence(&evidence, servers.clone());
-        let new = !self.0.contains_key(&offence);
+        let counts = |it: &Evidence| it.is_verifiable(world) && !it.is_pardoned(world);
+        let new = !self.0.get(&offence).is_some_and(counts) && counts(&evidence);
         if new {
-            log.append(&Entry::DatedEvidence(evidence.clone(), servers, unix_us));
-            self.0.insert(offence, (evidence, unix_us));
+            log.append(&Entry::Evidence(evidence.clone(), servers));
+            self.0.insert(offence, evidence);
         }
         new
     }
 
-    pub fn recall(&mut self, evidence: Evidence, servers: Vec<ServerId>, unix_us: i64) {
-        self.0.insert(offence(&evidence, servers), (evidence, unix_us));
+    pub fn recall(&mut self, evidence: Evidence, servers: Vec<ServerId>) {
+        self.0.insert(offence(&evidence, servers), evidence);
     }
 
     pub fn restate(&self, log: &mut Log) {
-        for ((servers, ..), (evidence, unix_us)) in &self.0 {
-            log.append(&Entry::DatedEvidence(evidence.clone(), servers.clone(), *unix_us));
+        for ((servers, ..), evidence) in &self.0 {
+            log.append(&Entry::Evidence(evidence.clone(), servers.clone()));
         }
     }
 }

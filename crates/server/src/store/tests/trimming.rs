@@ -109,38 +109,17 @@ fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
     let mut rig = Rig::new();
     let proofs = [Seat(1), Seat(2)].map(|seat| rig.fixture.equivocation(seat));
     for (proof, server, is_new) in [(0, 1, true), (0, 1, false), (1, 2, true)] {
-        assert_eq!(
-            rig.store.proofs.add(
-                &mut rig.store.log,
-                proofs[proof].clone(),
-                vec![ServerId(server)],
-                0
-            ),
-            is_new
-        );
+        let (store, proof) = (&mut rig.store, proofs[proof].clone());
+        let servers = vec![ServerId(server)];
+        assert_eq!(store.proofs.add(&mut store.log, &rig.fixture.world, proof, servers), is_new);
     }
     for steps in [1, 60] {
         rig.run(steps, &[WEST, EAST]);
         let store = rig.after_power_loss().store;
         assert!(store.proofs.evidence().eq(&proofs));
-        assert!(
-            store
-                .proofs
-                .convictions()
-                .map(|(servers, _)| servers)
-                .eq([[ServerId(1)], [ServerId(2)]])
-        );
+        let against = |server| store.proofs.against(&rig.fixture.world, ServerId(server));
+        assert!([1, 2].into_iter().flat_map(against).eq(&proofs));
     }
-}
-
-#[test]
-fn a_lie_is_kept_beside_a_vote_that_its_server_may_have_forgotten() {
-    let mut rig = Rig::new();
-    let [forgetting, lie] = [rig.fixture.forgetting(Seat(1)), rig.fixture.equivocation(Seat(1))];
-    let proofs = [forgetting.clone(), lie.clone(), forgetting, lie];
-    let are_new =
-        proofs.map(|proof| rig.store.proofs.add(&mut rig.store.log, proof, vec![ServerId(1)], 0));
-    assert_eq!(are_new, [true, true, false, false]);
 }
 
 #[test]

@@ -1,0 +1,22 @@
+//! The proofs of lies that a proposer brings before the council, so that it logs their convictions.
+
+use baton_protocol::{CHARGES_MAX, Evidence};
+
+use super::Chamber;
+
+pub(super) fn to_bring(chamber: &Chamber) -> Vec<Evidence> {
+    let most = if knows_retired_keys(chamber) { CHARGES_MAX } else { 0 };
+    chamber.charges.iter().take(most).cloned().collect()
+}
+
+pub(super) fn are_sound(chamber: &mut Chamber, charges: &[Evidence]) -> bool {
+    charges.is_empty()
+        || (charges.len() <= CHARGES_MAX
+            && knows_retired_keys(chamber)
+            && charges.iter().all(|it| it.verify(chamber.verifier).is_ok()))
+}
+
+/// V2: a seat that has skipped the entry which enacted an amendment would believe the keys that it retired.
+fn knows_retired_keys(chamber: &Chamber) -> bool {
+    chamber.world.edition().id() >= chamber.entry.enacted
+}
