@@ -161,3 +161,4 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [named-recorders](named-recorders.md): servers keep what a named recorder lacks, and the world is held before that outgrows their disks.
 - [recordings-in-parts](recordings-in-parts.md): recordings are compressed, indexed and shared out, and read on every core.
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
+- [shapes](shapes.md): zones and perimeters are records of their agency, in one of at most eight regions, and a gateway counts who is inside.

@@ -67,6 +67,7 @@ impl Region {
             closed: summary.closed,
             set_aside,
             residents,
+            appendix: Appendix { shapes: replay.shapes().clone(), ..Appendix::default() },
             ..Checkpoint::genesis(self.id, [])
         }
     }

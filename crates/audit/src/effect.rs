@@ -3,7 +3,7 @@
 //! The replay has already checked the events against the rules that bind every command, such as
 //! that nothing jumps. It cannot do more, since blocks do not say what was ordered.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use baton_protocol::*;
 
@@ -19,6 +19,8 @@ pub struct Answer {
 pub enum Effect {
     Nothing,
     Closed(Kinds),
+    Uploaded(Hash),
+    Revised(AgencyId, Arc<ShapeChange>),
     Spawned(Box<Entity>),
     Steered {
         id: EntityId,
@@ -47,7 +49,7 @@ pub enum Guests {
 impl Effect {
     pub fn entity(&self) -> Option<EntityId> {
         match self {
-            Self::Nothing | Self::Closed(_) => None,
+            Self::Nothing | Self::Closed(_) | Self::Uploaded(_) | Self::Revised(..) => None,
             Self::Spawned(entity) => Some(entity.id),
             Self::Changed(pair, _) => Some(pair[0].id),
             Self::Steered { id, .. } | Self::Retired { id, .. } => Some(*id),
@@ -58,6 +60,12 @@ impl Effect {
         match (order, self) {
             (Order::Close { region, kinds }, Self::Closed(closed)) => {
                 (*region, kinds) == (applied_in, closed)
+            }
+            (Order::Shapes(_, order), Self::Uploaded(hash)) => {
+                matches!(&**order, ShapeOrder::Upload(bytes) if Upload::hash_of(bytes) == *hash)
+            }
+            (Order::Shapes(owner, order), Self::Revised(whose, change)) => {
+                owner == whose && is_ordered(change, order)
             }
             (Order::Spawn(spawn), Self::Spawned(entity)) => {
                 let Entity { kind, speed, plan, motion, attributes, extras, .. } =
@@ -88,6 +96,18 @@ impl Effect {
             }
             _ => false,
         }
+    }
+}
+
+fn is_ordered(change: &ShapeChange, order: &ShapeOrder) -> bool {
+    match (change, order) {
+        (ShapeChange::Erased(erased), ShapeOrder::Erase(keys)) => erased == keys,
+        (ShapeChange::Drawn(drawings), ShapeOrder::Draw { uploads, rest }) => {
+            encode(drawings).strip_suffix(&rest[..]).is_some_and(|uploaded| {
+                uploaded.chunks(UPLOAD_BYTES).map(Upload::hash_of).eq(uploads.iter().copied())
+            })
+        }
+        _ => false,
     }
 }
 

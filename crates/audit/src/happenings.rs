@@ -59,6 +59,8 @@ fn subject(event: &Event) -> Option<EntityId> {
         Event::Answered { .. }
         | Event::Refused { .. }
         | Event::Closed(_)
+        | Event::Uploaded(_)
+        | Event::Revised(..)
         | Event::BorderSevered(_)
         | Event::Throttled { .. }
         | Event::Lent { .. }

@@ -13,6 +13,7 @@ mod pace;
 mod population;
 mod refusals;
 mod reports;
+mod shapes;
 
 use std::{
     collections::BTreeMap,
@@ -30,6 +31,7 @@ use self::{
     borders::{Border, take_records},
     budgets::MotionBudget,
     population::Population,
+    shapes::KeptShapes,
 };
 use crate::{
     Breach, HandoffCounts, Owned,
@@ -61,6 +63,7 @@ pub struct Summary {
     pub live: Digest,
     pub frozen: Digest,
     pub closed: Kinds,
+    pub shapes: u64,
     pub next_serial: u32,
     /// A hash of where each border's streams stand.
     pub borders: u64,
@@ -80,6 +83,7 @@ pub struct Replay {
     /// Refused entities whose ids were live here when they came back.
     set_aside: Vec<Entity>,
     closed: Kinds,
+    shapes: KeptShapes,
     next_serial: u32,
     /// The ids that agencies have reserved and not used.
     reserved: BTreeMap<EntityId, AgencyId>,
@@ -115,6 +119,7 @@ impl Replay {
             frozen: Digest::default(),
             set_aside: checkpoint.set_aside.into_iter().map(|copy| copy.entity).collect(),
             closed: checkpoint.closed,
+            shapes: KeptShapes::new(checkpoint.appendix.shapes),
             next_serial: checkpoint.next_serial,
             reserved: reserved.map(|&((agency, id), _)| (id, agency)).collect(),
             barred: checkpoint
@@ -198,6 +203,10 @@ impl Replay {
         &self.set_aside
     }
 
+    pub fn shapes(&self) -> &Shapes {
+        &self.shapes.all
+    }
+
     pub fn summary(&self) -> Summary {
         let mut hasher = FxHasher::default();
         self.borders.iter().for_each(|border| border.standing().hash(&mut hasher));
@@ -205,6 +214,7 @@ impl Replay {
             live: self.live.digest(),
             frozen: self.frozen,
             closed: self.closed,
+            shapes: self.shapes.digest,
             next_serial: self.next_serial,
             borders: hasher.finish(),
         }
@@ -300,6 +310,13 @@ impl Replay {
             Event::Retired(id) => {
                 self.report(Breach::Vanished, id, "it was retired with no command");
                 self.take(id);
+            }
+            Event::Uploaded(_) => {
+                self.report(Breach::WrongEffect, None, "an upload was kept with no command");
+            }
+            Event::Revised(owner, change) => {
+                self.report(Breach::Seizure, None, "shapes were changed with no command");
+                self.revise(owner, &change);
             }
             Event::Closed(kinds) => {
                 self.report(Breach::Seizure, None, "the closure was changed with no command");

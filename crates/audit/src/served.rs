@@ -179,6 +179,7 @@ fn other_faults(
         frozen.map(|(entity, fault)| (entity, format!("{fault}, among its frozen copies"))),
         wrong(has_stranger, "neighbours"),
         wrong(served.closed != truth.closed, "closure"),
+        wrong(served.shapes != truth.shapes, "shapes"),
         wrong(served.next_serial != truth.next_serial, "next id"),
         wrong(served.borders != truth.borders, "place in a border's stream"),
     ]

@@ -19,6 +19,7 @@ mod record;
 mod recorders;
 mod send;
 mod serve;
+mod shapes;
 mod snapshot;
 mod status;
 mod trust_disk;
@@ -43,6 +44,7 @@ pub enum Command {
     Status(status::Status),
     Watch(watch::WatchCommand),
     Snapshot(snapshot::Snapshot),
+    Shapes(shapes::Shapes),
     Send(send::Send),
     Inject(inject::Inject),
     Where(whereabouts::Where),
@@ -85,6 +87,7 @@ impl Command {
             Self::Status(command) => command.run(),
             Self::Watch(command) => command.run(),
             Self::Snapshot(command) => command.run(),
+            Self::Shapes(command) => command.run(),
             Self::Send(command) => command.run(),
             Self::Inject(command) => command.run(),
             Self::Where(command) => command.run(),

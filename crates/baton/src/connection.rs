@@ -2,9 +2,9 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use baton_client::{Client, Error, KeyFinder, Options, fetch_admission};
-use baton_protocol::{AgencyId, ClientId, Party, SecretKey, World};
+use baton_protocol::{AgencyId, ClientId, Party, RegionId, SecretKey, Tick, World};
 use baton_setup::{Card, WorldFolder, read_key};
 
 use crate::{output::listed, parse, world_path::WorldPath};
@@ -56,6 +56,23 @@ impl Connection {
             asked.with_context(|| format!("{unknown}, unless the servers know of more"))?;
         }
         agency_named(world, name)
+    }
+
+    /// To wait for a tick that will not be due in time would end with blaming sound regions. If the
+    /// servers cannot tell, the snapshot's own error says which are missing.
+    pub fn check_will_come(&self, client: &Client, regions: &[RegionId], tick: Tick) -> Result<()> {
+        let timeout = self.timeout;
+        let Ok(time) = client.confirm_time(regions, timeout).wait() else { return Ok(()) };
+        if tick <= time.tick || time.until(&client.schedule(), tick) < timeout {
+            return Ok(());
+        }
+        // A group that has missed a pause is further on than the clock.
+        match client.confirm_present(regions, timeout).wait() {
+            Ok(now) if now.unheard.is_empty() && now.tick < tick => {
+                bail!("tick {tick} is yet to come: it is now tick {}", now.tick)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn folder(&self) -> Result<WorldFolder> {
@@ -140,7 +157,10 @@ impl Identity {
     fn key_in(&self, folder: &WorldFolder, world: &World) -> Result<SecretKey> {
         let agency = self
             .agency_in(folder, world)?
-            .context("the world's folder has no key of any of its agencies: give one with --key")?;
+            .with_context(|| {
+format!(
+                "the folder of {} has no key of any of its agencies: give your agency's folder with \
+                 --world, or a key with --key", folder.world_file().display())})?;
         let name = &world.edition().agency(agency).name;
         ensure!(world.edition().is_member(agency), "{name} has been expelled");
         Ok(folder.read_key(world, Party::Agency(agency))?)
@@ -153,7 +173,7 @@ pub fn glance_at_amendments(client: &Client) {
 }
 
 /// A client takes in no answer about the present until it has the servers' amendments.
-fn learn_amendments(client: &Client, timeout: Duration) -> Result<(), Error> {
+pub fn learn_amendments(client: &Client, timeout: Duration) -> Result<(), Error> {
     client.confirm_present(&Vec::from_iter(client.world().region_ids()), timeout).wait().map(drop)
 }
 

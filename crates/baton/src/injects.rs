@@ -21,6 +21,7 @@ mod report;
 mod syntax;
 mod turn;
 mod under_way;
+mod uploader;
 mod waiting;
 
 pub use cues::Cues;

@@ -11,8 +11,12 @@ use baton_import::Importer;
 use baton_protocol::*;
 use baton_region::{Region, StandardRules};
 use baton_setup::*;
+use baton_shapes::{Naming, drawings};
 
-use crate::output::remark;
+use crate::{
+    output::remark,
+    shape_files::{in_file, read_shapes},
+};
 
 /// At most one load for each agency.
 #[derive(Default)]
@@ -26,18 +30,27 @@ pub struct Loaded {
     ids: BTreeMap<AgencyId, Vec<EntityId>>,
 }
 
-/// Reads tables of entities, says which columns it used, and signs all that they hold.
+/// Reads tables of entities, says which columns it used, and files of shapes. Signs all that they hold.
 pub fn import(
     world: &World,
     agency: AgencyId,
     key: &SecretKey,
     files: &[PathBuf],
+    (shape_files, naming): (&[PathBuf], &Naming),
 ) -> Result<SignedLoad> {
     let mut importer = Importer::new(world, agency);
     for path in files {
         remark(importer.read(path)?);
     }
-    Ok(SignedLoad::sign(world, agency, key, importer.finish()))
+    let load = SignedLoad::sign(world, agency, key, importer.finish());
+    let mut shapes = Drawings::new();
+    for path in shape_files {
+        let more = drawings(world, &read_shapes(path, naming)?).map_err(in_file(path))?;
+        let is_new = more.keys().all(|key| !shapes.contains_key(key));
+        ensure!(is_new, "{}: a shape has the name of one in an earlier file", path.display());
+        shapes.extend(more);
+    }
+    Ok(if shapes.is_empty() { load } else { load.with_shapes(shapes, key) })
 }
 
 impl Loads {
@@ -116,7 +129,16 @@ impl Loads {
             }
         }
         let states = world.region_ids().zip(entities);
-        let genesis = Vec::from_iter(states.map(|(region, all)| Checkpoint::genesis(region, all)));
+        let mut genesis =
+            Vec::from_iter(states.map(|(region, all)| Checkpoint::genesis(region, all)));
+        for (&agency, load) in self.0.iter().filter(|(_, load)| !load.shapes().is_empty()) {
+            ensure!(
+                world.first_edition().plays_format11(),
+                "this world was assembled before there were shapes: draw them once it has started"
+            );
+            let shapes = &mut genesis[world.home_of_shapes(agency).index()].appendix.shapes;
+            shapes.apply(agency, &ShapeChange::Drawn(load.shapes().clone()), Tick(0));
+        }
         let world = with_genesis(without_entities(world).to_charter(), &genesis)?;
         Ok(Loaded { world, genesis, ids })
     }

@@ -28,12 +28,20 @@ pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
         .field_attribute("World.recording", "#[serde(skip_serializing_if = \"Option::is_none\")]")
         .field_attribute("Entity.tags", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
         .field_attribute("Entity.priority", "#[serde(skip_serializing_if = \"labels::is_normal\")]")
+        .field_attribute(
+            "CountRow.kind",
+            "#[serde(skip_serializing_if = \"words::is_unspecified\")]",
+        )
         .field_attribute("PRIORITY_UNSPECIFIED", "#[serde(skip_deserializing)]")
         .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]")
         .field_attribute("CHANGE_UNSPECIFIED", "#[serde(skip_deserializing)]");
-    for field in ["key", "report_tick", "altitude_m", "heading_deg", "name", "type"] {
+    let of_entities = ["key", "report_tick", "altitude_m", "heading_deg", "name", "type"];
+    let of_counts = ["shape", "shape_agency", "agency", "type", "tag"];
+    let of_entities = of_entities.map(|field| format!(".baton.v1.Entity.{field}"));
+    let of_counts = of_counts.map(|field| format!(".baton.v1.CountRow.{field}"));
+    for field in of_entities.into_iter().chain(of_counts) {
         let if_there = "#[serde(skip_serializing_if = \"Option::is_none\")]";
-        builder = builder.field_attribute(format!(".baton.v1.Entity.{field}"), if_there);
+        builder = builder.field_attribute(field, if_there);
     }
     for message in descriptors.file.iter().flat_map(|file| &file.message_type) {
         for field in &message.field {

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::body::Bytes;
-use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, stream::BoxStream};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc::Sender},
     time::{Instant, sleep_until, timeout},
@@ -77,6 +77,23 @@ impl Answers {
                 // A slice would keep all of it, for as long as the connection kept that.
                 hand_over(&reader, Bytes::copy_from_slice(part)).await?;
             }
+            Ok(())
+        }))
+    }
+
+    /// An answer whose parts are made as they are read, and which holds on to so many bytes meanwhile.
+    pub fn deal_out_parts<T: Send + 'static>(
+        &self,
+        held_bytes: usize,
+        mut parts: BoxStream<'static, T>,
+    ) -> Result<BoxStream<'static, Result<T>>> {
+        let mut share = self.unsent.share();
+        share.claim_within(held_bytes / ENTITY_BYTES + PARTS_WEIGHT, room())?;
+        Ok(produced(async move |reader| {
+            let _share = share;
+            while let Some(part) = parts.next().await
+                && hand_over(&reader, part).await?
+            {}
             Ok(())
         }))
     }

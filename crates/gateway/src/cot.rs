@@ -3,12 +3,13 @@
 //! Each round repeats every entity, because TAK forgets one that is not refreshed. That is also how
 //! it comes to grey out an entity that has been retired, or whose region has stopped.
 
+mod drawings;
 mod events;
 mod symbols;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    future, io,
+    future, io, mem,
     sync::Arc,
     time::Duration,
 };
@@ -16,6 +17,8 @@ use std::{
 use baton_client::Time;
 use baton_protocol::{AgencyId, World};
 use baton_setup::metres;
+use baton_shapes::Choice;
+use drawings::Drawings;
 pub use events::UID_PREFIX;
 use futures_util::{Stream, StreamExt, stream};
 pub use symbols::for_type;
@@ -34,7 +37,7 @@ use crate::{
     heartbeat::with_heartbeat,
     params::Params,
     vantage::Vantage,
-    work::blocking,
+    work::{blocking, heavy},
 };
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -71,7 +74,7 @@ impl Feed {
     /// One round as a whole document. It says what it lacks: the stale regions, since one that has
     /// never been heard from has no event to say so, and how many entities a sample leaves out.
     pub async fn document(&self) -> Result<String> {
-        let (events, present) = self.round().await?;
+        let (events, present) = self.round(&mut Drawings::default()).await?;
         let mut lacks = String::new();
         if !present.stale.is_empty() {
             let stale = Vec::from_iter(present.stale.iter().map(|it| it.region.to_string()));
@@ -83,8 +86,8 @@ impl Feed {
         Ok(format!("{PROLOGUE}\n<events{lacks}>{events}</events>\n"))
     }
 
-    async fn round(&self) -> Result<(String, Present)> {
-        let (present, _turn) = self.selection.present_in_turn().await?;
+    async fn round(&self, drawings: &mut Drawings) -> Result<(String, Present)> {
+        let (present, turn) = self.selection.present_in_turn().await?;
         let vantage = self.selection.vantage();
         let (schedule, time) = (vantage.schedule(), Time { tick: present.tick, ..vantage.time() });
         let commanders = commanders(vantage, &present.entities).await?;
@@ -99,15 +102,35 @@ impl Feed {
                 time,
             )
         };
-        Ok((present.entities.iter().zip(commanders).map(event).collect(), present))
+        let markers = String::from_iter(present.entities.iter().zip(commanders).map(event));
+        drop(turn);
+        Ok((markers + &self.redraw(drawings, time).await, present))
+    }
+
+    /// What the reader has yet to be told of the shapes in the feed's area.
+    async fn redraw(&self, drawings: &mut Drawings, time: Time) -> String {
+        let Selection { gateway, question, .. } = &self.selection;
+        let Some(atlas) = gateway.atlas_at_hand(self.selection.vantage(), time.tick).await else {
+            return String::new();
+        };
+        let (world, area, mut sent) =
+            (gateway.world().clone(), question.filter.area, mem::take(drawings));
+        let events;
+        (events, *drawings) = heavy(move || {
+            let mut shapes = atlas.choose(&Choice::default());
+            shapes.retain(|it| it.bounds(&world, 0.0).is_some_and(|it| it.overlaps(&area)));
+            (sent.update(&world, &shapes, time.unix_us), sent)
+        })
+        .await;
+        events
     }
 
     /// A stream has nothing round its events, so a sample is marked by one more.
-    async fn marked_round(&self) -> Result<String> {
-        let (mut round, present) = self.round().await?;
+    async fn marked_round(&self, drawings: &mut Drawings) -> Result<String> {
+        let (mut round, present) = self.round(drawings).await?;
         self.selection.log_sampling(&present, "a Cursor-on-Target feed");
         if present.passed > self.selection.limit {
-            let (vantage, area) = (self.selection.vantage(), self.selection.filter.area);
+            let (vantage, area) = (self.selection.vantage(), self.selection.question.filter.area);
             let counts = (present.entities.len(), present.passed);
             round += &events::sample_notice(vantage.world(), area, counts, vantage.time().unix_us);
         }
@@ -139,12 +162,15 @@ impl Feed {
 
     /// Yields a round of events every `ROUND`. A slow reader gets fewer rounds, each of them current.
     fn bare_rounds(self) -> impl Stream<Item = String> {
-        let rounds = stream::unfold((self, Duration::ZERO), async |(feed, pause)| {
-            tokio::time::sleep(pause).await;
-            let round = feed.marked_round().await;
-            let round = round.inspect_err(|error| tracing::warn!(%error, "no round"));
-            Some((round.unwrap_or_default(), (feed, ROUND)))
-        });
+        let rounds = stream::unfold(
+            (self, Drawings::default(), Duration::ZERO),
+            async |(feed, mut drawings, pause)| {
+                tokio::time::sleep(pause).await;
+                let round = feed.marked_round(&mut drawings).await;
+                let round = round.inspect_err(|error| tracing::warn!(%error, "no round"));
+                Some((round.unwrap_or_default(), (feed, drawings, ROUND)))
+            },
+        );
         rounds.filter(|round| future::ready(!round.is_empty()))
     }
 }

@@ -158,10 +158,10 @@ impl From<Rejection> for Error {
         let code = match rejection {
             Rejection::Replayed | Rejection::Expired => Code::Expired,
             Rejection::WrongAgency => Code::Forbidden,
-            Rejection::UnknownEntity => Code::NotFound,
+            Rejection::UnknownEntity | Rejection::NoSuchShape => Code::NotFound,
             Rejection::Retired => Code::Retired,
             Rejection::Malformed => Code::Invalid,
-            Rejection::OverQuota => Code::Exhausted,
+            Rejection::OverQuota | Rejection::TooManyShapes => Code::Exhausted,
             Rejection::Impossible | Rejection::NotAsSeen => Code::Impossible,
         };
         code.because(rejection)

@@ -5,11 +5,13 @@ use std::{collections::BTreeSet, sync::Arc};
 use baton_client::LabelFilter;
 use baton_protocol::*;
 use baton_setup::metres;
+use baton_shapes::ShapeSet;
 
 use crate::{
     api::{self, incoming, labels},
     error::{Error, Result},
     seen::Seen,
+    vicinity::Vicinity,
 };
 
 /// What the mirror files an entity under. It never changes.
@@ -38,11 +40,16 @@ pub struct Filter {
     label: LabelFilter,
     /// That agency's entities whose keys begin so do not pass.
     pub hidden_keys: Option<(AgencyId, Arc<str>)>,
+    vicinity: Option<Vicinity>,
 }
 
 impl Filter {
+    /// One that names shapes or a distance must be made by a `Question`.
     pub fn new(world: &World, given: Option<api::Filter>) -> Result<Self> {
         let given = given.unwrap_or_default();
+        if given.shapes.is_some() || given.near.is_some() || given.within_m.is_some() {
+            return Err(Error::invalid("a watch or a density takes no shapes, near or within_m"));
+        }
         let area = given.area.map_or(Ok(world.bounds()), |given| area(world, &given))?;
         let named = given.regions.iter().map(|number| incoming::region(world, "regions", *number));
         let named: Vec<_> = named.collect::<Result<_>>()?;
@@ -55,7 +62,7 @@ impl Filter {
             [] => Kinds::from_iter(Kind::ALL),
             kinds => kinds.iter().map(|n| incoming::kind("kinds", *n)).collect::<Result<_>>()?,
         };
-        let agencies = given.agencies.iter().map(|name| agency(world, name));
+        let agencies = given.agencies.iter().map(|name| incoming::agency(world, "agencies", name));
         Ok(Self {
             area,
             regions: world.region_ids().filter(is_wanted).collect(),
@@ -64,6 +71,7 @@ impl Filter {
             id: None,
             label: labels::filter(&given)?,
             hidden_keys: None,
+            vicinity: None,
         })
     }
 
@@ -76,10 +84,29 @@ impl Filter {
         Self { agencies: vec![agency], ..Self::all(world) }
     }
 
+    /// For a reader of these regions' shapes, who needs no neighbour's verdict.
+    pub fn of_no_entity(world: &World, regions: &[RegionId]) -> Self {
+        Self { regions: regions.into(), kinds: Kinds::default(), ..Self::all(world) }
+    }
+
     fn all(world: &World) -> Self {
         let (regions, kinds) = (world.region_ids().collect(), Kinds::from_iter(Kind::ALL));
-        let (agencies, id, label, hidden_keys) = Default::default();
-        Self { area: world.bounds(), regions, kinds, agencies, id, label, hidden_keys }
+        let (agencies, id, label, hidden_keys, vicinity) = Default::default();
+        Self { area: world.bounds(), regions, kinds, agencies, id, label, hidden_keys, vicinity }
+    }
+
+    /// Keeps to the vicinity, and to the regions under it.
+    pub fn narrow(&mut self, world: &World, vicinity: Vicinity) {
+        let (Rect { min, max }, round) = (self.area, vicinity.bounds());
+        let cut = |at: Point| Point { x: at.x.clamp(min.x, max.x), y: at.y.clamp(min.y, max.y) };
+        let area = Rect { min: cut(round.min), max: cut(round.max) };
+        let is_under = |it: Rect| !area.is_empty() && area.overlaps(&it) && vicinity.may_meet(it);
+        self.regions.retain(|region| is_under(world.region(*region).bounds));
+        (self.area, self.vicinity) = (area, Some(vicinity));
+    }
+
+    pub fn shapes(&self) -> Option<&ShapeSet> {
+        if let Some(Vicinity::Shapes(set)) = &self.vicinity { Some(set) } else { None }
     }
 
     pub fn tests_labels(&self) -> bool {
@@ -116,7 +143,11 @@ impl Filter {
     }
 
     pub fn passes(&self, seen: &Seen) -> bool {
-        self.admits(&seen.entity) && self.area.contains(seen.position)
+        self.admits(&seen.entity) && self.covers(seen.position)
+    }
+
+    pub fn covers(&self, point: Point) -> bool {
+        self.area.contains(point) && self.vicinity.as_ref().is_none_or(|it| it.contains(point))
     }
 
     /// Whether an entity can enter or leave the area without leaving this region.
@@ -162,14 +193,6 @@ fn area(world: &World, given: &api::Area) -> Result<Rect> {
     let cut = |length: f64, most: i32| (length.clamp(0.0, metres(most)) * 1e3).round() as i32;
     let corner = |x, y| Point { x: cut(x, far.x), y: cut(y, far.y) };
     Ok(Rect { min: corner(west, south), max: corner(east, north) })
-}
-
-fn agency(world: &World, name: &str) -> Result<AgencyId> {
-    world.edition().agency_named(name).ok_or_else(|| {
-        let names =
-            Vec::from_iter(world.edition().agencies().iter().map(|agency| agency.name.as_str()));
-        Error::invalid(format!("agencies: there is no {name}: there are {}", names.join(", ")))
-    })
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ use crate::{
     filter::Filter,
     gateway::Origin,
     mirror::{Listing, Picture},
+    question::Question,
     replay::Replay,
     seen::Seen,
     vantage::Vantage,
@@ -35,8 +36,8 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
         }
         (id, None, None) => owner(gateway, incoming::entity("id", id)?).await?,
         (None, filter, playhead) => {
-            let filter = Filter::new(gateway.world(), filter)?;
-            only_one(gateway, filter, playhead.map(|it| it.first())).await?
+            let question = Question::new(gateway.world(), filter)?;
+            only_one(gateway, question, playhead.map(|it| it.first())).await?
         }
         _ => return Err(Code::Invalid.because("filter: give it or an id, and not both")),
     };
@@ -67,8 +68,8 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
 }
 
 /// The one entity that passes the filter at that tick, or else now.
-async fn only_one(gateway: &Gateway, mut filter: Filter, tick: Option<Tick>) -> Result<Seen> {
-    let picture = gateway.exact(&filter, tick).await?;
+async fn only_one(gateway: &Gateway, question: Question, tick: Option<Tick>) -> Result<Seen> {
+    let (picture, mut filter) = gateway.answer(&question, tick).await?;
     let (turn, tick) = (gateway.drawings.take(1, gateway.timeout).await?, picture.tick());
     let wanted = filter.clone();
     let ((some, passed), picture, _turn) =

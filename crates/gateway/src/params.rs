@@ -24,13 +24,18 @@ impl Params {
     }
 
     /// Its values, given one by one, since they may have commas in them.
-    fn texts(&mut self, name: &'static str) -> Vec<String> {
+    pub fn texts(&mut self, name: &'static str) -> Vec<String> {
         self.known.push(name);
         self.unread.extract_if(.., |(key, _)| key == name).map(|(_, text)| text).collect()
     }
 
+    /// Its one value, or else nothing.
+    pub fn text(&mut self, name: &'static str) -> Result<String> {
+        Ok(at_most_one(name, self.texts(name))?.unwrap_or_default())
+    }
+
     /// Its values, separated by commas or given one by one.
-    fn list<T: FromStr<Err: Display>>(&mut self, name: &'static str) -> Result<Vec<T>> {
+    pub fn list<T: FromStr<Err: Display>>(&mut self, name: &'static str) -> Result<Vec<T>> {
         let given = self.texts(name);
         let read = |text: &str| {
             let problem =
@@ -74,6 +79,12 @@ impl Params {
             ([], &[west, south, east, north]) => Some(area(metres, [west, south, east, north])),
             _ => return Err(Error::invalid("give one bbox or bbox_m, as west,south,east,north")),
         };
+        let near = match (&self.list("near")?[..], &self.list("near_m")?[..]) {
+            ([], []) => None,
+            (&[lon, lat], []) => degrees(Some(lon), Some(lat)),
+            ([], &[x, y]) => metres(Some(x), Some(y)),
+            _ => return Err(Error::invalid("give one near, as lon,lat, or near_m, as x,y")),
+        };
         // An unknown word becomes the unspecified kind, which the filter refuses with a message
         // that lists the valid kinds.
         let kind =
@@ -89,11 +100,20 @@ impl Params {
             kinds,
             agencies,
             names: self.texts("name"),
-            search: at_most_one("search", self.texts("search"))?.unwrap_or_default(),
+            search: self.text("search")?,
             types: self.list("type")?,
             tags: self.list("tag")?,
             min_priority: least.unwrap_or_default().into(),
+            shapes: self.shapes()?,
+            near,
+            within_m: self.one("within_m")?,
         }))
+    }
+
+    pub fn shapes(&mut self) -> Result<Option<api::ShapeChoice>> {
+        let (classes, agencies) = (self.list("shape_class")?, self.list("shape_agency")?);
+        let choice = api::ShapeChoice { names: self.texts("shape"), classes, agencies };
+        Ok(Some(choice).filter(|it| *it != api::ShapeChoice::default()))
     }
 
     pub fn finish(self) -> Result<()> {

@@ -9,7 +9,7 @@ use baton_client::Client;
 
 use crate::{
     Gateway, answers::Turn, error::Result, filter::Filter, gateway::Present, params::Params,
-    vantage::Vantage,
+    question::Question, vantage::Vantage,
 };
 
 /// The default limit on entities. A phone slows down with more markers than this.
@@ -20,7 +20,7 @@ const LIMIT_MAX: u32 = 20_000;
 pub struct Selection {
     pub(crate) gateway: Arc<Gateway>,
     vantage: Vantage,
-    pub(crate) filter: Filter,
+    pub(crate) question: Question,
     pub(crate) limit: usize,
     /// Whether the last round was a sample. A feed's clients share it, so the log tells of it once.
     was_sample: Arc<AtomicBool>,
@@ -38,23 +38,23 @@ impl Selection {
         mut params: Params,
         speed: Option<f64>,
     ) -> Result<Self> {
-        let filter = Filter::new(gateway.world(), params.filter()?)?;
+        let question = Question::new(gateway.world(), params.filter()?)?;
         let limit = params.count("limit", LIMIT_MAX)?.unwrap_or(LIMIT_DEFAULT) as usize;
         let vantage = gateway.vantage(params.at(gateway.world())?, speed)?;
         params.finish()?;
-        Ok(Self { gateway, vantage, filter, limit, was_sample: Arc::default() })
+        Ok(Self { gateway, vantage, question, limit, was_sample: Arc::default() })
     }
 
     /// All of them, however many.
     pub fn of_own_agency(gateway: Arc<Gateway>, client: Arc<Client>) -> Self {
-        let (filter, vantage) =
-            (Filter::of_agency(gateway.world(), client.agency()), Vantage::Now(client));
-        Self { gateway, vantage, filter, limit: i32::MAX as usize, was_sample: Arc::default() }
+        let (question, vantage) =
+            (Filter::of_agency(gateway.world(), client.agency()).into(), Vantage::Now(client));
+        Self { gateway, vantage, question, limit: i32::MAX as usize, was_sample: Arc::default() }
     }
 
     /// Leaves out our own agency's entities whose keys begin so.
     pub fn without_keys(mut self, prefix: &str) -> Self {
-        self.filter.hidden_keys = self.gateway.agency().map(|ours| (ours, prefix.into()));
+        self.question.filter.hidden_keys = self.gateway.agency().map(|ours| (ours, prefix.into()));
         self
     }
 
@@ -67,7 +67,7 @@ impl Selection {
     }
 
     pub(crate) async fn present_in_turn(&self) -> Result<(Present, Turn)> {
-        self.gateway.present(&self.vantage, &self.filter, self.limit).await
+        self.gateway.present(&self.vantage, &self.question, self.limit).await
     }
 
     /// Logs that the feed has become a sample, or is one no longer.

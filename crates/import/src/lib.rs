@@ -13,4 +13,5 @@ pub use entities::Importer;
 pub use population::read_population;
 pub use table::{
     Cell, Column, ColumnsRead, Layout, Lookalike, Row, as_shown, check_crs, read_table,
+    without_place,
 };

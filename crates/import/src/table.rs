@@ -23,6 +23,7 @@ use baton_setup::FileError;
 pub use cell::Cell;
 pub use columns_read::ColumnsRead;
 pub use crs::check as check_crs;
+pub use geojson::without_place;
 pub use layout::{Column, Layout, Lookalike};
 pub use notation::as_shown;
 pub use row::Row;

@@ -43,6 +43,8 @@ pub struct Checkpoint {
 pub struct Appendix {
     pub waiting: WaitingCommands,
     pub keys: KeyRecords,
+    pub shapes: Shapes,
+    pub uploads: Uploads,
 }
 
 /// The [`Order::Awaiting`] commands that a region keeps, in order of agency, entity and id.
@@ -52,12 +54,16 @@ pub struct WaitingCommands(pub Vec<(CommandId, Command)>);
 impl Appendix {
     const WAITING: u8 = 1;
     const KEYS: u8 = 2;
+    const SHAPES: u8 = 3;
+    const UPLOADS: u8 = 4;
 }
 
 impl BorshSerialize for Appendix {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         write_part(Self::WAITING, &self.waiting, writer)?;
-        write_part(Self::KEYS, &self.keys, writer)
+        write_part(Self::KEYS, &self.keys, writer)?;
+        write_part(Self::SHAPES, &self.shapes, writer)?;
+        write_part(Self::UPLOADS, &self.uploads, writer)
     }
 }
 
@@ -66,7 +72,9 @@ impl BorshDeserialize for Appendix {
         let next = &mut read_mark(reader)?;
         let waiting = read_part(Self::WAITING, next, reader)?;
         let keys = read_part(Self::KEYS, next, reader)?;
-        if next.is_some() { Err(left_over()) } else { Ok(Self { waiting, keys }) }
+        let shapes = read_part(Self::SHAPES, next, reader)?;
+        let uploads = read_part(Self::UPLOADS, next, reader)?;
+        if next.is_some() { Err(left_over()) } else { Ok(Self { waiting, keys, shapes, uploads }) }
     }
 }
 

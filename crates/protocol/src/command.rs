@@ -88,6 +88,9 @@ pub enum Order {
     /// Position reports and steps for keys, all for this region. It is `Applied` as a whole, and the
     /// events of its rows follow. It is in no order with other commands.
     Bulletin(RegionId, Arc<Bulletin>),
+    /// For the shapes of this agency, which is the sender or one whose heir that is. It goes to their
+    /// [home](World::home_of_shapes), and is answered there once.
+    Shapes(AgencyId, Arc<ShapeOrder>),
 }
 
 impl Order {
@@ -97,7 +100,11 @@ impl Order {
             Self::Entity(id, action)
             | Self::Pinned(id, action)
             | Self::Awaiting { id, action, .. } => Some((*id, action)),
-            Self::Spawn(_) | Self::Close { .. } | Self::StopWaiting(_) | Self::Bulletin(..) => None,
+            Self::Spawn(_)
+            | Self::Close { .. }
+            | Self::StopWaiting(_)
+            | Self::Bulletin(..)
+            | Self::Shapes(..) => None,
         }
     }
 }
@@ -246,6 +253,14 @@ pub enum Rejection {
         "no entity with that id and those hops has been live in that region ever since that tick"
     )]
     NotAsSeen,
+    #[error("the agency has no shape of one of those names, so none was erased")]
+    NoSuchShape,
+    #[error(
+        "the agency would have over {SHAPES_MAX} shapes, or over {} MiB of them, which is about \
+         2 million points: erase or simplify some",
+        SHAPE_BYTES_MAX >> 20
+    )]
+    TooManyShapes,
 }
 
 /// What an entity remembers of one client. It travels with the entity, which is what makes a

@@ -1,6 +1,8 @@
 //! What a tick did. Applied in order to a region's entities, events give its entities after the
 //! tick, exactly. `lab/spec/region.md` says when each happens.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
@@ -106,6 +108,10 @@ pub enum Event {
         key: KeyDigest,
         revives_from: Tick,
     },
+    /// The region has kept an [`Upload`] with this hash. It changes no shape.
+    Uploaded(Hash),
+    /// Some of this agency's shapes have been drawn or erased.
+    Revised(AgencyId, Arc<ShapeChange>),
 }
 
 impl Event {

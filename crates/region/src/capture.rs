@@ -53,8 +53,12 @@ impl Capture {
         };
         state.population.drop_expired_dedup_counters(tick);
         let pages = state.population.share();
-        let appendix =
-            Appendix { waiting: state.registry.waiting.listed(), keys: state.keys.sweep(tick) };
+        let appendix = Appendix {
+            waiting: state.registry.waiting.listed(),
+            keys: state.keys.sweep(tick),
+            shapes: state.registry.shapes.clone(),
+            uploads: state.registry.sweep_uploads(tick),
+        };
         Self {
             height: header.height,
             tick,

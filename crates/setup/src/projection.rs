@@ -49,6 +49,11 @@ impl Projection {
         Self { origin, metres_per_degree: [across * cos, along].map(f64::to_radians) }
     }
 
+    /// Of longitude, and of latitude.
+    pub fn metres_per_degree(&self) -> [f64; 2] {
+        self.metres_per_degree
+    }
+
     pub fn lon_lat(&self, point: Point) -> [f64; 2] {
         let [east, north] = self.metres_per_degree;
         [wrapped(self.origin[0] + metres(point.x) / east), self.origin[1] + metres(point.y) / north]

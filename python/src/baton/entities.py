@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple, get_args
 
 from .errors import InvalidError, encoding
 from .labels import PRIORITIES, LabelFilter, Priority, encode_label_filter
-from .places import Area, LonLat, Metres, encode_area
+from .places import LonLat, Metres, Where, encode_where
 from .v1 import entity_pb2 as wire
 
 Kind = Literal["person", "vehicle", "aircraft", "fire"]
@@ -117,7 +117,7 @@ def encode_kind(kind: Kind) -> wire.Kind.ValueType:
 
 
 def encode_filter(
-    area: Area | None,
+    area: Where | None,
     regions: Iterable[int],
     kinds: Iterable[Kind],
     agencies: Iterable[str],
@@ -126,11 +126,7 @@ def encode_filter(
     if isinstance(kinds, str) or isinstance(agencies, str):
         raise InvalidError('kinds and agencies are lists, such as kinds=["vehicle"]')
     with encoding("area, regions or agencies"):
-        wanted = wire.Filter(
-            area=encode_area(area) if area else None,
-            regions=regions,
-            kinds=map(encode_kind, kinds),
-            agencies=agencies,
-        )
+        wanted = wire.Filter(regions=regions, kinds=map(encode_kind, kinds), agencies=agencies)
+        wanted.MergeFrom(encode_where(area))
     wanted.MergeFrom(encode_label_filter(**label))
     return wanted

@@ -27,7 +27,7 @@ impl Replay {
             Outcome::Applied(target) => {
                 let effect = match target {
                     Some(target) => self.commanded(id, target, rest),
-                    None => self.closure(id, rest),
+                    None => self.closure(id, rest).or_else(|| self.revision(id, rest)),
                 };
                 if effect.is_none() {
                     let message = format_args!("{} was applied, and did nothing", name(id));

@@ -17,6 +17,7 @@ mod recordings;
 mod reports;
 mod retired_keys;
 mod schedules;
+mod shapes;
 mod stored;
 mod story;
 mod window;

@@ -14,6 +14,7 @@ use crate::{
     output::Output,
     own_server::OwnServer,
     parse,
+    shape_files::ShapeOptions,
     staging::Staging,
     view::WorldView,
 };
@@ -45,6 +46,12 @@ pub struct Init {
     #[arg(long, value_name = "AGENCY=FILE", value_parser = parse::agency_file)]
     #[arg(conflicts_with = "population")]
     load: Vec<(String, PathBuf)>,
+    /// The same for a GeoJSON file of its polygons and lines, such as zones
+    #[arg(long, value_name = "AGENCY=FILE", value_parser = parse::agency_file)]
+    #[arg(conflicts_with = "population")]
+    shapes: Vec<(String, PathBuf)>,
+    #[command(flatten)]
+    shape_options: ShapeOptions,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -70,7 +77,7 @@ impl Init {
         };
         let cards = (0..agencies).map(enrol).collect::<Result<Vec<_>, _>>()?;
         let mut world = Arc::new(draft.write(&staged, &cards)?);
-        if !self.load.is_empty() {
+        if !self.load.is_empty() || !self.shapes.is_empty() {
             world = self.load_into(&world, &staged)?;
         }
         for server in world.edition().server_ids() {
@@ -82,16 +89,18 @@ impl Init {
     }
 
     fn load_into(&self, world: &World, folder: &WorldFolder) -> Result<Arc<World>> {
-        let mut files = BTreeMap::<_, Vec<_>>::new();
-        for (name, path) in &self.load {
-            let agency = world.edition().agency_named(name);
-            let problem = || format!("there is no agency {name}: they are agency-0 and so on");
-            files.entry(agency.with_context(problem)?).or_default().push(path.clone());
+        let mut files = BTreeMap::<_, [Vec<_>; 2]>::new();
+        for (sort, given) in [&self.load, &self.shapes].into_iter().enumerate() {
+            for (name, path) in given {
+                let agency = world.edition().agency_named(name);
+                let problem = || format!("there is no agency {name}: they are agency-0 and so on");
+                files.entry(agency.with_context(problem)?).or_default()[sort].push(path.clone());
+            }
         }
-        let mut loads = Loads::default();
-        for (agency, files) in files {
+        let (mut loads, naming) = (Loads::default(), self.shape_options.naming());
+        for (agency, [entities, shapes]) in files {
             let key = folder.read_key(world, Party::Agency(agency))?;
-            loads.put(import(world, agency, &key, &files)?);
+            loads.put(import(world, agency, &key, &entities, (&shapes, &naming))?);
         }
         loads.install(loads.make_genesis(world)?, folder)
     }

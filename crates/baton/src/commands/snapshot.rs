@@ -2,8 +2,7 @@
 
 use std::{fmt, process::ExitCode};
 
-use anyhow::{Result, bail};
-use baton_client::Client;
+use anyhow::Result;
 use baton_protocol::{Kind, RegionId, Tick};
 use serde::Serialize;
 
@@ -48,7 +47,9 @@ impl Snapshot {
             self.regions.extend(client.world().region_ids());
         }
         let reply = client.snapshot(&self.regions, self.tick, self.connection.timeout);
-        self.tick.into_iter().try_for_each(|tick| self.check_will_come(&client, tick))?;
+        self.tick
+            .into_iter()
+            .try_for_each(|tick| self.connection.check_will_come(&client, &self.regions, tick))?;
         let snapshot = reply.wait()?;
         let (mut entities, label) = (Vec::new(), self.label.filter());
         for (region, owned) in &snapshot.regions {
@@ -61,23 +62,6 @@ impl Snapshot {
         let regions = snapshot.regions.into_keys().collect();
         self.output.show(&Listing { tick: snapshot.tick, regions, entities })?;
         Ok(ExitCode::SUCCESS)
-    }
-
-    /// To wait for a tick that will not be due in time would end with blaming sound regions. If the
-    /// servers cannot tell, the snapshot's own error says which are missing.
-    fn check_will_come(&self, client: &Client, tick: Tick) -> Result<()> {
-        let timeout = self.connection.timeout;
-        let Ok(time) = client.confirm_time(&self.regions, timeout).wait() else { return Ok(()) };
-        if tick <= time.tick || time.until(&client.schedule(), tick) < timeout {
-            return Ok(());
-        }
-        // A group that has missed a pause is further on than the clock.
-        match client.confirm_present(&self.regions, timeout).wait() {
-            Ok(now) if now.unheard.is_empty() && now.tick < tick => {
-                bail!("tick {tick} is yet to come: it is now tick {}", now.tick)
-            }
-            _ => Ok(()),
-        }
     }
 }
 

@@ -142,12 +142,12 @@ mod tests {
     use baton_protocol::{RegionId, testing::Fixture};
 
     use super::*;
-    use crate::order::Verb;
+    use crate::{deed::Deed, order::Verb};
 
     fn row(number: &str, command: &str) -> Inject {
         let (number, command, description) = (number.into(), command.into(), String::new());
-        let verb = Verb::Open { region: RegionId(0) };
-        Inject { line: None, number, due: None, on_cue: true, description, command, verb }
+        let deed = Deed::Order(Verb::Open { region: RegionId(0) });
+        Inject { line: None, number, due: None, on_cue: true, description, command, deed }
     }
 
     #[test]

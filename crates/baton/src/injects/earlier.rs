@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use baton_protocol::*;
+use baton_shapes::Revision;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
@@ -21,12 +22,19 @@ pub struct EarlierRows {
     boarded: BTreeSet<Subject>,
     /// The numbers of the spawns that they name, and that have not been sent.
     awaited: BTreeSet<String>,
+    /// The shapes that they draw or erase.
+    shapes: BTreeSet<ShapeKey>,
 }
 
 impl EarlierRows {
     pub fn add(&mut self, order: &Order) {
         self.commanded.extend(commanded_by(order));
         self.boarded.extend(boarded_by(order));
+    }
+
+    /// Adds a row, and returns whether it is the first for all its shapes.
+    pub fn add_revision(&mut self, revision: &Revision) -> bool {
+        revision.keys().iter().filter(|key| !self.shapes.insert(**key)).count() == 0
     }
 
     pub fn await_spawn(&mut self, number: &str) {

@@ -51,6 +51,7 @@ impl Inquiry {
     ) -> Self {
         let only = match &command.order {
             Order::Spawn(spawn) => world.region_at(spawn.at),
+            Order::Shapes(owner, _) => Some(world.home_of_shapes(*owner)),
             Order::Close { region, .. } | Order::Entity(_, Action::RetireSeen { region, .. }) => {
                 Some(*region)
             }

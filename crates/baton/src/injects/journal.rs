@@ -17,6 +17,7 @@ use baton_setup::make_private_folder;
 use serde::{Deserialize, Serialize};
 
 use super::{Inject, Syntax, list::ids_in, names::Settled, number};
+use crate::deed::Deed;
 
 const FILE: &str = "journal.jsonl";
 const NEXT_FILE: &str = "journal.next";
@@ -138,9 +139,13 @@ impl History {
                 continue;
             }
             let named = |number: &str| self.spawned_by(number).map(Option::unwrap_or_default);
-            match row.verb.clone().into_order(world, named) {
-                Ok(_) => self.fates.remove(&row.number),
-                Err(problem) => self.fates.insert(row.number.clone(), Fate::skipped(&problem)),
+            let problem = match &row.deed {
+                Deed::Order(verb) => verb.clone().into_order(world, named).err(),
+                Deed::Revision(_) => None,
+            };
+            match problem {
+                None => self.fates.remove(&row.number),
+                Some(problem) => self.fates.insert(row.number.clone(), Fate::skipped(&problem)),
             };
         }
     }

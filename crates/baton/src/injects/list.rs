@@ -13,7 +13,11 @@ use super::{
     names::{Names, Settled},
     number,
 };
-use crate::order::{Amendable, Subject, Verb};
+use crate::{
+    deed::{Deed, Typed},
+    order::{Amendable, Subject, Verb},
+    shape_files::ShapeFiles,
+};
 
 /// Were the cue's column not read, its rows would play by themselves.
 const LIKE_CUE: Lookalike = Lookalike {
@@ -67,7 +71,7 @@ pub struct Inject {
     pub description: String,
     /// The command as it is written.
     pub command: String,
-    pub verb: Verb,
+    pub deed: Deed,
 }
 
 impl Inject {
@@ -75,7 +79,7 @@ impl Inject {
     pub fn named_rows(&self) -> Vec<String> {
         let row =
             |it: &mut Subject| if let Subject::Row(row) = it { Some(row.clone()) } else { None };
-        self.verb.clone().subjects().into_iter().filter_map(row).collect()
+        self.deed.clone().subjects().into_iter().filter_map(row).collect()
     }
 
     /// Whether it is played by its time alone, and that is before this tick.
@@ -86,9 +90,9 @@ impl Inject {
 
 #[derive(Parser)]
 #[command(no_binary_name = true, disable_help_flag = true, disable_help_subcommand = true)]
-struct Typed {
+struct Cell {
     #[command(subcommand)]
-    verb: Verb,
+    typed: Typed,
 }
 
 /// `learn_amendments` is called before a row is refused for what the world may no longer be.
@@ -101,8 +105,9 @@ pub fn read_list(
 ) -> Result<EventList, FileError> {
     let (rows, notes, places) = Default::default();
     let (parser, names) =
-        (Typed::command(), Names::new(world, folder, agency, history.names.clone()));
-    let mut list = List { world, agency, history, parser, rows, notes, places, names };
+        (Cell::command(), Names::new(world, folder, agency, history.names.clone()));
+    let files = ShapeFiles::new(path.parent().unwrap_or(path));
+    let mut list = List { world, agency, history, parser, rows, notes, places, names, files };
     list.recall_names();
     let mut add = |row: &Row| match list.add(row) {
         Err(refusal) if refusal.is::<Amendable>() => {
@@ -114,7 +119,7 @@ pub fn read_list(
     let columns = read_table(path, &LAYOUT, |row| add(row).map_err(|it| format!("{it:#}")))?;
     // A row further down may give the name, so this waits for the whole list.
     for row in list.rows.iter_mut().filter(|row| !history.sent.contains_key(&row.number)) {
-        for subject in row.verb.subjects() {
+        for subject in row.deed.subjects() {
             if let Subject::Number(id, text) = subject
                 && let Err(problem) = list.names.check_number(*id, text)
             {
@@ -133,7 +138,7 @@ fn is_row(line: &Row) -> bool {
     let cell = |column| line.text(column).unwrap_or_default().to_lowercase();
     let has_when =
         Syntax::Shell.when(&cell("time")).is_ok() || yes_or_no(&cell("cue")) == Some(true);
-    let has_verb = cell("command").split_whitespace().next().is_none_or(Verb::has_subcommand);
+    let has_verb = cell("command").split_whitespace().next().is_none_or(Typed::has_subcommand);
     number::is_valid(&cell("number")) && has_when && has_verb
 }
 
@@ -172,6 +177,7 @@ struct List<'a> {
     /// Of `rows`, by number.
     places: HashMap<String, usize>,
     names: Names<'a>,
+    files: ShapeFiles,
 }
 
 impl List<'_> {
@@ -185,7 +191,7 @@ impl List<'_> {
         if command.is_empty() {
             for column in ["description", "cue", "time"] {
                 ensure!(
-                    !cell(column).is_ok_and(|text| self.read_command(&text, None).is_ok()),
+                    !cell(column).is_ok_and(|text| self.is_command(&text)),
                     "{column}: this is a command, and the row has none. Move it, or reword the note"
                 );
             }
@@ -203,7 +209,7 @@ impl List<'_> {
         let time = Some(cell("time")?).filter(|time| !(on_cue && time.is_empty()));
         let due = time.as_deref().map(tick).transpose().context("time")?;
         let sent = self.history.sent.get(&number).map(|(_, sent)| &sent.order);
-        let (verb, order) = self.read_command(&command, sent).context("command")?;
+        let (deed, order) = self.read_command(&command, sent).context("command")?;
         // What has been sent stands, though a region may have had another steward since.
         if sent.is_none() {
             self.check(&order).context("command")?;
@@ -218,7 +224,7 @@ impl List<'_> {
             self.names.add_given(name);
         }
         self.places.insert(number.clone(), self.rows.len());
-        self.rows.push(Inject { line, number, due, on_cue, description, command, verb });
+        self.rows.push(Inject { line, number, due, on_cue, description, command, deed });
         Ok(())
     }
 
@@ -229,7 +235,7 @@ impl List<'_> {
     /// The journal has each sent row both as it was written and with its ids.
     fn recall_names(&mut self) {
         for (written, command) in self.history.sent.values() {
-            let Ok(mut verb) = self.parse(written) else { continue };
+            let Ok(Typed::Order(mut verb)) = self.parse(written) else { continue };
             for (subject, id) in verb.subjects().into_iter().zip(ids_in(&command.order)) {
                 if let Subject::Name(name) = subject {
                     self.names.add_sent(name, id);
@@ -238,26 +244,38 @@ impl List<'_> {
         }
     }
 
-    fn parse(&mut self, text: &str) -> Result<Verb> {
+    /// Any words after `erase` would do as names, so a note may begin with that.
+    fn is_command(&mut self, text: &str) -> bool {
+        !matches!(self.parse(text), Ok(Typed::Erase { .. }))
+            && self.read_command(text, None).is_ok()
+    }
+
+    fn parse(&mut self, text: &str) -> Result<Typed> {
         let matches = self.parser.try_get_matches_from_mut(self.history.syntax.words(text)?);
-        let Typed { mut verb } =
-            matches.and_then(|it| Typed::from_arg_matches(&it)).map_err(|error| {
+        let Cell { mut typed } =
+            matches.and_then(|it| Cell::from_arg_matches(&it)).map_err(|error| {
                 // The rest of the message is about the command line.
                 let message = error.to_string();
                 let problem = message.trim_start_matches("error:").split("\n\n").next();
                 anyhow!(Vec::from_iter(problem.unwrap_or_default().split_whitespace()).join(" "))
             })?;
-        for subject in verb.subjects() {
-            if let Subject::Row(row) = subject {
-                *row = number::normal(row);
+        if let Typed::Order(verb) = &mut typed {
+            for subject in verb.subjects() {
+                if let Subject::Row(row) = subject {
+                    *row = number::normal(row);
+                }
             }
         }
-        Ok(verb)
+        Ok(typed)
     }
 
     /// The names of a row that has been sent keep the ids that it was sent with.
-    fn read_command(&mut self, text: &str, sent: Option<&Order>) -> Result<(Verb, Order)> {
-        let mut verb = self.parse(text)?;
+    fn read_command(&mut self, text: &str, sent: Option<&Order>) -> Result<(Deed, Order)> {
+        let mut verb =
+            match self.parse(text)?.into_deed(self.world, self.agency, &mut self.files)? {
+                Deed::Order(verb) => verb,
+                Deed::Revision(it) => return Ok((Deed::Revision(it.clone()), it.order().clone())),
+            };
         for (subject, id) in verb.subjects().into_iter().zip(sent.into_iter().flat_map(ids_in)) {
             if let Subject::Name(_) = subject {
                 *subject = Subject::Id(id);
@@ -265,10 +283,10 @@ impl List<'_> {
         }
         verb.settle_names(|name| self.names.bearer_of(name))?;
         let any_id = |number: &str| match self.row(number) {
-            Some(Inject { verb: Verb::Spawn { .. }, .. }) => Ok(EntityId::default()),
+            Some(Inject { deed: Deed::Order(Verb::Spawn { .. }), .. }) => Ok(EntityId::default()),
             _ => bail!("@{number} must name a row above that spawns"),
         };
-        Ok((verb.clone(), verb.into_order(self.world, any_id)?))
+        Ok((Deed::Order(verb.clone()), verb.into_order(self.world, any_id)?))
     }
 
     /// Finds what a region would reject whatever its state.
@@ -287,6 +305,7 @@ impl List<'_> {
             | Order::Awaiting { .. }
             | Order::StopWaiting(_)
             | Order::Bulletin(..) => false,
+            Order::Shapes(..) => true,
             Order::Close { region, .. } => {
                 ensure!(world.has_region(*region), "the world has no region {region}");
                 let steward = edition.steward(*region);

@@ -88,7 +88,7 @@ mod tests {
     use baton_protocol::RegionId;
 
     use super::*;
-    use crate::order::Verb;
+    use crate::{deed::Deed, order::Verb};
 
     #[test]
     fn a_pass_merges_cues_with_times_and_asks_only_about_rows_that_need_a_cue() {
@@ -99,7 +99,7 @@ mod tests {
             on_cue,
             description: String::new(),
             command: String::new(),
-            verb: Verb::Open { region: RegionId(0) },
+            deed: Deed::Order(Verb::Open { region: RegionId(0) }),
         };
         // A cued row's number is the tick of its cue.
         let rows = [

@@ -67,6 +67,15 @@ pub enum EventView {
     Closed {
         kinds: Vec<Kind>,
     },
+    Uploaded,
+    Drawn {
+        agency: String,
+        shapes: usize,
+    },
+    Erased {
+        agency: String,
+        shapes: usize,
+    },
     Restored {
         id: EntityId,
     },
@@ -162,6 +171,14 @@ impl EventView {
             Event::Closed(kinds) => Self::Closed {
                 kinds: Kind::ALL.into_iter().filter(|k| kinds.contains(*k)).collect(),
             },
+            Event::Uploaded(_) => Self::Uploaded,
+            Event::Revised(owner, ref change) => {
+                let (agency, shapes) = (agency_name(world, owner), change.count());
+                match **change {
+                    ShapeChange::Drawn(_) => Self::Drawn { agency, shapes },
+                    ShapeChange::Erased(_) => Self::Erased { agency, shapes },
+                }
+            }
             Event::BorderSevered(neighbour) => Self::BorderSevered { neighbour },
             Event::Throttled { agency, budget } => {
                 Self::Throttled { agency: agency_name(world, agency), budget }
@@ -238,6 +255,11 @@ impl fmt::Display for EventView {
             Self::Closed { kinds } if kinds.is_empty() => write!(f, "the region is open to all"),
             Self::Closed { kinds } => {
                 write!(f, "the region is closed to: {}", listed(kinds.iter().map(word)))
+            }
+            Self::Uploaded => write!(f, "part of some shapes has come"),
+            Self::Drawn { agency, shapes } => write!(f, "{shapes} of {agency}'s shapes are drawn"),
+            Self::Erased { agency, shapes } => {
+                write!(f, "{shapes} of {agency}'s shapes are erased")
             }
             Self::BorderSevered { neighbour } => {
                 write!(f, "region {neighbour} has forked, and its border is severed")

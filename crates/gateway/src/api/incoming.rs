@@ -159,6 +159,14 @@ pub fn kind(field: &str, number: i32) -> Result<Kind> {
     found.ok_or_else(|| Error::invalid(format!("{field}: give person, vehicle, aircraft or fire")))
 }
 
+pub fn agency(world: &World, field: &str, name: &str) -> Result<AgencyId> {
+    world.edition().agency_named(name).ok_or_else(|| {
+        let names =
+            Vec::from_iter(world.edition().agencies().iter().map(|agency| agency.name.as_str()));
+        Error::invalid(format!("{field}: there is no {name}: there are {}", names.join(", ")))
+    })
+}
+
 pub fn region(world: &World, field: &str, number: u32) -> Result<RegionId> {
     let region = u16::try_from(number).ok().map(RegionId).filter(|id| world.has_region(*id));
     region.ok_or_else(|| {

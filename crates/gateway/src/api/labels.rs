@@ -62,7 +62,7 @@ pub fn filter(given: &api::Filter) -> Result<LabelFilter> {
     })
 }
 
-fn values<T: FromStr<Err = LabelError>>(field: &str, texts: &[String]) -> Result<Vec<T>> {
+pub fn values<T: FromStr<Err = LabelError>>(field: &str, texts: &[String]) -> Result<Vec<T>> {
     if texts.len() > FILTER_VALUES_MAX {
         return Err(Error::invalid(format!("{field}: give at most {FILTER_VALUES_MAX}")));
     }
@@ -82,6 +82,6 @@ fn read_priority(field: &str, number: i32) -> Result<Option<Priority>> {
     }
 }
 
-fn under(field: &str) -> impl Fn(LabelError) -> Error {
+pub fn under(field: &str) -> impl Fn(LabelError) -> Error {
     move |why| Error::invalid(format!("{field}: {why}"))
 }

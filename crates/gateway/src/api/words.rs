@@ -7,6 +7,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub struct One<E>(PhantomData<E>);
 pub struct Many<E>(PhantomData<E>);
 
+pub fn is_unspecified(number: &i32) -> bool {
+    *number == 0
+}
+
 impl<E: TryFrom<i32> + Into<i32> + Serialize + for<'a> Deserialize<'a>> One<E> {
     pub fn serialize<S: Serializer>(number: &i32, to: S) -> Result<S::Ok, S::Error> {
         E::try_from(*number).ok().serialize(to)

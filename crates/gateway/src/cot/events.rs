@@ -1,6 +1,6 @@
 //! The XML of each event.
 
-use std::fmt::Display;
+use std::{fmt::Display, ops::Range};
 
 use baton_client::Time;
 use baton_protocol::{AgencyId, Phase, Point, Rect, Schedule, Tick, World};
@@ -10,11 +10,11 @@ use quick_xml::escape::escape;
 use super::symbols::cot_type;
 use crate::{api, beat::played_us};
 
-const STALE_US: i64 = 10_000_000;
+pub const STALE_US: i64 = 10_000_000;
 /// What every event's `uid` begins with, by which a bridge knows one that comes back.
 pub const UID_PREFIX: &str = "baton.";
 /// Some servers drop `opex` from what they pass on, so the remarks say it too.
-const EXERCISE: &str = "EXERCISE.";
+pub const EXERCISE: &str = "EXERCISE.";
 const UNKNOWN: f64 = 9_999_999.0;
 
 pub fn entity(
@@ -63,7 +63,7 @@ pub fn entity(
         "<contact callsign=\"{callsign}\"/><track course=\"{course:.1}\" speed=\"{speed:.2}\"/>\
          <remarks>{remarks}</remarks>"
     );
-    event(&uid, cot_type(entity), start_us, ([*lon, *lat], entity.altitude_m), &detail)
+    event(&uid, cot_type(entity), briefly(start_us), ([*lon, *lat], entity.altitude_m), &detail)
 }
 
 fn label_in_words(entity: &api::Entity) -> String {
@@ -93,31 +93,35 @@ pub fn sample_notice(
          </remarks>"
     );
     let at = Projection::new(world.origin()).lon_lat(at);
-    event(&uid(world, "sample"), "b-m-p-s-m", now_us, (at, None), &detail)
+    event(&uid(world, "sample"), "b-m-p-s-m", briefly(now_us), (at, None), &detail)
 }
 
 /// The answer to a ping. TAK draws nothing for it.
 pub fn pong(world: &World, now_us: i64) -> String {
-    event(&uid(world, "pong"), "t-x-c-t-r", now_us, ([0.0, 0.0], None), "")
+    event(&uid(world, "pong"), "t-x-c-t-r", briefly(now_us), ([0.0, 0.0], None), "")
 }
 
 pub fn ping(world: &World, now_us: i64) -> String {
-    event(&uid(world, "ping"), "t-x-c-t", now_us, ([0.0, 0.0], None), "")
+    event(&uid(world, "ping"), "t-x-c-t", briefly(now_us), ([0.0, 0.0], None), "")
 }
 
-fn uid(world: &World, name: impl Display) -> String {
+pub fn uid(world: &World, name: impl Display) -> String {
     format!("{UID_PREFIX}{:.8}.{name}", world.id())
 }
 
-fn event(
+fn briefly(start_us: i64) -> Range<i64> {
+    start_us..start_us + STALE_US
+}
+
+pub fn event(
     uid: &str,
     cot_type: &str,
-    start_us: i64,
+    valid_us: Range<i64>,
     ([lon, lat], altitude_m): ([f64; 2], Option<f64>),
     detail: &str,
 ) -> String {
     let hae = altitude_m.unwrap_or(UNKNOWN);
-    let (start, stale) = (wall_time(start_us), wall_time(start_us + STALE_US));
+    let (start, stale) = (wall_time(valid_us.start), wall_time(valid_us.end));
     // how="m-s" is "simulated", and opex="e" is "exercise".
     format!(
         "<event version=\"2.0\" uid=\"{uid}\" type=\"{cot_type}\" how=\"m-s\" opex=\"e\" \

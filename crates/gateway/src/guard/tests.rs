@@ -19,7 +19,7 @@ use crate::{Gateway, Role::*, api, server::built_in_routes};
 
 /// Written out apart from the routers, so that a new route fails these tests until it is listed.
 const PUBLIC: [&str; 3] = ["/", "/{*file}", "/healthz"];
-const PROTECTED: [(&str, Role); 37] = [
+const PROTECTED: [(&str, Role); 44] = [
     ("/metrics", View),
     ("/v1/world", View),
     ("/v1/time", View),
@@ -32,6 +32,9 @@ const PROTECTED: [(&str, Role); 37] = [
     ("/v1/regions.geojson", View),
     ("/v1/backdrop.geojson", View),
     ("/v1/cot", View),
+    ("/v1/shapes.geojson", View),
+    ("/v1/shapes", Command),
+    ("/v1/counts", View),
     ("/v1/view", View),
     ("/v1/density", View),
     ("/v1/{*other}", View),
@@ -52,6 +55,10 @@ const PROTECTED: [(&str, Role); 37] = [
     ("/baton.v1.Gateway/SnapshotColumns", View),
     ("/baton.v1.Gateway/Watch", View),
     ("/baton.v1.Gateway/Find", View),
+    ("/baton.v1.Gateway/GetShapes", View),
+    ("/baton.v1.Gateway/Count", View),
+    ("/baton.v1.Gateway/Draw", Command),
+    ("/baton.v1.Gateway/Erase", Command),
     ("/baton.v1.Gateway/Send", Command),
     ("/baton.v1.Gateway/SendMany", Command),
     ("/baton.v1.Gateway/{other}", View),

@@ -19,13 +19,13 @@ use crate::{
     Gateway,
     api::{self, outgoing},
     error::{Error, Result},
-    filter::Filter,
     gateway::{Origin, Present, Shared},
     params::Params,
+    question::Question,
     work::heavy,
 };
 
-const GEOJSON: &str = "application/geo+json";
+pub const GEOJSON: &str = "application/geo+json";
 const FEATURES_MAX: u32 = 500_000;
 
 #[derive(Serialize)]
@@ -51,11 +51,11 @@ struct Properties {
 }
 
 pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Response> {
-    let filter = Filter::new(gateway.world(), params.filter()?)?;
+    let question = Question::new(gateway.world(), params.filter()?)?;
     let limit = params.count("limit", FEATURES_MAX)?.unwrap_or(FEATURES_MAX + 1);
     let vantage = gateway.vantage(params.at(gateway.world())?, None)?;
     params.finish()?;
-    let (mut present, turn) = gateway.present(&vantage, &filter, limit as usize).await?;
+    let (mut present, turn) = gateway.present(&vantage, &question, limit as usize).await?;
     if present.entities.len() > FEATURES_MAX as usize {
         let problem = format!("that is over {FEATURES_MAX} entities: give a filter or a limit");
         return Err(Error::invalid(problem));

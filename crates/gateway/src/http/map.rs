@@ -28,6 +28,7 @@ use crate::{
     gateway::{Origin, Shared},
     mirror::{PATIENCE, Picture, nearly},
     params::Params,
+    question::Question,
     seen::Seen,
     vantage::Vantage,
     work::blocking,
@@ -51,11 +52,19 @@ pub fn backdrop<S: Clone + Send + Sync + 'static>(given: Option<Value>) -> Metho
 }
 
 pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response> {
-    let filter = Filter::new(gateway.world(), params.filter()?)?;
+    let question = Question::new(gateway.world(), params.filter()?)?;
     let limit = params.count("limit", VIEW_LIMIT_MAX)?.unwrap_or(VIEW_LIMIT_DEFAULT) as usize;
     let vantage = gateway.vantage(params.at(gateway.world())?, None)?;
     let by_commander = params.one("by_commander")?.unwrap_or(false);
     params.finish()?;
+    let filter = match question.names_shapes() {
+        true => {
+            let (_, kept) = gateway.kept_now(&question.homes(gateway.world()), &vantage).await?;
+            kept.require_current()?;
+            gateway.filter_of(&question, &kept).await?
+        }
+        false => question.filter,
+    };
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     let regions = &filter.regions;
     let (picture, unheard) = match &vantage {
@@ -66,7 +75,7 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
             }
             Err(_) => (as_it_stands(&gateway, client, &filter).await, regions.clone()),
         },
-        Vantage::Replayed(playhead) => (gateway.replayed(playhead, &filter).await?, Vec::new()),
+        Vantage::Replayed(playhead) => (gateway.replayed(playhead, regions).await?, Vec::new()),
     };
     let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let bytes = blocking(move || {

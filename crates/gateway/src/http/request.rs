@@ -41,7 +41,8 @@ pub async fn json_body(gateway: &Gateway, request: Request, limit: usize) -> Res
     // Requiring this type also stops cross-site requests. A browser sends it to another site
     // only after a CORS preflight, which the gateway never grants.
     let content_type = request.headers().get(CONTENT_TYPE);
-    if !content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/json")) {
+    let is = |json: &str| content_type.is_some_and(|it| it.as_bytes().starts_with(json.as_bytes()));
+    if !is("application/json") && !is("application/geo+json") {
         return Err(Code::NotJson.because("send the header Content-Type: application/json"));
     }
     gateway.intake.receive_body(request, limit, |_| 0).await

@@ -7,10 +7,13 @@
 use std::{collections::hash_map::Entry, mem, sync::Arc};
 
 use baton_client::Reckoning;
-use baton_protocol::{Entity, EntityId, Point, Rect, Tick};
+use baton_protocol::{Entity, EntityId, Point, Rect, Tick, prefetch};
 use rustc_hash::FxHashMap;
 
 use crate::filter::{Class, Filter};
+
+/// Entities are scattered in memory, so a search asks for each this many rows before it looks at it.
+const PREFETCHED_ROWS: usize = 16;
 
 /// A live entity, as it is from one tick until it next changes.
 #[derive(Clone)]
@@ -137,7 +140,11 @@ impl Index {
         let area = Cells::of(filter.area, self.bounds);
         for (_, shelf) in self.shelves.iter().filter(|(class, _)| filter.wants(**class)) {
             let near = shelf.boxes.iter().zip(&shelf.rows).filter(|(cells, _)| cells.meets(area));
-            near.for_each(|(_, row)| visit(row));
+            let near = Vec::from_iter(near.map(|(_, row)| row));
+            for (place, row) in near.iter().enumerate() {
+                near.get(place + PREFETCHED_ROWS).inspect(|later| prefetch(&*later.entity));
+                visit(row);
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use baton_client::{Mirror, Verdicts};
-use baton_protocol::{Entity, EntityId, Kinds, Rect, RegionId, Tick};
+use baton_protocol::{Entity, EntityId, Kinds, Rect, RegionId, Shapes, Tick};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -25,6 +25,8 @@ const PAGE_TIME: Duration = Duration::from_secs(2);
 /// entities. A page counts as `PAGE_WEIGHT` changes itself.
 const CHANGES_KEPT: usize = 4_096;
 const PAGE_WEIGHT: usize = 2;
+/// So many bytes of shapes count as one change.
+const CHANGE_BYTES: usize = 1_024;
 /// So many times more are kept for a reader that is behind and still reading. To load the region again
 /// would only put a busy gateway further behind.
 const LEEWAY: usize = 4;
@@ -75,6 +77,9 @@ pub struct Page {
     pub set_aside: Vec<Arc<Entity>>,
     pub population: usize,
     pub closed: Kinds,
+    pub shapes: Shapes,
+    /// What it takes to keep its shapes as well as those of the page before.
+    shapes_weight: usize,
 }
 
 impl Page {
@@ -84,8 +89,21 @@ impl Page {
     }
 
     fn weight(&self) -> usize {
-        PAGE_WEIGHT + self.changes.len() + self.set_aside.len()
+        PAGE_WEIGHT + self.changes.len() + self.set_aside.len() + self.shapes_weight
     }
+}
+
+/// A layer that has changed is a copy, and the old one keeps the shapes that have been replaced.
+fn weight_of_change(before: &Shapes, after: &Shapes) -> usize {
+    let changed = before
+        .layers()
+        .filter(|(owner, it)| !after.of(*owner).is_some_and(|now| Arc::ptr_eq(it, now)));
+    let records = changed.flat_map(|(owner, it)| it.records().iter().map(move |it| (owner, it)));
+    let weights = records.map(|(owner, (key, record))| {
+        let stays = after.get(owner, key).is_some_and(|now| now.tick == record.tick);
+        1 + if stays { 0 } else { record.bytes.len() / CHANGE_BYTES }
+    });
+    weights.sum()
 }
 
 pub struct Pages {
@@ -147,6 +165,11 @@ impl Pages {
             verdicts: verdicts.clone(),
             population: mirror.entities().len(),
             closed: mirror.closed(),
+            shapes: mirror.shapes().clone(),
+            shapes_weight: self
+                .pages
+                .back()
+                .map_or(0, |it| weight_of_change(&it.shapes, mirror.shapes())),
             set_aside: mirror.set_aside().cloned().map(Arc::new).collect(),
         };
         self.weight += page.weight();

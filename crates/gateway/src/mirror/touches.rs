@@ -84,6 +84,8 @@ fn add_named(mirror: &Mirror, event: &Event, ids: &mut Vec<EntityId>) {
         | Event::HadKey { .. }
         | Event::Barred { .. }
         | Event::Closed(_)
+        | Event::Uploaded(_)
+        | Event::Revised(..)
         | Event::BorderSevered(_)
         | Event::Carried { .. }
         | Event::Lent { .. }

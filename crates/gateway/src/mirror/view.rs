@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_client::{Frozen, Reckoning, Verdicts};
-use baton_protocol::{Entity, EntityId, Kinds, RegionId, Tick, Verdict};
+use baton_protocol::{Entity, EntityId, Kinds, RegionId, Shapes, Tick, Verdict};
 
 use super::{
     index::Row,
@@ -67,6 +67,10 @@ impl View {
         self.page.closed
     }
 
+    pub fn shapes(&self) -> &Shapes {
+        &self.page.shapes
+    }
+
     /// The live entity with this id.
     pub fn row(&self, id: EntityId) -> Option<Row> {
         let sheet = self.sheet.read();
@@ -79,23 +83,29 @@ impl View {
 
     /// The live entities that pass the filter, those that may come to before they change, and a few more.
     pub fn rows(&self, filter: &Filter) -> Vec<Row> {
-        let (sheet, mut rows) = (self.sheet.read(), Vec::new());
+        let mut rows = Vec::new();
+        self.visit_rows(filter, |row| rows.push(row.clone()));
+        rows
+    }
+
+    /// The same, without copies. The region's feed waits meanwhile.
+    pub fn visit_rows(&self, filter: &Filter, mut visit: impl FnMut(&Row)) {
+        let sheet = self.sheet.read();
         let mut offer = |row: &Row| {
             if row.since <= self.tick() && filter.admits(&row.entity) {
-                rows.push(row.clone());
+                visit(row);
             }
         };
         sheet.index.select(filter, &mut offer);
         let later = sheet.pages.between(self.tick(), Tick::NEVER).expect("we hold our page");
         let changes = later.flat_map(|page| page.changes(filter));
         changes.filter_map(|change| change.before.as_ref()).for_each(offer);
-        rows
     }
 
     /// The live entities that pass the filter.
     pub fn live(&self, filter: &Filter) -> impl Iterator<Item = Seen> {
         let all = self.rows(filter).into_iter().map(|row| self.see(row));
-        all.filter(|seen| filter.area.contains(seen.position))
+        all.filter(|seen| filter.covers(seen.position))
     }
 
     pub fn set_aside(&self) -> impl Iterator<Item = Seen> {

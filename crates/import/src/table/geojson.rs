@@ -89,7 +89,7 @@ fn give<'a>(
 }
 
 /// The parser counts its lines from the start of the feature, which would mislead.
-fn without_place(error: &serde_json::Error) -> String {
+pub fn without_place(error: &serde_json::Error) -> String {
     let text = error.to_string();
     text.rsplit_once(" at line ").map_or(&*text, |(problem, _)| problem).into()
 }

@@ -18,6 +18,7 @@ mod properties;
 mod quotas;
 mod reports;
 mod riders;
+mod shapes;
 mod stays;
 mod tenures;
 mod turns;

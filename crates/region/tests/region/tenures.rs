@@ -10,7 +10,7 @@ use crate::land::{A, B, C, D, EAST, FIRST, Land, block, eastbound, metres};
 
 const PARKS: u16 = 4;
 
-fn admission() -> Clause {
+pub fn admission() -> Clause {
     let key = SecretKey::from_seed([60; 32]).public();
     Clause::Admit(Agency { name: "parks".into(), key, quotas: Quotas::DEFAULT })
 }

@@ -64,6 +64,8 @@ impl View {
             | Event::Barred { .. }
             | Event::Throttled { .. }
             | Event::Closed(_)
+            | Event::Uploaded(_)
+            | Event::Revised(..)
             | Event::Lent { .. }
             | Event::Carried { .. }
             | Event::BorderSevered(_) => {}

@@ -2,8 +2,8 @@
 
 use baton_audit::{Happening, Owned, Schedules};
 use baton_protocol::{
-    AgencyId, Entity, EntityId, Event, Kind, Name, Outcome, Point, Refusal, RegionId, Status, Tick,
-    Velocity, Verdict, World,
+    AgencyId, Entity, EntityId, Event, Kind, Name, Outcome, Point, Refusal, RegionId, ShapeChange,
+    Status, Tick, Velocity, Verdict, World,
 };
 use baton_setup::{ExerciseTime, Projection};
 
@@ -54,7 +54,7 @@ pub struct Told {
 }
 
 impl Told {
-    pub const NAMES: [&str; 16] = [
+    pub const NAMES: [&str; 18] = [
         "spawned",
         "retired",
         "moved",
@@ -69,6 +69,8 @@ impl Told {
         "deferred",
         "rejected",
         "closed",
+        "drawn",
+        "erased",
         "severed",
         "throttled",
     ];
@@ -109,6 +111,17 @@ impl Told {
             Event::Closed(kinds) => {
                 Self { detail: Some(listed(kinds.iter().map(word))), ..named("closed") }
             }
+            Event::Revised(owner, ref change) => {
+                let name = match **change {
+                    ShapeChange::Drawn(_) => "drawn",
+                    ShapeChange::Erased(_) => "erased",
+                };
+                Self {
+                    detail: Some(change.count().to_string()),
+                    agency: Some(owner),
+                    ..named(name)
+                }
+            }
             Event::BorderSevered(neighbour) => at_border("severed", neighbour),
             Event::Throttled { agency, budget } => {
                 Self { detail: Some(word(budget)), agency: Some(agency), ..named("throttled") }
@@ -120,6 +133,7 @@ impl Told {
             | Event::Renewed { .. }
             | Event::HadKey { .. }
             | Event::Barred { .. }
+            | Event::Uploaded(_)
             | Event::Carried { .. } => return None,
         })
     }

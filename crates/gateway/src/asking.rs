@@ -1,0 +1,104 @@
+//! Finding the shapes that a question names, and then the regions under them, all at one tick.
+
+use std::collections::BTreeSet;
+
+use baton_protocol::{RegionId, Tick};
+
+use crate::{
+    Gateway,
+    atlases::Kept,
+    error::Result,
+    filter::Filter,
+    mirror::{At, Picture},
+    question::{Glance, Question},
+    vantage::Vantage,
+};
+
+impl Gateway {
+    /// A question's regions and its shapes, all at one tick: that one, or else now.
+    pub(crate) async fn answer(
+        &self,
+        question: &Question,
+        tick: Option<Tick>,
+    ) -> Result<(Picture, Filter)> {
+        self.answer_without(&Kept::default(), question, tick).await
+    }
+
+    /// The same, but it does not wait for the `late` homes, and takes their shapes as they are given.
+    pub(crate) async fn answer_without(
+        &self,
+        late: &Kept,
+        question: &Question,
+        tick: Option<Tick>,
+    ) -> Result<(Picture, Filter)> {
+        let mut homes = question.homes(self.world());
+        homes.retain(|home| !late.is_stale(*home));
+        let mut regions = match question.names_shapes() {
+            true => homes.clone(),
+            false => question.filter.regions.clone(),
+        };
+        if regions.is_empty() {
+            regions = self.filter_of(question, late).await?.regions;
+        }
+        loop {
+            let (at, mut kept) = (self.moment(&regions, tick).await?, late.clone());
+            if !homes.is_empty() {
+                kept.shapes.extend(self.kept_at(&homes, at).await?.shapes);
+            }
+            let filter = self.filter_of(question, &kept).await?;
+            if !widen(&mut regions, &filter) {
+                return Ok((self.picture_at(&filter, at).await?, filter));
+            }
+        }
+    }
+
+    /// The same now, as far as the regions keep up, once they have had time to load.
+    pub(crate) async fn answer_at_a_glance(
+        &self,
+        question: &Question,
+        vantage: &Vantage,
+    ) -> Result<Glance> {
+        let homes = question.homes(self.world());
+        let mut regions =
+            if question.names_shapes() { homes.clone() } else { question.filter.regions.clone() };
+        loop {
+            let (picture, unheard) = self.glance(vantage, &regions).await?;
+            let filter = self.filter_of(question, &Kept::of(&picture, &homes, &unheard)).await?;
+            if !widen(&mut regions, &filter) {
+                return Ok(Glance { stale: picture.stale(&regions, &unheard), picture, filter });
+            }
+        }
+    }
+
+    /// What the question means if these are the shapes.
+    pub(crate) async fn filter_of(&self, question: &Question, kept: &Kept) -> Result<Filter> {
+        if !question.names_shapes() {
+            return Ok(question.filter.clone());
+        }
+        let atlas = self.atlases.of(self.world(), kept).await;
+        question.filter_by(self.world(), &atlas, &kept.missing())
+    }
+
+    pub(crate) async fn kept_at(&self, homes: &[RegionId], at: At) -> Result<Kept> {
+        let picture = self.picture_at(&Filter::of_no_entity(self.world(), homes), at).await?;
+        Ok(Kept::of(&picture, homes, &[]))
+    }
+
+    /// The reader's present tick, and what the homes keep then, as far as they keep up.
+    pub(crate) async fn kept_now(
+        &self,
+        homes: &[RegionId],
+        vantage: &Vantage,
+    ) -> Result<(Tick, Kept)> {
+        let (picture, unheard) = self.glance(vantage, homes).await?;
+        Ok((picture.tick(), Kept::of(&picture, homes, &unheard)))
+    }
+}
+
+/// Adds the filter's regions, and returns whether any was new. Those have had no say yet in what is now.
+fn widen(regions: &mut Vec<RegionId>, filter: &Filter) -> bool {
+    let all = BTreeSet::from_iter(regions.iter().chain(&filter.regions).copied());
+    let has_grown = all.len() > regions.len();
+    *regions = Vec::from_iter(all);
+    has_grown
+}

@@ -1,0 +1,90 @@
+//! Shapes as TAK's drawings: an outline for each line or ring.
+//!
+//! They are long and seldom change. So unlike entities they are not in every round, and one that has
+//! gone is deleted outright.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use baton_client::folded;
+use baton_protocol::{Tick, World};
+use baton_shapes::{Drawn, Path};
+use quick_xml::escape::escape;
+
+use super::events::{EXERCISE, STALE_US, event, uid};
+use crate::api::outgoing::agency_name;
+
+const REPEAT_US: i64 = 30_000_000;
+/// These two are for each agency, so that none can crowd out another's shapes, or hold up the feed.
+const POINTS_MAX: usize = 1_000_000;
+const OUTLINES_MAX: usize = 500;
+
+/// What one reader has been sent: by `uid`, the shape's tick and when.
+#[derive(Default)]
+pub struct Drawings(BTreeMap<String, (Tick, i64)>);
+
+impl Drawings {
+    /// The events that bring the reader up to date with these shapes, which are in order of agency.
+    pub fn update(&mut self, world: &World, shapes: &[Arc<Drawn>], now_us: i64) -> String {
+        let (mut former, mut events) = (mem::take(&mut self.0), String::new());
+        for (number, drawn) in shapes.chunk_by(|a, b| a.agency == b.agency).flat_map(outlines) {
+            let name = blake3::hash(folded(&drawn.shape.name).as_bytes()).to_hex();
+            let uid = uid(world, format!("shape.{}.{}.{number}", drawn.agency, &name[..16]));
+            let is_fresh = |(tick, sent_us): &(Tick, i64)| {
+                *tick == drawn.tick && (0..REPEAT_US).contains(&(now_us - sent_us))
+            };
+            let sent = former.remove(&uid).filter(is_fresh).unwrap_or_else(|| {
+                events += &outline(world, &uid, (drawn, &drawn.sketch()[number]), now_us);
+                (drawn.tick, now_us)
+            });
+            self.0.insert(uid, sent);
+        }
+        events.extend(former.keys().map(|uid| deletion(uid, now_us)));
+        events
+    }
+}
+
+/// One agency's, each by its number in its shape. Every shape's first comes before any's second.
+fn outlines(shapes: &[Arc<Drawn>]) -> Vec<(usize, &Drawn)> {
+    let count = |it: &Drawn| it.shape.geometry.paths().take(OUTLINES_MAX).count();
+    let mut points = 0;
+    let fits = |it: &&Arc<Drawn>| {
+        points += it.shape.geometry.points();
+        points <= POINTS_MAX
+    };
+    let all = shapes
+        .iter()
+        .take(OUTLINES_MAX)
+        .take_while(fits)
+        .flat_map(|it| (0..count(it)).map(|n| (n, &**it)));
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|(number, _)| *number);
+    all.truncate(OUTLINES_MAX);
+    all
+}
+
+fn outline(world: &World, uid: &str, (drawn, path): (&Drawn, &Path), now_us: i64) -> String {
+    let class = drawn.shape.class.as_deref();
+    let argb: u32 = match &*folded(class.unwrap_or_default()) {
+        "perimeter" => 0xffff_3b30,
+        "zone" => 0xffff_cc00,
+        "closure" => 0xffaf_52de,
+        _ => 0xffff_ffff,
+    };
+    let mut remarks = format!("{EXERCISE} Drawn by {}.", agency_name(world, drawn.agency));
+    remarks.extend(class.map(|class| format!(" Class: {class}.")));
+    let link = |[lon, lat]: &[f64; 2]| format!("<link point=\"{lat:.7},{lon:.7}\"/>");
+    let detail = format!(
+        "{}<strokeColor value=\"{}\"/><strokeWeight value=\"3.0\"/><fillColor value=\"0\"/>\
+         <contact callsign=\"{}\"/><remarks>{}</remarks><labels_on value=\"false\"/>",
+        String::from_iter(path.iter().map(link)),
+        argb.cast_signed(),
+        escape(&*drawn.shape.name),
+        escape(remarks)
+    );
+    event(uid, "u-d-f", now_us..now_us + REPEAT_US + STALE_US, (path[0], None), &detail)
+}
+
+fn deletion(uid: &str, now_us: i64) -> String {
+    let detail = format!("<link uid=\"{uid}\" relation=\"none\" type=\"u-d-f\"/><__forcedelete/>");
+    event(&format!("{uid}.erased"), "t-x-d-d", now_us..now_us + STALE_US, ([0.0; 2], None), &detail)
+}

@@ -1,0 +1,4 @@
+//! Listing, drawing and erasing shapes.
+
+mod reading;
+mod writing;

@@ -1,0 +1,95 @@
+//! The shapes of a tick.
+
+use std::{iter, sync::Arc, time::Duration};
+
+use baton_protocol::Tick;
+use baton_shapes::{Atlas, Choice, Drawn, feature};
+use futures_util::{
+    StreamExt,
+    future::join_all,
+    stream::{self, BoxStream},
+};
+use tokio::time::timeout_at;
+
+use crate::{
+    Gateway,
+    api::{self, outgoing::agency_name},
+    atlases::Kept,
+    error::Result,
+    mirror::Picture,
+    shape_choice::choice,
+    vantage::Vantage,
+    work::heavy,
+};
+
+/// How long a feed's first round waits for the shapes.
+const FIRST_LOAD: Duration = Duration::from_secs(2);
+/// More than a point takes as JSON.
+const POINT_BYTES: usize = 48;
+
+impl Gateway {
+    /// For a feed of entities, which must not wait for a home of shapes that is in trouble.
+    pub(crate) async fn atlas_at_hand(&self, vantage: &Vantage, now: Tick) -> Option<Atlas> {
+        let homes = Choice::default().homes(self.world());
+        let picture = match vantage {
+            Vantage::Now(_) => {
+                let views = homes.iter().map(|home| {
+                    let feed = self.mirror.follow(*home, now);
+                    async move {
+                        _ = timeout_at(feed.began() + FIRST_LOAD, feed.reach(feed.first())).await;
+                        feed.view(now).or_else(|| feed.view(Tick::NEVER))
+                    }
+                });
+                Picture::new(now, now, join_all(Vec::from_iter(views)).await.into_iter().flatten())
+            }
+            Vantage::Replayed(playhead) => self.replayed(playhead, &homes).await.ok()?,
+        };
+        Some(self.atlases.of(self.world(), &Kept::of(&picture, &homes, &[])).await)
+    }
+
+    /// A list in parts, each made as the one before is read. There is at least one.
+    pub(crate) async fn shapes(
+        &self,
+        request: api::GetShapesRequest,
+    ) -> Result<BoxStream<'static, Result<api::Shapes>>> {
+        let (world, known) = (self.world().clone(), request.known);
+        let choice = choice(&world, &request.shapes.unwrap_or_default())?;
+        let homes = choice.homes(&world);
+        let (tick, kept) = match (request.tick, self.vantage(request.tick, None)) {
+            (_, Ok(vantage)) => self.kept_now(&homes, &vantage).await?,
+            (Some(tick), Err(_)) => {
+                let at = self.moment(&homes, Some(Tick(tick))).await?;
+                (Tick(tick), self.kept_at(&homes, at).await?)
+            }
+            (None, Err(error)) => return Err(error),
+        };
+        let shapes = self.atlases.of(&world, &kept).await.choose(&choice);
+        // The list has every change from before this tick.
+        let heard = kept.stale.iter().map(|it| it.tick.map_or(0, |tick| tick + 1));
+        let version = heard.fold(tick.next().0, u32::min);
+        let is_new = move |it: &Drawn| it.tick.0 >= known;
+        let bytes = move |it: &Arc<Drawn>| {
+            let points = if is_new(it) { it.shape.geometry.points() } else { 0 };
+            it.shape.properties_json().len() + POINT_BYTES * points
+        };
+        let held = shapes.iter().map(|it| size_of::<[f64; 2]>() * it.shape.geometry.points()).sum();
+        let mut shapes = shapes.into_iter();
+        let first = api::take_part(&mut shapes, bytes);
+        let rest = iter::repeat_with(move || api::take_part(&mut shapes, bytes));
+        let parts = iter::once(first).chain(rest.take_while(|part| !part.is_empty()));
+        let parts = stream::iter(parts).then(move |part| {
+            let (world, stale) = (world.clone(), kept.stale.clone());
+            heavy(move || {
+                let as_feature =
+                    |it: &Arc<Drawn>| feature(it, &agency_name(&world, it.agency), is_new(it));
+                api::Shapes {
+                    tick: tick.0,
+                    stale,
+                    version,
+                    features: part.iter().map(as_feature).collect(),
+                }
+            })
+        });
+        self.answers.deal_out_parts(held, parts.boxed())
+    }
+}

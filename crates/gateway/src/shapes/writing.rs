@@ -1,0 +1,70 @@
+//! Drawing and erasing our agency's shapes.
+
+use baton_protocol::{AgencyId, Name, Term};
+use baton_shapes::{BadShape, Naming, Revision, Writer, check_right, read_geojson};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::{
+    Gateway,
+    api::{self, incoming, labels::under},
+    error::{Code, Error, Result},
+    limits::TURN_TIME,
+    work::blocking,
+};
+
+impl Gateway {
+    pub(crate) async fn draw(&self, request: api::DrawRequest) -> Result<api::Revision> {
+        let naming = Naming {
+            name: Name::unless_blank(&request.name).map_err(under("name"))?,
+            name_from: Some(request.name_from).filter(|it| !it.is_empty()),
+            class: Term::unless_blank(&request.shape_class).map_err(under("class"))?,
+        };
+        let owner = self.owner(&request.agency)?;
+        let memory = self.memory_for_batch(request.geojson.len(), Some(0)).await?;
+        let (turn, world) = (self.turn_to_revise().await?, self.world().clone());
+        let (revision, turn) = blocking(move || {
+            let (_memory, shapes) = (memory, read_geojson(&request.geojson, &naming));
+            (shapes.and_then(|shapes| Revision::drawing(&world, owner, &shapes)), turn)
+        })
+        .await;
+        self.revise(revision?, turn).await
+    }
+
+    pub(crate) async fn erase(&self, request: api::EraseRequest) -> Result<api::Revision> {
+        let names = request.names.iter().map(|name| name.parse().map_err(under("name")));
+        let names = names.collect::<Result<_>>()?;
+        let revision = Revision::erasing(self.owner(&request.agency)?, names)?;
+        self.revise(revision, self.turn_to_revise().await?).await
+    }
+
+    /// The agency of this name, or else our own.
+    fn owner(&self, name: &str) -> Result<AgencyId> {
+        let us = self.client()?.agency();
+        let owner =
+            if name.is_empty() { us } else { incoming::agency(self.world(), "agency", name)? };
+        check_right(self.world(), us, owner).map_err(|why| Code::Forbidden.because(why))?;
+        Ok(owner)
+    }
+
+    async fn turn_to_revise(&self) -> Result<OwnedSemaphorePermit> {
+        let turn = self.stopping.run_until_cancelled(self.revisions.take(1, TURN_TIME));
+        turn.await.ok_or_else(Error::stopping)?
+    }
+
+    async fn revise(
+        &self,
+        revision: Revision,
+        turn: OwnedSemaphorePermit,
+    ) -> Result<api::Revision> {
+        let names = revision.names().map(|name| name.to_string()).collect();
+        let writer = Writer { client: self.client()?.clone(), timeout: self.timeout };
+        let (written, _turn) = blocking(move || (writer.write(&revision), turn)).await;
+        Ok(api::Revision { tick: written??.0, names })
+    }
+}
+
+impl From<BadShape> for Error {
+    fn from(problem: BadShape) -> Self {
+        Self::invalid(problem)
+    }
+}

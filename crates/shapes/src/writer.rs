@@ -1,0 +1,53 @@
+//! Getting a revision into the world. Each of these blocks its thread.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_client::{Answer, Client, Error, Failure, Issued, Reply};
+use baton_protocol::{Order, Rejection, Tick};
+
+use crate::Revision;
+
+#[derive(Clone)]
+pub struct Writer {
+    pub client: Arc<Client>,
+    /// How long it waits for each answer after the last.
+    pub timeout: Duration,
+}
+
+impl Writer {
+    /// The tick at which all of it took effect, or why the region took none of it.
+    pub fn write(&self, revision: &Revision) -> Result<Result<Tick, Rejection>, Failure> {
+        if let Err(why) = self.upload(revision).map_err(Failure::NoEffect)? {
+            return Ok(Err(why));
+        }
+        let sent = self.client.send(revision.order().clone()).map_err(Failure::NoEffect)?;
+        let Answer { tick, result, .. } = self.wait(sent)?;
+        Ok(result.map(|_| tick))
+    }
+
+    /// Sends what must come before the revision's one command. Whatever happens, no shape changes.
+    pub fn upload(&self, revision: &Revision) -> Result<Result<(), Rejection>, Error> {
+        let sent = revision.uploads().iter().map(|order| self.client.send(order.clone()));
+        let mut ended = Ok(Ok(()));
+        for sent in Vec::from_iter(sent) {
+            match (&ended, sent) {
+                (Ok(Ok(())), sent) => {
+                    ended = sent.and_then(|sent| Ok(self.wait(sent)?.result.map(drop)));
+                }
+                (_, Ok((issued, reply))) => _ = self.client.abandon(issued.id, reply),
+                (_, Err(_)) => {}
+            }
+        }
+        ended
+    }
+
+    fn wait(&self, (issued, reply): (Issued, Reply<Answer, Failure>)) -> Result<Answer, Failure> {
+        match (reply.wait_for(self.timeout), &issued.command.order) {
+            (Err(Failure::Unknown(Error::TimedOut(_))), Order::Shapes(owner, _)) => {
+                let late = Error::TimedOut(vec![self.client.world().home_of_shapes(*owner)]);
+                self.client.abandon(issued.id, reply).unwrap_or(Err(Failure::Unknown(late)))
+            }
+            (ended, _) => ended,
+        }
+    }
+}
