@@ -1,5 +1,7 @@
 # When a pause is final
 
+**Replaced in part.** Since [the one vote was removed](two-votes.md), 2f+1 answers are enough in a group of four too. What each server must say is still as below.
+
 **Problem.** [M715](bugs/M715-a-liar-moves-a-final-pause.md): since [the one vote](one-vote.md), a liar and one honest server can level the clock. A quorum's word was still taken to show that a pause would stay.
 
 ## Why three answers cannot be enough

@@ -5,7 +5,7 @@ Much else leaned on the polka too: the proofs of inputs, the clock's levelling, 
 
 ## The model
 
-[`lab/spec/src/one_vote.rs`](../lab/spec/src/one_vote.rs) is one height. The liar signs everything. Any timeout may run out at any moment, and any seat may take one vote or two.
+`lab/spec/src/one_vote.rs`, which [has been removed](two-votes.md) and is in `e46d6d56`, is one height. The liar signs everything. Any timeout may run out at any moment, and any seat may take one vote or two.
 A block is *seconded* if it has the leader's proposal and a follower's prevote, both of round 0. A lock that rests on that *pair* is *lone*.
 
 Progress is asked of every state. The fourth seat falls silent, the other three restart with only their logs, every proof of an input has lapsed, and a pause has come before the tick.

@@ -1,16 +1,16 @@
 # K30. A liar and one fast clock can make the clock leap
 
-**State:** fixed for a running clock. The rest is open
+**State:** fixed
 
 **Found by.** Reading, and listed among [the older faults](../older-faults.md).
 
 **Cause.** Among four seats a seconded block is a frontier, and needs only two signatures. Since [O70](O70-clocks-set-back-put-the-world-ahead.md) a server must also say that it missed a change, but the liar can say that.
 
-**Fix.** A seconded block levels only a clock that stands. A running one gets there by itself, and a group that has really run ahead has commits to show it.
+**First fix.** A seconded block levels only a clock that stands. A running one gets there by itself, and a group that has really run ahead has commits to show it.
 
 **Cost.** None.
 
-**Left.** The two can still move a pause by two blocks, but that pause is [not called final](../final-pause.md). A liar can still backdate, by up to 5 s, a leap that is called for.
+**Left by that.** The two can still move a pause by two blocks, but that pause is [not called final](../final-pause.md). A liar can still backdate, by up to 5 s, a leap that is called for.
 
 The council cannot ignore such a block. Where one vote commits, the same two signatures may be the only trace of a block that a client has seen committed.
 Ignoring it would leave that region beyond the pause, or give up a confirmed tick after a power cut.
@@ -28,4 +28,6 @@ The signatures are the same, and the council must not wait for one server. So it
 | Demand the mate's precommit too | A new form of frontier. A liar could still be that mate. |
 | Heed it only from f+1 of its group | Frontiers are relayed and put in agendas with no sender, so each would need a signed word. |
 
-**Tests.** `a_liar_and_one_fast_clock_do_not_make_a_running_clock_leap`. `a_liar_and_one_early_vote_do_not_move_a_pause` is expected to fail.
+**Fix.** None of those. [The one vote is removed](../two-votes.md), so a frontier always has 2f+1 signatures.
+
+**Tests.** `a_liar_and_one_early_vote_move_no_clock`, and `a_lone_lock_beyond_a_pause_moves_no_clock_and_is_decided_after_the_resume`.

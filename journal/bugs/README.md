@@ -29,13 +29,10 @@ open at format 10.
 - [K7](K7-an-upgrade-undoes-a-late-disks-change.md): An upgrade undoes a change that only late disks hold
 - [K10](K10-a-schedule-that-is-left-out.md): A recording that lacks the newest schedule gives wrong wall times
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
-- [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause
-- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
-- [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
 - [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
@@ -86,14 +83,14 @@ open at format 10.
 
 ## Limits
 
+- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means
 - [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew
 - [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link
-- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
-- [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
-- [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means
 - [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities
 - [K15](K15-a-watcher-cannot-tell-a-replay.md): A recorder's audit cannot tell a replay from a reused id
 - [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause
+- [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
+- [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
 - [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice
 - [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined
 - [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment
@@ -498,6 +495,7 @@ open at format 10.
 - [K19](K19-two-untried-cases-of-changed-rosters.md): Two cases of changed rosters had never been tried
 - [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
 - [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played
+- [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
 - [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good

@@ -1,9 +1,9 @@
 //! Whether each group keeps to the last change of the clock.
 //!
 //! It is not enough that a server holds a pause, since it may have heard of it too late. So it also says
-//! how far it may have voted. A pause is final once too few are left for a [`Frontier`] beyond it.
+//! how far it may have voted. A pause is final once too few are left for a polka beyond it.
 
-use baton_protocol::{ClockEntry, Frontier, Now, Reach, RegionId, ServerId, Tick};
+use baton_protocol::{ClockEntry, Now, Reach, RegionId, ServerId, Tick};
 
 use crate::{present::RollCall, servers::Servers};
 
@@ -47,9 +47,7 @@ impl<'a> Adherence<'a> {
     pub fn unreached(&self) -> impl Iterator<Item = RegionId> {
         let world = self.servers.world();
         world.region_ids().filter(|region| match self.stop {
-            Some(stop) => {
-                self.count(*region, |it| !it.may_pass(stop)) < Frontier::seats_to_rule_out(world)
-            }
+            Some(stop) => self.count(*region, |it| !it.may_pass(stop)) < world.quorum(),
             None => !self.has_quorum_heard(*region),
         })
     }

@@ -30,8 +30,8 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         return Class::Bulk;
     }
     match MessageKind::from(message) {
-        Vote | Outline | Polka | Seconding | Rejoin | Doubt | Head | Editions | RoundTrip
-        | Holds | Remembers => Class::Votes,
+        Vote | Outline | Polka | Rejoin | Doubt | Head | Editions | RoundTrip | Holds
+        | Remembers => Class::Votes,
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece | NoCheckpoint => {
             Class::Votes
         }
@@ -112,7 +112,7 @@ fn bytes_max(kind: MessageKind) -> usize {
     /// Room for two certificates of the largest group.
     const SMALL: usize = 64 << 10;
     match kind {
-        Vote | Polka | Seconding | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
+        Vote | Polka | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
         | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Offer | RoundTrip
         | Holds => SMALL,
         Complaint | Remembers => SMALL,

@@ -43,8 +43,6 @@ pub struct Stage {
     /// Whether a director changes its clock.
     pub is_directed: bool,
     pub has_reports: bool,
-    /// Whether groups of four precommit without a polka.
-    pub votes_once: bool,
     /// Otherwise servers have a second store, and keep no more history than they must.
     pub has_defaults: bool,
     pub segment_bytes: u64,
@@ -196,7 +194,6 @@ impl Stage {
             has_town,
             is_directed,
             has_reports,
-            votes_once: false,
             has_defaults: false,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(200..=20_000),

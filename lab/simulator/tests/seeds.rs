@@ -361,7 +361,7 @@ fn liars_that_time_their_votes_halt_no_group() {
 }
 
 #[test]
-fn liars_that_aim_at_lone_locks_neither_fork_nor_halt_a_group() {
+fn liars_that_aim_at_first_locks_neither_fork_nor_halt_a_group() {
     let kinds = [(0, 60), (FIRST_CLOCK_SEED, 20), (FIRST_AMENDED_SEED, 10), (CREW_SEEDS, 10)];
     let seeds = kinds.into_iter().flat_map(|(it, count)| (FIRST_DIVIDED_SEED + it..).take(count));
     // Only one seed in forty spoils a disk beside a liar. These did.

@@ -1,7 +1,7 @@
 //! When a director may call a pause final, in a group of four.
 //!
 //! The liar signs every block, keeps every signature, and says that it has backed nothing. So it has no
-//! state, and it can level the clock once one honest replica has ever backed a block beyond the pause.
+//! state, and it can level the clock once two honest replicas have ever backed a block beyond the pause.
 
 use stateright::{Model, Property};
 
@@ -16,7 +16,7 @@ pub struct FinalPause {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    QuorumIsEnough,
+    HalfAreEnough,
     AnswersBeforeThePauseIsOnDisk,
     TellsOnlyOfTheOpenHeight,
     TrustsItsLogAfterARestart,
@@ -132,9 +132,9 @@ impl Model for FinalPause {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(STAYS, |model, State(replicas)| {
-                let needed = if model.has(Flaw::QuorumIsEnough) { 2 } else { 3 };
+                let needed = if model.has(Flaw::HalfAreEnough) { 1 } else { 2 };
                 replicas.iter().filter(|it| it.answered.is_some()).count() < needed
-                    || replicas.iter().all(|it| !it.has_backed)
+                    || replicas.iter().filter(|it| it.has_backed).count() < 2
             }),
             Property::<Self>::sometimes(FINAL_AFTER_RESTARTS, |_, State(replicas)| {
                 replicas.iter().all(|it| it.answered == Some(true))

@@ -70,13 +70,8 @@ pub struct Serve {
     /// volume than the data
     #[arg(long, env = "BATON_SECOND_STORE")]
     second_store: bool,
-    // With this a block takes one hop and one sync less, and a handoff between agencies 30 ms apart
-    // takes one tick and not two. It is off because a leader that proposes two blocks, just as a mate
-    // reboots or loses its disk, then halts the group until an operator acts. Turn it on where that tick
-    // matters more, and operators are at hand. See journal/bugs/K41-two-proposals-and-a-reboot.md.
-    /// In a group of four, precommit without waiting for the prevotes. That is quicker, but a lying
-    /// leader and a reboot together can then halt the group until `baton trust-disk`
-    #[arg(long, env = "BATON_ONE_VOTE")]
+    // It is only read so that a service which still has it starts after an upgrade, and is told.
+    #[arg(long, env = "BATON_ONE_VOTE", hide = true)]
     one_vote: bool,
     // With this the server ends with its parent, even if that is killed, so none is left running.
     // The gain was not measured. It is off because a service has no input, and would stop at once.
@@ -132,7 +127,9 @@ impl Serve {
             Ok((Node::start(config, now())?, opened))
         })?;
         if self.one_vote {
-            node.vote_once();
+            tracing::warn!(
+                "--one-vote has been removed and has no effect: every replica group takes two votes. Take it, or BATON_ONE_VOTE, out of this server's settings"
+            );
         }
         node.hold_to(edition);
         // A leaver still has the regions that have yet to hand its seats over.

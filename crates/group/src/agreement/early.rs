@@ -143,7 +143,6 @@ fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
                 Vote { edition, region, height: *height, round: *round, kind, value: Some(*value) };
             turn.verifier.quorum(&vote, seals)
         }
-        Message::Seconding(seconding) => seconding.verify(turn.verifier),
         Message::Outline(proposed) => proposed.check(&turn.me.world),
         _ => Ok(()),
     }

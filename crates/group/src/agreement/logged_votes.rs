@@ -10,7 +10,7 @@ use std::{mem, sync::Arc};
 
 use baton_protocol::*;
 
-use super::{LoneLock, backing::Backing, is_proposal, vote_set::is_first_prevote};
+use super::{LoneLock, backing::Backing, is_proposal};
 use crate::{
     effect::{Effect, LogRecord},
     tuning::HEIGHTS_RESERVED,
@@ -22,7 +22,7 @@ pub struct LoggedVotes {
     pub(crate) height: Height,
     pub(crate) votes: Vec<Vote>,
     pub(crate) lock: Option<(Arc<Block>, Certificate)>,
-    /// How we precommitted in round 0, if that was at once. It stays if a later lock replaces that one.
+    /// How an older format precommitted in round 0, if without a polka. It stays if a later lock replaces that one.
     pub(crate) lone: Option<Box<LoneLock>>,
     pub(crate) heard: Vec<SignedVote>,
     pub(crate) backing: Backing,
@@ -86,11 +86,11 @@ impl LoggedVotes {
     /// Adds one of our votes, and drops those from before the last two rounds, which would
     /// otherwise pile up in a halted group. That is safe because a restart resumes in the newest
     /// round, and so cannot contradict them. Votes of the lock's round stay, because a mate may
-    /// need them for a certificate. So does our first prevote, which may end a mate's lone lock.
+    /// need them for a certificate.
     fn add_vote(&mut self, vote: Vote) {
         let locked = self.lock.as_ref().map(|(_, polka)| polka.round);
         let matters = |round| round >= vote.round.minus(1) || Some(round) == locked;
-        self.votes.retain(|ours| *ours != vote && (matters(ours.round) || is_first_prevote(ours)));
+        self.votes.retain(|ours| *ours != vote && matters(ours.round));
         self.votes.push(vote);
     }
 
@@ -169,8 +169,7 @@ impl LoggedVotes {
         }
     }
 
-    pub(crate) fn on_sealed(&mut self, signed @ SignedVote { vote, .. }: &SignedVote) {
-        self.lone.iter_mut().for_each(|lone| lone.on_sealed(signed));
+    pub(crate) fn on_sealed(&mut self, vote: &Vote) {
         if matches!(vote.kind, VoteKind::Prevote | VoteKind::Precommit)
             && Some(vote.height) > self.rested
         {

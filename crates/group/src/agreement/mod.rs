@@ -13,5 +13,5 @@ pub(crate) use driver::{Driver, Guidance, Poll};
 pub(crate) use early::Early;
 pub use logged_votes::LoggedVotes;
 pub use lone_lock::LoneLock;
-pub(crate) use vote_set::{VoteSet, is_first_prevote, is_proposal};
+pub(crate) use vote_set::{VoteSet, is_proposal};
 pub(crate) use voter::Voter;

@@ -86,7 +86,7 @@ impl Docket {
         let (entry, unix_us) = (chamber.entry, chamber.unix_us);
         let is_interrupted = entry.interrupted_at(chamber.world).is_some();
         let counts = |tick: &_| entry.allows(*tick, chamber.overrun, unix_us);
-        let frontier = chamber.frontier.filter(|it| entry.heeds(it, unix_us));
+        let frontier = chamber.frontier;
         let furthest = frontier.map(|it| it.tick()).filter(counts);
         let moves_clock =
             |tick| entry.is_behind(tick, unix_us) || (is_interrupted && tick > entry.reached);

@@ -80,12 +80,6 @@ impl Crew {
         self.state.patch.replicas.iter_mut().for_each(|it| it.me.builder = builder.clone());
     }
 
-    /// See [`Member::vote_once`](crate::Member::vote_once).
-    pub fn vote_once(&mut self) {
-        self.me.vote_once();
-        self.state.patch.replicas.iter_mut().for_each(|it| it.me.vote_once());
-    }
-
     /// Goes by this schedule from now on. Call [`Crew::advance`] afterwards.
     pub fn follow(&mut self, schedule: Arc<Schedule>, now: Moment) {
         let is_retimed = self.replicas().any(|replica| replica.is_retimed_by(&schedule));
@@ -109,8 +103,7 @@ impl Crew {
 
     /// Its regions' newest blocks, committed or locked, that go beyond this tick.
     pub fn frontiers_beyond(&self, tick: Tick) -> impl Iterator<Item = Frontier> {
-        let lone = self.state.patch.logged_votes().lone_lock();
-        self.replicas().flat_map(move |replica| replica.frontiers_beyond(tick, lone))
+        self.replicas().flat_map(move |replica| replica.frontiers_beyond(tick))
     }
 
     /// Takes the newest measurements of the group's clocks and distances.
@@ -203,7 +196,7 @@ impl Crew {
         let Replica { me, state, .. } = &mut self.state.patch.replicas[index];
         let turn = &mut Turn::new(&self.me, self.timing, context);
         let signed = SignedVote { vote, seat: me.seat, seal };
-        state.logged_votes.on_sealed(&signed);
+        state.logged_votes.on_sealed(&vote);
         if vote.kind == VoteKind::Ready {
             // The leaver is none of our mates, but it may be the leader, which must propose to adopt.
             let mut all = me.audience();

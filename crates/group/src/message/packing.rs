@@ -25,7 +25,6 @@ const FETCHED: u64 = 9;
 const PAST: u64 = 10;
 const PLAIN: u64 = 11;
 const SLICE: u64 = 12;
-const SECONDING: u64 = 13;
 
 /// What an envelope adds to its message in Borsh.
 const ENVELOPE_BYTES: usize = 6;
@@ -37,7 +36,6 @@ impl Message {
         match self {
             Self::Vote(_) | Self::Outline(_) | Self::Polka { .. } | Self::StreamSlice(_) => true,
             Self::Commands(_) | Self::Head { .. } | Self::Past(_) | Self::CrewSlice(_) => true,
-            Self::Seconding(_) => true,
             Self::Wanted(wanted) => wanted.commands.whole().is_some(),
             Self::Block { header, inputs } => inputs.unpack(header).is_ok(),
             Self::Fetched { blocks, .. } => {
@@ -172,11 +170,6 @@ fn pack_message(to: &mut Packer, Envelope { region, message }: &Envelope) {
             prevote.pack(to);
             to.certificate(certificate, |_| prevote);
         }
-        Message::Seconding(seconding) => {
-            to.small(SECONDING);
-            seconding.proposal.pack(to);
-            seconding.prevote.pack(to);
-        }
         Message::Block { header, inputs } => {
             to.small(BLOCK);
             to.filled(header, &inputs.unpack(header).expect(CHECKED));
@@ -219,10 +212,6 @@ fn unpack_message(from: &mut Unpacker, tag: u64) -> Unpacked<Message> {
                 certificate: from.certificate(|_| prevote)?,
             }
         }
-        SECONDING => {
-            let (proposal, prevote) = (Pack::unpack(from)?, Pack::unpack(from)?);
-            Message::Seconding(Box::new(Seconding { proposal, prevote }))
-        }
         BLOCK => Message::whole(&Block::unpack(from)?),
         FETCHED => {
             let blocks = from.list(|from| {
@@ -253,10 +242,6 @@ impl Envelope {
             Message::Commands(signed) => signed.each_seal(visit),
             Message::Wanted(wanted) => visit(&mut wanted.seal),
             Message::Polka { certificate, .. } => certificate.each_seal(visit),
-            Message::Seconding(seconding) => {
-                seconding.proposal.each_seal(visit);
-                seconding.prevote.each_seal(visit);
-            }
             Message::Fetched { blocks, head } => {
                 let commits = blocks.iter_mut().map(|block| &mut block.commit).chain(head);
                 commits.for_each(|commit| commit.each_seal(visit));

@@ -17,7 +17,7 @@ use baton_protocol::{
 use baton_region::Tip;
 
 use crate::{
-    agreement::LoggedVotes,
+    agreement::{LoggedVotes, LoneLock},
     crew_block::{CrewBlock, CrewHeader},
     effect::Fence,
     message::{Decided, Message},
@@ -170,14 +170,14 @@ impl Patch {
         self.replicas[0].state.admission.guides()
     }
 
-    /// Whether we may have proposed in this round, and lost the record. Our mates would take a second
-    /// proposal of round 0 as proof that none of them lies, so a disk that may be old makes none.
+    /// Whether we may have proposed in this round, and lost the record. A second proposal of round 0
+    /// can end a lone lock, so where there may be one, a disk that may be old makes none.
     pub fn may_have_proposed(&self, height: Height, round: Round) -> bool {
         let anchor = &self.replicas[0];
         self.logged_votes().may_have_proposed(height, round)
             || (round == Round(0)
-                && anchor.me.world.f() == 1
-                && anchor.standing() == Standing::Doubtful)
+                && anchor.standing() == Standing::Doubtful
+                && LoneLock::may_exist(&anchor.me.world, anchor.edition()))
     }
 
     /// We begin to vote at this height.
@@ -221,17 +221,6 @@ impl Patch {
     /// Whether the seat has asked to rejoin, and may not vote until then.
     pub fn is_rejoining(&self, seat: Seat) -> bool {
         self.running().next().is_some_and(|anchor| anchor.mempool.rejoins.is_asking(seat))
-    }
-
-    /// Whether we lack a quorum of voters that we have heard lately. Among four seats we then back no block
-    /// in round 0. We may have missed a pause, which a liar could move by seconding that block.
-    pub fn is_out_of_touch(&self, turn: &Turn) -> bool {
-        let is_there = |seat: &Seat| {
-            *seat != turn.me.seat
-                && turn.timeouts.is_reachable(turn.me.server_at(*seat))
-                && !self.is_rejoining(*seat)
-        };
-        turn.me.world.f() == 1 && (0..4).map(Seat).filter(is_there).count() < 2
     }
 
     /// Shows each region's head to its group, and asks for theirs.

@@ -138,3 +138,50 @@ fn a_leader_that_proposes_twice_as_a_mate_loses_or_doubts_its_disk_halts_no_grou
         story.run_until(|story| [A, B, C, D].iter().all(|it| is_well(&story[*it])));
     }
 }
+
+#[test]
+fn a_leader_on_a_trusted_disk_that_lacks_its_votes_lets_round_0_pass() {
+    let mut story = Story::group();
+    let mut trusted = story[A].disk.clone();
+    trusted.log.truncate(1);
+    story.run_ticks(8);
+    let height = story[B].height();
+    story.boot_on(A, trusted);
+    story.admit(A);
+    story.run_until(|story| story[A].height() > height);
+    assert_eq!(story[A].took(Path::ProposalForgone), 1);
+}
+
+/// It may have been alone in committing the open height, and then proposed at the next and, ahead, at the
+/// one after. A second proposal at any of them would be evidence against it.
+#[test]
+fn a_trusted_disk_proposes_at_none_of_the_three_heights_at_which_it_may_have() {
+    let mut story = Story::new(&F1);
+    let branch = story.branch(HOME).grown(A, 12);
+    story.boot(A);
+    [B, C, D].into_iter().for_each(|mate| story.greet(A, mate));
+    for height in 3..=12 {
+        story.run_ticks(height.into());
+        for mate in [B, C, D] {
+            story.send(mate, A, head(Some(branch.commit(height)))).unwrap();
+        }
+        story.run_ms(100);
+        for mate in [B, C, D] {
+            let blocks = (story[A].height() + 1..=height).map(|it| branch.decided(it));
+            story.send(mate, A, wire::fetched(blocks, Some(branch.commit(height)))).unwrap();
+        }
+        assert_eq!((story[A].height(), story[A].replica.standing()), (height, Standing::Voting));
+    }
+    let is_proposal = |vote: &&Vote| vote.kind == VoteKind::Proposal { polka: None };
+    assert!(story[A].signed.iter().find(is_proposal).unwrap().height > Height(6));
+}
+
+/// `B` asked to rejoin before its operator trusted its disk, and only `D` remembers that.
+#[test]
+fn a_request_to_rejoin_that_is_out_of_date_halts_no_group() {
+    let mut story = Story::of(&F1, &[A, B, D]);
+    story.kill(C);
+    story.run_ticks(3);
+    story.send(B, D, Message::Rejoin(Rejoin { seat: seat(B), nonce: Hash([1; 32]) })).unwrap();
+    story.run_until(|story| story[D].height() > 10);
+}

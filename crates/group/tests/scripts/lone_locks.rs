@@ -1,132 +1,302 @@
-//! How a lone lock fares as rounds and heights pass, and logs are rewritten or lost.
+//! Heights that a server of format 10 left open with a lone lock, which has no polka.
 
-use crate::{
-    harness::*,
-    one_vote::{accepts, locked_alone, second, story_of},
-};
+use std::sync::Arc;
 
-/// Draws `D` to this round, which is so late that it forgets the votes of the first.
-fn leap(story: &mut Story, round: u32, block: &Block) {
-    story.cast(&[A, B], nil(prevote(round, block)));
+use baton_protocol::testing::Fixture;
+
+use crate::harness::*;
+
+/// Gives this server the disk of one that precommitted `A`'s block at once. A leader had `D`'s prevote.
+pub fn lock_alone(story: &mut Story, server: ServerId, block: &Arc<Block>) {
+    let lone = LoneLock {
+        proposal: story.sign(A, proposal(0, block)),
+        prevote: (server == A).then(|| story.sign(D, prevote(0, block))),
+    };
+    story.boot(server);
+    let log = &mut story[server].disk.log;
+    log.extend((server == A).then_some(LogRecord::Vote(proposal(0, block))));
+    log.extend([
+        LogRecord::Vote(prevote(0, block)),
+        LogRecord::LoneLock(lone.into()),
+        LogRecord::Lock { block: block.clone(), polka: Certificate::new(Round(0), Vec::new()) },
+        LogRecord::Vote(precommit(0, block)),
+    ]);
+    story.sync(server);
 }
 
-fn has_shown_a_seconding(story: &Story) -> bool {
-    story[D].told(B).any(|message| matches!(message, Message::Seconding(_)))
-}
-
-#[test]
-fn a_leader_that_has_prevoted_in_a_later_round_is_seconded_too_late() {
-    let mut story = story_of(&[A]);
-    let (own, other) = (story.first_block(A), story.first_block(B));
-    story.cast(&[C], nil(prevote(1, &other)));
-    story.propose(B, proposal(1, &other), &other);
-    story.cast(&[D], prevote(0, &own));
-    assert_eq!(story[A].signed, [proposal(0, &own), prevote(0, &own), prevote(1, &other)]);
-}
-
-#[test]
-fn a_lone_lock_holds_when_its_records_have_been_written_again() {
-    let (mut story, [_, _, other]) = locked_alone();
-    let (mut logged, log) = (LoggedVotes::default(), &mut story[D].disk.log);
-    log.iter().for_each(|record| logged.note(record));
-    log.retain(|record| record.logged_height().is_none());
-    log.extend(logged.records());
-    story.sync(D);
+/// `D` is locked alone on the first block. The second is another of `A`'s, and the third is `B`'s.
+fn locked_alone() -> (Story, [Arc<Block>; 3]) {
+    let mut story = Story::new(&FORMAT10);
+    let rival = story.branch(HOME).draft(A, idle_for(2));
+    let blocks = [story.first_block(A), rival, story.first_block(B)];
+    lock_alone(&mut story, D, &blocks[0]);
     story.restart(D);
-    assert!(!accepts(&mut story, proposal(1, &other), &other));
+    (story, blocks)
 }
 
-#[test]
-fn the_leaders_block_of_another_height_does_not_show_that_it_has_lied() {
-    let mut story = story_of(&[D]);
-    let mut branch = story.branch(HOME);
-    let parent = branch.push(A, idle());
-    let (block, other) = (branch.draft(A, idle()), branch.draft(B, idle()));
-    story.decide(&[B, C], &parent);
-    story.lead(&block, 0);
-    assert!(story[D].has_signed(precommit(0, &block)));
-    second(&mut story, (A, B), &parent);
-    story.cast(&[B, C], nil(prevote(0, &block)));
-    assert!(!accepts(&mut story, proposal(1, &other), &other));
+/// One of `A`'s, whose commands nobody can prove any more.
+fn unprovable(story: &Story, heir: ServerId) -> Arc<Block> {
+    let commands = vec![story.seal(AgencyId(0), commands(1, 1)).commands];
+    story.branch(HOME).draft(heir, one_tick(TickInputs { commands, ..<_>::default() }))
 }
 
-#[test]
-fn a_leaders_own_prevote_does_not_second_its_block() {
-    for (voter, seconds) in [(A, false), (C, true)] {
-        let mut story = story_of(&[D]);
-        let block = story.first_block(A);
-        story.cast(&[A], proposal(0, &block));
-        story.cast(&[voter], prevote(0, &block));
-        story.cast(&[B, C], nil(prevote(1, &block)));
-        assert!(story[D].has_sent(nil(prevote(1, &block))));
-        assert_eq!(has_shown_a_seconding(&story), seconds);
+/// Whether `D` prevotes this block, which `B` proposes.
+fn accepts(story: &mut Story, proposed: Vote, block: &Arc<Block>) -> bool {
+    let ours = Vote { kind: VoteKind::Prevote, ..proposed };
+    story.cast(&[A], nil(ours));
+    story.propose(B, proposed, block);
+    story.run_until(|story| story[D].has_signed(ours) || story[D].has_signed(nil(ours)));
+    story[D].has_signed(ours)
+}
+
+/// Draws everybody to this round. An accusation takes no slot.
+fn leap(story: &mut Story, round: u32, block: &Block) {
+    story.cast(&[A, B], accusation(round, block));
+}
+
+#[track_caller]
+fn assert_decided(story: &mut Story, servers: &[ServerId], block: &Block) {
+    story.run_until(|story| servers.iter().all(|it| story[*it].height() > 1));
+    for server in servers {
+        assert_eq!(story[*server].disk.commits().next().unwrap().commit.header, block.header);
+        assert_eq!(story[*server].took(Path::FalseBlock), 0);
     }
 }
 
 #[test]
-fn the_first_prevotes_end_a_lone_lock_however_long_the_height_is() {
-    for come_early in [true, false] {
+fn a_lone_lock_refuses_other_blocks_also_when_its_records_have_been_written_again() {
+    for rewrites in [false, true] {
+        let (mut story, [_, _, other]) = locked_alone();
+        if rewrites {
+            let (mut logged, log) = (LoggedVotes::default(), &mut story[D].disk.log);
+            log.iter().for_each(|record| logged.note(record));
+            log.retain(|record| record.logged_height().is_none());
+            log.extend(logged.records());
+            story.sync(D);
+            story.restart(D);
+        }
+        assert!(!accepts(&mut story, proposal(1, &other), &other));
+        assert_eq!(story[D].took(Path::LoneLockHeld), 1);
+    }
+}
+
+#[test]
+fn a_lone_lock_whose_precommit_never_reached_the_disk_binds_nobody() {
+    let (mut story, [block, _, other]) = locked_alone();
+    story.boot(D);
+    story[D].disk.log.retain(|it| *it != LogRecord::Vote(precommit(0, &block)));
+    story.sync(D);
+    story.restart(D);
+    assert!(accepts(&mut story, proposal(1, &other), &other));
+}
+
+#[test]
+fn a_lone_lock_ends_once_the_leader_has_lied_and_both_other_followers_surely_dissent() {
+    let sure = |voter| (voter, 1, false);
+    let cases = [
+        (Some(A), [sure(B), sure(C)], true),
+        (None, [sure(B), sure(C)], false),
+        (Some(C), [sure(B), sure(C)], false),
+        (Some(A), [sure(B), sure(A)], false),
+        (Some(A), [sure(B), (C, 1, true)], false),
+        (Some(A), [sure(B), (C, 0, false)], false),
+    ];
+    for ((rival_by, dissenters, ends), round) in cases.iter().flat_map(|it| [(it, 5), (it, 41)]) {
         let (mut story, [_, rival, other]) = locked_alone();
-        let dissent = |story: &mut Story| story.cast(&[B, C], nil(prevote(0, &rival)));
-        second(&mut story, (A, B), &rival);
-        if come_early {
-            dissent(&mut story);
+        rival_by.iter().for_each(|it| story.cast(&[*it], proposal(0, &rival)));
+        for (voter, round, is_doubtful) in dissenters {
+            let signed = FORMAT10.sign_marked(seat(*voter), prevote(*round, &rival), *is_doubtful);
+            story.say(*voter, Message::Vote(signed)).unwrap();
         }
-        leap(&mut story, 40, &other);
-        if !come_early {
-            dissent(&mut story);
+        leap(&mut story, round, &other);
+        let is_free = accepts(&mut story, proposal(round, &other), &other);
+        assert_eq!(is_free, *ends, "{rival_by:?} {dissenters:?} {round}");
+    }
+}
+
+#[test]
+fn neither_the_leaders_prevote_nor_its_block_of_another_height_shows_that_it_has_lied() {
+    let (mut story, [block, rival, other]) = locked_alone();
+    for height in [Height(0), Height(2)] {
+        story.cast(&[A], Vote { height, ..proposal(0, &rival) });
+    }
+    story.cast(&[A], proposal(0, &block));
+    story.cast(&[A], prevote(2, &other));
+    story.cast(&[B, C], prevote(1, &rival));
+    assert!(!accepts(&mut story, proposal(5, &other), &other));
+}
+
+#[test]
+fn a_polka_for_another_block_ends_a_lone_lock_and_two_signatures_do_not() {
+    for has_polka in [false, true] {
+        let (mut story, [_, rival, _]) = locked_alone();
+        story.run_ticks(1);
+        story.cast(&[B], precommit(0, &rival));
+        story.cast(&[A], proposal(0, &rival));
+        if has_polka {
+            story.say(B, polka(&rival, story.certificate(&[A, B, C], prevote(0, &rival)))).unwrap();
         }
-        story.cast(&[C], prevote(41, &other));
-        story.propose(B, proposal(41, &other), &other);
-        assert!(story[D].has_signed(prevote(41, &other)), "{come_early}");
+        assert_eq!(accepts(&mut story, reproposal(1, 0, &rival), &rival), has_polka);
+    }
+}
+
+#[test]
+fn a_block_needs_no_proofs_only_with_a_precommit_and_a_second_seat_and_only_in_an_old_edition() {
+    type Signing = fn(u32, &Block) -> Vote;
+    let cases: [(&'static Fixture, Signing, (ServerId, Signing), bool); 7] = [
+        (&FORMAT10, precommit, (A, proposal), true),
+        (&FORMAT10, precommit, (C, prevote), true),
+        (&F1, precommit, (A, proposal), false),
+        (&FORMAT10, prevote, (A, proposal), false),
+        (&FORMAT10, precommit, (B, prevote), false),
+        (&FORMAT10, precommit, (C, proposal), false),
+        (&FORMAT10, precommit, (C, accusation), false),
+    ];
+    for (case, (fixture, first, (voter, second), is_vouched)) in cases.into_iter().enumerate() {
+        let mut story = Story::of(fixture, &[D]);
+        let block = unprovable(&story, A);
+        story.cast(&[B], first(0, &block));
+        story.cast(&[voter], second(0, &block));
+        story.say(B, Message::whole(&block)).unwrap();
+        assert_eq!(accepts(&mut story, reproposal(1, 0, &block), &block), is_vouched, "{case}");
+    }
+}
+
+#[test]
+fn a_forged_vote_says_nothing_of_a_lone_lock() {
+    let (mut story, [_, rival, other]) = locked_alone();
+    story.cast(&[B, C], prevote(1, &rival));
+    let mut forged = story.sign(A, proposal(0, &rival));
+    spoil(&mut forged.seal);
+    assert!(story.say(B, Message::Vote(forged)).is_err());
+    assert!(!accepts(&mut story, proposal(5, &other), &other));
+}
+
+/// The seat that is gone may have precommitted too, and a liar may have shown that certificate to a client.
+#[test]
+fn a_locked_block_is_decided_without_its_proofs_while_any_one_seat_is_gone() {
+    for holders in [&[A][..], &[D], &[A, D], &[C, D], &[B, C, D]] {
+        for gone in [A, B, C, D] {
+            let mut story = Story::new(&FORMAT10);
+            let block = unprovable(&story, C);
+            let live = Vec::from_iter([A, B, C, D].into_iter().filter(|it| *it != gone));
+            let holders = Vec::from_iter(holders.iter().filter(|it| **it != gone));
+            holders.iter().for_each(|it| lock_alone(&mut story, **it, &block));
+            if !holders.is_empty() {
+                story.kill(gone);
+                // A leader that has left no record here would otherwise propose a second block.
+                story.boot(live[0]);
+                if live[0] == A && *holders[0] != A {
+                    story[A].disk.log.push(LogRecord::Vote(proposal(0, &block)));
+                    story.sync(A);
+                }
+                story.restart_all(&live);
+                assert_decided(&mut story, &live, &block);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_leaders_lock_is_decided_though_its_second_signer_told_the_others_something_else() {
+    let mut story = Story::new(&FORMAT10);
+    let block = unprovable(&story, A);
+    story.restart_all(&[B, C]);
+    let dissent = FORMAT10.sign_marked(seat(D), nil(prevote(0, &block)), true);
+    story.say(D, Message::Vote(dissent)).unwrap();
+    lock_alone(&mut story, A, &block);
+    story.restart(A);
+    assert_decided(&mut story, &[A, B, C], &block);
+}
+
+/// The leader gave its followers different blocks, and is silent. All votes of round 0 are lost until the
+/// rounds have gone on for long, and then everybody restarts.
+#[test]
+fn followers_with_different_lone_locks_go_on_without_their_leader() {
+    for holders in [&[C, D][..], &[B, C, D]] {
+        let mut story = Story::new(&FORMAT10);
+        let first = story.first_block(A);
+        for (holder, ticks) in holders.iter().zip(1..) {
+            let block = story.branch(HOME).draft(A, idle_for(ticks));
+            lock_alone(&mut story, *holder, &block);
+        }
+        story.hold(|letter| letter.vote().is_some_and(|vote| vote.round == Round(0)));
+        story.restart_all(&[B, C, D]);
+        leap(&mut story, 40, &first);
+        story.run_until(|story| story[B].signed.iter().any(|vote| vote.round >= Round(40)));
+        assert_eq!(story[B].height(), 0);
+        story.restart_all(&[B, C, D]);
+        story.drop_held();
+        story.run_ms(60_000);
+        assert!([B, C, D].iter().all(|it| story[*it].height() > 0));
     }
 }
 
 #[test]
 fn a_lone_locks_block_is_proposed_again_however_long_the_height_is() {
-    for restarts in [false, true] {
-        let (mut story, [block, ..]) = locked_alone();
-        if restarts {
-            story.restart(D);
+    let (mut story, [block, ..]) = locked_alone();
+    story.run_ms(1);
+    leap(&mut story, 40, &block);
+    story[D].sent.clear();
+    leap(&mut story, 43, &block);
+    assert!(story[D].has_signed(reproposal(43, 0, &block)));
+    assert!(story[D].has_sent(precommit(0, &block)));
+}
+
+#[test]
+fn a_lone_lock_beyond_a_pause_moves_no_clock_and_is_decided_after_the_resume() {
+    let mut story = Story::new(&FORMAT10);
+    let block = story.branch(HOME).draft(A, idle_for(2));
+    lock_alone(&mut story, D, &block);
+    for server in [B, C, D] {
+        story.boot(server);
+        story.pause_at(server, Tick(0));
+    }
+    [B, C, D].into_iter().for_each(|server| story.admit(server));
+    story.run_ms(5_000);
+    assert_eq!(story[D].replica.frontiers_beyond(Tick(0)).count(), 0);
+    assert!(!story[D].has_sent(precommit(0, &block)));
+    story.restart_all(&[B, C, D]);
+    assert_decided(&mut story, &[B, C, D], &block);
+}
+
+/// After an outage each server's clock stands at its own lock, or else at the last tick that is proven.
+#[test]
+fn two_lone_locks_get_a_polka_from_a_mate_whose_clock_stands_unless_it_has_ruled_that_out() {
+    for has_ruled_out in [false, true] {
+        let mut story = Story::new(&FORMAT10);
+        let block = unprovable(&story, A);
+        [C, D].into_iter().for_each(|server| lock_alone(&mut story, server, &block));
+        story.boot(B);
+        if !has_ruled_out {
+            // It is not at rest, so it may have backed anything.
+            let vote = Vote { height: Height(1), ..proposal(0, &block) };
+            story[B].disk.log.push(LogRecord::Heard(vec![FORMAT10.sign(seat(A), vote)]));
+            story.sync(B);
         }
-        story.run_ms(1);
-        leap(&mut story, 40, &block);
-        leap(&mut story, 43, &block);
-        assert!(story[D].has_signed(reproposal(43, 0, &block)), "{restarts}");
-        assert!(has_shown_a_seconding(&story));
+        for (server, stop) in [(B, 0), (C, 1), (D, 1)] {
+            story.boot(server);
+            story.pause_at(server, Tick(stop));
+        }
+        story.hold(|letter| letter.vote().is_some_and(|vote| vote.value.is_none()));
+        [B, C, D].into_iter().for_each(|server| story.admit(server));
+        story.run_ms(5_000);
+        assert_eq!(story[B].replica.reach().unwrap().may_pass(Tick(0)), !has_ruled_out);
+        let proofs = story[B].replica.frontiers_beyond(Tick(0)).count();
+        assert_eq!(proofs > 0, !has_ruled_out);
     }
 }
 
-/// It may have been alone in committing the open height, and then proposed at the next and, ahead, at the
-/// one after. If two followers took different proposals, the group would need the seat that is still lost.
+/// A second proposal would pass for proof that its followers are honest.
 #[test]
-fn a_trusted_disk_proposes_at_none_of_the_three_heights_at_which_it_may_have() {
-    let mut story = Story::new(&F1);
-    let branch = story.branch(HOME).grown(A, 12);
-    story.boot(A);
-    [B, C, D].into_iter().for_each(|mate| story.greet(A, mate));
-    for height in 3..=12 {
-        story.run_ticks(height.into());
-        for mate in [B, C, D] {
-            story.send(mate, A, head(Some(branch.commit(height)))).unwrap();
-        }
-        story.run_ms(100);
-        for mate in [B, C, D] {
-            let blocks = (story[A].height() + 1..=height).map(|it| branch.decided(it));
-            story.send(mate, A, wire::fetched(blocks, Some(branch.commit(height)))).unwrap();
-        }
-        assert_eq!((story[A].height(), story[A].replica.standing()), (height, Standing::Voting));
+fn a_leader_on_a_doubtful_disk_lets_round_0_pass_only_where_there_may_be_lone_locks() {
+    for (fixture, proposes) in [(&*FORMAT10, false), (&*F1, true)] {
+        let mut story = Story::new(fixture);
+        story.boot(A);
+        story[A].disk.log.push(LogRecord::Fence(Fence::Doubted(Height(0))));
+        story.sync(A);
+        story.restart(A);
+        let is_proposal = |vote: &Vote| matches!(vote.kind, VoteKind::Proposal { .. });
+        assert_eq!(is_proposal(&story[A].signed[0]), proposes);
     }
-    let is_proposal = |vote: &&Vote| vote.kind == VoteKind::Proposal { polka: None };
-    assert!(story[A].signed.iter().find(is_proposal).unwrap().height > Height(6));
-}
-
-/// `B` asked to rejoin before its operator trusted its disk, and only `D` remembers that.
-#[test]
-fn a_request_to_rejoin_that_is_out_of_date_halts_no_group() {
-    let mut story = story_of(&[A, B, D]);
-    story.kill(C);
-    story.run_ticks(3);
-    story.send(B, D, Message::Rejoin(Rejoin { seat: seat(B), nonce: Hash([1; 32]) })).unwrap();
-    story.run_until(|story| story[D].height() > 10);
 }

@@ -1,4 +1,4 @@
-//! The one vote, played at random. A liar signs anything and hands round all that it has overheard, links
+//! First rounds, played at random. A liar signs anything and hands round all that it has overheard, links
 //! come and go, honest replicas restart, and one may come back on an old disk.
 
 use std::{
@@ -8,7 +8,9 @@ use std::{
     sync::Arc,
 };
 
-use crate::harness::*;
+use baton_protocol::testing::Fixture;
+
+use crate::{harness::*, lone_locks::lock_alone};
 
 /// The first heights put two in flight, and reserve the leader's proposals.
 const LAST_HEIGHT: u32 = 5;
@@ -29,18 +31,47 @@ struct Storm {
 }
 
 impl Storm {
-    fn new(seed: u64) -> Self {
+    fn new(fixture: &'static Fixture, seed: u64) -> Self {
         let mut dice = Dice(seed);
         let liar = dice.pick(&[A, A, A, B, C, D]);
         let honest = Vec::from_iter([A, B, C, D].into_iter().filter(|it| *it != liar));
         let (posted, late, cut, overheard, blocks, rolled_back) = Default::default();
-        let story = Story::new(&F1);
+        let story = Story::new(fixture);
         let mut storm =
             Self { story, dice, liar, honest, posted, late, cut, overheard, blocks, rolled_back };
-        storm.story.one_vote = true;
+        if !fixture.world.edition().plays_format11() {
+            storm.leave_lone_locks();
+        }
         storm.intercept();
         storm.story.restart_all(&storm.honest);
         storm
+    }
+
+    /// Each honest seat may have precommitted at once before the upgrade, and the liar has those votes.
+    fn leave_lone_locks(&mut self) {
+        let mut blocks = Vec::new();
+        for nonce in 1..=if self.liar == A { 3 } else { 1 } {
+            let rejoins = vec![Rejoin { seat: seat(self.liar), nonce: Hash([nonce; 32]) }];
+            blocks.push(self.story.branch(HOME).draft(A, Inputs { rejoins, ..idle() }));
+        }
+        let mut has_prevoted = self.liar == D;
+        for server in self.honest.clone().into_iter().rev() {
+            let block = self.dice.pick(&blocks.iter().collect::<Vec<_>>()).clone();
+            let mut votes = Vec::from_iter((server == A).then(|| proposal(0, &block)));
+            if self.dice.percent(60) && (server != A || has_prevoted) {
+                lock_alone(&mut self.story, server, &block);
+                votes.extend([prevote(0, &block), precommit(0, &block)]);
+                has_prevoted |= server == D;
+            } else {
+                self.story.boot(server);
+                self.story[server].disk.log.extend(votes.iter().copied().map(LogRecord::Vote));
+                self.story.sync(server);
+            }
+            self.overhear(&wire::proposed_block(&block));
+            for vote in votes {
+                self.overhear(&Message::Vote(self.story.sign(server, vote)));
+            }
+        }
     }
 
     /// Only the greetings of a replica that has no block yet go straight through.
@@ -98,18 +129,12 @@ impl Storm {
     }
 
     fn overhear(&mut self, message: &Message) {
-        let votes = match message {
-            Message::Vote(signed) => vec![signed],
-            Message::Seconding(it) => vec![&it.proposal, &it.prevote],
-            Message::Outline(it) => {
-                self.blocks.insert(it.header().hash(), it.clone());
-                return;
+        match message {
+            Message::Vote(it) if it.seat != seat(self.liar) => {
+                self.overheard.insert((it.vote, it.seat, it.seal.is_doubtful()), it.clone());
             }
-            _ => return,
-        };
-        for signed in votes.into_iter().filter(|it| it.seat != seat(self.liar)) {
-            self.overheard
-                .insert((signed.vote, signed.seat, signed.seal.is_doubtful()), signed.clone());
+            Message::Outline(it) => _ = self.blocks.insert(it.header().hash(), it.clone()),
+            _ => {}
         }
     }
 
@@ -148,7 +173,7 @@ impl Storm {
             Rejoin { seat: seat(self.liar), nonce: Hash([self.dice.pick(&[1, 2, 3]); 32]) };
         let heir = if self.dice.percent(25) { self.dice.pick(&self.honest) } else { self.liar };
         let block = branch.draft(heir, Inputs { rejoins: vec![rejoin], ..idle() });
-        let block = Arc::new(CrewOutline::of(&F1.world, [&*block].into_iter()));
+        let block = Arc::new(CrewOutline::of(&self.story.fixture.world, [&*block].into_iter()));
         self.blocks.entry(block.header().hash()).or_insert(block).clone()
     }
 
@@ -180,21 +205,16 @@ impl Storm {
             }
             8 => self.signatures(prevote).into_iter().map(Message::Vote).collect(),
             9 => vec![sign(self.dice.pick(&[precommit, nil(precommit)]))],
-            _ => self.secondings(&header),
+            _ => self.first_votes(&header),
         };
         messages.into_iter().for_each(|message| self.story.send(self.liar, to, message).unwrap());
     }
 
-    /// Every pair that can be made for this block, whoever leads.
-    fn secondings(&self, header: &Hashed<Header>) -> Vec<Message> {
-        let [proposals, prevotes] = [VoteKind::Proposal { polka: None }, VoteKind::Prevote]
-            .map(|kind| self.signatures(header.vote(Round(0), kind)));
-        let pairs =
-            proposals.iter().flat_map(|a| prevotes.iter().map(move |b| (a.clone(), b.clone())));
-        let pairs = pairs.filter(|(proposal, prevote)| proposal.seat != prevote.seat);
-        pairs
-            .map(|(proposal, prevote)| Message::Seconding(Seconding { proposal, prevote }.into()))
-            .collect()
+    /// All that anybody has signed for this block in round 0, or the liar can.
+    fn first_votes(&self, header: &Hashed<Header>) -> Vec<Message> {
+        let kinds = [VoteKind::Precommit, VoteKind::Proposal { polka: None }, VoteKind::Prevote];
+        let signed = kinds.into_iter().flat_map(|it| self.signatures(header.vote(Round(0), it)));
+        signed.map(Message::Vote).collect()
     }
 
     /// Fails if the liar could certify two blocks at a height. Returns how many locks of round 0 have lost.
@@ -234,9 +254,9 @@ impl Storm {
     }
 }
 
-fn play(seed: u64) -> usize {
+fn play(fixture: &'static Fixture, seed: u64) -> usize {
     println!("seed {seed}");
-    let mut storm = Storm::new(seed);
+    let mut storm = Storm::new(fixture, seed);
     storm.rage();
     let lost = storm.check_certificates();
     storm.calm();
@@ -244,7 +264,12 @@ fn play(seed: u64) -> usize {
 }
 
 #[test]
-fn no_liar_forks_or_halts_a_group_that_votes_once_even_beside_an_old_disk() {
-    let lost: usize = (0..300).map(play).sum();
+fn no_liar_forks_or_halts_a_group_even_beside_an_old_disk() {
+    (0..300).for_each(|seed| _ = play(&F1, seed));
+}
+
+#[test]
+fn no_liar_forks_or_halts_a_group_that_was_upgraded_with_lone_locks_even_beside_an_old_disk() {
+    let lost: usize = (0..300).map(|seed| play(&FORMAT10, seed)).sum();
     assert!(lost >= 10, "only {lost} lone locks were ever outvoted");
 }

@@ -41,7 +41,7 @@ struct Storm {
 }
 
 impl Storm {
-    fn new(fixture: &'static Fixture, seed: u64, one_vote: bool) -> Self {
+    fn new(fixture: &'static Fixture, seed: u64) -> Self {
         let mut dice = Dice(seed);
         let mut honest = fixture.world.edition().group(HOME).to_vec();
         let liars = (0..fixture.world.f()).map(|_| honest.remove(dice.below(honest.len())));
@@ -49,7 +49,6 @@ impl Storm {
         let (late_percent, help_percent) = (dice.pick(&[5, 30, 60]), dice.pick(&[20, 60, 100]));
         let (posted, late, signed, answered, away) = Default::default();
         let mut story = Story::new(fixture);
-        story.one_vote = one_vote;
         story.restart_all(&honest);
         let long_height = Height(story[honest[0]].height() + dice.pick(&[2, 2, 4]));
         let blindness = (dice.below(1 << 30) as u64, dice.pick(&[0, 60, 80, 90]));
@@ -275,13 +274,8 @@ impl Storm {
             self.signed.iter().filter(move |(_, vote)| vote.kind == kind && vote.value.is_some())
         };
         for (server, lock) in for_blocks(VoteKind::Precommit) {
-            // A lone lock has no polka. It may end without one only if the leader has proposed twice.
-            let may_be_lone = self.story.one_vote && lock.round == Round(0);
             let has_polka = self.could_have_quorum(Vote { kind: VoteKind::Prevote, ..*lock });
-            assert!(has_polka || may_be_lone, "{lock:?}");
-            let prevote = Vote { kind: VoteKind::Prevote, ..*lock };
-            let has_twin = for_blocks(VoteKind::Prevote)
-                .any(|(_, it)| it.shares_slot_with(&prevote) && *it != prevote);
+            assert!(has_polka, "{lock:?}");
             let is_rival = |(_, vote): &&(ServerId, Vote)| {
                 vote.height == lock.height && vote.round > lock.round && vote.value != lock.value
             };
@@ -291,13 +285,7 @@ impl Storm {
                 let mut between = (lock.round.0..later.round.0).map(Round);
                 let is_freed =
                     between.any(|round| self.could_have_quorum(Vote { round, ..*later }));
-                // A lone lock also ends by a polka of this very round, if the others made it first.
-                let mut others = self.honest.iter().filter(|it| *it != server);
-                let is_outvoted = others.all(|it| self.signed.contains(&(*it, *later)));
-                assert!(
-                    is_freed || (may_be_lone && (has_twin || is_outvoted)),
-                    "{server} signed {later:?} though locked by {lock:?}"
-                );
+                assert!(is_freed, "{server} signed {later:?} though locked by {lock:?}");
             }
             let rival = for_blocks(VoteKind::Precommit).find(is_rival);
             assert!(rival.is_none() || !self.could_have_quorum(*lock), "{lock:?} and {rival:?}");
@@ -306,9 +294,9 @@ impl Storm {
 }
 
 /// A replica first drops votes after four laps of the seats, and again after each two more.
-fn play(fixture: &'static Fixture, seed: u64, hoards: bool, one_vote: bool) {
+fn play(fixture: &'static Fixture, seed: u64, hoards: bool) {
     println!("f = {}, seed {seed}", fixture.world.f());
-    let mut storm = Storm { hoards, ..Storm::new(fixture, seed, one_vote) };
+    let mut storm = Storm { hoards, ..Storm::new(fixture, seed) };
     let seats = fixture.world.group_size();
     let round = 4 * seats + storm.dice.below(5 * seats);
     storm.rage_until(round as u32);
@@ -318,17 +306,17 @@ fn play(fixture: &'static Fixture, seed: u64, hoards: bool, one_vote: bool) {
 
 #[test]
 fn no_lock_is_broken_and_no_group_halts_in_long_heights_with_liars_and_restarts() {
-    (0..12).for_each(|seed| play(&F1, seed, false, false));
-    (0..2).for_each(|seed| play(&F2, seed, false, false));
+    (0..12).for_each(|seed| play(&F1, seed, false));
+    (0..2).for_each(|seed| play(&F2, seed, false));
 }
 
 #[test]
 fn no_lock_is_broken_and_no_group_halts_when_liars_make_use_of_old_votes() {
-    (0..8).for_each(|seed| play(&F1, seed, true, false));
-    play(&F2, 0, true, false);
+    (0..8).for_each(|seed| play(&F1, seed, true));
+    play(&F2, 0, true);
 }
 
 #[test]
-fn no_lock_is_broken_and_no_group_halts_in_long_heights_that_begin_with_one_vote() {
-    (0..12).for_each(|seed| play(&F1, seed, seed % 2 == 0, true));
+fn no_lock_is_broken_and_no_group_halts_in_long_heights_of_an_older_format() {
+    (0..12).for_each(|seed| play(&FORMAT10, seed, seed % 2 == 0));
 }

@@ -1,19 +1,18 @@
 //! What a replica sends and logs unasked: enough for progress, and nothing that a liar can multiply.
 
-use crate::{harness::*, one_vote::story_of};
+use crate::harness::*;
 
 #[test]
-fn a_calm_height_costs_a_follower_two_votes_and_four_records_or_five_if_it_votes_once() {
-    for (mut story, records) in [(Story::group(), 4), (story_of(&[A, B, C, D]), 5)] {
-        story.run_ticks(1);
-        story[C].sent.clear();
-        let logged = story[C].disk.log.len();
-        story.run_ticks(1);
-        let sent = story[C].sent.iter().filter(|letter| letter.to == B);
-        let kinds = sent.map(|letter| letter.vote().map(|vote| vote.kind));
-        assert_eq!(Vec::from_iter(kinds), [Some(VoteKind::Prevote), Some(VoteKind::Precommit)]);
-        assert_eq!(story[C].disk.log.len() - logged, records);
-    }
+fn a_calm_height_costs_a_follower_two_votes_and_four_records() {
+    let mut story = Story::group();
+    story.run_ticks(1);
+    story[C].sent.clear();
+    let logged = story[C].disk.log.len();
+    story.run_ticks(1);
+    let sent = story[C].sent.iter().filter(|letter| letter.to == B);
+    let kinds = sent.map(|letter| letter.vote().map(|vote| vote.kind));
+    assert_eq!(Vec::from_iter(kinds), [Some(VoteKind::Prevote), Some(VoteKind::Precommit)]);
+    assert_eq!(story[C].disk.log.len() - logged, 4);
 }
 
 #[test]
@@ -63,10 +62,7 @@ fn an_overdue_height_is_asked_about_and_its_last_two_rounds_are_sent_again_with_
     story.run_until(|story| story[D].took(Path::Rebroadcast) == 1);
     assert!(story[D].told(B).any(|it| matches!(it, Message::Head { ask: true, .. })));
     assert!(story[D].has_sent(prevote(2, &block)));
-    // Of round 0, only its own prevote is still of use: it may end a lone lock.
-    let old = story[D].told(B).filter(|it| matches!(it, Message::Vote(it) if it.vote.round.0 == 0));
-    let is_ours = |it: &SignedVote| (it.seat, it.vote) == (seat(D), prevote(0, &block));
-    assert!(matches!(Vec::from_iter(old)[..], [Message::Vote(it)] if is_ours(it)));
+    assert!(!story[D].told(B).any(|it| matches!(it, Message::Vote(it) if it.vote.round.0 == 0)));
     assert!(story[D].polkas_sent(B, &block) > 0);
 }
 

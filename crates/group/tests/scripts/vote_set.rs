@@ -207,9 +207,7 @@ fn it_takes_f_plus_1_seats_to_draw_a_replica_to_a_later_round() {
         story.cast(&[A], nil(prevote(4, &block)));
         assert_eq!(story[me].took(Path::RoundsSkipped), 1);
         story.run_ticks(10);
-        // Among four seats, nobody leaves round 0 without a prevote.
-        let first = Vec::from_iter((f == 1).then(|| nil(prevote(0, &block))));
-        let signed = story[me].signed.strip_prefix(&first[..]).unwrap();
+        let signed = &story[me].signed;
         assert!(!signed.is_empty() && signed.iter().all(|vote| vote.round == Round(4)));
     }
 }

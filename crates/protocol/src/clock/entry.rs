@@ -151,8 +151,7 @@ impl ClockEntry {
         next.annex.recorders = self.recorders_after(world, agenda.filings.iter().map(Arc::as_ref));
         let sitting = world.edition_named(self.next_edition).expect("this entry has been checked");
         next.annex.convictions = self.annex.convictions.next(world, sitting, &agenda.charges);
-        let frontier =
-            agenda.frontier.as_ref().filter(|it| self.heeds(it, time_us)).map(Frontier::tick);
+        let frontier = agenda.frontier.as_ref().map(Frontier::tick);
         if let Some(tick) = frontier.filter(|tick| self.allows(*tick, agenda.overrun, time_us)) {
             if self.is_behind(tick, time_us) {
                 next.schedule = self.schedule.levelled(tick, time_us);
@@ -196,14 +195,6 @@ impl ClockEntry {
             true => has_missed_change && tick <= self.level_max,
             false => tick <= self.leased.max(self.level_max),
         }
-    }
-
-    /// K1: a seconded block may be the work of a liar and one fast clock. So it moves only a clock that
-    /// stands, and would never get there.
-    pub fn heeds(&self, frontier: &Frontier, unix_us: i64) -> bool {
-        !matches!(frontier, Frontier::Seconded(..))
-            || !self.is_behind(frontier.tick(), unix_us)
-            || self.stop(unix_us).is_some()
     }
 
     /// K1: whether a tick that was played while a server `held` another entry may be early by this one.

@@ -40,9 +40,8 @@ fn answers(blocks: &[(u64, CertifiedBlock)]) -> usize {
 
 #[test]
 fn commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it() {
-    let worst_lag_ms = |one_vote: bool, round_trip: u64, servers: u16| {
+    let worst_lag_ms = |round_trip: u64, servers: u16| {
         let mut group = Group::new(Fixture::grid(1, 1, 1));
-        group.testnet.machines.iter_mut().filter(|_| one_vote).for_each(|it| it.node.vote_once());
         group.delay(move |_, _, _| ms(round_trip / 2));
         group.run(100);
         let changes = group.status(1).leader_changes;
@@ -60,9 +59,8 @@ fn commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it
         assert_eq!(group.status(1).leader_changes, changes);
         worst
     };
-    let lags = |once| [30, 70].map(|trip| [4, 1].map(|servers| worst_lag_ms(once, trip, servers)));
-    assert_eq!(lags(false), [[15, 34], [85, 157]]);
-    assert_eq!(lags(true), [[15, 35], [35, 115]]);
+    let lags = [30, 70].map(|trip| [4, 1].map(|servers| worst_lag_ms(trip, servers)));
+    assert_eq!(lags, [[15, 34], [85, 157]]);
 }
 
 #[test]

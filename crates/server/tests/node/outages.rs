@@ -579,11 +579,9 @@ fn a_region_that_commits_far_behind_a_halted_one_keeps_the_world_from_being_inte
     assert!(crews.replica(4, ABROAD).tick < furthest);
 }
 
-/// Its lock has no polka, and no later tick is due, so the server itself sees no outage.
 #[test]
-fn the_servers_agree_on_the_clock_if_one_alone_has_seconded_the_last_tick_of_a_step() {
+fn the_servers_agree_on_the_clock_if_one_alone_has_prevoted_the_last_tick_of_a_step() {
     let mut crews = Crews::new();
-    crews.testnet.machines.iter_mut().flat_map(|it| &mut it.0).for_each(|it| it.vote_once());
     crews.change(Pause);
     crews.run_ms(3_000);
     crews.submit(&Request::Motion(crews.agreed(Step(1), 2_000_000)));

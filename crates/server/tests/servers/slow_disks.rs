@@ -46,17 +46,12 @@ impl Machine for Server {
 
 /// A group that has run for a while on slow disks. From now on `SLOW`'s syncs are held.
 fn group() -> TestNet<Server> {
-    group_with(|_| {})
-}
-
-fn group_with(adjust: fn(&mut Node)) -> TestNet<Server> {
     let fixture = Fixture::grid(1, 1, 1);
     let mut testnet = TestNet::new(fixture.world.clone(), |server| {
         let disk = Arc::new(CachedDisk::default());
         disk.is_slow.store(true, Relaxed);
         testing::init_disk(&fixture, server, disk.clone());
-        let mut node = testing::start(&fixture, server, disk, Moment(0)).unwrap();
-        adjust(&mut node);
+        let node = testing::start(&fixture, server, disk, Moment(0)).unwrap();
         Server { node, is_held: false, sync: None }
     });
     assert_eq!(votes_within(&mut testnet, 10 * TICK + TICK / 2).len(), 2 * 10);
@@ -114,16 +109,4 @@ fn a_vote_that_is_logged_during_a_sync_waits_for_the_next() {
     assert_eq!(votes_within(&mut testnet, TICK), []);
     let [(11, VoteKind::Prevote, first)] = end_sync(&mut testnet)[..] else { panic!() };
     assert_eq!(end_sync(&mut testnet), [(11, VoteKind::Precommit, first + 1)]);
-}
-
-#[test]
-fn with_one_vote_a_height_takes_one_sync_and_the_next_height_waits_for_another() {
-    let mut testnet = group_with(Node::vote_once);
-    assert_eq!(votes_within(&mut testnet, 2 * TICK), []);
-    let votes = |height, sequence| {
-        [VoteKind::Prevote, VoteKind::Precommit].map(|kind| (height, kind, sequence))
-    };
-    let first = end_sync(&mut testnet);
-    assert_eq!(first, votes(11, first[0].2));
-    assert_eq!(end_sync(&mut testnet), votes(12, first[0].2 + 1));
 }

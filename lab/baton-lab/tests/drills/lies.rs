@@ -124,7 +124,7 @@ fn colluders_who_begin_in_the_middle_of_a_height_are_named_and_nobody_else_is() 
 }
 
 #[test]
-fn liars_that_aim_at_lone_locks_gain_nothing_while_their_mates_crash() {
+fn liars_that_aim_at_first_locks_gain_nothing_while_their_mates_crash() {
     for how in ["divide", "confide"] {
         let faults = lie(0, 6, how, "{ servers = [0] }")
             + &fault(1, 1, "power_loss", "{ servers = [1, 2] }")

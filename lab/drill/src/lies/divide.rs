@@ -1,4 +1,4 @@
-//! Aims at locks that have no polka. It gives its block to only some mates, or to each
+//! Aims at locks that only some seats have. It gives its block to only some mates, or to each
 //! another, and tells each something of its own in every step of every round.
 //!
 //! Its node goes by the true votes. So it may alone hold a certificate, which it shows to its neighbours

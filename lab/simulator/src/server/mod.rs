@@ -317,11 +317,7 @@ impl Server {
                 segment_bytes: self.stage.segment_bytes,
                 history_bytes: if self.stage.has_defaults { HISTORY_BUDGET } else { 0 },
             };
-            let mut node = Node::start(config, self.clock.read(now))?;
-            if self.stage.votes_once {
-                node.vote_once();
-            }
-            Ok::<_, ServerError>(node)
+            Node::start(config, self.clock.read(now))
         };
         let mut process = match &self.role {
             Role::Honest => Process::Honest(Box::new(node(&self.disk, self.counter.clone())?)),

@@ -1,4 +1,4 @@
-//! A pause is final once all four have ruled out a vote beyond it, and no sooner.
+//! A pause is final once a quorum has ruled out a vote beyond it, and no sooner.
 
 use baton_spec::final_pause::{FINAL_AFTER_RESTARTS, FinalPause, Flaw, STAYS};
 use stateright::{Checker, Model};
@@ -14,7 +14,7 @@ fn a_liar_cannot_move_a_pause_that_is_called_final() {
 #[test]
 fn a_liar_can_move_it_if_any_rule_is_dropped() {
     for flaw in [
-        Flaw::QuorumIsEnough,
+        Flaw::HalfAreEnough,
         Flaw::AnswersBeforeThePauseIsOnDisk,
         Flaw::TellsOnlyOfTheOpenHeight,
         Flaw::TrustsItsLogAfterARestart,

@@ -6,7 +6,7 @@
 
 use baton_protocol::*;
 
-use super::{VoteSet, is_first_prevote, is_proposal};
+use super::{VoteSet, is_proposal};
 use crate::{member::Member, tuning::LAPS_KEPT};
 
 impl VoteSet {
@@ -39,11 +39,7 @@ impl VoteSet {
         let is_kept = |round: Round| round >= floor || needed.contains(&round);
         self.polkas.retain(|(_, polka)| is_kept(polka.round));
         self.quorums.retain(|vote| vote.kind == VoteKind::Precommit || is_kept(vote.round));
-        self.votes.retain(|held| {
-            held.vote.round >= floor
-                || is_first_prevote(&held.vote)
-                || self.quorums.contains(&held.vote)
-        });
+        self.votes.retain(|held| held.vote.round >= floor || self.quorums.contains(&held.vote));
         self.floor = floor;
         true
     }

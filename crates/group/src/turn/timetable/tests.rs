@@ -16,7 +16,7 @@ fn with_round_trip<T>(ms: u64, ask: impl FnOnce(Timetable) -> T) -> T {
     let start = Now { steady: Moment(0), unix_us: world.first_schedule().due_us(Tick(0)) };
     let mut timing = Peers::default().timing(&me.unwrap(), start);
     timing.round_trip = Duration::from_millis(ms);
-    ask(Timetable::new(world.first_schedule(), timing, false))
+    ask(Timetable::new(world.first_schedule(), timing))
 }
 
 #[test]

@@ -18,12 +18,6 @@ pub struct Disk {
 }
 
 impl Disk {
-    fn is_locked_alone(&self, block: &Block) -> bool {
-        self.log.iter().any(|record| {
-            matches!(record, LogRecord::LoneLock(lone) if lone.proposal.vote.value == Some(block.header.hash()))
-        })
-    }
-
     pub fn at_genesis(fixture: &Fixture) -> Self {
         let checkpoints = [(Height(0), fixture.genesis[HOME.index()].clone())].into();
         Self {
@@ -106,21 +100,12 @@ pub struct Server {
 
 impl Server {
     /// Starts on whatever the disk had synced.
-    pub(super) fn start(
-        fixture: &'static Fixture,
-        id: ServerId,
-        mut disk: Disk,
-        now: Now,
-        one_vote: bool,
-    ) -> Self {
+    pub(super) fn start(fixture: &'static Fixture, id: ServerId, mut disk: Disk, now: Now) -> Self {
         disk.log.truncate(disk.synced);
         let mut logged_votes = LoggedVotes::default();
         disk.log.iter().for_each(|record| logged_votes.note(record));
         let world = fixture.world.clone();
-        let mut member = Member::new(world.clone(), Arc::new(StandardRules), HOME, id, 0).unwrap();
-        if one_vote {
-            member.vote_once();
-        }
+        let member = Member::new(world.clone(), Arc::new(StandardRules), HOME, id, 0).unwrap();
         let nonce = Hash::of(Domain::Root, &(id, now.steady.0));
         let mut replica = Replica::new(member, disk.fence(), logged_votes, nonce);
         let (peers, mut verifier) =
@@ -183,9 +168,7 @@ impl Server {
                 }
             }
             Effect::Log(_, record) => {
-                if let LogRecord::Lock { block, polka: certificate } = &record
-                    && !(certificate.seals.is_empty() && self.disk.is_locked_alone(block))
-                {
+                if let LogRecord::Lock { block, polka: certificate } = &record {
                     self.check_proof(&polka(block, certificate.clone()));
                 }
                 self.disk.log.push(record)
@@ -239,7 +222,6 @@ impl Server {
                 };
                 auditor.quorum(&vote, seals)
             }
-            Message::Seconding(seconding) => seconding.verify(auditor),
             Message::Head { commit: Some(commit), .. } => auditor.commit(commit),
             Message::Evidence(evidence) => evidence.verify(auditor).map(drop),
             other => wire::slice_in(other).map_or(Ok(()), |it| auditor.slice(it).map(drop)),

@@ -32,9 +32,15 @@ pub const COMMANDS_MAX: u32 = 10;
 /// The world in which a group tolerates one fault, and the one in which it tolerates two.
 pub static F1: LazyLock<Fixture> = LazyLock::new(|| fixture(1));
 pub static F2: LazyLock<Fixture> = LazyLock::new(|| fixture(2));
+/// The first of those, as an older release made it.
+pub static FORMAT10: LazyLock<Fixture> = LazyLock::new(|| fixture_of(Format(10), 1));
 
 /// A story that amends its world needs one of its own.
 pub fn fixture(f: u8) -> Fixture {
+    fixture_of(FORMAT, f)
+}
+
+fn fixture_of(format: Format, f: u8) -> Fixture {
     let size = 3 * u16::from(f) + 1;
     let keys = Vec::from_iter((0..3 * size).map(|n| SecretKey::from_seed([n as u8; 32])));
     let populate = |region, bounds: Rect| {
@@ -52,6 +58,7 @@ pub fn fixture(f: u8) -> Fixture {
             key: keys[usize::from(n)].public(),
             address: format!("127.0.0.1:{}", 7_400 + n),
         };
+        charter.format = format;
         charter.servers = (0..3 * size).map(server).collect();
         for (plan, n) in charter.regions.iter_mut().zip((0..3).cycle()) {
             plan.servers = (n * size..(n + 1) * size).map(ServerId).collect();

@@ -194,8 +194,8 @@ impl Control {
         let unix_us = self.unix_us(now, crews);
         let overrun =
             news.frontier.as_ref().filter(|_| news.is_ahead).map_or(Tick(0), Frontier::tick);
-        let frontier = news.frontier.filter(|it| self.clock.entry().heeds(it, unix_us));
-        if let Some(frontier) = frontier.filter(|it| self.clock.wants(it.tick(), overrun, unix_us))
+        if let Some(frontier) =
+            news.frontier.filter(|it| self.clock.wants(it.tick(), overrun, unix_us))
         {
             frontier.verify(&mut services.verifier)?;
             self.clock.note_overrun(overrun);
@@ -262,9 +262,7 @@ impl Control {
         for crew in crews.iter() {
             let frontiers = crew.frontiers_beyond(self.clock.furthest());
             let clock = &self.clock;
-            let counts = |it: &Frontier| {
-                clock.needs(it, unix_us) && clock.wants(it.tick(), clock.overrun(), unix_us)
-            };
+            let counts = |it: &Frontier| clock.wants(it.tick(), clock.overrun(), unix_us);
             if let Some(frontier) = frontiers.filter(counts).max_by_key(Frontier::tick) {
                 self.clock.move_frontier(frontier);
             }

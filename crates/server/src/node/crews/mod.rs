@@ -20,7 +20,6 @@ struct Hosted {
 pub(super) struct Crews {
     rules: Arc<dyn Rules>,
     builder: Option<Builder>,
-    one_vote: bool,
     salt: u64,
     hosted: Vec<Hosted>,
     /// Where each region's crew is in `hosted`.
@@ -32,18 +31,12 @@ impl Crews {
     pub fn new(world: &World, rules: Arc<dyn Rules>, salt: u64) -> Self {
         let (hosted, places) = Default::default();
         let postdated = Postdated::new(world.limits());
-        Self { rules, builder: None, one_vote: false, salt, hosted, places, postdated }
+        Self { rules, builder: None, salt, hosted, places, postdated }
     }
 
     pub fn build_blocks_with(&mut self, builder: Builder) {
         self.wake_each(|crew| crew.build_blocks_with(builder.clone()));
         self.builder = Some(builder);
-    }
-
-    /// See [`Member::vote_once`].
-    pub fn vote_once(&mut self) {
-        self.wake_each(|crew| crew.vote_once());
-        self.one_vote = true;
     }
 
     /// Makes a replica that has yet to be given its checkpoint, if we have a seat in the region.
@@ -56,10 +49,7 @@ impl Crews {
     ) -> Option<Replica> {
         let Services { world, me, store, signer, .. } = services;
         let member = Member::new(world.clone(), self.rules.clone(), region, *me, self.salt)?;
-        let mut member = member.with(schedule.clone(), self.builder.clone());
-        if self.one_vote {
-            member.vote_once();
-        }
+        let member = member.with(schedule.clone(), self.builder.clone());
         Some(Replica::new(member, store.votes.fence(region), votes, signer.fresh_nonce()))
     }
 

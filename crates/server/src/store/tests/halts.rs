@@ -50,8 +50,7 @@ impl Rig {
     fn stands_after(&self, round: u32) -> bool {
         let rounds = BTreeSet::from([lock_round(round), round.saturating_sub(1), round]);
         let grounds = [self.lock(WEST, HALT + 1, lock_round(round)), self.heard_before(round)];
-        let first_prevote = votes_in(0).into_iter().take(usize::from(!rounds.contains(&0)));
-        let votes = first_prevote.chain(rounds.into_iter().flat_map(votes_in));
+        let votes = rounds.into_iter().flat_map(votes_in);
         self.logged_votes[&WEST].records().eq(grounds.into_iter().chain(votes))
     }
 
