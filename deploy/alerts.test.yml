@@ -22,6 +22,18 @@ tests:
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 5m, exp_samples: [] }
 
+  - name: a gateway that is behind
+    interval: 10s
+    input_series:
+      - { series: 'baton_gateway_behind_with_servers{instance="g"}', values: 6x30 }
+      - { series: 'baton_gateway_behind_with_servers{instance="h"}', values: 0 1 0x28 }
+    alert_rule_test:
+      - alertname: BatonGatewayBehind
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: g }
+            exp_annotations: { summary: "g is behind with what the servers send, and cannot tell how they are", runbook: late-ticks-and-held-borders }
+
   - name: servers that are down, stuck or on an old disk
     interval: 10s
     input_series:
