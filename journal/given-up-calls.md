@@ -9,7 +9,7 @@ Two locks, a turnstile for each connection and a line for the whole gateway, ord
 ## The rule
 
 1. A call is given up when its caller hangs up, or makes a call with the same id and a higher generation.
-2. From then on it starts no write, and each write that it has started takes effect before any later write for the same entity, or never.
+2. From then on it starts no write, and each write that it has started takes effect before any later write that it could undo, or never.
 3. No write takes effect after its call's last tick.
 
 Each call has one lock, under which it either starts a write or is given up. Calls do not wait for each other.
@@ -37,6 +37,22 @@ So a connection's writes are polled by its own task, in the order in which its f
 **The last tick** caps `valid_until` of a command, and of each bulletin that has one of the call's rows. So the regions enforce it, whatever the gateway's clock says.
 
 **A wrong guess.** A row that was given up used to be sent all the same while an older row of its key still had a caller, since it was the newest. So a removal could still undo a later command. Such a row is now dropped, and the older one is sent.
+
+## One queue for an entity
+
+The client ordered each pair of kinds by code of its own: a report against an abandoned command (`make_way_for_report`), a command against an abandoned row (`steps.rs`, `put_behind`), and a spawn against a removal (`doomed`).
+Each entity now has one queue, in `commands/precedence.rs`. Any write that is given up joins it, and any later write overtakes those in it that could undo it. One table says which those are.
+That also covers a pair that had no code: a row that is given up, and a later row with an older tick. A row that is never given up now costs no record at all.
+
+**Not chosen: every write in that queue,** whether given up or not. This was reasoned, and not built.
+
+- It would promise nothing more. A row can join its entity's queue only once its key has been looked up, and a command cannot wait for all such rows, since one halted home would then stop every command. So a row must still be dropped when it is given up.
+- A command would wait behind a bulletin in a halted region that its entity has left, and end as `unknown` in a sound one.
+- To overtake live bulletins instead would let a stream of commands for one entity starve the thousand other rows of its bulletin.
+
+**What stays apart.** `retirements.rs` orders a `retire` by id with spawns by key. Only a reply shows that the two are for one entity, so neither can be queued behind the other.
+
+`whatever_is_given_up_takes_effect_before_the_entitys_next_write_or_never` tries all 35 pairs, at three stages each. The older tests of each pair are unchanged.
 
 ## Dates
 

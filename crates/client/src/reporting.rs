@@ -9,12 +9,12 @@ mod batches;
 mod census;
 mod drafting;
 mod edges;
+mod errand;
 mod rebounds;
 mod retirements;
 mod searches;
 mod shortages;
 mod statement;
-mod steps;
 mod stragglers;
 mod sweeps;
 mod tolerance;
@@ -33,7 +33,8 @@ use baton_protocol::{
     AgencyId, Bulletin, Checkpoint, CommandId, EntityId, Moment, Notice, Now, Order, Outcome,
     RegionId, Rejection, RowReply, Schedule, Tick, World,
 };
-use drafting::{Dates, Errand, SentRow};
+use drafting::{Dates, SentRow};
+use errand::Errand;
 use retirements::Retirements;
 use searches::Searches;
 use shortages::Shortages;
@@ -67,12 +68,6 @@ enum Cargo {
 impl Cargo {
     fn rows(&self) -> &[SentRow] {
         if let Self::Tracks(rows) = self { rows } else { &[] }
-    }
-
-    fn removals(&self) -> impl Iterator<Item = EntityId> {
-        self.rows()
-            .iter()
-            .filter_map(|it| if let Errand::Removal(of) = it.errand { Some(of?.0) } else { None })
     }
 
     /// The callers' rows for which it would create an entity.
@@ -230,12 +225,6 @@ impl Reporter {
         self.retirements.on_abandoned(command, id);
     }
 
-    /// The bulletins that could still move or remove the entity, for rows that have ended as unknown.
-    pub fn unawaited_bulletins(&mut self, id: EntityId) -> Vec<CommandId> {
-        let track = self.tracks.of_id(id).and_then(|slot| self.tracks.get(slot));
-        track.map_or(Vec::new(), |it| it.unawaited_bulletins(&self.batches).collect())
-    }
-
     /// By when handoffs should have taken the entity to where this client last reported it.
     pub fn arrives_by(&mut self, id: EntityId) -> Tick {
         self.tracks
@@ -312,7 +301,9 @@ impl Reporter {
             }
             tracks.change(slot, world, |track| {
                 if track.agency == id.agency && errand.can_act() {
-                    track.on_ended(id, reply.is_some_and(|it| errand.is_voided_by(it)));
+                    track
+                        .wishes
+                        .on_ended(id.number, reply.is_some_and(|it| errand.is_voided_by(it)));
                 }
                 if (track.agency, track.activity) != (id.agency, Activity::Sent(id.number)) {
                     let gets_on = track.on_unawaited((id.number, lead), errand, reply, on);
@@ -399,12 +390,9 @@ impl Reporter {
                 && !(is_recent && out.commander.is_held(**id))
         });
         let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
-        // Only spawns need them.
-        let flights = self.flights.values().filter(|_| !self.stragglers.is_empty());
-        let doomed = BTreeSet::from_iter(flights.flat_map(|it| it.cargo.removals()));
         for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
             let Self { world, tracks, batches, .. } = self;
-            let rows = drafting::take_rows(lane, (tracks, batches), &doomed, &mut out, world);
+            let rows = drafting::take_rows(lane, (tracks, batches), &mut out, world);
             for draft in drafting::draft(rows) {
                 let bulletin = (draft.bulletin, draft.dates);
                 self.send(lane, bulletin, Cargo::Tracks(draft.rows), &mut out);
@@ -431,17 +419,21 @@ impl Reporter {
                 self.on_lost(flight.cargo, Some(id), why);
             }
         }
-        let mut has_lapsed = false;
+        let mut given_up = BTreeSet::new();
         while let Some((ticket, mut tally)) = self.batches.take_ended(now.steady) {
-            has_lapsed |= tally.failures.iter().any(|(_, why)| *why == RowFailure::Unknown);
+            let unknown = tally.failures.iter().filter(|(_, why)| *why == RowFailure::Unknown);
+            given_up.extend(unknown.map(|&(row, _)| RowId { batch: ticket, row }));
             self.stragglers.on_ended(ticket, &mut tally, |agency| commander.spare_id(agency));
             updates.push(now, News::Reported(ticket, tally));
         }
-        // Their ticks may be given up, and be certified only after the caller's later rows have applied.
-        for (id, flight) in self.flights.iter().filter(|_| has_lapsed) {
-            let mut rows = flight.cargo.rows().iter().filter_map(|it| it.lead);
-            if commander.is_held(*id) && rows.any(|row| !self.batches.is_open(row)) {
-                commander.withdraw(*id);
+        for (id, flight) in self.flights.iter().filter(|_| !given_up.is_empty()) {
+            let is_given_up = |it: &&SentRow| it.lead.is_some_and(|row| given_up.contains(&row));
+            for row in flight.cargo.rows().iter().filter(is_given_up) {
+                row.errand.deed().into_iter().for_each(|deed| commander.abandon_row(deed, *id));
+                // Its tick may be given up, and be certified only after the caller's later rows have applied.
+                if commander.is_held(*id) {
+                    commander.withdraw(*id);
+                }
             }
         }
         self.batches.next_end().min(if self.tracks.len() > 0 || !self.stragglers.is_empty() {
@@ -509,7 +501,7 @@ impl Reporter {
         for SentRow { slot, errand, .. } in rows {
             self.tracks.change(slot, &self.world, |track| {
                 if track.agency == id.agency && errand.can_act() {
-                    track.on_ended(id, is_void);
+                    track.wishes.on_ended(id.number, is_void);
                 }
                 if (track.agency, track.activity) == (id.agency, Activity::Sent(id.number)) {
                     refusal.iter().for_each(|why| track.on_refused(why, &mut self.batches));
@@ -565,7 +557,7 @@ impl Reporter {
                 track.idle_reviews += 1;
                 let is_stale = track.idle_reviews > idle_max
                     || (track.id().is_none() && track.removed_until <= now);
-                if is_stale && track.steps.have_ended() {
+                if is_stale {
                     tracks.forget(slot);
                 }
                 continue;

@@ -3,7 +3,7 @@
 //! 1. A call is *given up* when its caller hangs up, or makes a call with the same id and a higher
 //!    generation.
 //! 2. From then on it starts no write, and each write that it has started takes effect before any later
-//!    write for the same entity, or never.
+//!    write that it could undo, or never.
 //! 3. No write takes effect after its call's last tick.
 //!
 //! This module sees to the first rule, and tells the client, which keeps the order.

@@ -17,6 +17,7 @@ use super::{
     errand::Errand,
     outbox::Load,
     places::{Basis, Place, Places},
+    precedence::{Deed, Precedence},
     pursuit::Pursuit,
     queue::{Queue, Unread, named_region},
     watch::{Present, RegionWatches},
@@ -34,6 +35,7 @@ pub(super) struct Errands {
     errands: BTreeMap<Key, Errand>,
     queued: FxHashMap<CommandId, Key>,
     places: Places,
+    precedence: Precedence,
     agenda: Agenda,
     pub watches: RegionWatches,
     /// What has become of commands, for the caller.
@@ -42,9 +44,9 @@ pub(super) struct Errands {
 
 impl Errands {
     pub fn new(world: &World, client: ClientId, places_max: usize) -> Self {
-        let (errands, queued, agenda, news) = Default::default();
+        let (errands, queued, precedence, agenda, news) = Default::default();
         let (places, watches) = (Places::new(places_max), RegionWatches::new(world));
-        Self { client, errands, queued, places, agenda, watches, news }
+        Self { client, errands, queued, places, precedence, agenda, watches, news }
     }
 
     pub fn len(&self) -> usize {
@@ -93,6 +95,7 @@ impl Errands {
     ) {
         let id = self.id_of(key, command.number);
         assert!(self.queued.insert(id, key).is_none(), "a command would be answered twice");
+        let ahead = Deed::of(&command.order).map_or(Vec::new(), |deed| self.overtake(deed));
         let errand = self.errands.entry(key).or_insert_with(|| {
             let is_fresh = place.is_live()
                 && self.watches.has_followed(place.region, place.tick)
@@ -101,6 +104,7 @@ impl Errands {
             Errand::new(Queue::new(key.apart.is_some()), pursuit)
         });
         errand.queue.push(command, allowed);
+        errand.behind.extend(ahead);
         self.agenda.stir(key, &mut errand.entry);
         self.remember(key.target, place);
     }
@@ -123,33 +127,35 @@ impl Errands {
         }
     }
 
-    /// Gives up the abandoned commands that would undo a report of the entity. Returns the first tick in
-    /// which none of their copies can act.
-    pub fn make_way_for_report(&mut self, entity: EntityId) -> Tick {
-        let mut moves = Vec::new();
-        for (key, errand) in self.errands.range(keys_of(entity)) {
-            moves.extend(errand.queue.abandoned_moves().map(|number| self.id_of(*key, number)));
-        }
-        moves.into_iter().filter_map(|id| self.overtake(id)).max().map_or(Tick(0), Tick::next)
+    /// Says whether that is news.
+    pub fn abandon(&mut self, id: CommandId) -> bool {
+        let Some(queue) = self.queue_of(id) else { return false };
+        // We know nothing of an earlier session's copies, so no write could wait for them.
+        let deed = Deed::of(&queue.command(id.number).order).filter(|_| !queue.is_repeat());
+        let is_news = queue.abandon(id.number);
+        deed.filter(|_| is_news).into_iter().for_each(|deed| self.put_ahead(deed, id));
+        is_news
     }
 
-    /// Makes no more copies of a command. Returns the last tick in which its outstanding one may act.
-    fn overtake(&mut self, id: CommandId) -> Option<Tick> {
-        let errand = self.stir(*self.queued.get(&id)?)?;
-        errand.overtaken.insert(id.number);
-        errand.queue.acts_until(id.number)
+    /// Notes a write that has been given up, and the command or bulletin that carries it.
+    pub fn put_ahead(&mut self, deed: Deed, carrier: CommandId) {
+        self.precedence.add(deed, carrier, |it| self.queued.contains_key(it));
+    }
+
+    /// Makes no more copies of what could undo this write. Returns the carriers that have a copy
+    /// outstanding, each with the last tick in which that may act.
+    pub fn overtake(&mut self, later: Deed) -> Vec<(CommandId, Tick)> {
+        let ahead = self.precedence.ahead_of(later).into_iter();
+        let overtake = |id: CommandId| {
+            let errand = self.stir(*self.queued.get(&id)?)?;
+            errand.overtaken.insert(id.number);
+            Some((id, errand.queue.acts_until(id.number)?))
+        };
+        ahead.filter_map(overtake).collect()
     }
 
     pub fn hold(&mut self, id: CommandId, certified: Tick) {
         self.stir(self.queued[&id]).expect("a command has its queue").needs_certified = certified;
-    }
-
-    /// Has a command take effect only when this bulletin no longer can.
-    pub fn put_behind(&mut self, id: CommandId, bulletin: CommandId) {
-        if let Some(last) = self.overtake(bulletin) {
-            let errand = self.stir(self.queued[&id]).expect("a command has its queue");
-            errand.behind.insert(bulletin, last);
-        }
     }
 
     pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) {

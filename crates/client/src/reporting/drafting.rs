@@ -1,14 +1,12 @@
 //! Making bulletins of the rows that wait for one region.
 
-use std::collections::BTreeSet;
-
-use baton_protocol::{Bulletin, EntityId, KeyStep, RowReply, Tick, World, encoded_len};
+use baton_protocol::{Bulletin, KeyStep, Tick, World, encoded_len};
 
 use super::{
     Dispatch,
     batches::{Batches, RowId},
     edges,
-    statement::Statement,
+    errand::Errand,
     track::{Outgoing, Standing, Track},
     tracks::{Lane, Slot, Tracks},
     tuning::{BULLETIN_BYTES_FULL, SEND_BIRTH_BYTES_FULL, SEND_ROWS_MAX},
@@ -23,51 +21,6 @@ pub(super) struct SentRow {
     /// The caller's row that it left for.
     pub lead: Option<RowId>,
     pub errand: Errand,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Errand {
-    /// Of this entity, and from this tick.
-    Report(EntityId, Tick),
-    Renewal,
-    Creation(EntityId),
-    /// Of this entity and from this tick, or else of a free key.
-    Removal(Option<(EntityId, Tick)>),
-    /// Asks whether this entity is live, which is all that a spawn needs.
-    Find(EntityId),
-    /// A step that does nothing of what a caller has asked for.
-    Preparation,
-}
-
-impl Errand {
-    fn of(step: &KeyStep) -> Self {
-        match step {
-            KeyStep::Create(it) => Self::Creation(it.id),
-            KeyStep::Renew(_) => Self::Renewal,
-            KeyStep::RemoveIfBorn { id, tick } | KeyStep::Remove { id, tick } => {
-                Self::Removal(Some((*id, *tick)))
-            }
-            KeyStep::Unbind { id: None, .. } => Self::Removal(None),
-            KeyStep::Find(id) => Self::Find(*id),
-            _ => Self::Preparation,
-        }
-    }
-
-    pub fn can_act(self) -> bool {
-        !matches!(self, Self::Find(_) | Self::Preparation)
-    }
-
-    /// Whether this reply shows that it has not acted.
-    pub fn is_voided_by(self, reply: RowReply) -> bool {
-        match reply {
-            RowReply::Created | RowReply::Removed(_) | RowReply::Free { .. } => false,
-            // A removal that cancels a reservation is answered so, with its own tick.
-            RowReply::Gone { revives_from } => {
-                !matches!(self, Self::Removal(Some((_, tick))) if tick.next() == revives_from)
-            }
-            _ => true,
-        }
-    }
 }
 
 /// When a bulletin may leave.
@@ -99,12 +52,10 @@ pub(super) struct Draft {
 /// A row, when it may leave, its track, and the caller's row that it is for.
 type Taken = ((Outgoing, Dates), (Slot, Option<RowId>));
 
-/// Bulletins keep no order, with each other or with commands. So a spawn rests while its entity is among
-/// those that are `doomed`, and a report waits while an abandoned command could undo it.
+/// A row stays behind while a write that was given up could undo it, so that it holds up no other.
 pub(super) fn take_rows(
     lane: Lane,
     (tracks, batches): (&mut Tracks, &mut Batches),
-    doomed: &BTreeSet<EntityId>,
     out: &mut Dispatch,
     world: &World,
 ) -> Vec<Taken> {
@@ -116,24 +67,14 @@ pub(super) fn take_rows(
         if !track.wishes.rows().all(|row| batches.is_open(row)) {
             track.wishes.prune(now, batches, world);
         }
-        let first = track.wishes.first();
-        let spawns = first.is_some_and(|it| it.rank().is_none());
-        let reported = track.id().filter(|_| first.and_then(Statement::report).is_some());
-        let clear = reported.map_or(Tick(0), |id| out.commander.make_way_for_report(id));
+        let clear = track.deed().map_or(Tick(0), |deed| out.commander.make_way(deed));
         // While the clock stands still, its bulletin is refused.
         let must_wait = out.is_running && clear > now.next();
-        match track.standing {
-            _ if track.destination(world) != Some(lane.1) || must_wait => {
-                waiting.push(slot);
-                continue;
-            }
-            Standing::At(id, _) | Standing::Unborn(id) if spawns && doomed.contains(&id) => {
-                continue;
-            }
-            Standing::Free => {
-                begun += track.wishes.birth().map_or(0, |(spawn, _)| encoded_len(&spawn));
-            }
-            _ => {}
+        if track.destination(world) != Some(lane.1) || must_wait {
+            waiting.push(slot);
+            continue;
+        } else if track.standing == Standing::Free {
+            begun += track.wishes.birth().map_or(0, |(spawn, _)| encoded_len(&spawn));
         }
         let (row, not_before) = track.take_row(now, world);
         let on_line = entry_of(&row, world);

@@ -12,17 +12,19 @@ use baton_protocol::{
 
 use super::{
     batches::{Batches, Ending, RowId},
-    drafting::Errand,
+    errand::Errand,
     rebounds::Rebounds,
     retirements::{Retirement, Retirements},
     statement::{KeyHolder, Rank, RowFailure, Statement},
-    steps::Steps,
     sweeps::Sweeps,
     tolerance::foretells,
     tuning::{ARRIVAL_TRIES, JOURNEY_TICKS},
     wishes::{Wish, Wishes},
 };
-use crate::{Receipt, commands::Commander};
+use crate::{
+    Receipt,
+    commands::{Commander, Deed, Effect, Sort},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
@@ -111,7 +113,6 @@ pub(super) struct Track {
     pub standing: Standing,
     pub activity: Activity,
     pub wishes: Wishes,
-    pub steps: Steps,
     pub idle_reviews: u16,
     /// Whether the last search has brought only a rumour.
     pub heard_rumour: bool,
@@ -147,7 +148,6 @@ impl Track {
             standing: Standing::Unknown,
             activity: Activity::Idle,
             wishes: Wishes::default(),
-            steps: Steps::default(),
             idle_reviews: 0,
             heard_rumour: false,
             has_got_on: None,
@@ -179,10 +179,6 @@ impl Track {
             return batches.end(wish.row, Ending::Superseded);
         }
         self.wishes.add(wish);
-    }
-
-    pub fn unawaited_bulletins(&self, batches: &Batches) -> impl Iterator<Item = CommandId> {
-        self.steps.unawaited(self.reached, batches)
     }
 
     pub fn home(&self, world: &World) -> RegionId {
@@ -242,13 +238,19 @@ impl Track {
         };
         self.activity = Activity::Sent(bulletin);
         self.wishes.on_sent(bulletin, can_act);
-        self.wishes.lead().filter(|_| can_act).inspect(|wish| self.steps.on_sent(id, wish));
     }
 
-    /// The step in this bulletin could have acted, and no longer can.
-    pub fn on_ended(&mut self, bulletin: CommandId, is_void: bool) {
-        self.wishes.on_ended(bulletin.number, is_void);
-        self.steps.on_ended(bulletin);
+    /// What its next row would do, if its entity is known.
+    pub fn deed(&self) -> Option<Deed> {
+        let (Standing::At(entity, _) | Standing::Unborn(entity)) = self.standing else {
+            return None;
+        };
+        let (sort, effect) = match self.wishes.first()? {
+            Statement::Position { report, .. } => (Sort::Row(report.fix.tick), Effect::Moves),
+            Statement::Removal(tick) => (Sort::Row(*tick), Effect::Ends),
+            Statement::Spawn(_) => (Sort::Spawn, Effect::Neither),
+        };
+        Some(Deed { entity, sort, effect })
     }
 
     pub fn last_left_for(&self, row: RowId) -> bool {

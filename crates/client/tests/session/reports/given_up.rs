@@ -1,6 +1,6 @@
 //! A write that its caller has given up undoes no later one, and none takes effect after its last tick.
 
-use baton_client::Error;
+use baton_client::{Error, Write};
 
 use super::*;
 
@@ -108,4 +108,52 @@ fn a_write_that_comes_after_its_last_tick_is_refused_even_before_the_time_is_kno
     bench.clock_error_ms = -600_000;
     let id = send(&mut bench).unwrap().id;
     assert_eq!((bench.answer_to(id), deeds(&bench)), (Err(Rejection::Expired), vec![]));
+}
+
+/// Of each pair, the first is given up while a slow leader has it, or before it has left.
+#[test]
+fn whatever_is_given_up_takes_effect_before_the_entitys_next_write_or_never() {
+    let writes = ["reported", "ahead", "driven", "removal", "retire", "spawn", "set"];
+    let pairs = writes[..5].iter().flat_map(|old| writes.map(|new| (*old, new)));
+    for ((old, new), held_ms) in pairs.flat_map(|pair| [0, 2_000, 9_000].map(|ms| (pair, ms))) {
+        let mut bench = bench();
+        bench.report([spawn("a", 10)]);
+        bench.group(WEST).holds_lists_ms = held_ms;
+        let write = |bench: &mut Bench, name| {
+            let (now, order) = (bench.tick(), |action| Order::Entity(FIRST, action));
+            let row = match name {
+                "driven" => return Write::Command(bench.send(drive()).id),
+                "retire" => return Write::Command(bench.send(order(Action::Retire)).id),
+                "set" => return Write::Command(bench.send(order(Action::Set(b"x"[..].into()))).id),
+                "reported" => parked("a", 20, now),
+                "ahead" => parked("a", 25, now.plus(30)),
+                "removal" => removal("a", now),
+                _ => spawn("a", 30),
+            };
+            Write::Rows(bench.begin_report(US, vec![row], 0))
+        };
+        let given_up = write(&mut bench, old);
+        if held_ms > 0 {
+            bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+            bench.run_ticks(1);
+        }
+        bench.group(WEST).holds_lists_ms = 0;
+        bench.ask(|session, now| match given_up {
+            Write::Command(id) => session.abandon(id),
+            Write::Rows(batch) => session.abandon_rows(now, [batch]),
+        });
+        let is_confirmed = match write(&mut bench, new) {
+            Write::Rows(batch) => bench.tally(batch).applied == 1,
+            Write::Command(id) => {
+                bench.run_until(|it| it.answers().any(|answer| answer.id == id));
+                bench.answers().any(|it| it.id == id && it.result.is_ok())
+            }
+        };
+        let (before, story) = (deeds(&bench).len(), format!("{old}, then {new}, {held_ms} ms"));
+        bench.run_ticks(240);
+        let late = deeds(&bench).split_off(before);
+        let is_harmless = ["spawn", "set"].contains(&new) && !late.contains(&"retired");
+        assert!(late.is_empty() || is_harmless, "{story}: {late:?} came after it");
+        assert!(is_confirmed || !deeds(&bench).is_empty(), "{story}: neither took effect");
+    }
 }
