@@ -52,6 +52,7 @@ mod present;
 mod reckoning;
 mod report;
 mod reporting;
+mod scope;
 mod servers;
 mod session;
 mod snapshot;

@@ -6,7 +6,7 @@ use baton_protocol::*;
 use baton_transport::now;
 
 use super::snapshot_in;
-use crate::{snapshot::Scope, *};
+use crate::{scope::Scope, *};
 
 /// An entity under its owner at one tick, from a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
