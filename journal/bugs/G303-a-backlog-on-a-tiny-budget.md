@@ -13,8 +13,9 @@ Lists so short pay for their overhead often. And a copy that waits for budget mi
 Seed 10000003000940000672 is one more. That agency has the same budget, and about 970 commands open. Some four were answered in each second, without a break, and 90 were left after 237 s.
 
 It can get worse. With the luck of `40fff6de`, seed 3000085008001 had 107 of that agency's commands answered in 500 ticks after the healing, and 2 or 3 towards the end. Some 160 expired, one of them with no answer in the 15 s before, which the audit does not excuse.
-That failed `seeds_that_once_failed_pass`. Take 13 of 32 fails the same way at `c9ae4b2d`, so no change since has caused it. The seed stays in that list, and has its old luck again since M1100's fix was withdrawn. That is no fix, and the slowing was not traced.
+That failed `seeds_that_once_failed_pass`. Take 13 of 32 fails the same way at `c9ae4b2d`, so no change since has caused it. With [M1100](M1100-a-start-missed-a-rotten-checkpoint.md)'s fix the seed has that luck again, and fails. The slowing was not traced.
 
 **Fix.** [O31](O31-a-late-client-never-catches-a-circling-entity.md)'s narrows it. The second seed passed 18 takes of 18, and the first failed one of four. In one take of the second, 217 copies were `OutOfOrder` behind one that had missed, and 109 `Missed`.
 
 **Tests.** `a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs` is expected to fail.
+`a_seed_whose_backlog_outlasts_its_commands_fails_only_by_known_issue_g303` runs seed 3000085008001, and allows it this one failure. When this is fixed, delete that test and `MEETS_G303`.

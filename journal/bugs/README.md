@@ -64,7 +64,6 @@ open at format 10.
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
-- [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start does not notice a rotten checkpoint
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack
 - [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked
@@ -682,6 +681,7 @@ open at format 10.
 - [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
 - [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
 - [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
+- [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start did not notice a rotten checkpoint
 - [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
 - [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
 - [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes

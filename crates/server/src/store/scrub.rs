@@ -28,11 +28,16 @@ enum Unread {
 }
 
 impl Scrub {
+    /// A start reads all the blocks, but only the checkpoints that it loads. So it scrubs those at once.
+    pub fn at_start(history: HistoryReader) -> Self {
+        Self { last_read: Duration::ZERO, left: checkpoints_of(history).collect() }
+    }
+
     /// Reads a little more, if a scrub is due or under way. Call it after the store has aged.
     pub fn advance(&mut self, history: HistoryReader) {
         let (now, enough) =
             (history.retention.horizons.run_length(), history.reads() + SCRUB_BYTES);
-        if self.left.is_empty() && now >= self.last_read + SCRUB_EVERY {
+        if now >= self.last_read + SCRUB_EVERY {
             self.left = all_of(history);
         }
         while history.reads() < enough
@@ -46,15 +51,17 @@ impl Scrub {
 }
 
 fn all_of(history: HistoryReader) -> Vec<Unread> {
-    let mut all = Vec::new();
-    for (&region, chain) in history.blocks.chains() {
-        let blocks = |last| Unread::Blocks { region, first: Height(0), last };
-        let chunks = |height| Unread::Chunks(ChunkRequest { region, height, offset: 0 });
-        all.extend(chain.extents().last().map(|(last, _)| blocks(*last)));
+    let blocks = history.blocks.chains().iter().filter_map(|(&region, chain)| {
+        Some(Unread::Blocks { region, first: Height(0), last: chain.last()?.0 })
+    });
+    blocks.chain(checkpoints_of(history)).collect()
+}
+
+fn checkpoints_of(history: HistoryReader) -> impl Iterator<Item = Unread> {
+    history.blocks.chains().keys().flat_map(move |&region| {
         let written = history.checkpoints.of(region).into_iter().flat_map(|it| it.written().keys());
-        all.extend(written.copied().map(chunks));
-    }
-    all
+        written.map(move |&height| Unread::Chunks(ChunkRequest { region, height, offset: 0 }))
+    })
 }
 
 /// Reads one block or chunk, and returns what follows it.

@@ -159,14 +159,13 @@ fn rot_is_found_though_nobody_reads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M1100")]
 fn a_checkpoint_that_rotted_before_a_start_is_found_at_once() {
     let rig = in_use();
     rig.rot(&checkpoint_name(WEST, Height(6)), 20);
     let mut rig = rig.on(rig.disk.after_power_loss());
     assert!(!rig.store.history().lacks_history(WEST));
     (0..10).for_each(|_| rig.store.scrub());
-    assert!(rig.store.history().lacks_history(WEST), "known issue M1100: nothing has read it");
+    assert!(rig.store.history().lacks_history(WEST) && !rig.store.history().lacks_history(EAST));
 }
 
 /// Regions take their checkpoints at different ticks, so their events share pages.
