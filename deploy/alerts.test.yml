@@ -11,16 +11,258 @@ tests:
       - { series: 'baton_server_region_lag_seconds{instance="a", region="0"}', values: 0 _ _ 20 3 0x28 }
       - { series: 'baton_server_region_stall_seconds{instance="a", region="0"}', values: 0 _ _ 4 0x29 }
       - { series: 'baton_server_region_standing{instance="a", region="0", standing="voting"}', values: 1 _ _ 0 0 1x28 }
-      - { series: 'baton_server_region_standing{instance="a", region="0", standing="rejoining"}', values: 0x33 }
-      - { series: 'baton_server_region_leader_changes_total{instance="a", region="0"}', values: 50 _ _ 0 1x29 }
+      - { series: 'baton_server_region_standing{instance="a", region="0", standing="rejoining"}', values: 0 _ _ 1 1 0x28 }
+      - { series: 'baton_server_paths_total{instance="a", path="leader_changed"}', values: 50 _ _ 0 1x29 }
       - { series: 'baton_server_border_held{instance="a", region="0", neighbour="1"}', values: 0 _ _ 9 9 0x28 }
       - { series: 'baton_server_border_severed{instance="a", region="0", neighbour="1"}', values: 0x33 }
       - { series: 'baton_server_paths_total{instance="a", path="votes_forgotten"}', values: 0x33 }
       - { series: 'baton_server_paths_total{instance="a", path="leader_late"}', values: 0+1x33 }
-      - { series: 'baton_gateway_region_ok{instance="g", region="0"}', values: 1 0 1x31 }
+      - { series: 'baton_gateway_unwell_regions{instance="g"}', values: 0 1 0x31 }
       - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 1 1 0x30 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 5m, exp_samples: [] }
+
+  - name: a dead server of ours is one alert
+    interval: 10s
+    input_series:
+      - { series: 'up{job="baton-server", instance="a"}', values: 1 0x60 }
+      - { series: 'up{job="baton-server", instance="b"}', values: 1x61 }
+      - { series: 'baton_server_paths_total{instance="b", path="leader_changed"}', values: 0 3x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 1x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 0 1x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonDown"}', value: 1 }]
+    alert_rule_test:
+      - alertname: BatonDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: baton-server }
+            exp_annotations:
+              summary: "1 of baton-server do not answer"
+              where: "a; "
+              runbook: a-server-has-stopped
+
+  - name: another agency's dead server is one alert, even beside one of ours
+    interval: 10s
+    input_series:
+      - { series: 'up{job="baton-server", instance="a"}', values: 0x61 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 1 2x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 1 2x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonDown"}', value: 1 }, { labels: '{alertname="BatonServersUnreachable"}', value: 1 }]
+    alert_rule_test:
+      - alertname: BatonServersUnreachable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "1 servers do not answer a gateway"
+              where: "g; h; "
+              runbook: a-server-has-stopped
+
+  - name: another agency's site that is cut off is one alert
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_paths_total{instance="a", path="leader_changed"}', values: 0 3x60 }
+      - { series: 'baton_server_paths_total{instance="b", path="leader_changed"}', values: 0 3x60 }
+      - { series: 'baton_server_region_lag_seconds{instance="a"}', values: 0 1 0x59 }
+      - { series: 'baton_server_region_lag_seconds{instance="b"}', values: 0 1 0x59 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 200x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 0 200x60 }
+      - { series: 'baton_gateway_unwell_regions{instance="g"}', values: 0 900 0x59 }
+      - { series: 'baton_gateway_unwell_regions{instance="h"}', values: 0 900 0x59 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonServersUnreachable"}', value: 1 }]
+
+  - name: our site is one alert when it is cut off from Prometheus
+    interval: 10s
+    input_series:
+      - { series: 'up{job="baton-server", instance="a"}', values: 1 0x60 }
+      - { series: 'up{job="baton-server", instance="b"}', values: 1 0x60 }
+      - { series: 'up{job="baton-server", instance="c"}', values: 1 0x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 3x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 0 3x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonDown"}', value: 1 }]
+    alert_rule_test:
+      - alertname: BatonDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: baton-server }
+            exp_annotations:
+              summary: "3 of baton-server do not answer"
+              where: "a; b; c; "
+              runbook: a-server-has-stopped
+
+  - name: our site is one alert when it is cut off from the world
+    interval: 10s
+    input_series:
+      - { series: 'baton_recorder_lag_seconds{instance="r"}', values: 0+10x61 }
+      - { series: 'baton_server_region_stall_seconds{instance="a"}', values: 0+10x61 }
+      - { series: 'baton_server_region_stall_seconds{instance="b"}', values: 0+10x61 }
+      - { series: 'baton_server_region_stall_reason{instance="a", reason="no_quorum"}', values: 0 20x60 }
+      - { series: 'baton_server_region_stall_reason{instance="b", reason="no_quorum"}', values: 0 20x60 }
+      - { series: 'baton_server_region_lag_seconds{instance="a"}', values: 0+10x61 }
+      - { series: 'baton_server_region_lag_seconds{instance="b"}', values: 0+10x61 }
+      - { series: 'baton_server_border_held{instance="a"}', values: 0 7x60 }
+      - { series: 'baton_server_border_held{instance="b"}', values: 0 7x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 600x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 0 600x60 }
+      - { series: 'baton_gateway_unwell_regions{instance="g"}', values: 0 4096x60 }
+      - { series: 'baton_gateway_unwell_regions{instance="h"}', values: 0 4096x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonStalled"}', value: 1 }]
+
+  - name: a halted group in which we have a seat is one alert, until the end of its catching up
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_region_stall_seconds{instance="a"}', values: 0+10x30 0x30 }
+      - { series: 'baton_server_region_lag_seconds{instance="a"}', values: 0+10x30 100 0x29 }
+      - { series: 'baton_server_region_standing{instance="a", standing="doubtful"}', values: 0 5x30 0x29 }
+      - { series: 'baton_server_border_held{instance="b"}', values: 0 40x31 0x28 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 2x29 0x30 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 0 2x29 0x30 }
+      - { series: 'baton_gateway_unwell_regions{instance="g"}', values: 0 5x30 0x29 }
+      - { series: 'baton_gateway_unwell_regions{instance="h"}', values: 0 5x30 0x29 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonStalled"}', value: 1 }]
+
+  - name: a halted group of other agencies is one alert
+    interval: 10s
+    input_series:
+      - { series: 'baton_recorder_lag_seconds{instance="r"}', values: 0+10x61 }
+      - { series: 'baton_server_border_held{instance="a"}', values: 0 40x60 }
+      - { series: 'baton_server_border_held{instance="b"}', values: 0 40x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 2x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 0 2x60 }
+      - { series: 'baton_gateway_unwell_regions{instance="g"}', values: 0 5x60 }
+      - { series: 'baton_gateway_unwell_regions{instance="h"}', values: 0 5x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonRegionsUnwell"}', value: 1 }]
+    alert_rule_test:
+      - alertname: BatonRegionsUnwell
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "5 regions are late or out of a gateway's reach"
+              where: "g; h; "
+              runbook: late-ticks-and-held-borders
+
+  - name: a group that falls behind is one alert, and the next fault shows when it is over
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_region_lag_seconds{instance="a"}', values: 0 3+1x20 0x40 }
+      - { series: 'baton_server_region_lag_seconds{instance="b"}', values: 0 3+1x20 0x40 }
+      - { series: 'baton_server_border_held{instance="a"}', values: 0 40x60 }
+      - { series: 'baton_server_border_held{instance="b"}', values: 0 40x60 }
+      - { series: 'baton_gateway_unwell_regions{instance="g"}', values: 0 5x20 0x40 }
+      - { series: 'baton_gateway_unwell_regions{instance="h"}', values: 0 5x20 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[4m]))
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="BatonTicksLate"}', value: 1 }]
+    alert_rule_test:
+      - alertname: BatonTicksLate
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 servers have regions that are over 2 s behind"
+              where: "a; b; "
+              runbook: late-ticks-and-held-borders
+      - alertname: BatonBorderHeld
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "One server's regions hold 40 entities at their borders"
+              where: "a; b; "
+              runbook: late-ticks-and-held-borders
+
+  - name: a server that is stuck is one alert
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_reading_age_seconds{instance="b"}', values: 1+10x61 }
+      - { series: 'baton_server_healthy{instance="b"}', values: 0x61 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 1x60 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 0 1x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonServerStuck"}', value: 1 }]
+    alert_rule_test:
+      - alertname: BatonServerStuck
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "1 servers are stuck, most likely on their disks"
+              where: "b; "
+              runbook: a-server-has-stopped
+
+  - name: a start that hangs is one alert, and one that takes a minute is none
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_healthy{instance="a"}', values: 0x61 }
+      - { series: 'baton_server_healthy{instance="b"}', values: 0x6 1x54 }
+      - { series: 'baton_server_reading_age_seconds{instance="b"}', values: _x6 1x55 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 2x6 1x54 }
+      - { series: 'baton_gateway_unreachable_servers{instance="h"}', values: 2x6 1x54 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BatonServerNotStarting"}', value: 1 }]
+    alert_rule_test:
+      - alertname: BatonServerNotStarting
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "1 servers have been reading their disks for five minutes"
+              where: "a; "
+              runbook: a-server-has-stopped
+
+  - name: servers that are on an old disk, or do not vote
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_paths_total{instance="c", path="votes_forgotten"}', values: 3x99 }
+      - { series: 'baton_server_paths_total{instance="d", path="votes_forgotten"}', values: 0x70 3x28 }
+      - { series: 'baton_server_region_standing{instance="a", standing="rejoining"}', values: 1x30 }
+      - { series: 'baton_server_region_standing{instance="b", standing="voting"}', values: 9x30 }
+    alert_rule_test:
+      - alertname: BatonNotVoting
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "1 servers are not full voters in all their regions"
+              where: "a; "
+              runbook: replace-a-disk
+      - alertname: BatonVotesForgotten
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: c, path: votes_forgotten }
+            exp_annotations: { summary: "c has an old disk, or another server has its key", runbook: replace-a-disk }
+      - alertname: BatonVotesForgotten
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: d, path: votes_forgotten }
+            exp_annotations: { summary: "d has an old disk, or another server has its key", runbook: replace-a-disk }
 
   - name: a gateway that is behind
     interval: 10s
@@ -33,76 +275,6 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: g }
             exp_annotations: { summary: "g is behind with what the servers send, and cannot tell how they are", runbook: late-ticks-and-held-borders }
-
-  - name: servers that are down, stuck or on an old disk
-    interval: 10s
-    input_series:
-      - { series: 'up{job="baton-server", instance="a"}', values: 1 0x30 }
-      - { series: 'baton_server_reading_age_seconds{instance="b"}', values: 1+10x30 }
-      - { series: 'baton_server_paths_total{instance="c", path="votes_forgotten"}', values: 3x99 }
-      - { series: 'baton_server_paths_total{instance="d", path="votes_forgotten"}', values: 0x70 3x28 }
-      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 2x30 }
-    alert_rule_test:
-      - alertname: BatonDown
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { severity: critical, job: baton-server, instance: a }
-            exp_annotations: { summary: baton-server at a does not answer, runbook: a-server-has-stopped }
-      - alertname: BatonServerStuck
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { severity: critical, instance: b }
-            exp_annotations: { summary: "b is stuck, most likely on its disk", runbook: a-server-has-stopped }
-      - alertname: BatonServersUnreachable
-        eval_time: 3m
-        exp_alerts:
-          - exp_labels: { severity: warning, instance: g }
-            exp_annotations: { summary: 2 servers do not answer g, runbook: a-server-has-stopped }
-      - alertname: BatonVotesForgotten
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { severity: warning, instance: c, path: votes_forgotten }
-            exp_annotations: { summary: "c has an old disk, or another server has its key", runbook: replace-a-disk }
-      - alertname: BatonVotesForgotten
-        eval_time: 13m
-        exp_alerts:
-          - exp_labels: { severity: warning, instance: d, path: votes_forgotten }
-            exp_annotations: { summary: "d has an old disk, or another server has its key", runbook: replace-a-disk }
-
-  - name: halted groups, and the neighbour that waits for them
-    interval: 10s
-    input_series:
-      - { series: 'baton_server_region_lag_seconds{instance="a", region="0"}', values: 0+10x30 }
-      - { series: 'baton_server_region_lag_seconds{instance="a", region="1"}', values: 0+10x30 }
-      - { series: 'baton_server_region_lag_seconds{instance="a", region="2"}', values: 0x30 }
-      - { series: 'baton_server_region_standing{instance="a", region="0", standing="voting"}', values: 0x30 }
-      - { series: 'baton_server_border_held{instance="a", region="2", neighbour="1"}', values: 40x30 }
-      - { series: 'baton_server_border_held{instance="b", region="2", neighbour="1"}', values: 41x30 }
-      - { series: 'baton_gateway_region_ok{instance="g", region="0"}', values: 0x30 }
-      - { series: 'baton_gateway_region_ok{instance="g", region="1"}', values: 0x30 }
-    alert_rule_test:
-      - alertname: BatonTicksLate
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: 2 regions are over 2 s behind on a, runbook: late-ticks-and-held-borders }
-      - alertname: BatonNotVoting
-        eval_time: 3m
-        exp_alerts:
-          - exp_labels: { severity: warning, instance: a }
-            exp_annotations: { summary: a is not a full voter in 1 regions, runbook: replace-a-disk }
-      - alertname: BatonBorderHeld
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { severity: warning, region: "2", neighbour: "1" }
-            exp_annotations: { summary: Region 2 holds 41 at its border with 1, runbook: late-ticks-and-held-borders }
-      - alertname: BatonRegionsUnwell
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { severity: critical, instance: g }
-            exp_annotations:
-              summary: 2 regions are late or out of reach, as seen from g
-              runbook: late-ticks-and-held-borders
 
   - name: a stall whose reason keeps changing is one alert, which ends with it
     interval: 10s
@@ -117,18 +289,20 @@ tests:
       - alertname: BatonStalled
         eval_time: 20s
         exp_alerts:
-          - exp_labels: { severity: critical, instance: a }
+          - exp_labels: { severity: critical }
             exp_annotations:
-              summary: 1 regions have committed nothing for over 10 s on a
-              reasons: "region 0: missing_inputs; its log says more"
+              summary: "1 servers have regions that have committed nothing for over 10 s"
+              reasons: "missing_inputs; no_quorum; their logs say more"
+              where: "a; "
               runbook: a-stalled-region
       - alertname: BatonStalled
         eval_time: 30s
         exp_alerts:
-          - exp_labels: { severity: critical, instance: a }
+          - exp_labels: { severity: critical }
             exp_annotations:
-              summary: 1 regions have committed nothing for over 10 s on a
-              reasons: "region 0: too_few_votes; its log says more"
+              summary: "1 servers have regions that have committed nothing for over 10 s"
+              reasons: "too_few_votes; their logs say more"
+              where: "a; "
               runbook: a-stalled-region
       - { alertname: BatonStalled, eval_time: 40s, exp_alerts: [] }
 
@@ -139,7 +313,7 @@ tests:
       - { series: 'baton_server_evidence{instance="b", server="2", agency="fire", offence="equivocation"}', values: 1x30 }
       - { series: 'baton_gateway_evidence{instance="g", server="2", agency="fire"}', values: 2x30 }
       - { series: 'baton_server_border_severed{instance="a", region="0", neighbour="1"}', values: 0 1x29 }
-      - { series: 'baton_server_region_leader_changes_total{instance="a", region="1"}', values: 0+1x30 }
+      - { series: 'baton_server_paths_total{instance="a", path="leader_changed"}', values: 0+1x30 }
     alert_rule_test:
       - alertname: BatonMisbehaviourProven
         eval_time: 0s
@@ -149,18 +323,24 @@ tests:
       - alertname: BatonBorderSevered
         eval_time: 10s
         exp_alerts:
-          - exp_labels: { severity: critical, region: "0", neighbour: "1" }
-            exp_annotations: { summary: "Region 1 has forked, and 0 has severed their border", runbook: a-severed-border }
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "A region has forked, and 1 servers have severed borders with it"
+              where: "a; "
+              runbook: a-severed-border
       - alertname: BatonLeadersChurn
         eval_time: 4m
         exp_alerts:
-          - exp_labels: { severity: warning, region: "1" }
-            exp_annotations: { summary: Region 1 keeps changing its leader, runbook: late-ticks-and-held-borders }
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "1 servers have regions that keep changing their leader"
+              where: "a; "
+              runbook: late-ticks-and-held-borders
 
   - name: a clock that is off either way is named, and one that is nearly right is not
     interval: 10s
     input_series:
-      - { series: 'baton_gateway_clock_error_seconds{instance="slow"}', values: -30x12 }
+      - { series: 'baton_server_clock_error_seconds{instance="slow"}', values: -30x12 }
       - { series: 'baton_gateway_clock_error_seconds{instance="fast"}', values: 2x12 }
       - { series: 'baton_gateway_clock_error_seconds{instance="near"}', values: 0.2x12 }
     alert_rule_test:

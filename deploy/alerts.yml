@@ -1,65 +1,112 @@
 # Each `runbook` is a section of docs/operating.md. `promtool test rules alerts.test.yml` tests these.
+#
+# One fault fires one alert. An alert stands for all the servers or gateways that it concerns, and `where` names the
+# first ten. The rules go from cause to effect: a later one waits longer, and is silent while an earlier one fires.
 groups:
   - name: baton-server
     rules:
       - alert: BatonDown
-        expr: up{job=~"baton-server|baton-gateway"} == 0
-        for: 30s
+        expr: count by (job) (max_over_time(up{job=~"baton-server|baton-gateway"}[30s]) == 0 and up offset 30s == 0)
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer"
+          summary: "{{ $value }} of {{ $labels.job }} do not answer"
+          where: >-
+            {{ range $n, $it := printf "up{job='%s'} == 0" $labels.job | query | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
           runbook: a-server-has-stopped
 
       - alert: BatonServerStuck
-        expr: baton_server_reading_age_seconds > 5
-        for: 10s
+        expr: count(baton_server_reading_age_seconds > 15)
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is stuck, most likely on its disk"
+          summary: "{{ $value }} servers are stuck, most likely on their disks"
+          where: >-
+            {{ range $n, $it := query `baton_server_reading_age_seconds > 15` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
           runbook: a-server-has-stopped
 
-      # One alert for a server, not one for each of its many regions.
-      - alert: BatonTicksLate
-        expr: count by (instance) (baton_server_region_lag_seconds > 2)
-        for: 30s
+      # A server has no other figures until it has read its disk.
+      - alert: BatonServerNotStarting
+        expr: count(baton_server_healthy and baton_server_healthy offset 5m unless last_over_time(baton_server_reading_age_seconds[5m]))
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} regions are over 2 s behind on {{ $labels.instance }}"
-          runbook: late-ticks-and-held-borders
+          summary: "{{ $value }} servers have been reading their disks for five minutes"
+          where: >-
+            {{ range $n, $it := query `baton_server_healthy unless baton_server_reading_age_seconds` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
+          runbook: a-server-has-stopped
 
       # The reasons are not labels, since they change from round to round and the alert would flap.
       - alert: BatonStalled
-        expr: count by (instance) (baton_server_region_stall_seconds > 10)
+        expr: count(max by (instance) (baton_server_region_stall_seconds) > 10)
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} regions have committed nothing for over 10 s on {{ $labels.instance }}"
+          summary: "{{ $value }} servers have regions that have committed nothing for over 10 s"
           reasons: >-
-            {{ range printf "baton_server_region_stall_reason{instance='%s'} == 1" $labels.instance | query | sortByLabel "region" -}}
-            region {{ .Labels.region }}: {{ .Labels.reason }}; {{ end }}its log says more
+            {{ range query "sum by (reason) (baton_server_region_stall_reason) > 0" | sortByLabel "reason" -}}
+            {{ .Labels.reason }}; {{ end }}their logs say more
+          where: >-
+            {{ range $n, $it := query `max by (instance) (baton_server_region_stall_seconds) > 10` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
           runbook: a-stalled-region
 
-      - alert: BatonNotVoting
-        expr: count by (instance) (baton_server_region_standing{standing="voting"} == 0)
+      - alert: BatonTicksLate
+        expr: >
+          count(max by (instance) (baton_server_region_lag_seconds) > 2)
+          unless on () ALERTS{alertname=~"BatonStalled|BatonServerStuck", alertstate="firing"}
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} servers have regions that are over 2 s behind"
+          where: >-
+            {{ range $n, $it := query `max by (instance) (baton_server_region_lag_seconds) > 2` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
+          runbook: late-ticks-and-held-borders
+
+      # A gateway sees every agency's servers, which its own agency cannot scrape.
+      - alert: BatonRegionsUnwell
+        expr: >
+          max(baton_gateway_unwell_regions) > 0
+          unless on () ALERTS{alertname=~"BatonStalled|BatonTicksLate", alertstate="firing"}
+        for: 45s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} regions are late or out of a gateway's reach"
+          where: >-
+            {{ range $n, $it := query `baton_gateway_unwell_regions > 0` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
+          runbook: late-ticks-and-held-borders
+
+      - alert: BatonBorderHeld
+        expr: >
+          max(sum by (instance) (baton_server_border_held)) > 0
+          unless on () ALERTS{alertname=~"BatonStalled|BatonTicksLate|BatonRegionsUnwell", alertstate="firing"}
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "One server's regions hold {{ $value }} entities at their borders"
+          where: >-
+            {{ range $n, $it := query `sum by (instance) (baton_server_border_held) > 0` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
+          runbook: late-ticks-and-held-borders
+
+      # Our own servers have alerts of their own, so they are taken off the count.
+      - alert: BatonServersUnreachable
+        expr: >
+          max(baton_gateway_unreachable_servers) - (
+            count(up{job="baton-server"} == 0 or baton_server_reading_age_seconds > 15
+                  or (baton_server_healthy unless baton_server_reading_age_seconds))
+            or vector(0)
+          ) > 0
+          unless on () ALERTS{alertname=~"BatonStalled|BatonRegionsUnwell", alertstate="firing"}
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is not a full voter in {{ $value }} regions"
-          runbook: replace-a-disk
-
-      - alert: BatonBorderHeld
-        expr: max by (region, neighbour) (baton_server_border_held) > 0
-        for: 30s
-        labels: { severity: warning }
-        annotations:
-          summary: "Region {{ $labels.region }} holds {{ $value }} at its border with {{ $labels.neighbour }}"
-          runbook: late-ticks-and-held-borders
-
-      - alert: BatonLeadersChurn
-        expr: max by (region) (increase(baton_server_region_leader_changes_total[5m])) > 10
-        labels: { severity: warning }
-        annotations:
-          summary: "Region {{ $labels.region }} keeps changing its leader"
-          runbook: late-ticks-and-held-borders
+          summary: "{{ $value }} servers do not answer a gateway"
+          where: >-
+            {{ range $n, $it := query `baton_gateway_unreachable_servers > 0` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
+          runbook: a-server-has-stopped
 
       - alert: BatonVotesForgotten
         # The second half is for a count that had already risen at the first scrape.
@@ -71,6 +118,39 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has an old disk, or another server has its key"
           runbook: replace-a-disk
+
+      - alert: BatonNotVoting
+        expr: >
+          count(sum by (instance) (baton_server_region_standing{standing!="voting"}) > 0)
+          unless on () ALERTS{alertname=~"BatonStalled|BatonTicksLate", alertstate="firing"}
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} servers are not full voters in all their regions"
+          where: >-
+            {{ range $n, $it := query `sum by (instance) (baton_server_region_standing{standing!="voting"}) > 0` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
+          runbook: replace-a-disk
+
+      - alert: BatonLeadersChurn
+        expr: >
+          count(increase(baton_server_paths_total{path="leader_changed"}[5m]) > 10)
+          unless on () ALERTS{alertname=~"BatonStalled|BatonTicksLate", alertstate="firing"}
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} servers have regions that keep changing their leader"
+          where: >-
+            {{ range $n, $it := query `increase(baton_server_paths_total{path="leader_changed"}[5m]) > 10` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
+          runbook: late-ticks-and-held-borders
+
+      - alert: BatonClockWrong
+        expr: abs(baton_server_clock_error_seconds) > 0.5 or abs(baton_gateway_clock_error_seconds) > 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off"
+          runbook: a-wrong-clock
 
       - alert: BatonAgencyThrottled
         expr: count by (agency, quota) (baton_server_region_throttled == 1)
@@ -97,10 +177,13 @@ groups:
           runbook: a-recorder-that-is-behind
 
       - alert: BatonBorderSevered
-        expr: max by (region, neighbour) (baton_server_border_severed) == 1
+        expr: count(sum by (instance) (baton_server_border_severed) > 0)
         labels: { severity: critical }
         annotations:
-          summary: "Region {{ $labels.neighbour }} has forked, and {{ $labels.region }} has severed their border"
+          summary: "A region has forked, and {{ $value }} servers have severed borders with it"
+          where: >-
+            {{ range $n, $it := query `sum by (instance) (baton_server_border_severed) > 0` | sortByLabel "instance" -}}
+            {{ if lt $n 10 }}{{ $it.Labels.instance }}; {{ end }}{{ end -}}
           runbook: a-severed-border
 
       - alert: BatonMisbehaviourProven
@@ -110,25 +193,8 @@ groups:
           summary: "Server {{ $labels.server }} of {{ $labels.agency }} is proven to have lied"
           runbook: read-evidence
 
-  # A gateway sees every agency's servers, which its own agency cannot scrape.
   - name: baton-gateway
     rules:
-      - alert: BatonRegionsUnwell
-        expr: count by (instance) (baton_gateway_region_ok == 0)
-        for: 30s
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $value }} regions are late or out of reach, as seen from {{ $labels.instance }}"
-          runbook: late-ticks-and-held-borders
-
-      - alert: BatonServersUnreachable
-        expr: baton_gateway_unreachable_servers > 0
-        for: 2m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $value }} servers do not answer {{ $labels.instance }}"
-          runbook: a-server-has-stopped
-
       - alert: BatonGatewayBehind
         expr: baton_gateway_behind_with_servers > 0
         for: 30s
@@ -136,14 +202,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is behind with what the servers send, and cannot tell how they are"
           runbook: late-ticks-and-held-borders
-
-      - alert: BatonClockWrong
-        expr: abs(baton_gateway_clock_error_seconds) > 0.5
-        for: 1m
-        labels: { severity: warning }
-        annotations:
-          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off"
-          runbook: a-wrong-clock
 
   - name: baton-recorder
     rules:
@@ -157,7 +215,9 @@ groups:
           runbook: a-recorder-that-is-behind
 
       - alert: BatonRecorderBehind
-        expr: baton_recorder_lag_seconds > 30
+        expr: >
+          baton_recorder_lag_seconds > 30
+          unless on () ALERTS{alertname=~"BatonStalled|BatonTicksLate|BatonRegionsUnwell", alertstate="firing"}
         for: 1m
         labels: { severity: warning }
         annotations:

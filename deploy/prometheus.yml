@@ -5,6 +5,7 @@ global:
 
 rule_files: [alerts.yml]
 
+# For a series for each region, add `metrics_path: /metrics/all` to a job. The alerts work with either page.
 scrape_configs:
   - job_name: baton-server
     static_configs: [{ targets: ["127.0.0.1:9400"] }]

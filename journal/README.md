@@ -55,6 +55,8 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 
 ## Servers
 
+- [store-and-node](store-and-node.md): the store and the node are each split into parts with state of their own.
+- [metrics](metrics.md): what a server counts, why its page sums up the regions, and how one fault fires one alert.
 - [log](log.md): the log is our own, and is written through the page cache into prefilled segments.
 - [packed-log](packed-log.md): the log holds each block once and packed, with one multiproof for each flush. That is a quarter of the bytes.
 - [events-beside](events-beside.md): events are written a second late to a file of their own, and a start makes lost ones again.

@@ -252,6 +252,9 @@ def test_promtool_accepts_the_metrics(world):
     gateway.spawn("person", 1, 1)
     text = curl(f"{gateway.url_for('view')}/metrics")[1]
     assert 'baton_gateway_commands_total{outcome="applied"} 1\n' in text
+    assert 'baton_gateway_commands_total{outcome="expired"} 0\n' in text
+    assert "\nbaton_gateway_region_ok " in text and "region=" not in text
+    text = curl(f"{gateway.url_for('view')}/metrics/all")[1]
     assert 'baton_gateway_region_lag_seconds{region="3"}' in text
     check = [need("promtool"), "check", "metrics"]
     done = subprocess.run(check, input=text, capture_output=True, text=True)

@@ -34,6 +34,8 @@ def metrics_url(world) -> str:
 def test_promtool_accepts_a_servers_metrics(metrics_url):
     text = scrape(metrics_url)
     check("promtool", "check", "metrics", given=text)
+    assert 'region_standing{standing="voting"} 4\n' in text
+    text = scrape(metrics_url + "/all")
     assert len(re.findall(r'region_standing\{region="\d",standing="voting"\} 1\n', text)) == 4
     assert scrape(metrics_url.replace("/metrics", "/healthz")) == "ok\n"
 

@@ -75,7 +75,7 @@ def test_the_debian_package_has_the_same_and_puts_the_services_in_place(package,
 
 def test_it_has_the_services_the_monitoring_the_manual_and_the_libraries_notices(package):
     shipped = {it.name for it in (package / "deploy").iterdir()}
-    assert shipped >= {*SERVICES, "alerts.yml", "firewall.nft", "prometheus.yml"}
+    assert shipped >= {*SERVICES, "alerts.yml", "dashboard.json", "firewall.nft", "prometheus.yml"}
     assert {it.name for it in (ROOT / "deploy").glob("*.*") if it.is_file()} - shipped == {
         "alerts.test.yml",
         "ruff.toml",

@@ -19,6 +19,7 @@ SHIPPED = [
     "deploy/*.nft",
     "deploy/*.service",
     "deploy/alerts.yml",
+    "deploy/dashboard.json",
     "deploy/prometheus.yml",
     "docs/**/*.*",
     "proto/**/*.proto",

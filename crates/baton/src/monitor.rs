@@ -1,8 +1,10 @@
 //! A server's metrics and health. Once a second the server's thread leaves a copy of its status
-//! here, without ever waiting for the lock. All else happens on another thread, and only when
-//! someone asks.
+//! here, without ever waiting for the lock. As it works, it also adds to some counters. All else
+//! happens on another thread, and only when someone asks.
 
 pub mod http;
+mod metered_disk;
+mod meters;
 mod metrics;
 mod reading;
 
@@ -14,10 +16,12 @@ use std::{
 };
 
 use anyhow::Result;
+use baton_gateway::Detail;
 use baton_protocol::*;
-use baton_server::{Job, Machine, Node, ServerError};
-use baton_transport::now;
+use baton_server::{Disk, Job, Machine, Node, ServerError};
+use baton_transport::{Endpoint, now};
 use http::Page;
+use meters::Meters;
 use reading::Reading;
 
 const READ_EVERY: Duration = Duration::from_secs(1);
@@ -30,6 +34,7 @@ pub struct Monitor {
     world: Arc<World>,
     server: ServerId,
     board: Arc<Mutex<Board>>,
+    meters: Meters,
 }
 
 /// What the two threads leave for each other.
@@ -44,7 +49,7 @@ struct Board {
 
 impl Monitor {
     pub fn new(world: Arc<World>, server: ServerId) -> Self {
-        Self { world, server, board: Arc::default() }
+        Self { world, server, board: Arc::default(), meters: Meters::new() }
     }
 
     /// Returns the address that it got, which matters if the port was 0.
@@ -53,7 +58,13 @@ impl Monitor {
         http::listen(address, move |path| monitor.page(path))
     }
 
-    pub fn watch(self, node: Node) -> impl Machine {
+    pub fn watch_disk(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        self.meters.around(disk)
+    }
+
+    pub fn watch(self, mut node: Node, endpoint: &mut Endpoint) -> impl Machine + use<> {
+        node.count_crossings_with(self.meters.for_crossings());
+        endpoint.count_bytes_with(self.meters.for_links(self.world.clone()));
         Watched { node, monitor: self, next_reading: Moment(0) }
     }
 
@@ -72,13 +83,18 @@ impl Monitor {
                 Ok(phase) => Page::plain("200 OK", &format!("ok\nthe world is {phase}")),
                 Err(troubles) => Page::plain("503 Service Unavailable", &troubles.join("\n")),
             },
-            "/metrics" => {
-                let reading = self.board().newest.clone();
-                let is_healthy = self.if_healthy(reading.clone()).is_ok();
-                metrics::page(&self.world, self.server, reading.as_deref(), is_healthy)
-            }
-            _ => Page::plain("404 Not Found", "there are /metrics and /healthz"),
+            "/metrics" => self.metrics(Detail::Summary),
+            "/metrics/all" => self.metrics(Detail::All),
+            _ => Page::plain("404 Not Found", "there are /metrics, /metrics/all and /healthz"),
         }
+    }
+
+    fn metrics(&self, detail: Detail) -> Page {
+        let reading = self.board().newest.clone();
+        let is_healthy = self.if_healthy(reading.clone()).is_ok();
+        let registry =
+            metrics::gather(&self.world, self.server, &self.meters, reading.as_deref(), is_healthy);
+        Page::in_detail(&registry, detail)
     }
 
     /// A reading may be a second old, and a cut that leaves the connections open takes another to show.
@@ -132,9 +148,10 @@ impl Machine for Watched {
         let is_answer = board.asked.take_if(|it| self.node.has_heard_quorums_since(*it)).is_some();
         if is_answer || now.steady >= self.next_reading {
             let (status, paths) = (self.node.status(), self.node.paths().clone());
-            let clock = self.node.clock().clone();
+            let (clock, quota_use) = (self.node.clock().clone(), self.node.quota_use());
             let groups_us = self.node.groups_time(now.steady).unwrap_or(now.unix_us);
-            board.newest = Some(Arc::new(Reading { taken: now, groups_us, status, clock, paths }));
+            board.newest =
+                Some(Arc::new(Reading { taken: now, groups_us, status, clock, paths, quota_use }));
             self.next_reading = now.steady + READ_EVERY;
         }
         Ok(next_step)

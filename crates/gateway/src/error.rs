@@ -28,7 +28,7 @@ pub struct Error {
 }
 
 /// `docs/gateway.md` says what each means.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]
 pub enum Code {
     Invalid,
     Unauthenticated,

@@ -1,18 +1,24 @@
 //! Prometheus metrics: the gateway's own work, and the world as it sees it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
-use prometheus::{
-    GaugeVec, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, Result, TextEncoder,
-};
+use prometheus::{GaugeVec, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, Result};
+use strum::IntoEnumIterator;
 
-use crate::api;
+use crate::{api, error::Code};
+
+/// A command may wait for as long as it is valid, which is five minutes.
+const COMMAND_SECONDS: [f64; 15] =
+    [0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, 120.0, 300.0];
 
 pub struct Metrics {
     requests: IntCounterVec,
     commands: IntCounterVec,
     reports: IntCounterVec,
     command_seconds: Histogram,
+    leader_changes: IntCounterVec,
+    /// Each region's count at the last scrape, which falls when its replicas start again.
+    leader_changes_seen: Mutex<BTreeMap<u32, u64>>,
 }
 
 impl Metrics {
@@ -24,11 +30,34 @@ impl Metrics {
         let reports =
             counter("reports_total", "Reports and removals, by how they ended", &["outcome"]);
         let seconds = HistogramOpts::new("command_seconds", "From a command to its answer");
-        Self {
+        let changes = "Changes of leader since this gateway was first scraped";
+        let changes = counter("region_leader_changes_total", changes, &["region"]);
+        let metrics = Self {
             requests: requests.expect(VALID),
             commands: commands.expect(VALID),
             reports: reports.expect(VALID),
-            command_seconds: Histogram::with_opts(seconds).expect(VALID),
+            command_seconds: Histogram::with_opts(seconds.buckets(COMMAND_SECONDS.into()))
+                .expect(VALID),
+            leader_changes: changes.expect(VALID),
+            leader_changes_seen: Mutex::default(),
+        };
+        // Prometheus misses the first rise of a count that it has not seen at zero.
+        for outcome in Code::iter().map(Code::word).chain(["applied"]) {
+            metrics.commands.with_label_values(&[outcome]);
+            metrics.count_reports(outcome, 0);
+        }
+        ["left_out", "superseded"].into_iter().for_each(|it| metrics.count_reports(it, 0));
+        metrics
+    }
+
+    fn count_leader_changes(&self, status: &api::Status) {
+        let mut seen = self.leader_changes_seen.lock().expect("nothing panics with the lock");
+        for api::RegionStatus { region, leader_changes, .. } in
+            status.regions.iter().filter(|it| it.tick.is_some())
+        {
+            let before = seen.insert(*region, *leader_changes).unwrap_or(*leader_changes);
+            let counter = self.leader_changes.with_label_values(&[region.to_string()]);
+            counter.inc_by(leader_changes.saturating_sub(before));
         }
     }
 
@@ -54,14 +83,18 @@ pub struct Reads {
     pub searches: usize,
 }
 
-/// Renders the metrics. The gauges are made anew each time, so that a figure which is no longer
+/// The gauges are made anew each time, so that a figure which is no longer
 /// known is absent and not out of date.
-pub fn text(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<String> {
+pub fn gather(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<Registry> {
     let registry = Registry::new_custom(Some("baton_gateway".into()), None)?;
     registry.register(Box::new(metrics.requests.clone()))?;
     registry.register(Box::new(metrics.commands.clone()))?;
     registry.register(Box::new(metrics.reports.clone()))?;
     registry.register(Box::new(metrics.command_seconds.clone()))?;
+    metrics.count_leader_changes(status);
+    registry.register(Box::new(metrics.leader_changes.clone()))?;
+    let is_unwell =
+        |it: &&api::RegionStatus| !matches!(it.health(), api::Health::Ok | api::Health::Unknown);
     let gauge = |name: &str, help: &str, labels: &[&str]| {
         let gauge = GaugeVec::new(Opts::new(name, help), labels)?;
         registry.register(Box::new(gauge.clone())).map(|()| gauge)
@@ -76,6 +109,11 @@ pub fn text(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<Str
         ),
         ("watched_regions", "Regions, summed over the open watches", reads.watched_regions),
         ("searches", "Finds that are asking the servers", reads.searches),
+        (
+            "unwell_regions",
+            "Regions that are late or out of reach",
+            status.regions.iter().filter(is_unwell).count(),
+        ),
         ("unreachable_servers", "Servers that do not answer", status.unreachable.len()),
         (
             "behind_with_servers",
@@ -129,5 +167,5 @@ pub fn text(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<Str
     for api::Server { server, agency } in status.evidence.iter().flat_map(|it| &it.culprits) {
         evidence.with_label_values(&[&server.to_string(), agency]).inc();
     }
-    TextEncoder::new().encode_to_string(&registry.gather())
+    Ok(registry)
 }

@@ -101,6 +101,21 @@ impl Quotas {
         too_many.or((holding.bytes > self.held_bytes_max.into()).then_some(Quota::HeldBytesMax))
     }
 
+    /// The part of each quota that is in use, from 0 to 1. For a rate, that is the part of its bucket
+    /// that is empty, which is none while the agency spends no more than it gains.
+    pub fn used_by(&self, holding: Holding, account: &Account) -> [(Quota, f64); 5] {
+        let part = |used: i64, of: i64| (used as f64 / of as f64).clamp(0.0, 1.0);
+        let spent = |left: i64, of: i64| part(of - left, of);
+        let records = account.records.min(account.arriving_records);
+        [
+            (Quota::EntitiesMax, part(holding.entities as i64, self.entities_max.into())),
+            (Quota::HeldBytesMax, part(holding.bytes as i64, self.held_bytes_max.into())),
+            (Quota::RecordsMax, spent(records, self.records_max.into())),
+            (Quota::CommandBytesPerS, spent(account.commands, self.command_burst())),
+            (Quota::MotionBytesPerS, spent(account.motion, self.motion_burst(holding))),
+        ]
+    }
+
     /// The part of a holding that does not fit.
     pub fn excess_of(&self, holding: Holding) -> Holding {
         Holding {

@@ -371,7 +371,8 @@ impl Connection {
     }
 
     /// Writes until the socket is full, or all is sent, or `at_most` has been taken from the queue.
-    pub fn write(&mut self, mut at_most: usize) -> Result<(), Ending> {
+    /// It adds what the socket has taken to `sent`, even when it fails.
+    pub fn write(&mut self, mut at_most: usize, sent: &mut usize) -> Result<(), Ending> {
         if let Some(knock) = self.knock.take_if(|_| self.writable) {
             // The hello goes in the same packet, since in a flood no other is heard until we are accepted.
             let mut first = knock.to_vec();
@@ -388,7 +389,10 @@ impl Connection {
             }
             match self.session.write_tls(&mut self.socket) {
                 Ok(0) => return Err(Ending::Closed),
-                Ok(count) => self.unsent = self.unsent.saturating_sub(count),
+                Ok(count) => {
+                    self.unsent = self.unsent.saturating_sub(count);
+                    *sent += count;
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(error) => return Err(error.into()),
             }

@@ -97,7 +97,7 @@ impl Serve {
         let edition = self.edition.number_in(world)?;
         let public = &world.edition().server(server.id).address;
         let address = self.listen.unwrap_or_else(|| local_side(public));
-        let endpoint = Endpoint::new(world.clone(), &server.key, Some(address))?;
+        let mut endpoint = Endpoint::new(world.clone(), &server.key, Some(address))?;
         let address = endpoint.address().unwrap_or(address);
 
         let stopping = Arc::new(AtomicBool::new(false));
@@ -121,7 +121,7 @@ impl Serve {
             let opened = Arc::new(opened.map_err(ServerError::SecondStore)?);
             let (world, key, rules) = (world.clone(), server.key.clone(), Arc::new(StandardRules));
             let (counter, entropy, segment_bytes) = (opened.clone(), rand::random(), SEGMENT_BYTES);
-            let history_bytes = self.history.bytes();
+            let (disk, history_bytes) = (monitor.watch_disk(disk), self.history.bytes());
             let config =
                 Config { world, key, rules, disk, counter, entropy, segment_bytes, history_bytes };
             Ok((Node::start(config, now())?, opened))
@@ -140,7 +140,7 @@ impl Serve {
             say(format!("its metrics are at http://{address}/metrics"))?;
         }
         mark_disk_at_first_vote(&server, monitor.clone())?;
-        let served = baton_server::serve(monitor.watch(node), endpoint, &stopping);
+        let served = baton_server::serve(monitor.watch(node, &mut endpoint), endpoint, &stopping);
         if let Err(error) = counter.close() {
             tracing::warn!(%error, "the counter was not saved, so a reboot will put the disk in doubt");
         }

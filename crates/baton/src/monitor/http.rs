@@ -12,7 +12,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use prometheus::{Registry, TEXT_FORMAT, TextEncoder};
+use baton_gateway::Detail;
+use prometheus::{Registry, TEXT_FORMAT};
 
 const REQUEST_BYTES_MAX: usize = 8 << 10;
 const HEADERS_MAX: usize = 64;
@@ -34,12 +35,11 @@ impl Page {
     }
 
     pub fn of_metrics(registry: &Registry) -> Self {
-        let body = TextEncoder::new().encode_to_string(&registry.gather());
-        Self {
-            status: "200 OK",
-            content_type: TEXT_FORMAT,
-            body: body.expect("the names are our own"),
-        }
+        Self::in_detail(registry, Detail::All)
+    }
+
+    pub fn in_detail(registry: &Registry, detail: Detail) -> Self {
+        Self { status: "200 OK", content_type: TEXT_FORMAT, body: detail.render(registry) }
     }
 }
 

@@ -1,4 +1,4 @@
-//! A reading as Prometheus metrics. `deploy/alerts.yml` depends on these names.
+//! A reading as Prometheus metrics. The alerts and the dashboard in `deploy` depend on these names.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use baton_transport::now;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, core::Collector};
 use strum::IntoEnumIterator;
 
-use super::{http::Page, reading::Reading};
+use super::{meters::Meters, reading::Reading};
 use crate::{
     output::word,
     view::{agency_name, blame_for},
@@ -21,8 +21,15 @@ struct Metrics<'a> {
     world: &'a Arc<World>,
 }
 
-pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy: bool) -> Page {
+pub fn gather(
+    world: &Arc<World>,
+    me: ServerId,
+    meters: &Meters,
+    reading: Option<&Reading>,
+    healthy: bool,
+) -> Registry {
     let registry = Registry::new_custom(Some("baton_server".into()), None).expect(VALID);
+    meters.collectors().into_iter().for_each(|it| registry.register(it).expect(VALID));
     let metrics = Metrics { registry, world };
     let info = metrics.gauge("info", "Which server this is", &["server", "agency", "world"]);
     info.with_label_values(&[me.to_string(), metrics.agency(me), world.id().to_string()]).inc();
@@ -30,16 +37,18 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
     if let Some(reading) = reading {
         let age = now().steady - reading.taken.steady;
         metrics.single("reading_age_seconds", "How old these figures are", age.as_secs_f64());
+        reading.status.replicas.iter().for_each(|it| _ = meters.list_region(it.region));
         metrics.clock(reading);
         metrics.regions(reading);
         metrics.stalls(&reading.status);
         metrics.throttles(&reading.status);
+        metrics.quotas(reading);
         metrics.recorders(reading);
         metrics.borders(&reading.status);
         metrics.full_links(&reading.status);
         metrics.incidents(reading);
     }
-    Page::of_metrics(&metrics.registry)
+    metrics.registry
 }
 
 impl Metrics<'_> {
@@ -51,6 +60,12 @@ impl Metrics<'_> {
         self.single("clock_schedule", "The number of the schedule in force", number as f64);
         let is_interrupted = phase == Phase::Interrupted;
         self.single("clock_interrupted", "Whether an outage has stopped it", is_interrupted.into());
+        let error = reading.taken.unix_us.saturating_sub(reading.groups_us) as f64 / 1e6;
+        self.single(
+            "clock_error_seconds",
+            "How far this machine's clock is ahead of its groups'",
+            error,
+        );
     }
 
     fn regions(&self, reading: &Reading) {
@@ -122,6 +137,14 @@ impl Metrics<'_> {
             "How many recorders are named",
             recorders.named().count() as f64,
         );
+    }
+
+    fn quotas(&self, reading: &Reading) {
+        let help = "The part of a quota that is in use, in the region where that is largest";
+        let gauge = self.gauge("quota_used_ratio", help, &["agency", "quota"]);
+        for ((agency, quota), part) in &reading.quota_use {
+            gauge.with_label_values(&[agency_name(self.world, *agency), word(quota)]).set(*part);
+        }
     }
 
     fn borders(&self, status: &ServerStatus) {

@@ -35,7 +35,7 @@ pub fn await_stall(shell: &Shell) -> Value {
 
 /// Server 0 says why it is stalled, in every way that it has.
 pub fn check_server_says(shell: &Shell, servers: &Servers, reason: &str, words: &str) {
-    let (_, metrics) = servers.get(0, "/metrics");
+    let (_, metrics) = servers.get(0, "/metrics/all");
     let sample =
         format!("baton_server_region_stall_reason{{reason=\"{reason}\",region=\"0\"}} 1\n");
     assert!(metrics.contains(&sample), "{metrics}");

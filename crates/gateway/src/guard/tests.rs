@@ -19,8 +19,9 @@ use crate::{Gateway, Role::*, api, server::built_in_routes};
 
 /// Written out apart from the routers, so that a new route fails these tests until it is listed.
 const PUBLIC: [&str; 3] = ["/", "/{*file}", "/healthz"];
-const PROTECTED: [(&str, Role); 44] = [
+const PROTECTED: [(&str, Role); 45] = [
     ("/metrics", View),
+    ("/metrics/all", View),
     ("/v1/world", View),
     ("/v1/time", View),
     ("/v1/status", View),

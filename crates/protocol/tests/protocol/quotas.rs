@@ -46,6 +46,24 @@ fn an_entity_holds_80_bytes_and_its_attributes_and_waypoints() {
 }
 
 #[test]
+fn the_use_of_a_quota_is_what_is_held_or_spent_and_never_beyond_0_or_1() {
+    let quotas = Quotas {
+        entities_max: 40,
+        held_bytes_max: 1_220,
+        records_max: 10,
+        command_bytes_per_s: 25,
+        motion_bytes_per_s: 500,
+        ..Quotas::LIFTED
+    };
+    let used = |[records, arriving_records, commands, motion]: [i64; 4]| {
+        let account = Account { ids_left: 0, records, arriving_records, commands, motion };
+        quotas.used_by(Holding { entities: 4, bytes: 244 }, &account).map(|(_, part)| part)
+    };
+    assert_eq!(used([7, 9, 60, 2_000]), [0.1, 0.2, 0.3, 0.4, 0.5]);
+    assert_eq!(used([9, 2, -1, 4_001]), [0.1, 0.2, 0.8, 1.0, 0.0]);
+}
+
+#[test]
 fn work_has_the_documented_prices_and_bursts() {
     let commands = Hashed::new(changed(&commands(), |it| it.list = vec![it.list[0].clone(); 3]));
     assert_eq!(commands_cost(&commands), 256 + 2 * commands.size() as i64 + 3 * 64);

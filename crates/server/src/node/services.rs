@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{Envelope, Message, Path, Peers};
+use baton_group::{Crossings, Envelope, Message, Path, Peers};
 use baton_protocol::*;
 
 use super::signer::Signer;
@@ -21,6 +21,7 @@ pub(super) struct Services {
     pub sender: Sender,
     pub shares: Shares,
     pub paths: BTreeMap<Path, u64>,
+    pub count_crossings: Box<dyn FnMut(Crossings) + Send>,
 }
 
 impl Services {

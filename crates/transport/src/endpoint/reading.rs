@@ -10,6 +10,7 @@ use crate::{
     bounds::{self, price},
     clock::{self, steady},
     connection::{Ending, Phase},
+    meter::Direction,
     rate_limit::Payer,
 };
 
@@ -166,6 +167,9 @@ impl Endpoint {
         *cost += u64::from(!began && !wire.is_empty()) * price::HANDSHAKE;
         let taken = self.take_in(token, wire);
         let connection = &self.connections[&token];
+        if let Some(link) = connection.link() {
+            (self.meter)(link, connection.class, Direction::Received, wire.len());
+        }
         let long = connection.partial_bytes() > price::LONG_FRAME_BYTES;
         *cost += wire.len() as u64 * if long { price::LONG_FRAME_BYTE } else { price::BYTE }
             + (connection.records_read() - records) * price::RECORD

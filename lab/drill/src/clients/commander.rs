@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Stage,
-    measure::{Sieges, Window, wait_us},
+    measure::{Sieges, Window},
     report::Latency,
     traffic::{Offer, Traffic},
 };
@@ -61,7 +61,7 @@ impl Tally {
 
     pub fn latency(&self, sieges: &Sieges, schedule: &Schedule) -> Latency {
         let waits = self.waits.iter().filter(|it| sieges.counts(it.agency, Some(it.ended_us)));
-        waits.map(|wait| wait_us(schedule, wait.due_us, wait.ended_us)).collect()
+        waits.map(|wait| schedule.wait_us(wait.due_us, wait.ended_us)).collect()
     }
 }
 

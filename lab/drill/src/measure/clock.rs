@@ -1,6 +1,6 @@
 //! The figures of each `[[clock]]`, and waits that leave pauses out: a pause is not a stall.
 
-use baton_protocol::{RegionId, Schedule};
+use baton_protocol::RegionId;
 
 use super::{Measure, Window};
 use crate::{faults::Episode, report::ClockReport};
@@ -8,17 +8,9 @@ use crate::{faults::Episode, report::ClockReport};
 /// An entry's figures cover this long after its end.
 pub const AFTERMATH_US: i64 = 2_000_000;
 
-/// The time between two moments, less the pauses that ended between them.
-pub fn wait_us(schedule: &Schedule, from_us: i64, to_us: i64) -> i64 {
-    let pauses =
-        schedule.spans().windows(2).map(|pair| (schedule.due_us(pair[0].last), pair[1].from_us));
-    let ended = pauses.filter(|(_, end_us)| (from_us..=to_us).contains(end_us));
-    to_us - from_us - ended.map(|(start_us, end_us)| end_us - start_us.max(from_us)).sum::<i64>()
-}
-
 impl Measure<'_> {
     pub(super) fn between_us(&self, from_us: i64, to_us: i64) -> i64 {
-        wait_us(&self.ledger.schedule, from_us, to_us)
+        self.ledger.schedule.wait_us(from_us, to_us)
     }
 
     pub fn clock(&self, speed: f64, during: Window, faults: &[Episode]) -> ClockReport {

@@ -3,7 +3,6 @@
 use baton_protocol::{EntityId, Event, Motion, Point, RegionId, Tick, World};
 use rustc_hash::FxHashMap;
 
-use super::wait_us;
 use crate::{
     Stage,
     report::{FeedReport, Latency, ReportCounts},
@@ -98,7 +97,7 @@ impl FeedLedger {
                     life(member).report_from(tick).unwrap_or((Tick::NEVER, closed_us));
                 // With a tolerance, blocks cannot tell a report that was left out from one that was superseded.
                 if certified == tick || feed.tolerance_m == 0.0 {
-                    waits_us.push(wait_us(schedule, schedule.due_us(tick), held_us));
+                    waits_us.push(schedule.wait_us(schedule.due_us(tick), held_us));
                 }
             }
             for member in outside.members().step_by(self.sample_step.max(1) as usize) {

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 pub use amendment::Amended;
 use baton_protocol::{EntityId, RegionId};
 pub use chains::ChainVote;
-pub use clock::{AFTERMATH_US, wait_us};
+pub use clock::AFTERMATH_US;
 pub use fault::HEALED_TICKS;
 pub use feeds::FeedLedger;
 pub use ledger::Ledger;

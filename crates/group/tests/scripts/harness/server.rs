@@ -197,6 +197,7 @@ impl Server {
                 self.convicted.extend(servers);
             }
             Effect::Took(path) => self.paths.push(path),
+            Effect::Crossed(_) => {}
         }
     }
 

@@ -101,6 +101,10 @@ pub(crate) fn segment_number(name: &str) -> Option<u64> {
     name.strip_prefix("log-")?.parse().ok().filter(|segment| segment_name(*segment) == name)
 }
 
+pub fn is_log_file(name: &str) -> bool {
+    segment_number(name).is_some()
+}
+
 pub(crate) struct SegmentFiles {
     disk: Arc<dyn Disk>,
     secret: [u8; 32],
