@@ -144,7 +144,7 @@ def test_a_second_try_gives_back_no_key_that_the_first_has_changed(world):
     assert branch("first-again", "first") == first
 
 
-def second_try(world, *changes):
+def second_try(world, *changes, refused=(), options=()):
     """The branch that a folder makes which shares the keys, and has not heard of these changes."""
     world.run("record", "kept", "--until", 2)
     parent = world.folder.parent / "parent"
@@ -161,7 +161,13 @@ def second_try(world, *changes):
         return any((world.folder / "keys").glob("changed-*"))
 
     eventually(is_enacted, "the amendment")
-    for line in [["branch", world.folder / "kept", "second"], ["init-disks", "second"]]:
+    branch = ["branch", world.folder / "kept", "second"]
+    for wrong, words in refused:
+        line = [BATON, *branch, *wrong]
+        ran = subprocess.run(line, cwd=parent, check=False, timeout=PATIENCE_S, capture_output=True)
+        assert (ran.returncode, words in ran.stderr.decode()) == (2, True), ran.stderr
+        assert not (parent / "second").exists()
+    for line in [[*branch, *options], ["init-disks", "second"]]:
         subprocess.run([BATON, *line], cwd=parent, check=True, timeout=PATIENCE_S)
     return tomllib.loads((parent / "second" / "world.toml").read_text())
 
@@ -173,10 +179,19 @@ def test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced(make
     assert second["server"][-1]["key"] in (world.folder / "leak.toml").read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue R801")
 def test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit(make_world):
     world = make_world("--grid", "1x1")
     # The heir is then its agency's third server, and the branch lacks the second.
     spare = ["add-server", "agency-0", f"127.0.0.1:{free_ports()}"]
     heir = ["replace", 0, "--address", f"127.0.0.1:{free_ports()}"]
-    assert 0 in second_try(world, spare, heir)["parent"].get("retired", [])
+    key = "ab" * 32
+    refused = [
+        ([], "names its next server with `--heir 0`"),
+        (["--heir", f"0={key}"], "whoever has it would vote as agency-0"),
+        (["--heir", "0=9"], "none of the branch's"),
+        (["--heir", "0=1"], "gives one agency two seats"),
+        (["--heir", "0", "--heir", "1"], "--heir names server 1"),
+    ]
+    second = second_try(world, spare, heir, refused=refused, options=["--heir", "0"])
+    assert second["parent"]["retired"] == [0]
+    assert second["server"][4]["key"] in (world.folder / "add-server.toml").read_text()

@@ -1,6 +1,6 @@
 # R801. A second branch gave back a key that the first had changed
 
-**State:** fixed, but for a server with no heir in its own agency
+**State:** fixed
 
 **Found by.** A tester of the operator's tools, on real processes.
 
@@ -17,3 +17,6 @@ Seats that went to another agency may not fit this branch's groups, and an heir 
 
 **Tests.** `test_a_second_try_gives_back_no_key_that_the_first_has_changed` and `test_a_second_try_gives_no_seat_to_a_server_that_the_first_has_replaced`, of which the second was seen to fail without its fix.
 `test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit` is expected to fail.
+
+**In format 11.** A retired server with no seat stays retired. One with seats and no heir that fits is refused, until `--heir` names its agency's next server or one that is listed (`commands/branch/heirs.rs`).
+An agency accepts only its own key for its own server. The test that was expected to fail now demands the refusal, and then the branch.

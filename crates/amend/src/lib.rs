@@ -4,6 +4,7 @@
 //! [`Submitter`] has the council enact them.
 
 mod addresses;
+mod allowances;
 mod change;
 mod conditions;
 mod petitions;
@@ -14,6 +15,7 @@ mod seating;
 mod submitter;
 
 pub use addresses::check_addresses;
+pub use allowances::check_allowances;
 use baton_client::Report;
 use baton_protocol::ServerId;
 pub use change::{Change, NewServer};

@@ -2,29 +2,60 @@
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{AgencyId, Charter, Quotas};
+use baton_protocol::{AgencyId, Charter, Edition, Quotas, RegionId, ServerId, World};
 use serde::Deserialize;
 
 /// 50 Mbit/s. On a link that has this much for each fault, the leaders' own limits keep an agency from filling it.
 pub const AMPLE_BYTES_PER_S: u64 = 6_250_000;
 
-/// Lowers the rates in proportion, until f agencies that use all of them in every region would fill no more
-/// than half of any link that is not ample. `links` has the bytes a second of each agency that declares one.
+/// What the servers of one agency host.
+#[derive(Clone, Copy, Debug)]
+pub struct Hosting {
+    regions: u64,
+    /// Each patch lends its own allowance, and the patches stay those of the charter wherever their seats go.
+    pub allowances: u64,
+}
+
+impl Hosting {
+    /// `first_groups` has the charter's group for each region that the agency hosts.
+    fn of<'a>(first_groups: impl Iterator<Item = &'a [ServerId]>) -> Self {
+        let groups = Vec::from_iter(first_groups);
+        Self { regions: groups.len() as u64, allowances: BTreeSet::from_iter(groups).len() as u64 }
+    }
+
+    pub fn under(world: &World, edition: &Edition, agency: AgencyId) -> Self {
+        let is_hosted = |region: &RegionId| {
+            edition.group(*region).iter().any(|server| edition.agency_of(*server) == agency)
+        };
+        Self::of(world.region_ids().filter(is_hosted).map(|it| world.first_edition().group(it)))
+    }
+
+    /// The bytes a second that its link must have, so that f agencies which use all of these rates in every
+    /// region fill no more than half of it. `None` if it has them, or is ample.
+    pub fn needs_beyond(self, link: u64, f: u64, quotas: Quotas) -> Option<u64> {
+        let own = u64::from(quotas.command_bytes_per_s) + u64::from(quotas.motion_bytes_per_s);
+        let lent = self.allowances * u64::from(quotas.patch_bytes_per_s);
+        let needed = 2 * f * (self.regions * own + lent);
+        (link < f * AMPLE_BYTES_PER_S && needed > link).then_some(needed)
+    }
+}
+
+/// Lowers the rates in proportion, until no link [needs more](Hosting::needs_beyond). `links` has the bytes a
+/// second of each agency that declares one.
 pub fn fit_to_links(
     quotas: Quotas,
     charter: &Charter,
     links: impl IntoIterator<Item = (AgencyId, u64)>,
 ) -> Quotas {
-    let f = u64::from(charter.f);
     let fit = |quotas: Quotas, (agency, link): (AgencyId, u64)| {
-        let groups = charter.regions.iter().map(|region| &region.servers);
-        let hosted =
-            Vec::from_iter(groups.filter(|group| {
+        let groups = charter.regions.iter().map(|region| &region.servers[..]);
+        let hosting =
+            Hosting::of(groups.filter(|group| {
                 group.iter().any(|it| charter.servers[it.index()].agency == agency)
             }));
-        let own = u64::from(quotas.command_bytes_per_s) + u64::from(quotas.motion_bytes_per_s);
-        let lent = BTreeSet::from_iter(&hosted).len() as u64 * u64::from(quotas.patch_bytes_per_s);
-        let needed = (2 * f * (hosted.len() as u64 * own + lent)).max(link).max(1);
+        let Some(needed) = hosting.needs_beyond(link, charter.f.into(), quotas) else {
+            return quotas;
+        };
         let cut = |rate: u32| (u64::from(rate) * link).div_ceil(needed) as u32;
         Quotas {
             command_bytes_per_s: cut(quotas.command_bytes_per_s),
@@ -33,7 +64,7 @@ pub fn fit_to_links(
             ..quotas
         }
     };
-    links.into_iter().filter(|(_, link)| *link < f * AMPLE_BYTES_PER_S).fold(quotas, fit)
+    links.into_iter().fold(quotas, fit)
 }
 
 /// Each is as in [`Quotas`], and applies to every agency.

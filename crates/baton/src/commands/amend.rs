@@ -14,12 +14,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_amend::{
-    Conditions, Progress, REFUSED, Submitter, check_addresses, open_petitions, review,
+    Conditions, Progress, REFUSED, Reviewed, Submitter, check_addresses, check_allowances,
+    open_petitions, review,
 };
 use baton_client::{Client, Report};
 use baton_console::OutcomeUnknown;
 use baton_protocol::*;
-use baton_setup::Draft;
+use baton_setup::{Card, Draft};
 use drafting::Drafting;
 use progress::ProgressView;
 use proposals::Proposal;
@@ -193,7 +194,18 @@ impl Amend {
         let conditions = Conditions::new(world, client.clock().entry(world), &reports);
         let draft = change.draft(world, &conditions)?;
         check_addresses(world, &draft, &reports).context(REFUSED)?;
+        self.check_links(world, &draft)?;
         Ok(draft)
+    }
+
+    /// By the cards in our folder, since links are no part of the world.
+    fn check_links(&self, world: &World, draft: &Draft) -> Result<()> {
+        let cards = || {
+            let files = self.connection.folder()?.card_files()?;
+            Ok(files.iter().map(|path| Card::read(path)).collect::<Result<_, _>>()?)
+        };
+        let check = |it: &Reviewed| check_allowances(world, (&it.before, &it.after), cards);
+        review(world, draft)?.iter().try_for_each(check).context(REFUSED)
     }
 
     /// It needs the servers only if the folder lacks the edition that the draft amends.
@@ -218,6 +230,7 @@ impl Amend {
             !known.edition().has_changed_key(agency, draft.amendment.amends),
             "it is older than our key, so it is enacted or must be drafted again"
         );
+        self.check_links(world, draft)?;
         draft.sign(world, agency, &key);
         Ok(())
     }

@@ -1,18 +1,20 @@
 //! `baton branch`.
 
+mod heirs;
+
 use std::{
     collections::BTreeSet,
     fmt, fs,
     os::unix::fs::{PermissionsExt, symlink},
     path::PathBuf,
     process::ExitCode,
-    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::{Span, Timeline, require_unrivalled};
 use baton_protocol::*;
-use baton_setup::{Card, Heir, WorldFolder, make_private_folder};
+use baton_setup::{Card, WorldFolder, make_private_folder};
+use heirs::{NamedHeir, with_newest_keys};
 use rayon::{
     iter::{IntoParallelRefIterator, ParallelIterator},
     slice::ParallelSliceMut,
@@ -22,7 +24,6 @@ use serde::Serialize;
 use crate::{
     as_signed::check_is_as_we_signed,
     injects,
-    loads::with_genesis,
     output::{Output, remark},
     parse::When,
     recording_path::{Omissions, RecordingPath},
@@ -54,6 +55,10 @@ pub struct Branch {
     /// The new card of an agency that has lost its keys or moved its servers
     #[arg(long = "card", value_name = "FILE")]
     cards: Vec<PathBuf>,
+    /// Who gets the seats of a server that another branch has retired, if the command asks: its agency's
+    /// next server (3, or 3=KEY for the other agencies), or one that is listed (3=7)
+    #[arg(long = "heir", value_name = "SERVER[=HEIR]")]
+    heirs: Vec<NamedHeir>,
     // With this an agency that has enrolled again gets a branch that passes `baton check`, a gain
     // that was not measured. It is off because it skips the check of the parent, which may be
     // forged. Turn it on only after losing the keys, and after comparing the parent's id with the
@@ -143,7 +148,7 @@ impl Branch {
             has_new_keys |= gives_us_keys.with_context(|| path.display().to_string())?;
         }
         charter.parent.iter_mut().for_each(|it| it.retired_keys.extend(&retired_keys));
-        let world = with_newest_keys(charter, &genesis, &parent_folder)?;
+        let world = with_newest_keys(charter, &genesis, &parent_folder, &self.heirs)?;
 
         make_private_folder(&self.out)?;
         // It may have been there already, empty and open to all. Genesis holds every entity.
@@ -180,84 +185,6 @@ fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
             && edition.members().all(|it| !parent.edition().has_changed_key(it, edition.id()))
     });
     sound.next().with_context(|| format!("amendment {then} is neither recorded nor beside --world"))
-}
-
-/// A key that another branch has changed may have leaked, so it gives way to its successor. But a branch
-/// that has been made here before keeps its id, or it could never be made again.
-fn with_newest_keys(
-    mut charter: Charter,
-    genesis: &[Checkpoint],
-    folder: &WorldFolder,
-) -> Result<Arc<World>> {
-    loop {
-        let world = with_genesis(charter.clone(), genesis)?;
-        if folder.has_made_branch(&world)? {
-            return Ok(world);
-        }
-        let retired = &mut charter.parent.as_mut().expect("it is a branch").retired_keys;
-        for Agency { name, key, .. } in &mut charter.agencies {
-            if let Some(next) = folder.successor_of(key)?.filter(|it| !retired.contains(it)) {
-                remark(format!(
-                    "{name} has changed its key in another branch, and gets the new one. An agency \
-                     that does not know of that gets another id, until it has a copy of {}.",
-                    folder.changed_mark(key).display()
-                ));
-                retired.extend([std::mem::replace(key, next)]);
-            }
-        }
-        if charter.agencies == world.edition().agencies() && !seat_an_heir(&mut charter, folder)? {
-            warn_of_leavers(&world, folder)?;
-            return Ok(world);
-        }
-    }
-}
-
-/// Gives the seats of one server that another branch has retired to its heir there, if there is any.
-fn seat_an_heir(charter: &mut Charter, folder: &WorldFolder) -> Result<bool> {
-    let Charter { parent, servers, regions, .. } = charter;
-    let parent = parent.as_mut().expect("it is a branch");
-    for leaver in BTreeSet::from_iter(regions.iter().flat_map(|it| it.servers.clone())) {
-        let Server { agency, key: former, .. } = servers[leaver.index()];
-        let Some(Heir { key, place, address }) = folder.heir_of(&former)?.flatten() else {
-            continue;
-        };
-        let listed = servers.iter().position(|it| (it.agency, it.key) == (agency, key));
-        let is_next = servers.iter().filter(|it| it.agency == agency).count() == place;
-        let heir = ServerId(listed.unwrap_or(servers.len()).try_into()?);
-        if parent.retired_keys.contains(&key) || !(listed.is_some() || is_next) {
-            continue;
-        }
-        servers.extend(listed.is_none().then_some(Server { agency, key, address }));
-        for plan in regions.iter_mut().filter(|it| it.servers.contains(&leaver)) {
-            let seated = |server| if server == leaver { heir } else { server };
-            let leader = seated(plan.servers[plan.first_leader.index()]);
-            plan.servers = Vec::from_iter(plan.servers.iter().copied().map(seated));
-            plan.servers.sort();
-            plan.first_leader = Seat(plan.servers.partition_point(|it| *it < leader).try_into()?);
-        }
-        parent.retired.push(leaver);
-        parent.retired.sort();
-        parent.retired_keys.push(former);
-        remark(format!(
-            "Server {leaver} has been replaced in another branch, so server {heir} gets its seats. An \
-             agency that does not know of that gets another id, until it has a copy of {}.",
-            folder.changed_mark(&former).display()
-        ));
-        return Ok(true);
-    }
-    Ok(false)
-}
-
-fn warn_of_leavers(branch: &World, folder: &WorldFolder) -> Result<()> {
-    for server in branch.edition().active_servers() {
-        if folder.heir_of(&branch.edition().server(server).key)?.is_some() {
-            tracing::warn!(
-                "server {server} has been retired in another branch, and no heir of it fits this \
-                 one: if its key may have leaked, replace it here too"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// The keys that a world or its forebears once had, and that count no longer.
