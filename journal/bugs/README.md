@@ -34,6 +34,7 @@ open at format 10.
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
 - [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
+- [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
 - [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
@@ -72,7 +73,6 @@ open at format 10.
 - [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group
 - [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful
 - [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s
-- [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gave back a key that the first had changed
 - [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill
@@ -497,6 +497,7 @@ open at format 10.
 - [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
 - [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
+- [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
 - [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
@@ -795,6 +796,7 @@ open at format 10.
 - [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged
 - [R729](R729-a-branch-of-a-branch-takes-a-retired-key.md): A branch of a branch takes a retired key from an old card
 - [R800](R800-an-export-named-the-wrong-commander.md): An export named the lender as commander
+- [R801](R801-a-second-try-gives-back-a-changed-key.md): A second branch gave back a key that the first had changed
 - [R802](R802-a-gap-at-the-start-was-forgotten.md): A gap before a recording's first block was forgotten
 - [R803](R803-a-finished-recorder-may-leave-its-place.md): A finished recorder left its place behind
 - [R901](R901-a-quiet-region-had-few-checkpoints.md): A large, quiet region had a checkpoint only every 16 minutes

@@ -13,6 +13,8 @@ use crate::{Edition, EditionId, Evidence, RegionId, ServerId, World};
 
 /// The most proofs in one agenda. The rest wait for the next entry, which follows at once.
 pub const CHARGES_MAX: usize = 8;
+/// What they may take together. Any one proof fits, and so does a record of nine thousand convicts.
+pub const CONVICTIONS_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum OffenceKind {

@@ -118,7 +118,9 @@ fn bytes_max(kind: MessageKind) -> usize {
         Complaint | Remembers => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX,
-        Clock | Council | Editions => SMALL + BILL_BYTES_MAX + RECORDERS_BYTES_MAX,
+        Clock | Council | Editions => {
+            SMALL + BILL_BYTES_MAX + RECORDERS_BYTES_MAX + CONVICTIONS_BYTES_MAX
+        }
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         CrewSlice => SMALL + BULK_ROOM_BYTES,
         Piece => SMALL + CHUNK_BYTES_MAX,

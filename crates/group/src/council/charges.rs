@@ -1,12 +1,17 @@
 //! The proofs of lies that a proposer brings before the council, so that it logs their convictions.
 
-use baton_protocol::{CHARGES_MAX, Evidence};
+use baton_protocol::{CHARGES_MAX, CONVICTIONS_BYTES_MAX, Evidence, encoded_len};
 
 use super::Chamber;
 
 pub(super) fn to_bring(chamber: &Chamber) -> Vec<Evidence> {
     let most = if knows_retired_keys(chamber) { CHARGES_MAX } else { 0 };
-    chamber.charges.iter().take(most).cloned().collect()
+    let mut bytes = 0;
+    let fits = |proof: &&Evidence| {
+        bytes += encoded_len(*proof);
+        bytes <= CONVICTIONS_BYTES_MAX
+    };
+    chamber.charges.iter().take(most).take_while(fits).cloned().collect()
 }
 
 pub(super) fn are_sound(chamber: &mut Chamber, charges: &[Evidence]) -> bool {
