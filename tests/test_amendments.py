@@ -7,7 +7,6 @@ import subprocess
 import tomllib
 
 import baton
-import pytest
 
 from conftest import BATON, PATIENCE_S, ROOT, Gateway, eventually, free_ports
 
