@@ -116,6 +116,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [one-vote](one-vote.md): four seats precommit without a polka, why the leader waits to be seconded, and what had leaned on the polka.
 - [one-vote-model](one-vote-model.md): the model of the one vote, the liars that aim at it, what reading found, and how it differs from the published two-step protocol.
 - [two-votes](two-votes.md): the one vote is removed, and how a stored lock without a polka is finished.
+- [pacemaker](pacemaker.md): who leads and how long a proposer is waited for, as a type of its own.
 - [clock-model](clock-model.md): two models of the council, the four holes that trying to refute its rules found, and the limits that stay.
 - [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
 - [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.

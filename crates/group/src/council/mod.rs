@@ -31,8 +31,7 @@ use sitting::Sitting;
 
 use crate::{
     Fence,
-    tuning::{LAST_MATES_AWAITED, council::REPEAT_EVERY},
-    turn::carrying,
+    tuning::{LAST_MATES_AWAITED, carrying, council::REPEAT_EVERY},
 };
 
 /// What the server lends its councillor for one call.

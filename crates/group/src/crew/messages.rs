@@ -131,16 +131,16 @@ impl State {
                 }
                 replica.with(turn, |_, turn| turn.outbox.tell(from, Message::Echo(number)));
             }
-            (Message::Echo(number), Some(Session { watch, .. })) => {
+            (Message::Echo(number), Some(Session { pacemaker, .. })) => {
                 let lane = mate.map(|seat| (seat, replica.region()));
-                lane.into_iter().for_each(|lane| watch.probes.on_echo(turn, lane, number));
+                lane.into_iter().for_each(|lane| pacemaker.on_echo(turn, lane, number));
             }
-            (Message::RoundTrip { micros }, Some(Session { watch, .. })) if mate.is_some() => {
-                watch.distances.on_told(turn.now, from, micros)
+            (Message::RoundTrip { micros }, Some(Session { pacemaker, .. })) if mate.is_some() => {
+                pacemaker.on_round_trip(turn.now, from, micros)
             }
-            (Message::Complaint(complaint), Some(Session { watch, .. })) => {
+            (Message::Complaint(complaint), Some(Session { pacemaker, .. })) => {
                 if let (0, Some(seat)) = (index, mate) {
-                    watch.tenure.complaints.lodge(turn.now, seat, complaint);
+                    pacemaker.on_complaint(turn.now, seat, complaint);
                 }
             }
             (Message::Want(want), Some(Session { consensus, .. })) => {

@@ -8,10 +8,10 @@ use crate::{
     effect::Effect,
     member::Member,
     message::{Decided, Message},
+    pacemaker::Pacemaker,
     patch::Patch,
     replica::{Replica, Witnessed},
     turn::Turn,
-    watch::LeaderWatch,
 };
 
 /// All of a crew that a turn can change. It is a separate struct because the `Turn` borrows the rest.
@@ -29,15 +29,13 @@ pub(super) struct State {
 /// Our part in deciding blocks. It is at the height of the replicas that are furthest behind.
 pub(super) struct Session {
     pub consensus: Consensus,
-    pub watch: LeaderWatch,
+    pub pacemaker: Pacemaker,
 }
 
 impl Session {
-    /// Forgets what we held against those who have left the group. It would be held against the
-    /// newcomers in their seats.
     pub fn forget_mates(&mut self, me: &Member, now: Moment) {
         let tip = (self.consensus.height().minus(1), self.consensus.leader());
-        self.watch = LeaderWatch::new(me, now, tip);
+        self.pacemaker.on_new_mates(me, now, tip);
     }
 }
 
@@ -48,11 +46,10 @@ impl State {
             && let Some(tip) = self.patch.begin_height(turn)
         {
             self.deliver(turn);
-            let mut consensus = Consensus::new(turn, tip);
+            let mut pacemaker = Pacemaker::new(turn.me, turn.now, (tip.height, tip.leader));
             let restored = self.patch.replicas.iter().filter_map(|it| it.restored).max();
-            restored.into_iter().for_each(|restored| consensus.begin_recovery(restored));
-            let watch = LeaderWatch::new(turn.me, turn.now, (tip.height, tip.leader));
-            self.session = Some(Session { consensus, watch });
+            restored.into_iter().for_each(|restored| pacemaker.on_restart(restored));
+            self.session = Some(Session { consensus: Consensus::new(turn, tip), pacemaker });
         }
     }
 
@@ -93,7 +90,7 @@ impl State {
                 consensus.map(|consensus| consensus.diagnose(turn, chain, proven))
             });
         }
-        if let Some(Session { consensus, watch }) = &mut self.session {
+        if let Some(Session { consensus, pacemaker }) = &mut self.session {
             let patch = &mut self.patch;
             assert_eq!(
                 Some(consensus.height().minus(1)),
@@ -101,13 +98,10 @@ impl State {
                 "we vote on the next block"
             );
             patch.await_adoption(turn);
-            let parts = &mut Parts { patch, watch, arrivals: &mut self.courier.arrivals };
-            consensus.advance(turn, parts);
-            consensus.hold_to_account(turn, parts);
-            watch.probes.advance(turn);
-            if turn.timetable.is_scheduled(patch.next_tick()) {
-                watch.distances.advance(turn);
-            }
+            let arrivals = &mut self.courier.arrivals;
+            consensus.advance(turn, &mut Parts { patch, pacemaker, arrivals });
+            consensus.hold_to_account(turn, patch, pacemaker);
+            pacemaker.measure(turn, patch.next_tick());
         } else if !self.patch.is_whole() {
             self.ask_if_overdue(turn);
         }
@@ -197,19 +191,14 @@ impl State {
 
     /// Every replica has committed its part of this height's block. This is the last part's commit.
     fn end_height(&mut self, turn: &mut Turn, commit: &Commit) {
-        let (Some(Session { consensus, watch }), patch) = (&mut self.session, &mut self.patch)
+        let (Some(Session { consensus, pacemaker }), patch) = (&mut self.session, &mut self.patch)
         else {
             return;
         };
-        consensus.hold_to_account(
-            turn,
-            &mut Parts { patch, watch, arrivals: &mut self.courier.arrivals },
-        );
+        consensus.hold_to_account(turn, patch, pacemaker);
         patch.begin_height(turn);
-        let height = consensus.height();
-        consensus.end_height(turn, commit);
-        watch.tenure.attendance = consensus.attendance(turn.me);
-        if watch.on_commit(turn, height, commit) {
+        let ended = consensus.end_height(turn, commit);
+        if pacemaker.on_commit(turn, ended, commit) {
             patch.replicas.iter_mut().for_each(|replica| replica.begin_term(turn.now));
         }
     }
@@ -235,10 +224,11 @@ impl State {
             (None, _) => {
                 self.patch.replicas[index].with(turn, |state, turn| state.on_fork(turn, &evidence));
             }
-            (Some(height), Some(Session { consensus, watch }))
+            (Some(height), Some(Session { consensus, pacemaker }))
                 if evidence.region() == turn.me.region =>
             {
-                if servers.contains(&turn.me.server_at(consensus.leader())) && watch.convict(height)
+                if servers.contains(&turn.me.server_at(consensus.leader()))
+                    && pacemaker.on_lie(height)
                 {
                     turn.outbox.tell_group(Message::Evidence(evidence.clone()));
                 }

@@ -13,9 +13,9 @@ use crate::{
     crew_block::CrewBlock,
     member::{Member, Recipients},
     mempool::{Fairness, Uncommitted},
+    probes::Probes,
     replica::Running,
     turn::{Turn, Weight},
-    watch::LeaderWatch,
 };
 
 impl Patch {
@@ -171,13 +171,13 @@ impl Patch {
         self.with_parts(block).all(|(it, part)| check(it, part))
     }
 
-    /// How the leader's block, which is staged and came at `arrived`, treats the region that it treats worst. This
+    /// How the leader's block, which is staged, treats the region that it treats worst. This
     /// also forwards to the `voters` the overdue inputs that it leaves out.
     pub fn review(
         &mut self,
         turn: &mut Turn,
-        watch: &mut LeaderWatch,
-        (block, arrived): (&CrewBlock, Moment),
+        (probes, cutoff): (&mut Probes, Moment),
+        block: &CrewBlock,
         voters: Recipients,
     ) -> Fairness {
         let ticks_max = self.weight.ticks_max();
@@ -191,9 +191,9 @@ impl Patch {
         let mut parts = block.parts.iter();
         self.each(turn, |it, turn| {
             let Some(part) = parts.next() else { return };
-            worst = worst.max(it.mempool.review(turn, watch, (part, arrived), &voters));
+            worst = worst.max(it.mempool.review(turn, (probes, cutoff), part, &voters));
         });
-        watch.probes.send_after_inputs(turn);
+        probes.send_after_inputs(turn);
         worst
     }
 }

@@ -16,7 +16,7 @@ use crate::tuning::{
     BUDGET_HEIGHTS, FAILED_ROUND_COSTS, LATENESS_MAX, REPAYMENT, USUAL_OF_HEIGHTS, USUAL_TICK,
 };
 
-pub(crate) struct Accounts {
+pub(super) struct Accounts {
     least_budget: Duration,
     /// All that each seat has been charged. The cheapest is given the lead, so a seat that has led badly
     /// does not lead again until another has cost as much.

@@ -20,7 +20,7 @@ struct Lodged {
     last: (Height, Moment),
 }
 
-pub(crate) struct Complaints {
+pub(super) struct Complaints {
     /// The present leader, and the height that gave it the lead.
     term: (Seat, Height),
     /// Some may be about a later term, from a mate that is ahead of us.

@@ -7,9 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use baton_protocol::{Commit, Height, Moment, RegionId, Round, Seat, Tick};
 
+use super::{accounts::Accounts, complaints::Complaints};
 use crate::{
-    accounts::Accounts,
-    complaints::Complaints,
     crew_block::CrewHeader,
     distances,
     effect::Path,
@@ -30,7 +29,7 @@ pub(crate) enum Attendance {
     Absent,
 }
 
-pub(crate) struct Tenure {
+pub(super) struct Tenure {
     leader: Seat,
     began: Moment,
     /// Whether the leader was named by the one before.

@@ -9,11 +9,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::*;
 
+use super::tenure::Tenure;
 use crate::{
     distances::Distances,
     member::Member,
     probes::Probes,
-    tenure::Tenure,
     tuning::{
         DELAYS_ALLOWED, DELAYS_OF_CREDIT, DOUBLINGS_MAX, FAILURE_COUNTS_FOR, PROPOSAL_GROWTH,
         QUEUEING_MAX, SHORT_TERM,
@@ -29,7 +29,7 @@ enum Standing {
     ProvenLiar,
 }
 
-pub(crate) struct LeaderWatch {
+pub(super) struct LeaderWatch {
     pub tenure: Tenure,
     pub probes: Probes,
     pub distances: Distances,
