@@ -33,8 +33,6 @@ open at format 10.
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
-- [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
-- [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
 - [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
