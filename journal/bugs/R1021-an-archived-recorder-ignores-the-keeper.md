@@ -1,6 +1,6 @@
 # R1021. A recorder whose parts were archived left a gap that one server could fill
 
-**State:** fixed, and open for any recorder after two changes of a region's seats
+**State:** fixed
 
 **Found by.** A tester of recordings.
 
@@ -28,3 +28,6 @@ A new recording, and one that goes on after a gap, still begin at a checkpoint t
 **Tests.** Each of these was seen to fail with its part of the fixes taken out: `every_server_is_asked_once_before_the_ticks_after_an_archive_are_given_up`, `a_checkpoint_that_a_quorum_has_dropped_can_be_had_from_the_last_server`
 and `the_blocks_after_an_archive_are_recorded_though_no_checkpoint_can_be_had`. `no_blocks_go_without_a_checkpoint_if_nothing_was_written_or_the_end_is_archived` guards the second fix's bounds.
 `a_recorder_gets_the_ticks_that_only_one_server_keeps_from_before_two_changes_of_seats` is expected to fail. Its first half passes: one change does no harm.
+
+**Fixed in format 11.** [S1001](S1001-one-replica-alone-has-outlived-history.md)'s cure is built, and the test above is a plain one. A [named recorder](../named-recorders.md) does not need it, since newcomers fetch its ticks.
+A new recording still begins at a checkpoint that f+1 servers have, which loses it nothing that it had.

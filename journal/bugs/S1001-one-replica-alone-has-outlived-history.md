@@ -1,6 +1,6 @@
 # S1001. A reader waits for history that one live replica alone has, from before two changes of seats
 
-**State:** open
+**State:** fixed
 
 **Found by.** A sweep of the simulator.
 
@@ -21,3 +21,7 @@ It lasts until the dead replica is back or replaced, or the holder trims the blo
 None was built.
 
 **Tests.** `a_reader_reads_on_or_is_told_of_a_gap_though_one_live_replica_alone_has_outlived_history` is expected to fail. Its first half passes: with the fourth replica up, the reader is not stuck.
+
+**Fixed in format 11,** by the third way. Once f+1 replicas have refused a block that another has sent, and a second has passed, the client follows that one's headers up to a block whose parent is certain (`client/src/feed/trace.rs`).
+It keeps their hashes, and believes the blocks that have them. A trace must cover five times real time, so that a liar can dole none out, and has at most 262,144 headers.
+The test above is now a plain one. `a_lone_holders_block_is_not_believed_unless_its_chain_leads_to_a_certain_one` has a forgery.

@@ -22,6 +22,7 @@ mod region;
 mod source;
 mod streams;
 mod subscription;
+mod trace;
 
 use std::collections::BTreeMap;
 
@@ -87,7 +88,7 @@ impl Feeds {
         servers: &mut Servers,
     ) -> Option<CertifiedBlock> {
         let region = piece.commit.header.region;
-        if !self.feeds.get_mut(&region)?.may_hold(server, piece, servers) {
+        if !self.feeds.get_mut(&region)?.may_hold(now, server, piece, servers) {
             return None;
         }
         let added = self.partial.entry(server).or_default().add(piece, servers.verifier());

@@ -1,7 +1,8 @@
 //! Holds back the blocks that retired keys could have helped to certify.
 //!
 //! Such a block is believed once f+1 of the region's present replicas have sent it, or once a child
-//! has come that an honest replica must have precommitted. See [`RosterAge`].
+//! has come that an honest replica must have precommitted. See [`RosterAge`]. If too few have it, it
+//! can be [traced](super::trace).
 
 use std::collections::BTreeMap;
 
@@ -71,6 +72,14 @@ impl Doubts {
         world.edition().roster_age(header.region, header.edition) != RosterAge::Outlived
             || self.witness(by, header, wanted, servers) > world.f()
             || piece.offset < WHOLE_BLOCK_BYTES_MAX as u64
+    }
+
+    /// The replicas that have sent a doubtful block with this tick.
+    pub fn senders_of(&self, tick: Tick) -> Vec<ServerId> {
+        let has_sent = |sent: &BTreeMap<Tick, Hash>| {
+            sent.range(tick.minus(BLOCK_TICKS_MAX - 1)..=tick).next().is_some()
+        };
+        self.witnessed.iter().filter(|(_, sent)| has_sent(sent)).map(|(it, _)| *it).collect()
     }
 
     /// Only a block that an honest replica has executed is kept, or a liar could fill our memory.
