@@ -202,3 +202,35 @@ fn a_filing_that_names_no_region_or_an_unknown_one_or_a_bad_name_is_refused() {
         assert_eq!(check(terms), Err(ProofError::WrongContent));
     }
 }
+
+#[test]
+fn an_expelled_agencys_recorder_is_dropped_and_it_can_file_no_more() {
+    let (press, key) = (AgencyId(4), SecretKey::from_seed([77; 32]));
+    let mut fixture = Fixture::with(
+        2,
+        1,
+        1,
+        |_, _| Vec::new(),
+        |charter| {
+            let agency =
+                Agency { name: "press".into(), key: key.public(), ..charter.agencies[0].clone() };
+            charter.agencies.push(agency);
+        },
+    );
+    fixture.agency_keys.push(key);
+    let mut log = Log { entry: ClockEntry::clone(fixture.world.first_entry()), fixture };
+    let terms = log.terms(press.0, &[WEST]);
+    for (signers, named) in [(&[4, 0, 1][..], 0), (&[2], 1)] {
+        log.file(Filing::Name(terms.clone()), signers);
+        assert_eq!(log.named(), named, "an agency with no seat has no vote");
+    }
+
+    let (receipt, world) = (log.fixture.receipt(&terms, Tick(1)), log.fixture.world.clone());
+    let expulsion =
+        Amendment::to(world.edition(), vec![Clause::Expel { agency: press, heir: AgencyId(0) }]);
+    let mut verifier = Verifier::new(world);
+    verifier.learn(log.fixture.enact(log.fixture.bill(expulsion, &[0, 1, 2]))).unwrap();
+    log.entry.next_edition = EditionId(1);
+    log.enter(0, Vec::new());
+    assert_eq!((log.named(), verifier.filing(&receipt)), (0, Err(ProofError::BadSignature)));
+}

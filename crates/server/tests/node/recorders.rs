@@ -140,3 +140,21 @@ fn a_proposer_cannot_forge_a_receipt() {
         assert_eq!(is_prevoted, !is_forged);
     }
 }
+
+#[test]
+fn a_hold_that_outlasts_an_outage_is_not_lifted_by_a_resume_and_then_needs_one() {
+    let mut crews =
+        Crews::with(|charter| (charter.limits.lease_s, charter.limits.outage_s) = (5, 5));
+    let terms = name(&mut crews, 0, 10);
+    let held = run_until_held(&mut crews);
+    for is_recorded in [false, true] {
+        crews.run_ms(6_000);
+        if is_recorded {
+            file(crews.fixture.receipt(&terms, Tick(held)), &mut crews);
+        }
+        assert_eq!(last_tick(&crews), held);
+        crews.change(ClockChange::Resume(None));
+        crews.run_ms(1_000);
+        assert_eq!(last_tick(&crews) > held, is_recorded);
+    }
+}
