@@ -1,6 +1,6 @@
 # K10. A recording that lacks the newest schedule gives wrong wall times
 
-**State:** open, but no longer silent
+**State:** fixed
 
 **Found by.** A reader of the journal.
 
@@ -29,3 +29,7 @@ To leave those times out would take them from every honest recording of format 9
 
 **Tests of these.** `a_run_of_format_9_that_has_lost_its_notes_is_not_dated_by_those_of_the_run_before`, `an_auditor_who_lacks_an_amendment_says_so_and_finds_no_breach` and
 `times_count_as_proven_only_as_far_as_an_entry_was_made_after_them`. Each was seen to fail without its fix.
+
+**Fixed in format 11.** An export gives `time` only for proven ticks, and `estimated_time` for the rest. The audit's `end_unix_ms` is likewise empty unless it is proven. A stopping recorder asks the council for an entry, which it gets within a second, so an honest recording is proven to its end.
+A replay still shows estimates, and says from which tick. Ticks from before a world took up format 11 keep their `time`, since stored recordings must export as they did. That is a limit: no forger can pass a later tick off as one of those, because its block names its edition.
+`a_recording_that_lacks_the_newest_schedule_gives_no_wrong_time` is now a plain test. It and one other test of the audit's times read the true time from `estimated_end_unix_ms`, since their entries prove none.

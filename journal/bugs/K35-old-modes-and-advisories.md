@@ -1,6 +1,6 @@
 # K35. Old recordings stay readable, and two sets of dependencies are unchecked
 
-**State:** open
+**State:** fixed for recordings, and open for the dependencies
 
 **Found by.** A reader of the journal.
 
@@ -9,3 +9,6 @@
 **Weighed.** `npm audit` was run, and its service of advisories could not be reached. Python's packages were not checked.
 
 **Tests.** None.
+
+**Recordings, in format 11.** Every reader refuses one that other users can read, unless it is given `--shared`. A recorder that goes on with one, and `baton upgrade`, make its parts private.
+So does the first reader of a recording of format 8, which had no private default. The test is `a_recording_that_others_can_read_is_refused_until_it_is_shared_continued_or_upgraded`.

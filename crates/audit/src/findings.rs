@@ -72,10 +72,13 @@ pub struct ClockFindings {
     /// The number of the newest schedule among the entries.
     pub schedule: u64,
     pub exercise_ms: u64,
-    /// When the first and the last were due. `None` for a tick that the schedule does not reach.
+    /// When the first and the last were due. `None` for a tick that the schedule does not reach, or
+    /// whose time is not proven.
     pub start_unix_ms: Option<i64>,
     pub end_unix_ms: Option<i64>,
-    /// The wall times of later ticks are wrong if the entries lack a change of the clock.
+    /// The same, proven or not.
+    pub estimated_end_unix_ms: Option<i64>,
+    /// The times of later ticks are estimates, which are wrong if the entries lack a change of the clock.
     pub proven_until: Tick,
 }
 

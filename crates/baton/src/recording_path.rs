@@ -7,12 +7,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_audit::{Gap, Progress, Recording, Source, is_recording};
+use baton_audit::{
+    Gap, Progress, Recording, Source, is_of_format8, is_private, is_recording, make_private,
+};
 use baton_protocol::{AgencyId, Party, World};
 use baton_setup::WorldFolder;
 use serde::Serialize;
 
-use crate::{held_edition::HeldEdition, progress::ProgressLine, world_path::open_world};
+use crate::{
+    held_edition::HeldEdition, output::remark, progress::ProgressLine, world_path::open_world,
+};
 
 /// Says that a recording has no end, and how much of it could not be read.
 pub fn cut_short_note(unread_bytes: u64) -> String {
@@ -69,6 +73,12 @@ pub struct RecordingPath {
     its_own_world: bool,
     #[command(flatten)]
     edition: HeldEdition,
+    // With this a recording can lie on a share that several users read. It is off because a recording
+    // holds the whole world, and one that is open by mistake would go unnoticed. Turn it on when all
+    // who can read the folder may read the world. See journal/bugs/K35-old-modes-and-advisories.md.
+    /// Read a recording that other users of this machine can read too
+    #[arg(long)]
+    pub shared: bool,
 }
 
 /// A recording, with the reader's world and the folder that its file is in.
@@ -84,7 +94,14 @@ pub struct OpenRecording<'a> {
 
 impl RecordingPath {
     pub fn new(folder: PathBuf, others: Vec<PathBuf>, world: PathBuf, its_own_world: bool) -> Self {
-        Self { folder, others, world, its_own_world, edition: HeldEdition::default() }
+        Self {
+            folder,
+            others,
+            world,
+            its_own_world,
+            edition: HeldEdition::default(),
+            shared: false,
+        }
     }
 
     pub fn is_held_to_an_edition(&self) -> bool {
@@ -103,10 +120,38 @@ impl RecordingPath {
             && self.folder.canonicalize().ok() == self.world.canonicalize().ok();
         ensure!(self.its_own_world || !is_inside, "this folder is the recording: {advice}");
         self.edition.number_in(&world)?;
+        if !self.shared {
+            self.others.iter().chain([&self.folder]).try_for_each(|it| require_private(it))?;
+        }
         let mut ours = home.own_agencies(&world);
         ours.retain(|agency| home.read_key(&world, Party::Agency(*agency)).is_ok());
         let line = ProgressLine::new();
         Ok(OpenRecording { world, home, reading: line.of("reading"), line, path: self, ours })
+    }
+}
+
+/// A recording of format 8 was never private, so it is made so when it is first read.
+fn require_private(folder: &Path) -> Result<()> {
+    if is_of_format8(folder) {
+        tighten(folder);
+    }
+    ensure!(
+        is_private(folder),
+        "other users can read the recording in {0}. Run `chmod -R go= {0}`, or give --shared if they may",
+        folder.display()
+    );
+    Ok(())
+}
+
+/// Makes an older recording private, and says so. A failure must not stop a recorder or an upgrade.
+pub fn tighten(folder: &Path) {
+    if !is_private(folder) {
+        match make_private(folder) {
+            Ok(()) => {
+                remark(format!("Other users could read {}, and now cannot.", folder.display()))
+            }
+            Err(error) => tracing::warn!(%error, "other users can read a recording"),
+        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! The files in a recording's folder.
 
 use std::{
-    fs::{self, File, TryLockError},
-    os::unix::fs::OpenOptionsExt,
+    fs::{self, File, Permissions, TryLockError},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -33,6 +33,29 @@ pub fn named_tick(path: &Path) -> Option<Tick> {
 /// Whether this is a folder with a recording in it.
 pub fn is_recording(dir: &Path) -> bool {
     files(dir).is_ok_and(|files| !files.is_empty())
+}
+
+/// Whether it is the single file of format 8, whose recorder let anyone read it.
+pub fn is_of_format8(dir: &Path) -> bool {
+    files(dir).is_ok_and(|files| files == [dir.join(format8::FILE_NAME)])
+}
+
+/// Whether no other user can read any of its parts, wherever the folder is put.
+pub fn is_private(dir: &Path) -> bool {
+    let mode = |path: &Path| fs::metadata(path).map_or(0, |it| it.permissions().mode());
+    // Others must be able to enter the folder, too.
+    let readers = (mode(dir) & 0o011) << 2;
+    files(dir).unwrap_or_default().iter().all(|file| mode(file) & readers == 0)
+}
+
+/// Takes its parts away from other users. The folder may hold other things, and is left as it is.
+pub fn make_private(dir: &Path) -> Result<(), RecordingError> {
+    files(dir)?.iter().try_for_each(|file| {
+        at(file, || match fs::metadata(file)?.permissions().mode() {
+            mode if mode & 0o077 == 0 => Ok(()),
+            mode => Ok(fs::set_permissions(file, Permissions::from_mode(mode & !0o077))?),
+        })
+    })
 }
 
 /// In order of name. Hidden files are left out, since file managers and copying tools make those.

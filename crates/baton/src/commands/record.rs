@@ -33,6 +33,7 @@ use crate::{
     connection::{Connection, agency_with},
     output::{Output, remark},
     parse::RegionList,
+    recording_path::tighten,
     stop,
 };
 
@@ -109,6 +110,7 @@ impl RecordCommand {
         let folder = WorldFolder::new(&self.folder);
         let is_new = !folder.world_file().exists();
         let (recorder, spans) = if is_recording(&self.folder) {
+            tighten(&self.folder);
             Recorder::resume(&world, &self.folder)?
         } else {
             // All its parts may have been moved to an archive.

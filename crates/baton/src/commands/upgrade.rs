@@ -19,6 +19,7 @@ use disks::OwnDisk;
 
 use crate::{
     output::{listed, remark, say},
+    recording_path::tighten,
     view::utc,
     world_path::open_world,
 };
@@ -70,6 +71,11 @@ struct Ours {
 impl Upgrade {
     pub fn run(self) -> Result<ExitCode> {
         let (world, folder) = open_world(&self.world)?;
+        if !self.check {
+            // The folder may be a recording, or hold some.
+            let inside = std::fs::read_dir(&self.world).into_iter().flatten().flatten();
+            inside.map(|it| it.path()).chain([self.world.clone()]).for_each(|it| tighten(&it));
+        }
         if !world.is_older_than_its_council() {
             let format = world.first_edition().format();
             say(format!("{} was made in format {format}, and needs no upgrade", world.name()))?;

@@ -46,3 +46,22 @@ fn no_other_user_can_read_a_recording_an_export_a_branch_a_journal_or_a_new_worl
     }
     assert_eq!(readable(&shell.path("made-for-it")), ["world.toml"]);
 }
+
+#[test]
+fn a_recording_that_others_can_read_is_refused_until_it_is_shared_continued_or_upgraded() {
+    let shell = with_world("--grid 1x1");
+    let _up = shell.up(".");
+    shell.ok("record kept --until 5");
+    for closing in ["record kept --until 5", "upgrade ."] {
+        let files = fs::read_dir(shell.path("kept")).unwrap().map(|it| it.unwrap().path());
+        for path in files.chain([shell.path("kept")]) {
+            fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+        }
+        shell.fails("audit kept", "other users can read");
+        shell.fails("gateway --replay kept", "--shared");
+        shell.ok("audit kept --shared");
+        shell.ok(closing);
+        assert!(readable(&shell.path("kept")).iter().all(|name| !name.ends_with(".part")));
+        shell.ok("audit kept");
+    }
+}

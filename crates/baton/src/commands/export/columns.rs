@@ -35,9 +35,10 @@ pub enum Values {
     Geometry,
 }
 
-const MOMENT: [Column; 3] = [
+const MOMENT: [Column; 4] = [
     required("tick", Values::Integer(|row| Some(row.moment.tick.0.into()))),
     optional("time", Values::Time(|row| row.moment.unix_us)),
+    optional("estimated_time", Values::Time(|row| row.moment.estimated_us)),
     required("exercise_s", Values::Real(|row| Some(row.moment.exercise_s))),
 ];
 

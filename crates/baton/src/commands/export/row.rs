@@ -26,6 +26,8 @@ pub struct Moment {
     pub tick: Tick,
     /// When the tick was due. A group that was cut off may have played ticks that never were.
     pub unix_us: Option<i64>,
+    /// It stands in for that, where the recording may lack a later change of the clock.
+    pub estimated_us: Option<i64>,
     pub exercise_s: f64,
 }
 
@@ -160,7 +162,9 @@ impl<'a> Rows<'a> {
 
     pub fn moment(&self, tick: Tick) -> Moment {
         let exercise_s = ExerciseTime::of(self.world, tick).seconds();
-        Moment { tick, unix_us: self.schedules.due(tick), exercise_s }
+        let unix_us = self.schedules.proven_due(tick);
+        let estimated_us = self.schedules.due(tick).filter(|_| unix_us.is_none());
+        Moment { tick, unix_us, estimated_us, exercise_s }
     }
 
     pub fn of_entity(&self, moment: Moment, owned: &Owned) -> Row<'_> {

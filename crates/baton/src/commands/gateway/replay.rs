@@ -37,14 +37,20 @@ pub struct ReplayOptions {
     /// Believe the world file that is in the recording, in place of --world
     #[arg(long, requires = "replay")]
     its_own_world: bool,
+    // Off by default, as the same option in crates/baton/src/recording_path.rs explains. See
+    // journal/bugs/K35-old-modes-and-advisories.md.
+    /// Read a recording that other users of this machine can read too
+    #[arg(long, requires = "replay")]
+    shared: bool,
 }
 
 impl ReplayOptions {
     /// `None` unless a replay was asked for.
     pub(super) fn open(self, connection: &Connection) -> Result<Option<Opened>> {
         let (Some(folder), identity) = (self.replay, &connection.identity) else { return Ok(None) };
-        let path =
+        let mut path =
             RecordingPath::new(folder, self.with, identity.world.path().into(), self.its_own_world);
+        path.shared = self.shared;
         let open = path.open()?;
         let (world, recording) = (&open.world, Recording::open(&open.world, open.source())?);
         recording.learn_amendments();
