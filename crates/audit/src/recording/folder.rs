@@ -35,9 +35,9 @@ pub fn is_recording(dir: &Path) -> bool {
     files(dir).is_ok_and(|files| !files.is_empty())
 }
 
-/// Whether it is the single file of format 8, whose recorder let anyone read it.
+/// Whether it was begun in format 8, whose recorder let anyone read it.
 pub fn is_of_format8(dir: &Path) -> bool {
-    files(dir).is_ok_and(|files| files == [dir.join(format8::FILE_NAME)])
+    dir.join(format8::FILE_NAME).exists()
 }
 
 /// Whether no other user can read any of its parts, wherever the folder is put.
