@@ -4,6 +4,7 @@ import json
 import math
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from urllib.error import HTTPError
 from urllib.parse import urlencode
 from xml.etree import ElementTree
 
@@ -96,6 +97,17 @@ def test_only_its_agency_changes_a_shape(world, gateway, ours):
         "counts?within_m=1",
     ]:
         assert refusal(gateway, f"/v1/{query}")[0] == 400
+
+
+def test_a_drawing_that_was_given_up_does_not_undo_a_later_one(gateway, ours):
+    def draw(points, generation):
+        headers = {"baton-caller": "model", "baton-generation": str(generation)}
+        return gateway.json("/v1/shapes?name=Fire", mapping(star(points)), headers=headers)
+
+    draw(20, generation=1)
+    with pytest.raises(HTTPError, match="409"):
+        draw(10, generation=0)
+    assert shape(ours.shapes.get()["features"][0]["geometry"]) == star(20)
 
 
 def test_counts_and_filters_agree_with_shapely_on_a_snapshot_of_the_same_tick(gateway, ours):

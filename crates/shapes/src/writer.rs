@@ -21,8 +21,7 @@ impl Writer {
             return Ok(Err(why));
         }
         let sent = self.client.send(revision.order().clone()).map_err(Failure::NoEffect)?;
-        let Answer { tick, result, .. } = self.wait(sent)?;
-        Ok(result.map(|_| tick))
+        self.outcome(sent)
     }
 
     /// Sends what must come before the revision's one command. Whatever happens, no shape changes.
@@ -32,7 +31,7 @@ impl Writer {
         for sent in Vec::from_iter(sent) {
             match (&ended, sent) {
                 (Ok(Ok(())), sent) => {
-                    ended = sent.and_then(|sent| Ok(self.wait(sent)?.result.map(drop)));
+                    ended = sent.and_then(|sent| Ok(self.outcome(sent)?.map(drop)));
                 }
                 (_, Ok((issued, reply))) => _ = self.client.abandon(issued.id, reply),
                 (_, Err(_)) => {}
@@ -41,13 +40,18 @@ impl Writer {
         ended
     }
 
-    fn wait(&self, (issued, reply): (Issued, Reply<Answer, Failure>)) -> Result<Answer, Failure> {
-        match (reply.wait_for(self.timeout), &issued.command.order) {
+    /// Waits for one of a revision's commands, and gives it up if it takes too long.
+    pub fn outcome(
+        &self,
+        (issued, reply): (Issued, Reply<Answer, Failure>),
+    ) -> Result<Result<Tick, Rejection>, Failure> {
+        let answer = match (reply.wait_for(self.timeout), &issued.command.order) {
             (Err(Failure::Unknown(Error::TimedOut(_))), Order::Shapes(owner, _)) => {
                 let late = Error::TimedOut(vec![self.client.world().home_of_shapes(*owner)]);
                 self.client.abandon(issued.id, reply).unwrap_or(Err(Failure::Unknown(late)))
             }
             (ended, _) => ended,
-        }
+        };
+        answer.map(|Answer { tick, result, .. }| result.map(|_| tick))
     }
 }

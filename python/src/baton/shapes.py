@@ -85,17 +85,19 @@ class Shapes:
             "features": [json.loads(text) for part in parts for text in part.features],
         }
 
-    def _revise(self, call: Any, request: wire.DrawRequest | wire.EraseRequest) -> Revision:
-        with plainly(self._line.address):
+    def _revise(self, send: Any, request: wire.DrawRequest | wire.EraseRequest) -> Revision:
+        line = self._line
+        with plainly(line.address), line.calls.begin(line.greet, 1) as call:
             try:
-                answer = call(request, metadata=self._line.metadata)
+                answer = send(request, metadata=line.metadata + call.headers)
             except grpc.RpcError as error:
                 if is_gateways_word(error):
                     raise
                 raise OutcomeUnknownError(
-                    f"the gateway at {self._line.address} gave no answer, "
+                    f"the gateway at {line.address} gave no answer, "
                     f"so the shapes may have changed: {error.details()}"
                 ) from None
+            call.is_answered = True
         return Revision(answer.tick, tuple(answer.names))
 
 

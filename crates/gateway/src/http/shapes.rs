@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     api,
+    calls::OpenCall,
     error::{Error, Result},
     gateway::Shared,
     params::Params,
@@ -41,6 +42,7 @@ pub async fn list(State(gateway): Shared, mut params: Params) -> Result<Response
 
 pub async fn draw(
     State(gateway): Shared,
+    call: OpenCall,
     mut params: Params,
     body: Request,
 ) -> Result<Json<api::Revision>> {
@@ -51,14 +53,20 @@ pub async fn draw(
     let geojson = String::from_utf8(mem::take(&mut arrival.body));
     let geojson = geojson.map_err(|_| Error::invalid("it is not UTF-8 text: save it as UTF-8"))?;
     Ok(Json(
-        gateway.draw(api::DrawRequest { geojson, name, name_from, shape_class, agency }).await?,
+        gateway
+            .draw(&call, api::DrawRequest { geojson, name, name_from, shape_class, agency })
+            .await?,
     ))
 }
 
-pub async fn erase(State(gateway): Shared, mut params: Params) -> Result<Json<api::Revision>> {
+pub async fn erase(
+    State(gateway): Shared,
+    call: OpenCall,
+    mut params: Params,
+) -> Result<Json<api::Revision>> {
     let request = api::EraseRequest { names: params.texts("name"), agency: params.text("agency")? };
     params.finish()?;
-    Ok(Json(gateway.erase(request).await?))
+    Ok(Json(gateway.erase(&call, request).await?))
 }
 
 pub async fn count(State(gateway): Shared, mut params: Params) -> Result<Json<api::Counts>> {

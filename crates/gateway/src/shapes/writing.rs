@@ -1,19 +1,25 @@
 //! Drawing and erasing our agency's shapes.
 
-use baton_protocol::{AgencyId, Name, Term};
+use baton_client::Write;
+use baton_protocol::{AgencyId, Name, Term, Tick};
 use baton_shapes::{BadShape, Naming, Revision, Writer, check_right, read_geojson};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     Gateway,
     api::{self, incoming, labels::under},
+    calls::Call,
     error::{Code, Error, Result},
     limits::TURN_TIME,
     work::blocking,
 };
 
 impl Gateway {
-    pub(crate) async fn draw(&self, request: api::DrawRequest) -> Result<api::Revision> {
+    pub(crate) async fn draw(
+        &self,
+        call: &Call,
+        request: api::DrawRequest,
+    ) -> Result<api::Revision> {
         let naming = Naming {
             name: Name::unless_blank(&request.name).map_err(under("name"))?,
             name_from: Some(request.name_from).filter(|it| !it.is_empty()),
@@ -27,14 +33,18 @@ impl Gateway {
             (shapes.and_then(|shapes| Revision::drawing(&world, owner, &shapes)), turn)
         })
         .await;
-        self.revise(revision?, turn).await
+        self.revise(call, revision?, turn).await
     }
 
-    pub(crate) async fn erase(&self, request: api::EraseRequest) -> Result<api::Revision> {
+    pub(crate) async fn erase(
+        &self,
+        call: &Call,
+        request: api::EraseRequest,
+    ) -> Result<api::Revision> {
         let names = request.names.iter().map(|name| name.parse().map_err(under("name")));
         let names = names.collect::<Result<_>>()?;
         let revision = Revision::erasing(self.owner(&request.agency)?, names)?;
-        self.revise(revision, self.turn_to_revise().await?).await
+        self.revise(call, revision, self.turn_to_revise().await?).await
     }
 
     /// The agency of this name, or else our own.
@@ -51,15 +61,25 @@ impl Gateway {
         turn.await.ok_or_else(Error::stopping)?
     }
 
+    /// Only its last command belongs to the call, since uploads change nothing.
     async fn revise(
         &self,
+        call: &Call,
         revision: Revision,
         turn: OwnedSemaphorePermit,
     ) -> Result<api::Revision> {
-        let names = revision.names().map(|name| name.to_string()).collect();
+        let (names, order) =
+            (revision.names().map(|name| name.to_string()).collect(), revision.order().clone());
         let writer = Writer { client: self.client()?.clone(), timeout: self.timeout };
-        let (written, _turn) = blocking(move || (writer.write(&revision), turn)).await;
-        Ok(api::Revision { tick: written??.0, names })
+        let (uploaded, writer, turn) =
+            blocking(move || (writer.upload(&revision), writer, turn)).await;
+        uploaded??;
+        let (_, sent) = call.start(|client| {
+            let sent = client.send_within(order, Tick(0)..=call.last_tick)?;
+            Ok((Write::Command(sent.0.id), sent))
+        })?;
+        let (outcome, _turn) = blocking(move || (writer.outcome(sent), turn)).await;
+        Ok(api::Revision { tick: outcome??.0, names })
     }
 }
 
