@@ -85,5 +85,6 @@ The floor is reading 256 MB of entities, about 30 ms of CPU. Most of the rest is
 
 ## Tests
 
-No test on the main line was changed. Of `bb1209c0`'s, the model of writers and sweepers went with its mechanism. Its promises were that a revision is whole or absent at every tick, and leaves nothing behind.
+Two tests of the demo changed, since its buttons are now shown only to the control token, which alone could ever use them. One opens the control link, and the other also checks that a viewer has no buttons.
+Of `bb1209c0`'s, the model of writers and sweepers went with its mechanism. Its promises were that a revision is whole or absent at every tick, and leaves nothing behind.
 `crates/region/tests/region/shapes.rs` and `tests/test_shapes.py` hold the new mechanism to both.

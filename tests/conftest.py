@@ -30,6 +30,10 @@ ROOT = Path(__file__).resolve().parent.parent
 BATON = os.environ.get("BATON") or str(ROOT / "target" / "debug" / "baton")
 BATON_LAB = str(Path(shutil.which(BATON) or BATON).with_name("baton-lab"))
 MAP = ROOT / "web" / "dist"
+SCREENS = {
+    "desk": {"viewport": {"width": 1280, "height": 800}},
+    "tablet": {"viewport": {"width": 768, "height": 1024}, "has_touch": True, "is_mobile": True},
+}
 IN_SOFTWARE = ["--use-angle=swiftshader", "--enable-unsafe-swiftshader"]
 # Long, because it bounds only how long a failing test takes.
 PATIENCE_S = 60
@@ -135,11 +139,11 @@ class Gateway(Process):
     def map_link(self) -> str:
         return f"{self.url}/#token={self.token('view')}"
 
-    def open(self, path: str, body: object = None, role: str = "view") -> Any:
+    def open(self, path: str, body: object = None, role: str = "view", **more: str) -> Any:
         data = None if body is None else json.dumps(body).encode()
         token = self.token(role if body is None else "command")
         headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
-        request = urllib.request.Request(self.url + path, data, headers)
+        request = urllib.request.Request(self.url + path, data, headers | more)
         direct = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.trust())
         )
@@ -255,7 +259,7 @@ def gateway(world: World) -> Gateway:
 
 
 @pytest.fixture
-def page() -> Iterator[Page]:
+def page(request: pytest.FixtureRequest) -> Iterator[Page]:
     """A tab in headless Chromium, which draws in software. An error on the page fails the test.
 
     It takes any certificate, as if each had been imported. `page.context.browser` gives others.
@@ -263,9 +267,10 @@ def page() -> Iterator[Page]:
     if not (MAP / "index.html").exists():
         lacking("the map is not built: run `make web`")
     browser = need(os.environ.get("CHROMIUM", "chromium"))
+    screen = SCREENS[getattr(request, "param", "desk")]
     with sync_playwright() as playwright:
         chromium = playwright.chromium.launch(executable_path=browser, args=IN_SOFTWARE)
-        tab = chromium.new_page(viewport={"width": 1280, "height": 800}, ignore_https_errors=True)
+        tab = chromium.new_page(**screen, ignore_https_errors=True)
         tab.set_default_timeout(PATIENCE_S * 1000)
         expect.set_options(timeout=PATIENCE_S * 1000)
         errors = []

@@ -27,9 +27,10 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
         command = [BATON_LAB, "demo", "--web", MAP, "--port", "0"]
         demo = subprocess.Popen(command, stdout=output, stderr=output)
     request.addfinalizer(demo.kill)
-    url = eventually(lambda: re.search(r"The live map: (\S+)\n", log.read_text()), "the address")[1]
-    page.goto(url)
-    url, _, token = url.partition("/#pass=")
+    link = eventually(lambda: re.search(r"The live map: (\S+)\n", log.read_text()), "the address")[
+        1
+    ]
+    url, _, token = link.partition("/#pass=")
     url = "https://" + page.request.get(f"{url}/demo").json()["run"].partition("/")[0]
     view = {"Authorization": f"Bearer {baton.local_token(url, 'view')}"}
     command = {"Authorization": f"Bearer {baton.local_token(url, 'command')}"}
@@ -39,9 +40,20 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
         tries = [page.request.post(f"{url}/demo/{path}", headers=it) for it in [{}, view, command]]
         assert [answer.status for answer in tries] == [401, 403, 403]
 
+    page.goto(f"{url}/#token={baton.local_token(url, 'view')}")
+    expect(page.locator(".demo h2")).to_have_text("The demo")
+    expect(page.locator(".demo button")).to_have_count(0)
+    page.goto(link)
+    zones = page.locator(".zones li")
+    expect(zones.filter(has_text="Ironbark fire").locator(".count")).to_have_text(re.compile(r"\d"))
+    thousands = re.compile(r"^\d,\d{3}$")
+    expect(zones.filter(has_text="Ridgeside").locator(".count")).to_have_text(thousands)
+
     page.get_by_role("button", name="Start a stampede").click()
     expect(page.locator(".demo output")).to_contain_text("running over a border")
     eventually(lambda: "fault 1 is undone" in log.read_text(), "the scenario's own faults")
+    fire = page.request.get(f"{url}/v1/shapes.geojson?shape_class=perimeter", headers=view).json()
+    assert [it["properties"]["baton_tick"] >= 300 for it in fire["features"]] == [True], "redrawn"
 
     page.get_by_role("button", name="Make a leader lie").click()
     liar = eventually(lambda: re.search(r"lie: equivocate, server (\d)", log.read_text()), "a lie")
@@ -57,12 +69,13 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
     control = {"Authorization": f"Bearer {token}"}
     assert page.request.post(f"{url}/v1/command", data=spawn, headers=control).status == 403
 
+    expect(page.locator(".log")).not_to_contain_text("has met")
     page.get_by_role("button", name="Finish and audit").click()
-    expect(page.locator(".demo output")).to_contain_text("Every promise held")
+    expect(page.locator(".verdict")).to_contain_text("Every promise held")
     assert demo.wait(PATIENCE_S) == 0, log.read_text()
     said = log.read_text()
     assert "fault 3, split" in said
     assert re.search(rf"proven: equivocation .* by server {liar[1]} of {agency}", said)
     assert said.splitlines()[-1].startswith(VERDICT)
-    handoffs = re.search(r"through (\d+) handoffs", page.locator(".demo output").text_content())
+    handoffs = re.search(r"through (\d+) handoffs", page.locator(".verdict").text_content())
     assert int(handoffs[1]) > 4000, "the whole crowd crossed"

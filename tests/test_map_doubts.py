@@ -353,7 +353,8 @@ def test_the_demo_forgets_a_refusal_once_something_else_is_going_on(world, page)
     refusal = {"error": {"code": "impossible", "message": "One thing at a time"}}
     page.route("**/demo", lambda route: route.fulfill(json=demo))
     page.route("**/demo/cut", lambda route: route.fulfill(status=409, json=refusal))
-    page.goto(world.gateway("--web", MAP).map_link)
+    gateway = world.gateway("--web", MAP)
+    page.goto(f"{gateway.url}/#token={gateway.token('control')}")
     page.locator(".demo .cut").click()
     expect(page.locator(".demo output")).to_have_text("One thing at a time")
     demo["doing"] = []

@@ -102,7 +102,7 @@ def test_only_its_agency_changes_a_shape(world, gateway, ours):
 def test_a_drawing_that_was_given_up_does_not_undo_a_later_one(gateway, ours):
     def draw(points, generation):
         headers = {"baton-caller": "model", "baton-generation": str(generation)}
-        return gateway.json("/v1/shapes?name=Fire", mapping(star(points)), headers=headers)
+        gateway.open("/v1/shapes?name=Fire", mapping(star(points)), **headers).close()
 
     draw(20, generation=1)
     with pytest.raises(HTTPError, match="409"):

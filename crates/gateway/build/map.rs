@@ -11,8 +11,15 @@ use std::{
 };
 
 const WEB: &str = "../../web";
-const SOURCES: [&str; 6] =
-    ["src", "index.html", "vite.config.js", "tsconfig.json", "package.json", "package-lock.json"];
+const SOURCES: [&str; 7] = [
+    "src",
+    "public",
+    "index.html",
+    "vite.config.js",
+    "tsconfig.json",
+    "package.json",
+    "package-lock.json",
+];
 
 pub fn embed(out: &Path) -> io::Result<()> {
     // `dist` is kept in Git, though empty: Cargo would run this at every build if it were missing.

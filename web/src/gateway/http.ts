@@ -27,6 +27,12 @@ export function needsToken(error: Error): boolean {
   return error instanceof Refusal && error.code === "unauthenticated";
 }
 
+/** For `catch`: what the gateway does not have is null. */
+export function unlessAbsent(error: Error): null {
+  if (error instanceof Refusal && error.code === "not_found") return null;
+  throw error;
+}
+
 /** The gateway refuses a request that names another world than its own. */
 let meant: Record<string, string> = {};
 
@@ -68,6 +74,10 @@ export async function getJson<T>(path: string, init?: Init): Promise<T> {
 export function post(path: string, body: object = {}): Promise<Response> {
   const headers = { ...meant, "content-type": "application/json" };
   return request(path, { method: "POST", headers, body: JSON.stringify(body) });
+}
+
+export function erase(path: string): Promise<Response> {
+  return request(path, { method: "DELETE", headers: meant });
 }
 
 export interface Poll<T> {

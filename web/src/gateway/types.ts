@@ -1,5 +1,7 @@
 /** The gateway's JSON, as far as the map reads it. `proto/` says what each field means. */
 
+import type { LineString, MultiLineString, MultiPolygon, Polygon } from "geojson";
+
 export const KINDS = ["person", "vehicle", "aircraft", "fire"] as const;
 export type Kind = (typeof KINDS)[number];
 
@@ -24,6 +26,7 @@ export interface Region {
   region: number;
   bounds: Area;
   group: Server[];
+  steward: string;
 }
 
 export interface World {
@@ -136,6 +139,8 @@ export interface Entity extends Place {
   tick: number;
   vx_mps: number;
   vy_mps: number;
+  /** As it was ordered, though it may be standing. */
+  planned_speed_mps: number;
   state: "free" | "crossing" | "held" | "refused" | "aboard" | "set_aside";
   to: number | null;
   vehicle: number | null;
@@ -189,6 +194,28 @@ export interface Density {
   loading: number[];
 }
 
+export type ShapeGeometry = Polygon | MultiPolygon | LineString | MultiLineString;
+
+export interface ShapeFeatures {
+  /** The regions that keep shapes and are behind. */
+  stale: { region: number }[];
+  features: {
+    /** Null if the reader has said that it knows it. */
+    geometry: ShapeGeometry | null;
+    properties: Record<string, unknown> & {
+      baton_name: string;
+      baton_class: string | null;
+      baton_agency: string;
+      baton_tick: number;
+    };
+  }[];
+}
+
+export interface Counts {
+  tick: number;
+  counts: { shape: string; shape_agency: string; count: number; stale: boolean }[];
+}
+
 /** Only `baton-lab demo` has this. */
 export interface Demo {
   /** The actions that are going on, and so cannot be started. */
@@ -196,6 +223,8 @@ export interface Demo {
   /** What is being done to the world now. */
   doing: string[];
   finishing: boolean;
+  /** The world is about to stop, and only the audit is left. */
+  over: boolean;
   verdict: { ok: boolean; summary: string } | null;
 }
 

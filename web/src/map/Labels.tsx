@@ -1,4 +1,4 @@
-/** The words on the map, and the hatching of stale regions. They are HTML, so no glyphs are needed. */
+/** The words on the map, and the hatching of stale regions. They are HTML, over the entities. */
 
 import type { FeatureCollection } from "geojson";
 import type { MapLibreMap } from "maplibre-gl";
@@ -67,9 +67,12 @@ function RegionLabel({
   const { leader, lag_ms, voting, closed } = regions[region];
   // A group without a quorum cannot replace a leader that has died, and goes on naming it.
   const isLed = leader && !unreachable.some(({ server }) => server === leader.server);
-  const isOwner = picture.found.value?.entity.region === region;
+  const isOwner = picture.selection.found.value?.entity.region === region;
   const isKnown = condition !== "silent" && lag_ms !== null;
   if (condition === "ok" && closed.length === 0 && place.width < SHORT_LABEL_PX) return null;
+  const choose = () => {
+    picture.chosenRegion.value = region;
+  };
   return (
     <div
       class={`region ${condition === "ok" ? "live" : "stale"} ${isOwner ? "owner" : ""} ${closed.length > 0 ? "closed" : ""}`}
@@ -77,14 +80,19 @@ function RegionLabel({
       data-region={region}
     >
       {place.width >= SHORT_LABEL_PX && (
-        <span class={`tag ${place.width < FULL_LABEL_PX ? "short" : ""}`}>
+        <button
+          type="button"
+          class={`tag ${place.width < FULL_LABEL_PX ? "short" : ""}`}
+          aria-label={`Region ${region}`}
+          onClick={choose}
+        >
           <b>{region}</b>
           {isKnown && isLed && <ServerTag picture={picture} server={leader} />}
           {isKnown && <span class="lag">{lag(lag_ms)}</span>}
           {isKnown && isAtRisk(picture.world, status, region) && (
             <span class="risk">{`${voting}/${group.length}`}</span>
           )}
-        </span>
+        </button>
       )}
       {closed.length > 0 && place.width >= SHORT_LABEL_PX && (
         <span class="closure">{place.width >= FULL_LABEL_PX ? closure(closed) : "closed"}</span>

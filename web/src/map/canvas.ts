@@ -21,11 +21,14 @@ import type { Picture } from "../model/picture";
 import { holdLayers, outlineLayer } from "./borders";
 import { densityLayer } from "./density";
 import { entityLayers } from "./entities";
+import { followSelection } from "./following";
+import { everyFrame } from "./frames";
 import { groundStyle } from "./ground";
+import { drawShapes } from "./shapes";
 import { trailLayer } from "./trails";
 
 /** How near a click must be to an entity. */
-const REACH_PX = 28;
+const REACH_PX = 24;
 const PADDING_PX = 14;
 const ZOOM_MAX = 20;
 /** An entity that was searched for is shown at least this near: a few kilometres across. */
@@ -79,22 +82,41 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
     look();
   }
   map.on("move", look);
-  map.on("click", ({ lngLat }) => {
-    const at = picture.projection.metres(lngLat.toArray());
-    const reachM = REACH_PX * (picture.camera.value?.metresPerPixel ?? 0);
-    picture.selected.value =
-      picture.reckoning.value?.nearest(at, reachM, performance.now()) ?? null;
-  });
+  listenToPointer(map, picture);
+  followSelection(map, picture);
+  drawShapes(map, picture.shapes);
   const stopSteering = picture.destination.subscribe((to) => {
     const zoom = Math.max(map.getZoom(), FOUND_ZOOM);
-    if (to) map.jumpTo({ center: [unwrapped(picture.world, to[0]), to[1]], zoom });
+    if (to?.length === 4) map.fitBounds(to, { padding: 4 * PADDING_PX, animate: false });
+    else if (to) map.jumpTo({ center: [unwrapped(picture.world, to[0]), to[1]], zoom });
   });
   map.on("remove", stopSteering);
-  map.on("dragstart", () => {
-    picture.isFollowing.value = false;
-  });
   animate(map, picture);
   return map;
+}
+
+function listenToPointer(map: MapLibreMap, picture: Picture) {
+  const metres = (at: LngLat) => picture.projection.metres(at.toArray());
+  const entityAt = (at: LngLat) => {
+    const reachM = REACH_PX * (picture.camera.value?.metresPerPixel ?? 0);
+    return picture.reckoning.value?.nearest(metres(at), reachM, performance.now()) ?? null;
+  };
+  map.on("click", ({ lngLat }) => {
+    if (picture.tool.value) picture.tool.value.pick(metres(lngLat));
+    else picture.selection.id.value = entityAt(lngLat);
+  });
+  // Two corners in quick succession are not a wish to zoom.
+  const hasTool = computed(() => picture.tool.value !== null);
+  map.on(
+    "remove",
+    hasTool.subscribe((has) => map.doubleClickZoom[has ? "disable" : "enable"]()),
+  );
+  map.on("mousemove", ({ lngLat }) => {
+    picture.names.pointedAt.value = map.isMoving() ? null : entityAt(lngLat);
+  });
+  map.on("mouseout", () => {
+    picture.names.pointedAt.value = null;
+  });
 }
 
 /**
@@ -119,18 +141,6 @@ export function closeMap(map: MapLibreMap) {
   history.replaceState(null, "", address);
 }
 
-/** Keeps the selected entity in the middle, if the viewer follows it and is not zooming. */
-function keepUp(map: MapLibreMap, picture: Picture) {
-  const reckoning = picture.reckoning.peek();
-  const row = reckoning?.rowOf(picture.selected.peek() ?? -1);
-  if (!picture.isFollowing.peek() || !reckoning || row === undefined || map.isMoving()) return;
-  const positions = reckoning.at(performance.now());
-  const [lon, lat] = picture.projection.degrees([positions.x(row), positions.y(row)]);
-  const { lng: wasLon, lat: wasLat } = map.getCenter();
-  const center: Pair = [unwrapped(picture.world, lon), lat];
-  if (center[0] !== wasLon || lat !== wasLat) map.jumpTo({ center });
-}
-
 function animate(map: MapLibreMap, picture: Picture) {
   // Antialiasing would smooth the edges of what is drawn. It is off because it adds work to every
   // frame, and some displays draw in software. Neither the gain nor the cost was measured. Turn it
@@ -138,32 +148,26 @@ function animate(map: MapLibreMap, picture: Picture) {
   const overlay = new MapLibreOverlay({ deviceProps: { webgl: { antialias: false } } });
   map.addControl(overlay);
   const moving = entityLayers(picture);
+  // Shapes are under it, and must show through.
+  const opacity = computed(() => (picture.shapes.all.value.length > 0 ? 0.4 : 1));
   const density = computed(
-    () => picture.density.value && densityLayer(picture.world, picture.density.value),
+    () =>
+      picture.density.value &&
+      densityLayer(picture.world, picture.density.value).clone({ opacity: opacity.value }),
   );
   const outlines = outlineLayer(picture.world);
   const held = computed(() => holdLayers(picture.world, picture.holds.value));
   const trails = computed(() =>
     picture.playhead
-      ? trailLayer(picture.projection, picture.trails.value, picture.selected.value)
+      ? trailLayer(picture.projection, picture.trails.value, picture.selection.id.value)
       : [],
   );
   let shown: Layer[] = [];
-  let next = 0;
-  const frame = () => {
-    keepUp(map, picture);
-    const layers = [
-      density.value ?? [],
-      outlines,
-      trails.value,
-      moving(performance.now()),
-      held.value,
-    ].flat();
+  const stop = everyFrame((nowMs) => {
+    const layers = [density.value ?? [], outlines, trails.value, moving(nowMs), held.value].flat();
     // Setting them draws them, and density stands still for a second at a time.
     if (layers.some((layer, n) => layer !== shown[n])) overlay.setProps({ layers });
     shown = layers;
-    next = requestAnimationFrame(frame);
-  };
-  frame();
-  map.on("remove", () => cancelAnimationFrame(next));
+  });
+  map.on("remove", stop);
 }

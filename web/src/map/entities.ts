@@ -3,13 +3,12 @@
 import type { Layer } from "@deck.gl/core";
 import { IconLayer, type IconLayerProps, ScatterplotLayer } from "@deck.gl/layers";
 import { computed } from "@preact/signals";
-import { KINDS, type Kind } from "../gateway/types";
 import type { Picture } from "../model/picture";
-import { Flock } from "./flock";
+import { FLOCK_KINDS, Flock, type FlockKind } from "./flock";
 import { drawAtlas, SPRITES, type Sprite } from "./symbols";
 
 interface Look {
-  kind: Kind;
+  kind: FlockKind;
   sprite: Sprite;
   /** Its size on the ground, and the least and the most that it may be on the screen. */
   metres: number;
@@ -31,6 +30,7 @@ const LOOKS: Look[] = [
   { kind: "fire", sprite: "glow", metres: 170, pixels: [14, 130], light: 0.0006 },
   { kind: "person", sprite: "person", metres: 5, pixels: [3, 11] },
   { kind: "fire", sprite: "glow", metres: 26, pixels: [12, 48], light: 0.3 },
+  { kind: "spot fire", sprite: "fire", metres: 30, pixels: [22, 40] },
   { kind: "vehicle", sprite: "vehicle", metres: 17, pixels: [5, 13] },
   { kind: "aircraft", sprite: "aircraft", metres: 70, pixels: [18, 40] },
 ];
@@ -53,7 +53,7 @@ export function entityLayers(picture: Picture): (nowMs: number) => Layer[] {
   } as const;
   const flocks = computed(() => {
     const view = picture.reckoning.value?.view;
-    return view ? KINDS.map((kind) => new Flock(view, kind, picture.conditions.value)) : [];
+    return view ? FLOCK_KINDS.map((kind) => new Flock(view, kind, picture.conditions.value)) : [];
   });
 
   return (nowMs) => {
@@ -64,7 +64,7 @@ export function entityLayers(picture: Picture): (nowMs: number) => Layer[] {
     const draw = ({ kind, sprite, metres, pixels: [least, most], light }: Look, n: number) =>
       new IconLayer({
         id: `entities-${n}`,
-        data: flocks.value[KINDS.indexOf(kind)],
+        data: flocks.value[FLOCK_KINDS.indexOf(kind)],
         ...frame,
         iconAtlas,
         iconMapping: SPRITES,
@@ -72,9 +72,9 @@ export function entityLayers(picture: Picture): (nowMs: number) => Layer[] {
         sizeScale: Math.min(Math.max(metres / camera.metresPerPixel, least), most),
         alphaCutoff: 0,
         updateTriggers: { getPosition: nowMs },
-        ...(light && shining(light, flocks.value[KINDS.indexOf(kind)])),
+        ...(light && shining(light, flocks.value[FLOCK_KINDS.indexOf(kind)])),
       });
-    const row = reckoning.rowOf(picture.selected.value ?? -1);
+    const row = reckoning.rowOf(picture.selection.id.value ?? -1);
     const ring = new ScatterplotLayer<number>({
       id: "selection",
       data: row === undefined ? [] : [row],

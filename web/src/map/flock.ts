@@ -14,12 +14,20 @@ const FEW_SCALE = 2.1;
 const PARKED_SCALE = 0.7;
 const PARKED_ALPHA = 70;
 
+/** Fire with no more than this many burning in its square and the eight around is a spot fire. */
+const SPOT_MAX = 5;
+const SPOT_SQUARE_M = 200;
+
+export const FLOCK_KINDS = [...KINDS, "spot fire"] as const;
+export type FlockKind = (typeof FLOCK_KINDS)[number];
+
 export class Flock {
   readonly length: number;
   readonly attributes;
   private readonly rows: number[] = [];
 
-  constructor(view: View, kind: Kind, conditions: Condition[]) {
+  constructor(view: View, which: FlockKind, conditions: Condition[]) {
+    const kind = which === "spot fire" ? "fire" : which;
     const code = KINDS.indexOf(kind) + 1;
     const heads: number[] = [];
     for (let row = 0; row < view.kind.length; row++) {
@@ -27,6 +35,7 @@ export class Flock {
       this.rows.push(row);
       heads[view.agency[row]] = (heads[view.agency[row]] ?? 0) + 1;
     }
+    if (which === "spot fire") this.rows = isolated(view, this.rows);
     const isFew = (row: number) => kind === "vehicle" && heads[view.agency[row]] <= FEW;
     // The few come last, and so on top.
     this.rows = [...this.rows.filter((row) => !isFew(row)), ...this.rows.filter(isFew)];
@@ -36,7 +45,8 @@ export class Flock {
     const [angles, sizes] = [new Float32Array(this.length), new Float32Array(this.length)];
     this.rows.forEach((row, n) => {
       const isStale = view.state[row] >= STALE || conditions[view.region[row]] !== "ok";
-      colours.set(isStale ? STALE_GREY : liveColour(view, row, kind), 4 * n);
+      // Grey fire would look as if it had gone out. The hatching says that it is stale.
+      colours.set(isStale && kind !== "fire" ? STALE_GREY : liveColour(view, row, kind), 4 * n);
       angles[n] = (Math.atan2(-view.vx[row], view.vy[row]) * 180) / Math.PI;
       const isParked = kind === "vehicle" && view.vx[row] === 0 && view.vy[row] === 0;
       const recedes = isParked && !isFew(row) && view.state[row] === State.free;
@@ -61,6 +71,18 @@ export class Flock {
     // deck.gl uploads an attribute again when its wrapper is new.
     this.attributes.getPosition = { value, size };
   }
+}
+
+function isolated({ x, y }: View, rows: number[]): number[] {
+  const SQUARES_IN_ROW = 2 ** 16;
+  const square = (row: number) =>
+    Math.floor(y[row] / SPOT_SQUARE_M) * SQUARES_IN_ROW + Math.floor(x[row] / SPOT_SQUARE_M);
+  const counts = new Map<number, number>();
+  for (const row of rows) counts.set(square(row), (counts.get(square(row)) ?? 0) + 1);
+  const steps = [-1, 0, 1].flatMap((up) => [-1, 0, 1].map((along) => up * SQUARES_IN_ROW + along));
+  const around = (at: number) => steps.reduce((sum, step) => sum + (counts.get(at + step) ?? 0), 0);
+  const lonely = new Set([...counts.keys()].filter((at) => around(at) <= SPOT_MAX));
+  return rows.filter((row) => lonely.has(square(row)));
 }
 
 function liveColour(view: View, row: number, kind: Kind): Rgb {

@@ -9,7 +9,7 @@ export const FIRE: Rgb = [255, 92, 24];
 export const HELD: Rgb = [255, 209, 64];
 export const CLOSED: Rgb = [255, 150, 40];
 export const LIE: Rgb = [255, 92, 214];
-export const STALE_GREY: Rgb = [104, 114, 126];
+export const STALE_GREY: Rgb = [140, 148, 158];
 
 const AGENCIES: Rgb[] = [
   [228, 236, 245],
@@ -36,6 +36,16 @@ export function css(colour: Rgb): string {
 
 export function agencyCss(world: World, name: string): string {
   return css(agencyColour(world.agencies.indexOf(name)));
+}
+
+const SHAPES = new Map<string, Rgb>([
+  ["perimeter", [255, 64, 48]],
+  ["zone", [72, 214, 190]],
+  ["closure", CLOSED],
+]);
+
+export function shapeColour(shapeClass: string | null): string {
+  return css(SHAPES.get(shapeClass?.toLowerCase() ?? "") ?? [186, 170, 240]);
 }
 
 /** From sparse to dense. */

@@ -15,6 +15,11 @@ export function unwrapped(world: World, lon: number): number {
   return lon - 360 * Math.round((lon - world.bounds.south_west.lon) / 360);
 }
 
+/** Between -180 and 180 again, as all others have it. */
+export function wrapped(lon: number): number {
+  return lon - 360 * Math.round(lon / 360);
+}
+
 export function unwrappedBox(world: World, [west, south, east, north]: Box): Box {
   return [unwrapped(world, west), south, unwrapped(world, east), north];
 }

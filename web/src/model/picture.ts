@@ -1,43 +1,42 @@
 /** All that the page knows and has been asked to show, kept up to date from the gateway. */
 
 import { computed, effect, signal } from "@preact/signals";
-import { getJson, type Poll, poll, Refusal, request } from "../gateway/http";
-import {
-  type Density,
-  type Entity,
-  type Found,
-  KINDS,
-  type Kind,
-  type Status,
-  type World,
-} from "../gateway/types";
+import { getJson, poll, Refusal, request } from "../gateway/http";
+import { type Density, KINDS, type Kind, type Status, type World } from "../gateway/types";
 import { decodeView, type View } from "../gateway/view";
 import { conditions, holds, liars, withLastWord } from "./condition";
 import { fitsAsEntities } from "./detail";
 import { Freshness } from "./freshness";
 import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
-import { isAbsence, justBefore, lastListed } from "./glimpse";
 import { contact, type Incident, incidents } from "./incidents";
+import { Names } from "./names";
 import { atShown, type Cue, Playhead } from "./playhead";
 import { Reckoning } from "./reckoning";
 import { Search } from "./search";
+import { Selection } from "./selection";
+import { Shapes } from "./shapes";
+import { Tallies } from "./tallies";
 import { extended, type Trail } from "./trails";
 
 const STATUS_EVERY_MS = 500;
 const VIEW_EVERY_MS = 250;
 const DENSITY_EVERY_MS = 1000;
-/** Finding an entity costs its region a snapshot, so it is done seldom unless the view shows news. */
-const FOUND_EVERY_MS = 5000;
 const VIEW_LIMIT = 40_000;
 const DENSITY_CELL_PX = 7;
 const DENSITY_CELLS_MAX = 512;
 const LOG_LINES = 100;
-export const HANDOFFS_SHOWN = 5;
 
 export interface Camera {
   /** What is on the screen, in metres. */
   box: Box;
   metresPerPixel: number;
+}
+
+/** What a click on the map is for, while it is not for selecting. */
+export interface Tool {
+  advice: string;
+  pick: (metres: Pair) => void;
+  cancel: () => void;
 }
 
 export class Picture {
@@ -53,12 +52,15 @@ export class Picture {
   // See journal/map.md.
   readonly wantsDensity = signal(false);
   readonly wantsTrails = signal(true);
-  readonly selected = signal<number | null>(null);
-  /** The longitude and latitude that the camera was last sent to. */
-  readonly destination = signal<Pair | null>(null);
-  /** Whether the camera keeps the selected entity in its middle. */
-  readonly isFollowing = signal(false);
+  readonly selection: Selection;
+  readonly chosenRegion = signal<number | null>(null);
+  readonly tool = signal<Tool | null>(null);
+  /** The point or the box, in degrees, that the camera was last sent to. */
+  readonly destination = signal<Pair | Box | null>(null);
   readonly search = new Search();
+  readonly names = new Names();
+  readonly shapes: Shapes;
+  readonly tallies = new Tallies();
 
   readonly status;
   /** The take of a replay for which that was asked. After a jump it is of another time. */
@@ -68,13 +70,7 @@ export class Picture {
   readonly reckoning = signal<Reckoning | null>(null);
   readonly density = signal<Density | null>(null);
   readonly trails = signal<Trail[]>([]);
-  readonly found = signal<Found | null>(null);
   readonly viewProblem = signal<string | null>(null);
-  readonly foundProblem = signal<Error | null>(null);
-  /** The selected entity as it was last seen by other means than a find. */
-  readonly glimpse = signal<Entity | null>(null);
-  /** Why `found` may lack handoffs that the servers have: they are awaited, or cannot be read. */
-  readonly handoffsProblem = signal<string | null>(null);
 
   private readonly statusAge = new Freshness();
   private readonly viewAge = new Freshness();
@@ -98,25 +94,6 @@ export class Picture {
   private readonly loading = computed(() =>
     (this.reckoning.value?.view.loadingRegions ?? this.density.value?.loading ?? []).join(),
   );
-  /** It changes when what was found is of another entity, or of a time that a replay has jumped from. */
-  private readonly subject = computed(
-    () => `${this.selected.value} ${this.playhead?.shown.value.take}`,
-  );
-  /** It changes when the selected entity's owner or state does, or a replay jumps. */
-  private readonly sighting = computed(() => {
-    const [id, reckoning] = [this.selected.value, this.reckoning.value];
-    if (id === null) return null;
-    const row = reckoning?.rowOf(id) ?? -1;
-    return `${id} ${reckoning?.view.region[row]} ${reckoning?.view.state[row]} ${this.playhead?.scene.value} ${this.pace.value}`;
-  });
-  /** About how many seconds of the exercise pass in one, and at least 1. */
-  private readonly pace = computed(() => {
-    const { playhead } = this;
-    const speed = playhead
-      ? playhead.isPlaying.value && playhead.speed.value
-      : this.status.value.clock?.speed;
-    return Math.max(speed || 1, 1);
-  });
   private readonly showsEntities = computed(() => {
     // Density knows nothing of labels.
     if (this.search.viewQuery.value) return true;
@@ -124,8 +101,6 @@ export class Picture {
     return !box || (!this.wantsDensity.value && fitsAsEntities(this.world, this.status.value, box));
   });
 
-  /** The entity to which the camera is to go once a find has said where it is now. */
-  private sought: number | null = null;
   private readonly stops: (() => void)[];
 
   /** `earlier` is a picture of the same world with other servers, whose log goes on. */
@@ -137,6 +112,8 @@ export class Picture {
     this.projection = new Projection(world);
     this.playhead = world.recording ? new Playhead(world, world.recording) : null;
     this.status = signal(status);
+    this.selection = new Selection(this);
+    this.shapes = new Shapes(world);
     const news = incidents(earlier?.status.peek() ?? null, status);
     this.log.value = [...news, ...(earlier?.log.peek() ?? [])].slice(0, LOG_LINES);
     this.stops = [
@@ -144,29 +121,19 @@ export class Picture {
       this.logContact(),
       this.search.follow(this.playhead),
       effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity())),
-      this.subject.subscribe(() => {
-        this.found.value = this.foundProblem.value = this.glimpse.value = null;
-      }),
-      this.selected.subscribe(() => {
-        this.isFollowing.value = false;
-      }),
-      effect(() => this.follow(this.sighting.value)),
+      this.shapes.follow(this.playhead),
+      this.tallies.follow(this.shapes, this.playhead, world.tick_hz),
+      this.selection.follow(),
+      this.names.follow(
+        () => this.reckoning.peek() && (this.screen()?.filter ?? null),
+        this.playhead,
+      ),
     ];
   }
 
   /** It asks for nothing more, and so soon shows everything as stale. */
   close() {
     for (const stop of this.stops) stop();
-  }
-
-  /** Selects an entity that was seen some time ago, and sends the camera after it. */
-  goTo(entity: Entity) {
-    const found = this.found.peek()?.entity;
-    const { lon, lat } = found?.id === entity.id && found.tick > entity.tick ? found : entity;
-    this.sought = this.selected.peek() === entity.id ? null : entity.id;
-    this.selected.value = entity.id;
-    this.glimpse.value = entity;
-    this.destination.value = [lon, lat];
   }
 
   private tell(news: Incident[]) {
@@ -225,7 +192,7 @@ export class Picture {
     const before = isContinued ? this.trails.peek() : [];
     this.trails.value =
       view && this.wantsTrails.peek()
-        ? extended(before, view, view.tick / this.world.tick_hz, this.selected.peek())
+        ? extended(before, view, view.tick / this.world.tick_hz, this.selection.id.peek())
         : [];
   }
 
@@ -241,6 +208,15 @@ export class Picture {
       this.reckoning.value = null;
       this.extendTrails(null, false);
     });
+  }
+
+  /** The part of the world that is on the screen, if any is, and the query for what is drawn there. */
+  private screen(): { camera: Camera; filter: string } | null {
+    const [camera, kinds] = [this.camera.peek(), this.kinds.peek()];
+    const box = camera && overlap(camera.box, boxOf(this.world.bounds));
+    if (!box || box[0] === box[2] || box[1] === box[3] || kinds.length === 0) return null;
+    const parts = [`bbox_m=${box}`, `kind=${kinds}`, this.search.viewQuery.peek()];
+    return { camera: { ...camera, box }, filter: parts.filter(Boolean).join("&") };
   }
 
   /** Keeps asking for the part of the world that is on the screen. `take` gets null if none is. */
@@ -259,16 +235,8 @@ export class Picture {
       everyMs,
       ask: async () => {
         cue = this.playhead?.cue(performance.now());
-        const [camera, kinds] = [this.camera.peek(), this.kinds.peek()];
-        const box = camera && overlap(camera.box, boxOf(this.world.bounds));
-        if (!box || box[0] === box[2] || box[1] === box[3] || kinds.length === 0) return null;
-        const filter = [
-          `bbox_m=${box}`,
-          `kind=${kinds}`,
-          this.search.viewQuery.peek(),
-          cue && `at=${cue.tick}`,
-        ];
-        return ask(filter.filter(Boolean).join("&"), { ...camera, box });
+        const screen = this.screen();
+        return screen && ask(screen.filter + (cue ? `&at=${cue.tick}` : ""), screen.camera);
       },
       take: show,
       fail: (error) => {
@@ -279,61 +247,6 @@ export class Picture {
         this.viewProblem.value = why ?? error.message;
       },
     });
-  }
-
-  /** The entity is asked for by itself, since its handoffs also need the regions that it has left. */
-  private follow(sighting: string | null) {
-    const id = this.selected.peek();
-    if (sighting === null || id === null) return;
-    const find = (handoffs: number) =>
-      getJson<Found>(`v1/entities/${id}?handoffs=${handoffs}${atShown(this.playhead)}`);
-    let stopHandoffs: (() => void) | undefined;
-    const take = (found: Found) => {
-      const before = this.found.peek();
-      const isKnown = before?.entity.hops === found.entity.hops;
-      this.found.value = isKnown ? { ...found, handoffs: before.handoffs } : found;
-      this.foundProblem.value = null;
-      if (this.sought === id) this.destination.value = [found.entity.lon, found.entity.lat];
-      this.sought = null;
-      if (!isKnown) this.handoffsProblem.value = found.entity.hops > 0 ? "Looking for them…" : null;
-      if (this.handoffsProblem.peek()) stopHandoffs ??= poll(handoffs);
-    };
-    const handoffs: Poll<Found> = {
-      everyMs: FOUND_EVERY_MS,
-      ask: async () => {
-        const found = await find(HANDOFFS_SHOWN);
-        if (found.handoffs_problem) throw new Error(found.handoffs_problem);
-        return found;
-      },
-      take: (found) => {
-        this.found.value = found;
-        this.handoffsProblem.value = null;
-        stopHandoffs?.();
-        stopHandoffs = undefined;
-      },
-      fail: (error) => {
-        this.handoffsProblem.value = `They cannot be read now: ${error.message}`;
-      },
-    };
-    const fail = async (error: Error) => {
-      this.foundProblem.value = error;
-      const subject = this.subject.peek();
-      const seen = await this.lookAgain(id, error).catch(() => null);
-      if (seen && subject === this.subject.peek()) this.glimpse.value = seen;
-    };
-    const everyMs = Math.max(FOUND_EVERY_MS / this.pace.peek(), STATUS_EVERY_MS);
-    const stop = poll({ everyMs, ask: () => find(0), take, fail });
-    return () => {
-      stop();
-      stopHandoffs?.();
-    };
-  }
-
-  private async lookAgain(id: number, error: Error): Promise<Entity | null> {
-    const { playhead } = this;
-    if (!isAbsence(error)) return lastListed(id, this.reckoning.peek(), atShown(playhead));
-    const isKnown = this.found.peek() || this.glimpse.peek();
-    return playhead && !isKnown ? justBefore(id, playhead.shown.peek().tick) : null;
   }
 }
 

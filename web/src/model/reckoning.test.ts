@@ -49,6 +49,7 @@ const regions: Region[] = [0, 1].map((region) => ({
   region,
   bounds: { south_west: corner(1000 * region, 0), north_east: corner(1000 * region + 1000, 900) },
   group: [],
+  steward: "fire",
 }));
 
 test("none is drawn inside a region that has yet to accept it", () => {

@@ -16,8 +16,8 @@ export const EASE_MS = 400;
 const JUMP_S = 3;
 /** How fast the estimate of the clocks' offset gives way, if views keep coming later than it. */
 const DRIFT = 0.05;
-/** As shares of a click's reach: an aircraft can be picked from over a crowd. */
-const HANDICAPS = { aircraft: 0, vehicle: 0.3, person: 0.5, fire: 0.5 };
+/** As shares of a click's reach: an aircraft or an engine can be picked from a crowd. */
+const HANDICAPS = { aircraft: 0, vehicle: 0.3, person: 0.9, fire: 0.9 };
 
 export class Reckoning {
   /** This page's clock less the world's, plus the quickest delivery. The clocks need not agree. */
@@ -81,16 +81,21 @@ export class Reckoning {
     return new Positions(this, aheadS, errorLeft);
   }
 
+  /** Where an entity is drawn, if it is in view. */
+  placeOf(id: number | null, nowMs: number): Pair | undefined {
+    const [row, positions] = [this.rowOf(id ?? -1), this.at(nowMs)];
+    return row === undefined ? undefined : [positions.x(row), positions.y(row)];
+  }
+
   /** The id of the entity that is drawn nearest this point, if any is within reach. */
   nearest([x, y]: Pair, reachM: number, nowMs: number): number | null {
     const positions = this.at(nowMs);
-    let [found, nearestM] = [null as number | null, reachM];
+    let [found, nearestM] = [null as number | null, Number.POSITIVE_INFINITY];
     for (const [row, id] of this.view.id.entries()) {
       if (this.view.state[row] === State.aboard || isSetAside(this.view.state[row])) continue;
-      const distanceM =
-        Math.hypot(positions.x(row) - x, positions.y(row) - y) +
-        reachM * HANDICAPS[KINDS[this.view.kind[row] - 1]];
-      if (distanceM < nearestM) [found, nearestM] = [id, distanceM];
+      const distanceM = Math.hypot(positions.x(row) - x, positions.y(row) - y);
+      const countedM = distanceM + reachM * HANDICAPS[KINDS[this.view.kind[row] - 1]];
+      if (distanceM < reachM && countedM < nearestM) [found, nearestM] = [id, countedM];
     }
     return found;
   }

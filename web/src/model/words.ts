@@ -1,6 +1,7 @@
 /** How figures and names are written. */
 
-import type { Clock, Kind, Server, World } from "../gateway/types";
+import type { Clock, Entity, Kind, Server, World } from "../gateway/types";
+import { type Pair, wrapped } from "./geometry";
 
 export const figure = new Intl.NumberFormat("en").format;
 export const roughly = new Intl.NumberFormat("en", {
@@ -53,6 +54,15 @@ export function clockState({ phase, speed }: Clock): string {
 
 export function capitalised(text: string): string {
   return text[0].toUpperCase() + text.slice(1);
+}
+
+export function nameOf({ name, kind, id }: Entity): string {
+  return name ?? `${capitalised(kind)} ${id}`;
+}
+
+/** Latitude first, as it is read out, and to about a metre. */
+export function position([lon, lat]: Pair): string {
+  return `${lat.toFixed(5)}, ${wrapped(lon).toFixed(5)}`;
 }
 
 export const KIND_PLURALS: Record<Kind, string> = {

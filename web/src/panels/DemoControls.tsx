@@ -10,7 +10,13 @@ const ACTIONS: [DemoAction, string][] = [
   ["cut", "Cut the network"],
 ];
 
-export function DemoControls({ first, onFinish }: { first: Demo; onFinish: () => void }) {
+interface Props {
+  first: Demo;
+  canAct: boolean;
+  onFinish: () => void;
+}
+
+export function DemoControls({ first, canAct, onFinish }: Props) {
   const [demo, setDemo] = useState(first);
   const [problem, setProblem] = useState<string | null>(null);
   // Being asked is how the demo knows that someone is still watching.
@@ -41,18 +47,33 @@ export function DemoControls({ first, onFinish }: { first: Demo; onFinish: () =>
     : "Click anything that moves to see who holds it.";
   return (
     <section class="demo">
-      <h2>Try to break it</h2>
-      <div class="buttons">
-        {ACTIONS.map(([action, label]) => button(action, label, demo.busy.includes(action)))}
-        {button("finish", "Finish and audit", false)}
-      </div>
-      {demo.verdict ? (
-        <output class={demo.verdict.ok ? "good" : "bad"}>{demo.verdict.summary}</output>
-      ) : (
-        <output class={demo.doing.length > 0 ? "doing" : "quiet"}>
-          {problem ?? (demo.doing.join(" ") || idle)}
-        </output>
+      <h2>{canAct ? "Try to break it" : "The demo"}</h2>
+      {canAct && (
+        <div class="buttons">
+          {ACTIONS.map(([action, label]) => button(action, label, demo.busy.includes(action)))}
+          {button("finish", "Finish and audit", false)}
+        </div>
       )}
+      <output class={demo.doing.length > 0 ? "doing" : "quiet"}>
+        {problem ?? (demo.doing.join(" ") || idle)}
+      </output>
+      {(demo.over || demo.verdict) && <Verdict verdict={demo.verdict} />}
     </section>
+  );
+}
+
+/** It covers the page, which would otherwise report the stopped servers as a disaster. */
+function Verdict({ verdict }: Pick<Demo, "verdict">) {
+  const [tone, heading] = !verdict
+    ? ["quiet", "Auditing every tick…"]
+    : verdict.ok
+      ? ["good", "The audit passed"]
+      : ["bad", "The audit failed"];
+  return (
+    <div class="verdict" role="alert">
+      <strong class={tone}>{heading}</strong>
+      <p>{verdict?.summary}</p>
+      <small>The demo is over. Its terminal has the whole report.</small>
+    </div>
   );
 }

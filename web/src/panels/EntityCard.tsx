@@ -1,27 +1,30 @@
 /** The entity that was clicked: who commands it, who owns it, and who signed its handoffs. */
 
-import { useEffect, useRef } from "preact/hooks";
 import type { Certificate, Entity, Found, Server } from "../gateway/types";
 import { State } from "../gateway/view";
 import { agencyCss } from "../map/palette";
 import { isAbsence } from "../model/glimpse";
-import { HANDOFFS_SHOWN, type Picture } from "../model/picture";
-import { capitalised, count, exerciseTime, figure } from "../model/words";
+import type { Picture } from "../model/picture";
+import { HANDOFFS_SHOWN } from "../model/selection";
+import { capitalised, count, exerciseTime, figure, nameOf, position } from "../model/words";
+import { Card } from "./Card";
+import { EntityOrders } from "./EntityOrders";
 import { KindSymbol } from "./Legend";
 import { Prose } from "./Prose";
 import { AgencyTag, ServerTag } from "./ServerTag";
 
-export function EntityCard({ picture }: { picture: Picture }) {
-  const [id, found] = [picture.selected.value, picture.found.value];
-  const card = useRef<HTMLElement>(null);
-  // On a narrow screen the panels are below the map. The card grows when the find is answered.
-  useEffect(() => void card.current?.scrollIntoView({ block: "nearest" }), [id, !found]);
+const RIDERS_NAMED = 6;
+
+const carries = ({ kind }: Entity) => kind === "vehicle" || kind === "aircraft";
+
+export function EntityCard({ picture, takesOrders }: { picture: Picture; takesOrders: boolean }) {
+  const { selection } = picture;
+  const [id, found, problem] = [selection.id.value, selection.found.value, selection.problem.value];
   if (id === null) return null;
   const close = () => {
-    picture.selected.value = null;
+    selection.id.value = null;
   };
-  const problem = picture.foundProblem.value;
-  const entity = newest([found?.entity, picture.glimpse.value]);
+  const entity = newest([found?.entity, selection.glimpse.value]);
   const isAbsent = isAbsence(problem);
   const isLive = found && !problem && picture.conditions.value[found.entity.region] === "ok";
   const state =
@@ -29,43 +32,27 @@ export function EntityCard({ picture }: { picture: Picture }) {
     !isAbsent &&
     (waitingSince(picture, entity) ?? { words: doing(entity), tick: entity.tick });
   const absence = isAbsent ? "Not found" : problem ? `Entity ${id}` : "Asking its region…";
-  const { isFollowing } = picture;
-  const toggleFollowing = () => {
-    isFollowing.value = !isFollowing.value;
-  };
-  const hasColour = entity?.kind === "vehicle" || entity?.kind === "aircraft";
-  return (
-    <section class="entity" ref={card}>
-      <div class="name">
-        {entity && (
-          <KindSymbol
-            kind={entity.kind}
-            colour={
-              hasColour ? agencyCss(picture.world, entity.lent_to ?? entity.agency) : undefined
-            }
-          />
-        )}
-        <div>
-          <h3>{entity ? (entity.name ?? capitalised(entity.kind)) : absence}</h3>
-          <p>
-            id {id}
-            {state && ` · ${state.words} at ${exerciseTime(picture.world, state.tick)}`}
-          </p>
-        </div>
-        {entity && !isAbsent && (
-          <button
-            type="button"
-            class="follow"
-            aria-pressed={isFollowing.value}
-            onClick={toggleFollowing}
-          >
-            Follow
-          </button>
-        )}
-        <button type="button" aria-label="Close" onClick={close}>
-          ×
-        </button>
+  const heading = (
+    <>
+      {entity && (
+        <KindSymbol
+          kind={entity.kind}
+          colour={
+            carries(entity) ? agencyCss(picture.world, entity.lent_to ?? entity.agency) : undefined
+          }
+        />
+      )}
+      <div>
+        <h3>{entity ? (entity.name ?? capitalised(entity.kind)) : absence}</h3>
+        <p>
+          id {id}
+          {state && ` · ${state.words} at ${exerciseTime(picture.world, state.tick)}`}
+        </p>
       </div>
+    </>
+  );
+  return (
+    <Card key={id} class="entity" isLoading={!found} {...{ heading, close }}>
       {entity && <Label entity={entity} />}
       {entity && (found || problem) && !isLive && (
         <p class="problem">
@@ -78,9 +65,41 @@ export function EntityCard({ picture }: { picture: Picture }) {
           <Prose text={capitalised(problem.message)} />
         </p>
       )}
+      {entity && !isAbsent && <CameraButtons {...{ picture, entity }} />}
+      {found && !isAbsent && takesOrders && found.commander === picture.world.agency && (
+        <EntityOrders picture={picture} entity={found.entity} />
+      )}
       {found && !isAbsent && <Custody picture={picture} found={found} />}
-    </section>
+    </Card>
   );
+}
+
+function CameraButtons({ picture, entity }: { picture: Picture; entity: Entity }) {
+  const { isFollowed } = picture.selection;
+  const goTo = () => {
+    const drawnAt = picture.reckoning.peek()?.placeOf(entity.id, performance.now());
+    picture.destination.value = picture.projection.degrees(drawnAt ?? [entity.x_m, entity.y_m]);
+  };
+  const toggle = () => {
+    isFollowed.value = !isFollowed.value;
+    if (isFollowed.value) goTo();
+  };
+  return (
+    <div class="controls">
+      <button type="button" onClick={goTo}>
+        Go to
+      </button>
+      <button type="button" class="follow" aria-pressed={isFollowed.value} onClick={toggle}>
+        Follow
+      </button>
+    </div>
+  );
+}
+
+function aboard(riders: Entity[] | null): string {
+  if (!riders) return "not known";
+  const names = riders.slice(0, RIDERS_NAMED).map(nameOf).join(", ");
+  return names ? `${riders.length}: ${names}${riders.length > RIDERS_NAMED ? ", …" : ""}` : "none";
 }
 
 function newest(sightings: (Entity | null | undefined)[]): Entity | undefined {
@@ -139,10 +158,18 @@ function Custody({
   const areGone = handoffs.length < Math.min(entity.hops, HANDOFFS_SHOWN);
   const reachS = Math.round(picture.world.handoff_ticks / picture.world.tick_hz);
   const gone = `The map looks back only ${figure(reachS)} s of the exercise. \`baton custody\` finds older ones in a recording.`;
-  const why = picture.handoffsProblem.value ?? (areGone && gone);
+  const why = picture.selection.handoffsProblem.value ?? (areGone && gone);
   return (
     <>
       <dl>
+        <dt>Position</dt>
+        <dd class="position">{position([entity.lon, entity.lat])}</dd>
+        {carries(entity) && (
+          <>
+            <dt>Riders</dt>
+            <dd class="riders">{aboard(picture.selection.riders.value)}</dd>
+          </>
+        )}
         <dt>Commanded by</dt>
         <dd class="commander">
           <AgencyTag picture={picture} agency={commander} />

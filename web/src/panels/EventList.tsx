@@ -23,7 +23,7 @@ export function EventList({
     const tick = playedAt(picture.world, inject);
     const choose = () => {
       playhead.seek(tick);
-      picture.selected.value = entity ?? null;
+      picture.selection.id.value = entity ?? null;
     };
     return (
       <li key={place} class={tick <= playhead.shown.value.tick ? "past" : "coming"}>

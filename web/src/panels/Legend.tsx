@@ -20,12 +20,15 @@ export function KindSymbol({ kind, colour = css(COLOURS[kind]) }: { kind: Kind; 
 }
 
 export function Legend({ picture }: { picture: Picture }) {
-  const { kinds, wantsDensity } = picture;
+  const { kinds, wantsDensity, names } = picture;
   const toggle = (kind: Kind) => {
     kinds.value = KINDS.filter((other) => kinds.value.includes(other) !== (other === kind));
   };
   const toggleDensity = () => {
     wantsDensity.value = !wantsDensity.value;
+  };
+  const toggleNames = () => {
+    names.areWanted.value = !names.areWanted.value;
   };
   return (
     <footer>
@@ -37,6 +40,7 @@ export function Legend({ picture }: { picture: Picture }) {
           onClick={() => toggle(kind)}
         >
           <KindSymbol kind={kind} /> {capitalised(KIND_PLURALS[kind])}
+          {kinds.value.includes(kind) && <span class="quiet">{inView(picture, kind)}</span>}
         </button>
       ))}
       <button type="button" aria-pressed={wantsDensity.value} onClick={toggleDensity}>
@@ -47,6 +51,9 @@ export function Legend({ picture }: { picture: Picture }) {
         Density
         {picture.density.value && <small>{DENSITY_SCALE.map(figure).join(" to ")} per km²</small>}
       </button>
+      <button type="button" aria-pressed={names.areWanted.value} onClick={toggleNames}>
+        Names
+      </button>
       <span class="key held">Held at a border</span>
       <span class="key closed">Closed, refused</span>
       <span class="key stale">Stale</span>
@@ -55,6 +62,14 @@ export function Legend({ picture }: { picture: Picture }) {
       </output>
     </footer>
   );
+}
+
+/** A sample would give a false figure, so it gives none. */
+function inView({ reckoning }: Picture, kind: Kind): string {
+  const view = reckoning.value?.view;
+  if (!view || view.id.length < view.matched) return "";
+  const code = KINDS.indexOf(kind) + 1;
+  return figure(view.kind.reduce((sum, other) => sum + Number(other === code), 0));
 }
 
 function coverage({ reckoning, density, status, world, search, playhead }: Picture): string {

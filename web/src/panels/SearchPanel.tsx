@@ -3,7 +3,7 @@
 import { type Entity, type EntityFeatures, PRIORITIES } from "../gateway/types";
 import type { Picture } from "../model/picture";
 import type { Field } from "../model/search";
-import { capitalised, figure, regionNames } from "../model/words";
+import { figure, nameOf, regionNames } from "../model/words";
 import { Prose } from "./Prose";
 import { AgencyTag } from "./ServerTag";
 
@@ -59,8 +59,8 @@ export function SearchPanel({ picture }: { picture: Picture }) {
 function Match({ picture, entity }: { picture: Picture; entity: Entity }) {
   return (
     <li>
-      <button type="button" onClick={() => picture.goTo(entity)}>
-        <bdi>{entity.name ?? `${capitalised(entity.kind)} ${entity.id}`}</bdi>
+      <button type="button" onClick={() => picture.selection.goTo(entity)}>
+        <bdi>{nameOf(entity)}</bdi>
         <bdi class="quiet">{entity.type}</bdi>
         {entity.lent_to && <small>lent by {entity.agency} to</small>}
         <AgencyTag picture={picture} agency={entity.lent_to ?? entity.agency} />

@@ -23,7 +23,7 @@ export function LinkAdvice() {
         ? "This link ends when its gateway stops. If that has happened, open the link"
         : "Without TLS the map takes no token. Open the link"}{" "}
       that the gateway printed at its latest start. A display that must outlast restarts needs the
-      gateway’s https address: see docs/map.md.
+      gateway’s https address, followed by /#token= and the view token: see docs/map.md.
     </p>
   );
 }

@@ -67,6 +67,9 @@ pub struct Gateway {
     /// GeoJSON of roads, water and names for the map to draw under the entities: see docs/map.md
     #[arg(long, value_name = "FILE")]
     backdrop: Option<PathBuf>,
+    /// A PMTiles file of vector or raster tiles, as the map's base
+    #[arg(long, value_name = "FILE")]
+    basemap: Option<PathBuf>,
     // The stream puts the entities on TAK devices, a gain that was not measured. It is off because
     // it is one more port, with no place for a token. Turn it on if the exercise uses TAK. See
     // journal/tokens.md.
@@ -168,6 +171,7 @@ impl Gateway {
             allows_plain_tokens: self.allow_plain_tokens,
             web: self.web,
             backdrop: self.backdrop.as_deref().map(backdrop::read).transpose()?,
+            basemap: self.basemap,
             cot: self.cot.map(|listen| Cot {
                 listen,
                 filter: self.cot_filter.unwrap_or_default(),

@@ -5,6 +5,7 @@
 mod backdrop;
 mod shape;
 mod streets;
+mod zones;
 
 use std::{f64::consts::PI, time::Duration};
 
@@ -29,6 +30,8 @@ const POLICE: AgencyId = AgencyId(2);
 const AMBULANCE: AgencyId = AgencyId(3);
 
 const FIRE: Blob = Blob { centre: [2_850.0, 1_850.0], radii: [820.0, 620.0], rough: 0.2 };
+/// How many times as wide the fire is by the end.
+const FIRE_GROWTH: f64 = 1.45;
 const LAKE: Blob = Blob { centre: [430.0, 1_580.0], radii: [300.0, 170.0], rough: 0.25 };
 /// The showground's two halves, on either side of a border, and the gate between them.
 const GROUNDS: [Blob; 2] = [
@@ -162,12 +165,11 @@ impl Town {
 
     /// A front that creeps outwards, thick at its edge and thinning to embers behind.
     fn fire(&mut self, role: Role, count: u32) {
-        const GROWTH: f64 = 1.45;
         for n in 0..count {
             let edge = FIRE.edge(PI * self.rng.random_range(0.93..1.6));
             let depth = 0.6 * self.rng.random::<f64>().powi(6) + 0.03 * self.rng.random::<f64>();
             let [from, to] =
-                [1.0, GROWTH].map(|size| between(FIRE.centre, edge, size * (1.0 - depth)));
+                [1.0, FIRE_GROWTH].map(|size| between(FIRE.centre, edge, size * (1.0 - depth)));
             let speed_mps = distance(from, to) / TOWN_LIFETIME.as_secs_f64();
             self.add(role, n, from, speed_mps, Plan::Goto(self.point(to)), 0.0);
         }

@@ -11,9 +11,9 @@ use super::{Blob, Metres, distance};
 pub(super) type Corner = [i32; 2];
 
 const BLOCK_M: Metres = [75.0, 62.0];
-const LAST: Corner = [40, 31];
-const HIGHWAY_ROW: i32 = 13;
-const HIGHWAY_COLUMN: i32 = 14;
+pub(super) const LAST: Corner = [40, 31];
+pub(super) const HIGHWAY_ROW: i32 = 13;
+pub(super) const HIGHWAY_COLUMN: i32 = 14;
 /// Lanes into the forest, as a corner at each end.
 const LANES: [[Corner; 2]; 4] =
     [[[23, 13], [23, 27]], [[14, 20], [31, 20]], [[31, 5], [31, 20]], [[14, 7], [31, 7]]];

@@ -45,6 +45,10 @@ impl<'a> DemoActions<'a> {
         Self { stage, town, stampedes: 0, stampede_end_us: 0, lies: 0 }
     }
 
+    pub fn town(&self) -> &Town {
+        &self.town
+    }
+
     /// One fault at a time, so that no group ever has more than the f liars that it can bear.
     pub fn busy(&self, schedule: &Schedule) -> Vec<DemoAction> {
         let is_near =

@@ -6,6 +6,7 @@
 
 mod actions;
 mod routes;
+mod surveyor;
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
@@ -24,6 +25,7 @@ use baton_client::Client;
 use baton_gateway::{Gateway, Role, Routes, Server, Settings, Tls, TokenLink, Tokens};
 use baton_setup::Projection;
 use routes::{Board, Conclusion};
+use surveyor::Surveyor;
 
 use super::{Baton, Director, Phase, Progress, Venue, now_us, play};
 use crate::{
@@ -86,6 +88,7 @@ pub fn run_demo(demo: &Demo, stop: &AtomicBool) -> Result<Report> {
         stage,
         board: &board,
         actions: DemoActions::new(stage, town),
+        surveyor: Surveyor::default(),
         stay: demo.stay,
         stop,
         end_us: stage.timed().end_us,
@@ -128,6 +131,7 @@ struct Host<'a> {
     stage: &'a Stage,
     board: &'a Board,
     actions: DemoActions<'a>,
+    surveyor: Surveyor,
     stay: bool,
     stop: &'a AtomicBool,
     end_us: i64,
@@ -150,6 +154,10 @@ impl Host<'_> {
         if !notices.finishing || director.schedule.next_due_us().is_some() {
             // A little ahead, so that the run is never found to be over before the next call.
             self.end_us = self.end_us.max(now_us() + AHEAD_US);
+        }
+        notices.over = now_us() >= self.end_us;
+        if !notices.over {
+            self.surveyor.draw_if_due(self.stage, self.actions.town(), clients)?;
         }
         Ok(self.end_us)
     }

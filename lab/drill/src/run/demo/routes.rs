@@ -25,6 +25,8 @@ pub(super) struct Notices {
     /// A sentence for each thing that is being done to the world.
     pub doing: Vec<String>,
     pub finishing: bool,
+    /// The world is about to stop, and only the audit is left.
+    pub over: bool,
     pub verdict: Option<Conclusion>,
     #[serde(skip)]
     pub asked: Option<DemoAction>,
