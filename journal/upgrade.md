@@ -43,9 +43,53 @@ Eight worlds that the release stored open whole and play on, in about 8 s each. 
 One upgrade of four disks is killed before each of its 112 system calls that write, sync, rename or remove, and is finished by the next run.
 The store's own test does the same with power losses and torn writes.
 
+## Waiting for every disk
+
+Up to format 10, a founding could be signed without f disks of each group, and so undid a change of the clock that only they held (K7).
+
+| option | verdict |
+| --- | --- |
+| Take only worlds that were paused. | A world that was killed could never be opened again. |
+| Wait only if a disk that was read holds a pledge for a later change. | It would wait less often. But it needs format 8's rounds of pledges to be read again, and the file to carry them past a hostile agency. Not built. |
+| Wait for every disk, going by the file's list of those that were read. | Any agency could add a server to that list, or take its schedule out again. |
+| Wait for every server's signature on what its disk holds, unless the signers give it up by name. | Chosen. |
+
+An attestation counts only if the founding's schedule is at least as late as the one that it names. A false one counts as none, so a liar can only get itself given up.
+
+- **An empty folder** may be a disk that is not mounted. It counts only if its own agency gives it up.
+- **A server that the last amendment replaced** still votes until its successor has taken over. It is awaited unless the furthest block is of the newest edition and every newcomer has blocks.
+- **A newcomer with no disk** is attested as never started by the folder that has its key, since a world that was killed just then must open. A signer whose disks have a stamp from it waits all the same.
+
+The old words of promise 212 were "An agency signs only one founding. Up to f servers of a group may come late or never." The second now takes `--give-up`, since it could undo a confirmed change.
+
+## Beginning again
+
+A hostile agency could show two drafts, and leave neither with a quorum (K24). It may complete one in secret, so nobody can simply sign the other. The manual had the agencies delete their marks, which left them open to that secret founding.
+
+The way out is Paxos, with dates for ballots, because the signed record has a date and cannot gain a field. A draft may be begun again at a time T, and is then dated T or later.
+An agency signs a second founding only if T is after the first one's date. A folder that joins notes T before it attests, and from then on refuses any founding dated before T. One that has upgraded a disk does not join.
+Two quorums share an honest signer, so of two signed foundings the second was begun after the first one's date, and every server that was not given up refuses the first.
+
+Joining takes `--begin-again`. Otherwise a hostile agency could send a fresh draft to one agency after the rest had upgraded, and that one would refuse their founding.
+
+## One crate
+
+`crates/upgrade` has the founding's file, the checks, the marks and the command's logic. The server keeps `store/stopped.rs`, which opens a store of any format and logs a founding, since that needs the store's private parts.
+The signed record and its check stay in `protocol/src/clock/founding.rs`, because servers, clients and audits verify it as a world's first entry.
+
+## Tests that changed in format 11
+
+| test | change |
+| --- | --- |
+| `a_founding_that_may_be_signed_has_a_change_that_only_a_late_disk_holds` | It was expected to fail. It now demands that the late disk is awaited, and that its change is taken. |
+| `test_three_agencies_can_upgrade_though_the_fourth_showed_them_different_drafts` | It was expected to fail, and demanded that the third agency sign the other draft, which no rule can allow. The same fault now ends in a running world, though the hostile agency has also completed a draft in secret. |
+| `test_agencies_upgrade_without_one_that_comes_late`, `test_disks_that_a_signed_founding_does_not_cover_are_refused` | Each first sees the refusal, and then adds `--give-up`. |
+| `a_survey_finds_the_schedule_and_a_tick_that_is_only_locked_and_writes_nothing` | It is two tests: what is found stays with the store, and that nothing is written moved with the survey. |
+| `one_that_a_recorder_has_gone_on_with_is_closed_to_other_users` | Removed. It asked the library for what `baton record` does, and `privacy.rs` tests there. |
+
 ## What stays
 
 - Format 8 kept no counter, so nothing shows that a disk is whole, and the upgrade does not vouch for it. A group of four with one server missing halts until its operators do.
-- One hostile agency can jam the founding, by showing different drafts to agencies that do not compare ids. The way out is a branch.
-- The founding's date is the word of whoever raised it last. Signers see it, and refuse one in the future. An early date would shift the times of the last ticks, by at most a lease.
-- A change of the clock that only late disks hold is undone, with a warning. At most f servers of each group can have it.
+- The founding's date is the word of whoever raised it last. Signers see it, and refuse one in the future, or one before the last ticks were due.
+- A change of the clock that only given-up disks hold is undone, with a warning.
+- A founding that was completed in secret and then abandoned still verifies. It can mislead an agency that was given up, or a client that has heard from no honest server.

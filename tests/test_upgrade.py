@@ -8,8 +8,6 @@ import signal
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from conftest import need
 from stored_checks import check_going_on, check_standing, same, switch_on
 from stored_world import contents, unpacked, until
@@ -109,7 +107,10 @@ def test_agencies_upgrade_without_one_that_comes_late(tmp_path):
         agreed = founding_id(world.run("upgrade", early[2], *file))
         untouched = contents(early[0] / "data")
         for folder in early:
-            assert founding_id(world.run("upgrade", folder, *file, "--sign")) == agreed
+            said = refusal(world, folder, *file, "--sign")
+            assert "server 3 (agency-3)" in said and "--give-up 3" in said
+            said = world.run("upgrade", folder, *file, "--sign", "--give-up", 3)
+            assert founding_id(said) == agreed
         assert contents(early[0] / "data") == untouched
         for folder in early:
             said = world.run("upgrade", folder, *file)
@@ -199,7 +200,9 @@ def test_disks_that_a_signed_founding_does_not_cover_are_refused(tmp_path):
         for n in range(4, 8):
             (world.folder / f"data/server-{n}").rename(tmp_path / f"server-{n}")
             (world.folder / f"data/server-{n}").mkdir()
-        world.run("upgrade", world.folder, *file)
+        assert "waits for the disks of server 4" in world.run("upgrade", world.folder, *file)
+        assert "too few disks" in refusal(world, world.folder, *file, "--sign")
+        world.run("upgrade", world.folder, *file, "--give-up", "4,5,6,7")
         world.run("upgrade", world.folder, *file, "--sign")
         before = contents(tmp_path / "server-4")
         said = refusal(world, world.folder, "--server", 4, "--data", tmp_path / "server-4")
@@ -217,17 +220,58 @@ def test_a_founding_that_is_dated_before_its_last_ticks_is_not_signed(tmp_path):
         assert "would get that time" in refusal(world, world.folder, "--founding", file, "--sign")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue K24")
 def test_three_agencies_can_upgrade_though_the_fourth_showed_them_different_drafts(tmp_path):
     with unpacked("format-8/paused", tmp_path) as world:
-        *honest, _hostile = share_out(world)
-        first, second = (["--founding", tmp_path / name] for name in ("first", "second"))
-        for folder, file in itertools.product(honest, (first, second)):
+        *honest, hostile = folders = share_out(world)
+        first, second, new = (["--founding", tmp_path / it] for it in ("first", "second", "new"))
+        for folder, file in itertools.product(folders, (first, second)):
             world.run("upgrade", folder, *file)
         for folder, file in zip(honest, (first, first, second), strict=True):
             world.run("upgrade", folder, *file, "--sign")
-        if world.call("upgrade", honest[2], *first, "--sign").returncode:
-            pytest.fail("neither draft can get a quorum")
+        assert "--begin-again" in refusal(world, honest[2], *first, "--sign")
+        # It completes the first in secret, and then says no more.
+        assert "has been upgraded" in world.run("upgrade", hostile, *first, "--sign")
+        assert "another founding already" in refusal(world, hostile, *new, "--begin-again")
+
+        world.run("upgrade", honest[0], *new, "--begin-again")
+        for folder in honest[1:]:
+            assert "abandons every earlier" in refusal(world, folder, *new)
+            world.run("upgrade", folder, *new, "--begin-again")
+        for folder in honest:
+            assert "we began again" in refusal(world, folder, *first)
+            assert "--give-up 3" in refusal(world, folder, *new, "--sign")
+            world.run("upgrade", folder, *new, "--sign", "--give-up", 3)
+        for folder in honest:
+            assert "has been upgraded" in world.run("upgrade", folder, *new)
+            serve(world, folder)
+        until(lambda: same("clock", world.expected["clock"], world.clock()))
+        check_standing(world, world.expected)
+
+
+def test_an_upgrade_waits_for_each_server_that_may_have_run(tmp_path):
+    # Server 1 is replaced, but still votes. Only server 5's disk shows that it took over from 2.
+    for case, server, awaited in [("mid-amendment", 1, "1"), ("replaced-twice", 5, "2,5")]:
+        with unpacked(f"format-8/{case}", tmp_path / case) as world:
+            shutil.rmtree(world.folder / f"data/server-{server}")
+            before = contents(world.folder)
+            assert f"--give-up {awaited}\n" in refusal(world, world.folder)
+            assert contents(world.folder) == before
+            assert "has been upgraded" in world.run("upgrade", world.folder, "--give-up", awaited)
+
+
+def test_an_upgrade_closes_old_recordings_to_other_users(tmp_path):
+    with unpacked("format-8/paused", tmp_path) as world:
+        folders = [world.recording, shutil.copytree(world.recording, tmp_path / "elsewhere")]
+
+        def modes():
+            return [(it / "entries.bin").stat().st_mode & 0o777 for it in folders]
+
+        world.run("upgrade", world.folder, "--check")
+        assert modes() == [0o644, 0o644]
+        world.run("upgrade", world.folder)
+        assert modes() == [0o600, 0o644]
+        world.run("upgrade", folders[1])
+        assert modes() == [0o600, 0o600]
 
 
 def test_a_draft_for_the_clock_of_format_8_is_refused_by_name(tmp_path):

@@ -25,7 +25,6 @@ pub use node::{Config, Node};
 pub use peer_frame::PeerFrame;
 pub use shell::{Machine, serve};
 pub use store::{
-    Job, Survey, Trust, init, init_late, is_log_file, survey_disk, trust_disk, trust_moved_disk,
-    upgrade_disk,
+    Job, StoppedStore, Trust, init, init_late, is_log_file, trust_disk, trust_moved_disk,
 };
 pub use tuning::{HISTORY_BUDGET, SEGMENT_BYTES, SLOW_SYNC};

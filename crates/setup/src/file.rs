@@ -61,7 +61,7 @@ pub fn text_of(path: &Path, bytes: &[u8]) -> Result<String, FileError> {
 }
 
 /// `None` only if there is no such file. One that cannot be read is an error.
-pub(crate) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+pub fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
     match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         read => read.map(Some).map_err(|error| FileError::new(path, error)),

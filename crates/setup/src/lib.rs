@@ -5,7 +5,6 @@ mod card;
 mod draft;
 mod file;
 mod folder;
-mod founding;
 mod key_file;
 mod link_load;
 mod load;
@@ -21,9 +20,11 @@ mod world_file;
 
 pub use card::*;
 pub use draft::*;
-pub use file::{FileError, NewFile, Readers, make_folder, make_private_folder, read_text, text_of};
+pub use file::{
+    FileError, NewFile, Readers, make_folder, make_private_folder, read_if_there, read_text,
+    text_of,
+};
 pub use folder::*;
-pub use founding::FoundingFile;
 pub use key_file::*;
 pub use link_load::*;
 pub use load::*;

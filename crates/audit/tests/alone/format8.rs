@@ -1,6 +1,6 @@
 //! The one file of a recording of format 8, damaged or cut at each of its bytes, and gone on with.
 
-use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
+use std::{fs, sync::Arc};
 
 use baton_audit::{
     Coverage, Entry, Findings, Recorder, Recording, RecordingProblem, Span, Timeline,
@@ -191,17 +191,4 @@ fn a_copy_that_ends_before_its_bookmark_is_damaged() {
     let copy = &whole[..entries.len()];
     assert!(matches!(audit(copy), Err(RecordingProblem::Damaged(_))));
     assert!(matches!(refusal_to_go_on(copy), RecordingProblem::Damaged(_)));
-}
-
-#[test]
-#[should_panic(expected = "known issue K35")]
-fn one_that_a_recorder_has_gone_on_with_is_closed_to_other_users() {
-    let dir = folder(&finished(Coverage::Passive, &handoff().entries()));
-    let paths = [dir.path().to_owned(), dir.path().join("entries.bin")];
-    for (path, mode) in paths.iter().zip([0o755, 0o644]) {
-        fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
-    }
-    Recorder::resume(&world(), dir.path()).unwrap().0.finish().unwrap();
-    let modes = paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o077);
-    assert!(modes.contains(&0), "known issue K35");
 }

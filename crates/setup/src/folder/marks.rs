@@ -74,12 +74,6 @@ impl WorldFolder {
         key.with_extension(format!("load-signed-for-{:.16}", without_entities(world).id()))
     }
 
-    /// Where one of our agencies keeps the one founding that it has signed.
-    pub fn founding_mark(&self, world: &World, agency: AgencyId) -> PathBuf {
-        let key = self.agency_key_file(&world.edition().agency(agency).name);
-        key.with_extension(format!("founding-signed-for-{:.16}", world.id()))
-    }
-
     pub fn mark_branch(&self, branch: &World) -> Result<(), FileError> {
         file::replace(&self.branch_mark(branch), &[])
     }

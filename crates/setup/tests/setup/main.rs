@@ -1,6 +1,5 @@
 //! The files that describe a world, and where its regions and entities are put.
 
 mod files;
-mod foundings;
 mod loads;
 mod placement;

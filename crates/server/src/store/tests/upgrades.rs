@@ -26,31 +26,36 @@ fn played() -> Rig {
     rig
 }
 
-fn survey(rig: &Rig, disk: &Arc<CachedDisk>) -> Survey {
-    survey_disk(&rig.fixture.world, &rig.fixture.server_keys[0], disk.clone()).unwrap()
+/// It opens a copy, since opening mends the log.
+fn stopped(rig: &Rig, disk: &Arc<CachedDisk>) -> StoppedStore {
+    StoppedStore::open(&rig.fixture.world, &rig.fixture.server_keys[0], disk.after_power_loss())
+        .unwrap()
 }
 
 /// The store does not look into the entry, so any will do.
 fn upgrade(rig: &Rig, disk: &Arc<CachedDisk>) -> Arc<CertifiedEntry> {
     let Fixture { world, server_keys, .. } = &*rig.fixture;
     let founded = rig.fixture.certify_entry(ClockEntry::clone(world.first_entry()));
-    upgrade_disk(world, &server_keys[0], disk.clone(), &founded, at(world, Moment(0))).unwrap();
+    let stopped = StoppedStore::open(world, &server_keys[0], disk.clone()).unwrap();
+    stopped.found(&founded, at(world, Moment(0))).unwrap();
     founded
 }
 
 #[test]
-fn a_survey_finds_the_schedule_and_a_tick_that_is_only_locked_and_writes_nothing() {
+fn a_stopped_store_gives_the_schedule_and_a_tick_that_is_only_locked() {
     let mut rig = older(played());
-    assert_eq!(survey(&rig, &rig.disk).frontier, Some(Frontier::Committed(rig.commit_of(WEST, 2))));
+    let committed = Frontier::Committed(rig.commit_of(WEST, 2));
+    assert_eq!(stopped(&rig, &rig.disk).furthest().unwrap(), Some(committed));
 
     rig.store.append(WEST, &rig.lock(WEST, 3, 0));
     rig.flush();
-    rig.disk.take_crashes();
-    let found = survey(&rig, &rig.disk);
-    assert_eq!(found.frontier, Some(Frontier::Locked(rig.header(WEST, 3), certificate(0))));
-    assert_eq!(found.schedule.unwrap().schedule, **rig.fixture.world.first_schedule());
-    assert_eq!((found.format, found.entry), (Some(format8::FORMAT), None));
-    assert!(rig.disk.take_crashes().is_empty());
+    let mut found = stopped(&rig, &rig.disk);
+    assert_eq!(
+        found.furthest().unwrap(),
+        Some(Frontier::Locked(rig.header(WEST, 3), certificate(0)))
+    );
+    assert_eq!(found.format8_schedule().unwrap().schedule, **rig.fixture.world.first_schedule());
+    assert_eq!((found.format, found.newest_entry()), (Some(format8::FORMAT), None));
 }
 
 #[test]
@@ -61,8 +66,7 @@ fn an_upgrade_is_finished_after_a_power_loss_at_any_write_and_no_server_starts_b
     let crashes = rig.disk.take_crashes();
     let mut unfinished = 0;
     for disk in &crashes {
-        let found = survey(&rig, disk);
-        assert_eq!(found.frontier.unwrap().tick(), Tick(2 * STEP_TICKS));
+        assert_eq!(stopped(&rig, disk).furthest().unwrap().unwrap().tick(), Tick(2 * STEP_TICKS));
         match open(&rig.fixture, disk.clone()) {
             Ok((store, _)) => assert_eq!(store.votes.fence(COUNCIL), Fence::Above(Height(0))),
             Err(ServerError::NotUpgraded(format8::FORMAT)) => unfinished += 1,

@@ -1,20 +1,26 @@
 //! The file in which the agencies of a format-8 world agree on where it stood, and sign that.
 //!
-//! An agency signs only one founding, since two would fork the clock. So the file first goes round
+//! Two foundings would fork the clock, so a signature is hard to take back. So the file first goes round
 //! unsigned, and each agency raises it to what its own disks hold.
 
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use baton_protocol::{
     Act, EditionId, Enacted, Founding, Frontier, Hash, ProofError, RegionId, ScheduleError,
-    ServerId, SignedFounding, Verifier, World, decode, encode, format8,
+    SecretKey, ServerId, SignedFounding, Verifier, World, decode, encode, format8,
 };
+use baton_setup::{FileError, NewFile, Readers, read_if_there};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{FileError, file};
+use crate::{
+    Survey,
+    attestation::{Attestations, Finding},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FoundingFile {
+    /// Files of formats 9 and 10 lack these, and are otherwise the same.
+    attestations: Attestations,
     world: Hash,
     /// All of them up to the founding's edition, since an agency may have missed the last.
     amendments: Vec<Arc<Enacted>>,
@@ -39,19 +45,33 @@ impl FoundingFile {
             founded_us: unix_us,
             lease_s,
         };
-        let (amendments, frontier, locked, surveyed) = Default::default();
+        let (attestations, amendments, frontier, locked, surveyed) = Default::default();
         let signed = SignedFounding::unsigned(founding);
-        Self { world: world.id(), amendments, frontier, locked, surveyed, signed }
+        Self { attestations, world: world.id(), amendments, frontier, locked, surveyed, signed }
+    }
+
+    /// The same for agencies that abandon every founding from before now.
+    pub fn begun_again(world: &World, lease_s: u32, unix_us: i64) -> Self {
+        let mut file = Self::new(world, lease_s, unix_us);
+        file.attestations.begun_again_us = unix_us;
+        file
+    }
+
+    /// When the agencies began again with it, or 0 if they did not.
+    pub fn begun_again_us(&self) -> i64 {
+        self.attestations.begun_again_us
     }
 
     /// Checks every proof in the file, and adds its amendments to the world. Its signatures may be too
     /// few. `None` if there is no such file.
     pub fn read(path: &Path, world: &Arc<World>) -> Result<Option<Self>, FileError> {
         let check = |bytes: Vec<u8>| {
-            let file: Self = decode(&bytes).map_err(|_| "is no founding, or is damaged")?;
+            let as_older = |_| decode(&[&encode(&Attestations::default()), &bytes[..]].concat());
+            let file: Self =
+                decode(&bytes).or_else(as_older).map_err(|_| "is no founding, or is damaged")?;
             file.check(world).map(|()| file)
         };
-        let read = file::read_if_there(path)?.map(check).transpose();
+        let read = read_if_there(path)?.map(check).transpose();
         read.map_err(|problem| FileError::new(path, problem))
     }
 
@@ -61,6 +81,7 @@ impl FoundingFile {
         let is_sound = self.amendments.iter().all(|it| verifier.learn(it.clone()).is_ok())
             && matches!(self.signed.check(world), Ok(()) | Err(ScheduleError::Unsigned { .. }))
             && self.locked.iter().all(|locked| locked.is_true(&mut verifier))
+            && founding.founded_us >= self.begun_again_us()
             && founding.act == self.act(founding.edition)
             && founding.schedule.iter().all(|held| held.check(world).is_ok())
             && self.frontier.iter().all(|frontier| match frontier.verify(&mut verifier) {
@@ -74,7 +95,7 @@ impl FoundingFile {
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        file::replace(path, &encode(self))
+        NewFile::holding(path, Readers::Anyone, &encode(self))?.replace()
     }
 
     pub fn founding(&self) -> &Founding {
@@ -101,23 +122,15 @@ impl FoundingFile {
     }
 
     /// Takes in the world's amendments and what a server's disk holds. It must not be signed yet.
-    pub fn raise(
-        &mut self,
-        world: &World,
-        server: ServerId,
-        schedule: Option<&Arc<format8::SignedSchedule>>,
-        frontier: Option<&Frontier>,
-        locked: Option<&format8::LockedBill>,
-        unix_us: i64,
-    ) {
+    pub fn raise(&mut self, world: &World, server: ServerId, survey: &Survey, unix_us: i64) {
         assert!(self.signed.signatures.count() == 0, "a signed founding is never changed");
         let before = self.founding().clone();
-        let schedule = schedule.filter(|held| self.lacks_schedule(held));
-        let frontier = frontier.filter(|it| it.tick() > before.reached);
+        let schedule = survey.schedule.as_ref().filter(|held| self.lacks_schedule(held));
+        let frontier = survey.frontier.as_ref().filter(|it| it.tick() > before.reached);
         self.surveyed.insert(server);
         self.amendments = world.amendments_after(EditionId::FIRST).cloned().collect();
         self.frontier = frontier.cloned().or(self.frontier.take());
-        self.locked = self.locked.iter().chain(locked).max_by_key(|it| it.rank()).cloned();
+        self.locked = self.locked.iter().chain(&survey.locked).max_by_key(|it| it.rank()).cloned();
         let raised = Founding {
             act: self.act(world.edition().id()),
             edition: world.edition().id(),
@@ -127,8 +140,28 @@ impl FoundingFile {
             ..before
         };
         if raised != *self.founding() {
-            self.signed.founding = Founding { founded_us: unix_us, ..raised };
+            self.signed.founding =
+                Founding { founded_us: unix_us.max(self.begun_again_us()), ..raised };
         }
+    }
+
+    /// Adds a server's word on what its disk holds. That changes nothing which agencies sign.
+    pub fn attest(&mut self, world: &World, server: ServerId, key: &SecretKey, survey: &Survey) {
+        let finding = if survey.is_empty() { Finding::Lost } else { Finding::of(survey) };
+        self.attestations.add(world, server, key, finding);
+    }
+
+    pub fn attest_never_started(&mut self, world: &World, server: ServerId, key: &SecretKey) {
+        self.attestations.add(world, server, key, Finding::NeverStarted);
+    }
+
+    /// The servers whose disks may hold a later change of the clock. `heard` are known to have run.
+    pub fn awaited(&self, world: &World, heard: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
+        let played = self.frontier.as_ref().map_or(EditionId::FIRST, |it| match it {
+            Frontier::Committed(commit) => commit.header.edition,
+            Frontier::Locked(header, _) => header.edition,
+        });
+        self.attestations.awaited(world, self.founding(), played, heard)
     }
 
     pub fn has_surveyed(&self, server: ServerId) -> bool {
@@ -136,7 +169,7 @@ impl FoundingFile {
     }
 
     /// The first region of which more than f disks have yet to be read, with their servers. Those
-    /// could be all that hold its last tick, or the clock's last change.
+    /// could be all that hold its last tick.
     pub fn unsurveyed(&self, world: &World) -> Option<(RegionId, Vec<ServerId>)> {
         let missing = |region| {
             let group = world.edition().group(region).iter().copied();

@@ -1,17 +1,18 @@
 //! What an agency checks before it signs a founding.
 
-use std::sync::Arc;
-
 use anyhow::{Result, bail, ensure};
-use baton_protocol::{AgencyId, Founding, Hashable, LEASE_S_LEAST, Limits, Party, World};
-use baton_setup::{FoundingFile, WorldFolder};
+use baton_console::output::listed;
+use baton_protocol::{Founding, LEASE_S_LEAST, Limits, ServerId, World};
+use baton_setup::wall_time;
 use baton_transport::now;
 
-use super::disks::OwnDisk;
-use crate::{output::listed, view::utc};
+use crate::{
+    FoundingFile,
+    disks::{Disks, server_name},
+};
 
 /// How far the clock of the machine that raised a founding may be ahead of ours.
-const SKEW_US_MAX: i64 = 60_000_000;
+pub const SKEW_US_MAX: i64 = 60_000_000;
 /// How long before its last tick was due a founding may be dated. Blocks are agreed on a little early.
 const EARLY_US_MAX: i64 = 2_000_000;
 
@@ -28,23 +29,37 @@ pub struct Terms {
     /// Let the other regions catch up with one that is over a lease ahead of the clock, or ahead of the founding's date
     #[arg(long)]
     level: bool,
+    // With this a world can be upgraded though a disk is lost, or its agency does not answer. It is off
+    // because that disk may be the only one that holds the clock's last change. Turn it on for a disk
+    // that cannot be had. See journal/upgrade.md.
+    /// Do without these servers' disks, and undo any change of the clock that only they hold. All who sign give it
+    #[arg(long, value_name = "N", value_delimiter = ',')]
+    pub give_up: Vec<ServerId>,
 }
 
-pub fn check(world: &World, file: &FoundingFile, disks: &[OwnDisk], terms: &Terms) -> Result<()> {
+impl Terms {
+    /// The servers whose disks must still be read.
+    pub fn awaited(&self, world: &World, file: &FoundingFile, disks: &Disks) -> Vec<ServerId> {
+        let awaited = file.awaited(world, &disks.heard()).into_iter();
+        awaited.filter(|server| !self.give_up.contains(server)).collect()
+    }
+}
+
+pub fn check(world: &World, file: &FoundingFile, disks: &Disks, terms: &Terms) -> Result<()> {
     let Founding { edition, reached, founded_us, lease_s, .. } = *file.founding();
     if let Some((region, servers)) = file.unsurveyed(world) {
         bail!(
             "too few disks of region {region} have been read: it lacks servers {}, and only {} may be \
-             left out. Run `baton upgrade --founding FILE` where each disk is. An empty folder stands \
-             for a disk that is lost",
+             left out. Run `baton upgrade --founding FILE` where each disk is. For a disk that is lost, its \
+             agency runs that on an empty folder, with --give-up",
             listed(servers),
             world.f()
         );
     }
     let newest = world.edition().id();
     ensure!(edition == newest, "the founding lacks amendment {newest}, which we have");
-    for disk in disks {
-        let name = disk.server.name();
+    for disk in &disks.read {
+        let name = &disk.name;
         ensure!(
             !disk.has_later_schedule(file),
             "{name} has a later change of the clock than the founding"
@@ -53,13 +68,26 @@ pub fn check(world: &World, file: &FoundingFile, disks: &[OwnDisk], terms: &Term
             !disk.survey.locked.iter().any(|locked| file.lacks_bill(locked)),
             "{name} was enacting an amendment that the founding lacks"
         );
-        disk.require_within(file)?;
+        disk.require_within(world, file)?;
     }
+    let awaited = terms.awaited(world, file, disks);
+    ensure!(
+        awaited.is_empty(),
+        "a later change of the clock may be on the disks of {}. Run `baton upgrade --founding FILE` where each \
+         is, with --server and --data if it is outside the world's folder. To do without them, and undo any \
+         change that only they hold, all who sign add --give-up {}",
+        listed(awaited.iter().map(|it| server_name(world, *it))),
+        Vec::from_iter(awaited.iter().chain(&terms.give_up).map(ServerId::to_string)).join(",")
+    );
     ensure!(
         lease_s == terms.lease_s,
         "the founding's lease is {lease_s} s: to agree, add --lease-s {lease_s}"
     );
-    ensure!(founded_us <= now().unix_us + SKEW_US_MAX, "the founding is dated {}", utc(founded_us));
+    ensure!(
+        founded_us <= now().unix_us + SKEW_US_MAX,
+        "the founding is dated {}",
+        wall_time(founded_us)
+    );
     let agreed = file.founding().agreed(world);
     let due = agreed.tick_at(founded_us);
     // The ticks that were not due at the founding's date all get that date as their time.
@@ -68,7 +96,7 @@ pub fn check(world: &World, file: &FoundingFile, disks: &[OwnDisk], terms: &Term
             || terms.level,
         "the founding is dated {}, when only tick {due} was due, so the ticks from there to {reached} would \
          get that time. Add --level if a region had really run ahead, or else make the file anew",
-        utc(founded_us)
+        wall_time(founded_us)
     );
     let lead_s = reached.since(due) / world.tick_hz();
     ensure!(
@@ -77,30 +105,4 @@ pub fn check(world: &World, file: &FoundingFile, disks: &[OwnDisk], terms: &Term
          --level to have every region play up to there, or make a new world from tick {due} with `baton branch`"
     );
     Ok(())
-}
-
-/// Adds an agency's signature, unless it has signed another founding. `is_founded` says that one of our
-/// disks has a founding, which the agency may not have signed.
-pub fn sign(
-    world: &Arc<World>,
-    folder: &WorldFolder,
-    agency: AgencyId,
-    file: &mut FoundingFile,
-    is_founded: bool,
-) -> Result<()> {
-    let mark = folder.founding_mark(world, agency);
-    match FoundingFile::read(&mark, world)? {
-        Some(signed) => ensure!(
-            signed.founding() == file.founding(),
-            "{} has signed another founding, {:.16}, and signs only one. A copy is {}",
-            world.edition().agency(agency).name,
-            signed.founding().hash(),
-            mark.display()
-        ),
-        None => ensure!(
-            !is_founded,
-            "the world has been founded already: give --founding the file that was signed, without --sign"
-        ),
-    }
-    Ok(file.signed.sign(world, &folder.read_key(world, Party::Agency(agency))?)?)
 }

@@ -1,0 +1,2 @@
+mod foundings;
+mod surveys;
