@@ -56,4 +56,4 @@ The agencies may name only one agency's recorders for a region. That agency can 
 | A recorder that stops before the first tick is warned of, and the end of one outlasts the servers' crash. | The same, with a short hold in place of a small budget. |
 | `record --until` exits with 0 for a recording that begins late (two tests). | It exits with 3, and with 0 once `--from` says so. |
 
-The consortium's tests approve their recorders first.
+The consortium's tests, the director's guide and the witness approve their recorders first. The longest message of the council may be longer by the list of recorders.

@@ -74,7 +74,7 @@ impl OwnServer {
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct HistoryBudget {
-    /// Keep old ticks, for recorders that are behind, until a server's disk holds this much
+    /// Keep old ticks until a server's disk holds this much. What named recorders lack is kept anyway
     #[arg(long, env = "BATON_HISTORY_MIB", value_name = "MIB")]
     #[arg(default_value_t = (baton_server::HISTORY_BUDGET >> 20) as u32)]
     pub history_mib: u32,

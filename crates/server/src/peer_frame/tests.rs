@@ -23,7 +23,7 @@ fn each_kind_of_message_may_be_as_long_as_the_longest_honest_one_and_little_more
     for (kind, longest) in [
         (Vote, spare),
         (Outline, 34 * CREW_INPUTS_MAX + BILL_BYTES_MAX + spare),
-        (Council, BILL_BYTES_MAX + spare),
+        (Council, BILL_BYTES_MAX + RECORDERS_BYTES_MAX + CONVICTIONS_BYTES_MAX + spare),
         (Want, names + spare),
         (Commands, COMMANDS_BYTES_MAX + spare),
         (Wanted, COMMANDS_BYTES_MAX + spare),

@@ -32,6 +32,10 @@ impl CheckpointQueue {
         self.failed.extend(self.waiting.drain(..));
     }
 
+    pub fn retry_failed(&mut self) {
+        self.waiting.extend(std::mem::take(&mut self.failed));
+    }
+
     /// Those that may yet come, which the servers should keep meanwhile.
     pub fn awaited(&self) -> impl Iterator<Item = (RegionId, Tick)> {
         self.waiting.iter().chain(&self.under_way).copied()
@@ -72,6 +76,8 @@ fn regions_take_turns_and_leave_the_link_to_those_that_have_not_begun() {
     queue.on_done((RegionId(8), Tick(2)), false);
     assert_eq!(queue.awaited().count(), 3);
     assert_eq!(Vec::from_iter(queue.lacking().iter().map(|it| it.0.0)), [0, 6, 7, 8]);
+    queue.retry_failed();
+    assert_eq!(asked(&mut queue, false), [(8, 2)]);
 }
 
 #[test]

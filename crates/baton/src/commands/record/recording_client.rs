@@ -219,9 +219,9 @@ impl RecordingClient {
 
     fn mind_name(&mut self) -> Result<()> {
         let Some(naming) = &mut self.naming else { return Ok(()) };
-        if self.is_over && self.checkpoints.is_empty() {
-            naming.give_up(&mut self.session);
-        } else if let Err(why) = naming.seek(&mut self.session, self.until) {
+        if !self.is_over
+            && let Err(why) = naming.seek(&mut self.session, self.until)
+        {
             self.failure.get_or_insert(why);
         }
         match naming.name().filter(|it| self.place_file.place.name.as_deref() != Some(it)) {
@@ -300,6 +300,11 @@ impl RecordingClient {
         self.requests.keys().for_each(|ticket| self.session.unsubscribe(*ticket));
         if self.is_over {
             self.await_checkpoints(stopping)?;
+            // One that we asked for at once may not have been written yet.
+            if self.session.reach_council(now()).is_ok() {
+                self.checkpoints.retry_failed();
+                self.await_checkpoints(stopping)?;
+            }
             self.recorder.sync()?;
             self.give_up_name(stopping)?;
         }
@@ -320,6 +325,7 @@ impl RecordingClient {
                 );
                 break;
             }
+            self.naming.iter_mut().for_each(|it| it.give_up(&mut self.session));
             self.turn()?;
         }
         Ok(())
