@@ -93,8 +93,13 @@ def test_python_starts_speeds_pauses_steps_and_resumes_and_both_times_are_right(
         return json.loads(findings)["ticks_checked"] >= last
 
     eventually(is_recorded, "the recording")
-    world.run("export", "kept", "all.parquet", "--to", last)
-    query = f"select distinct tick, exercise_s, epoch_ms(time) from '{world.folder}/all.parquet'"
+    exported = json.loads(world.run("export", "kept", "all.parquet", "--to", last, "--json"))
+    table, proven = f"'{world.folder}/all.parquet'", exported["times_proven_until"]
+    query = (
+        f"select distinct tick > {proven}, time is null, estimated_time is not null from {table}"
+    )
+    assert set(duckdb.sql(query).fetchall()) <= {(False, False, False), (True, True, True)}
+    query = f"select distinct tick, exercise_s, epoch_ms(ifnull(time, estimated_time)) from {table}"
     rows = duckdb.sql(query).fetchall()
     assert {paused.tick, stepped.tick, last} <= {tick for tick, _, _ in rows}
     for tick, exercise_s, unix_ms in rows:
