@@ -57,3 +57,25 @@ The agencies may name only one agency's recorders for a region. That agency can 
 | `record --until` exits with 0 for a recording that begins late (two tests). | It exits with 3, and with 0 once `--from` says so. |
 
 The consortium's tests, the director's guide and the witness approve their recorders first. The longest message of the council may be longer by the list of recorders.
+
+## A second reader
+
+Each test in the table is as strict as the old one, or stricter, since it asks for the ticks where the old one asked for a warning. The one exception is the disk that fetched no more than its budget, which the rule itself gives up.
+The new words of P7, 29 and 63 allow the hold and nothing else. But the product went further in two ways: [R1207](bugs/R1207-a-full-list-kept-out-the-votes-to-drop.md), and [R1208](bugs/R1208-a-region-that-is-called-halted-fills-its-disks.md), which is open.
+Promise 224 had said "A new disk fetches only the last `keep_ticks`".
+
+These ran on real processes, mostly at ten times real time, with no history budget. An unnamed probe showed that such servers do trim.
+
+| run | result |
+| --- | --- |
+| The recorder is killed. Then a pause, a kill of all servers, a wipe of each disk in turn, a hold, an outage, and a resume while held. | No gap in 9,784 ticks. |
+| It is killed. Then a region is relocated, a server replaced, and its agency rekeyed. | No gap in 13,094 ticks. |
+| It is killed twelve times, 0.3 to 2.2 s after each start. | No gap. No power cut was tried. |
+| One share is dead beside another agency's whole recorder, and that agency is expelled. | The world ran, was then held, and went on with the share. No gap. |
+| A group is down for twice the hold. | The rest ran on, and neither recorder has a gap. |
+| A world and a recording of format 10 go on. A branch. The service's command line. A killed recording's times. One that others can read. | As the manual says, but for R1204. |
+| A folder is restored from a backup. | It marks a gap and exits with 3. The manual had said that this could not happen. |
+| Agencies in separate folders start the clock, and approve a recorder only after the servers have trimmed. | A gap from its first run to its second. The manual had that order, and now names recorders first. |
+| A catch-up, a ninth name, a copy's end, a huge hold, and a recorder that is cut off from one group. | R1200, R1201, R1203, R1205, R1206 and R1208. |
+
+No liar sat on the council in these runs, so that rests on the tests in made-up time.

@@ -70,6 +70,7 @@ open at format 10.
 - [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s
 - [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
+- [R1208](R1208-a-region-that-is-called-halted-fills-its-disks.md): A running region that its recorders call halted fills its servers' disks
 - [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
 
@@ -806,6 +807,14 @@ open at format 10.
 - [R1004](R1004-a-lapsed-proof-was-not-shown.md): The audit's text left out a proof that had lapsed
 - [R1020](R1020-joined-recordings-lose-their-times.md): Recordings of format 9 lost their wall times when read together
 - [R1021](R1021-an-archived-recorder-ignores-the-keeper.md): A recorder whose parts were archived left a gap that one server could fill
+- [R1200](R1200-a-catch-up-passed-the-hold.md): A catch-up passed the hold
+- [R1201](R1201-a-late-world-was-blamed-on-its-recorder.md): A world that was behind the clock was blamed on its recorder
+- [R1202](R1202-a-second-recorder-had-no-hold-in-a-late-region.md): A second recorder had no hold in a region that was far behind
+- [R1203](R1203-a-recorder-ran-with-no-name-and-did-not-say-so.md): A recorder ran with no name, and did not say so
+- [R1204](R1204-until-exited-with-0-though-ticks-were-missing.md): `record --until` exited with 0 though ticks were missing
+- [R1205](R1205-ending-a-copy-dropped-the-running-recorder.md): Ending a copy dropped the running recorder
+- [R1206](R1206-a-hold-was-approved-unseen.md): A hold was approved unseen
+- [R1207](R1207-a-full-list-kept-out-the-votes-to-drop.md): A full list of recorders kept out the votes to drop one
 - [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
 - [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client

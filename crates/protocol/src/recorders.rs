@@ -22,6 +22,8 @@ use crate::{AgencyId, Edition, Height, RegionId, Tick, World, encoded_len};
 
 /// The longest list of recorders, encoded, and the most that one agenda's filings take.
 pub const RECORDERS_BYTES_MAX: usize = 128 << 10;
+/// The part of that which only votes to drop may take, so that nobody keeps those out by filling the list.
+const BYTES_FOR_DROPS: usize = RECORDERS_BYTES_MAX / 8;
 /// How many of an agency's recorders may wait for consent at once.
 pub const UNNAMED_RECORDERS_MAX: usize = 8;
 /// Operators are warned once a recorder has used up one part in so many of its hold.
@@ -76,7 +78,11 @@ impl Recorders {
         for signed in filings {
             let mut tried = next.clone();
             tried.take(edition, (height, reached), signed);
-            if encoded_len(&tried) <= RECORDERS_BYTES_MAX {
+            let room = match signed.filing {
+                Filing::Drop(_) => RECORDERS_BYTES_MAX,
+                _ => encoded_len(&next).max(RECORDERS_BYTES_MAX - BYTES_FOR_DROPS),
+            };
+            if encoded_len(&tried) <= room {
                 next = tried;
             }
         }
@@ -118,7 +124,11 @@ impl Recorders {
                     self.dropped_at.insert(self.listed.remove(index).terms.agency, height);
                 }
             }
-            Filing::Receipt(_, progress) if is_own && listed.named_at.is_some() => {
+            Filing::Receipt(_, progress)
+                if is_own
+                    && listed.named_at.is_some()
+                    && progress.halted.keys().all(|it| listed.terms.regions.contains(*it)) =>
+            {
                 listed.progress = Some(listed.progress.as_ref().unwrap_or(progress).join(progress));
             }
             Filing::Receipt(..) => {}
@@ -137,7 +147,7 @@ impl Recorders {
         self.named().filter(move |it| it.terms.regions.contains(region))
     }
 
-    /// R3: servers keep the region's ticks after this one, when the world has reached that one.
+    /// R3: servers keep the region's ticks after this one, when it has reached that one.
     pub fn kept_after(&self, world: &World, region: RegionId, reached: Tick) -> Option<Tick> {
         let has = |it: &ListedRecorder| Some(it.progress.as_ref()?.of(region));
         let recorded = self.of(region).filter_map(has).max();
@@ -160,6 +170,16 @@ impl Recorders {
     pub(crate) fn will_hold(&self, world: &World, reached: Tick) -> bool {
         let is_at_risk = |it: &ListedRecorder| it.is_at_risk(world, reached);
         world.region_ids().any(|region| self.of(region).map(is_at_risk).min() == Some(true))
+    }
+
+    /// Whether a region that has played this tick is far beyond all its recorders. If they call it halted,
+    /// the world is not held for them, and its servers keep ever more.
+    pub fn have_missed(&self, world: &World, region: RegionId, played: Tick) -> bool {
+        let has_missed = |it: &ListedRecorder| {
+            let has = it.named_at.max(it.progress.as_ref().map(|it| it.of(region)));
+            played.since(has.unwrap_or_default()) > it.terms.hold_ticks(world) / WARNED_AT_ONE_IN
+        };
+        self.of(region).map(has_missed).min() == Some(true)
     }
 }
 

@@ -74,7 +74,13 @@ impl Recorder {
         let newest = spans.values().map(|span| span.end).fold(world.first_tick(), Tick::max);
         // Damage in old notes must not keep new ticks from being recorded.
         let notes = super::read_notes(&catalogue).unwrap_or_default();
-        let gaps_of = |region| gaps(&catalogue, &[region], &notes).len();
+        let gaps_of = |region| match catalogue.sources(region) {
+            // Its blocks have all gone to an archive, so only the marks are left to tell.
+            [] => (notes.iter())
+                .filter(|it| matches!(it, Entry::Gap { region: marked, .. } if *marked == region))
+                .count(),
+            _ => gaps(&catalogue, &[region], &notes).len(),
+        };
         let earlier_gaps = world.region_ids().map(gaps_of).sum();
         Ok((
             Self { earlier_gaps, ..Self::begin(world, dir, lock, Coverage::Passive, newest)? },

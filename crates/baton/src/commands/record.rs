@@ -23,6 +23,7 @@ use baton_audit::{Coverage, Recorder, Span, Spans, is_recording};
 use baton_protocol::{Agency, Party, RegionId, SecretKey, Tick, World};
 use baton_setup::WorldFolder;
 use metrics::Metrics;
+pub use naming::HOLD_S;
 use naming::{Application, Naming};
 use outcome::Recorded;
 use place_file::{Place, PlaceFile};

@@ -11,6 +11,7 @@ use baton_client::Client;
 use baton_console::OutcomeUnknown;
 use baton_protocol::{Filing, ListedRecorder, Recorders};
 
+use super::record::HOLD_S;
 use crate::{
     connection::{Connection, agency_named},
     output::{Output, remark},
@@ -45,6 +46,9 @@ enum Step {
     Approve {
         #[arg(value_name = "AGENCY/NAME")]
         recorder: String,
+        /// The longest hold to consent to. Your servers need room for that much of the exercise
+        #[arg(long, value_name = "SECONDS", default_value_t = HOLD_S)]
+        hold: u32,
     },
     /// Stop keeping ticks for a recorder. That takes its own agency, or as many as it takes to name it
     Drop {
@@ -58,8 +62,14 @@ impl RecordersCommand {
         let client = self.connection.open()?;
         client.await_council(self.connection.timeout)?;
         match &self.step {
-            Some(Step::Approve { recorder }) => {
+            Some(Step::Approve { recorder, hold }) => {
                 let terms = find(&client, recorder)?.terms;
+                ensure!(
+                    terms.hold_s <= *hold,
+                    "{recorder} would have the servers keep up to {0} s of the exercise. If yours \
+                     have room for that, add `--hold {0}`",
+                    terms.hold_s
+                );
                 let listed = self.file(&client, Filing::Name(terms))?;
                 listed.with_context(|| format!("{recorder} has just been dropped"))?;
             }

@@ -96,7 +96,7 @@ impl fmt::Display for RecorderView {
             None => write!(f, "is not named yet. {}", self.how_to_approve())?,
         }
         if !self.halted_regions.is_empty() {
-            write!(f, " It gets no ticks from regions {}.", listed(&self.halted_regions))?;
+            write!(f, " It waits for regions {}.", listed(&self.halted_regions))?;
         }
         if !self.would_drop.is_empty() {
             write!(f, " It would be dropped by {}.", listed(&self.would_drop))?;
@@ -105,13 +105,15 @@ impl fmt::Display for RecorderView {
     }
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub struct RecordersView {
     recorders: Vec<RecorderView>,
     recorders_at_risk: Vec<RecorderView>,
     /// The tick at which the world is or will be held, if all the recorders of some region are at risk.
     held_at: Option<Tick>,
     held: bool,
+    /// The regions that play on far beyond all their recorders, though the world is not held for those.
+    unrecorded_regions: Vec<RegionId>,
 }
 
 impl RecordersView {
@@ -123,12 +125,28 @@ impl RecordersView {
             recorders,
             held_at,
             held: held_at.is_some_and(|tick| tick <= tick_due),
+            unrecorded_regions: Vec::new(),
         }
+    }
+
+    /// Compares the recorders' word with the tick that each region has played.
+    pub fn with_regions(
+        self,
+        world: &World,
+        entry: &ClockEntry,
+        played: impl Iterator<Item = (RegionId, Tick)>,
+    ) -> Self {
+        let missed = played.filter(|(region, tick)| {
+            self.held_at.is_none() && entry.annex.recorders.have_missed(world, *region, *tick)
+        });
+        Self { unrecorded_regions: missed.map(|it| it.0).collect(), ..self }
     }
 
     /// Whether this agency should act. Another's recorder is its own affair, until it would hold the world.
     pub fn concern(&self, agency: AgencyId) -> bool {
-        self.held_at.is_some() || self.recorders_at_risk.iter().any(|it| it.owner == agency)
+        self.held_at.is_some()
+            || !self.unrecorded_regions.is_empty()
+            || self.recorders_at_risk.iter().any(|it| it.owner == agency)
     }
 
     /// Nothing, unless some recorder is far behind.
@@ -140,7 +158,15 @@ impl RecordersView {
             ),
             false => format!("WILL BE HELD: the world stops at tick {tick}, unless such a recorder catches up."),
         });
-        let lines = self.recorders_at_risk.iter().map(RecorderView::warning).chain(hold);
+        let unrecorded = (!self.unrecorded_regions.is_empty()).then(|| {
+            format!(
+                "UNRECORDED: no recorder gets the ticks of regions {}, so their servers' disks are filling.\n  \
+                 See `baton recorders`, and mend their links, or name another recorder.",
+                listed(&self.unrecorded_regions)
+            )
+        });
+        let at_risk = self.recorders_at_risk.iter().map(RecorderView::warning);
+        let lines = at_risk.chain(hold).chain(unrecorded);
         lines.map(|line| format!("\n{line}\n")).collect()
     }
 }

@@ -321,3 +321,44 @@ fn ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap() {
     assert_eq!(shell.json("audit archive --with kept")["gaps"], json!([]));
     shell.is_unknown("record too-late --until 20", "no longer have tick 20");
 }
+
+#[test]
+fn a_long_hold_is_not_approved_unseen_and_a_name_that_cannot_be_listed_is_an_error() {
+    let (shell, _up) = forgetful_world(None);
+    fs::create_dir(shell.path("alone")).unwrap();
+    fs::copy(shell.path("world.toml"), shell.path("alone/world.toml")).unwrap();
+    let record = |n| format!("record n{n} --hold 86400 --world alone --key keys/agency-0.key");
+    (0..8).for_each(|n| shell.fails(&record(n), "have yet to name this recorder"));
+    shell.fails(&record(8), "no room for another recorder");
+    shell.fails("recorders approve agency-0/n0", "add `--hold 86400`");
+    shell.ok("recorders approve agency-0/n0 --hold 86400");
+}
+
+#[test]
+fn ending_an_old_copy_leaves_the_name_to_the_recorder_that_has_gone_on() {
+    let (shell, _up) = without_its_recorder(None, "");
+    fs::create_dir(shell.path("copy")).unwrap();
+    for file in fs::read_dir(shell.path("kept")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), shell.path("copy").join(file.file_name())).unwrap();
+    }
+    let copied = shell.json("audit copy")["ticks_checked"].as_u64().unwrap();
+    let recorder = shell.start("record kept");
+    let signed = || shell.json("recorders")["recorders"][0]["tick"].as_u64();
+    eventually(|| {
+        // A change of the clock brings the council's next entry forward.
+        shell.ok("clock speed 10");
+        (signed()? > copied).then_some(())
+    });
+    shell.ok("record copy --until 20");
+    assert!(signed().is_some() && recorder.end("TERM").success());
+}
+
+#[test]
+fn a_region_that_is_added_to_a_recording_late_does_not_count_as_whole() {
+    let shell = owing_few_ticks("--grid 2x1");
+    let _up = shell.up(".");
+    shell.ok("clock start --speed 10");
+    shell.ok("record kept --regions 0 --until 700");
+    shell.ok("record kept --from 600 --until 720");
+    shell.is_unknown("record kept --until 720", "it begins only at tick");
+}

@@ -264,6 +264,10 @@ impl ClockEntry {
         stop: Option<Tick>,
     ) -> Result<Self, ScheduleError> {
         if change == ClockChange::CatchUp {
+            // The missed ticks would all count as reached, however far beyond the hold.
+            if self.held_at(world).is_some_and(|tick| tick <= self.reached) {
+                return Err(ScheduleError::Held);
+            }
             let schedule = self.schedule.changed(change, at_us)?;
             return Ok(Self { schedule, catch_up_us: at_us, ..self.clone() });
         }
@@ -333,11 +337,11 @@ impl ClockEntry {
     }
 
     /// The tick at which the world is held, unless its recorders get further. One that keeps up costs
-    /// no part of the lease, however fast the clock runs, and none takes back a tick that was leased.
+    /// no part of the lease, however fast the clock runs, and none takes back a tick that may be played.
     fn recorders_limit(&self, world: &World) -> Option<Tick> {
         let lease_ticks = self.full_lease(world).since(self.schedule.tick_at(self.time_us));
         let limit = self.annex.recorders.limit(world, lease_ticks)?;
-        Some(limit.max(self.leased).max(self.level_max))
+        Some(limit.max(self.leased).max(self.level_max).max(self.reached))
     }
 
     /// That tick, once operators should be warned of it.

@@ -11,7 +11,7 @@ pub struct RecorderProgress {
     /// It has this tick of all its regions but the halted ones.
     pub tick: Tick,
     /// The regions that have no later tick to give it. They are listed apart, so that a group that is
-    /// down does not hold the rest of the world.
+    /// down, or far behind the clock, does not hold the rest of the world.
     pub halted: BTreeMap<RegionId, Tick>,
 }
 

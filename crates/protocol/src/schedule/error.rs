@@ -39,4 +39,6 @@ pub enum ScheduleError {
     NotInterrupted,
     #[error("too many changes are planned already")]
     TooManyPlans,
+    #[error("the world is held for its recorders: see `baton recorders`")]
+    Held,
 }

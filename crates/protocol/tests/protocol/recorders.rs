@@ -234,3 +234,85 @@ fn an_expelled_agencys_recorder_is_dropped_and_it_can_file_no_more() {
     log.enter(0, Vec::new());
     assert_eq!((log.named(), verifier.filing(&receipt)), (0, Err(ProofError::BadSignature)));
 }
+
+#[test]
+fn a_catch_up_does_not_pass_a_hold_and_what_it_lets_be_played_is_leased() {
+    for (stop, refusal) in [(2 * HOUR, Some(ScheduleError::Held)), (HOUR / 2, None)] {
+        let mut log = Log::new();
+        log.name(0, &[WEST]);
+        log.play(stop, &[]);
+        let (world, at_us) = (&log.fixture.world, log.entry.schedule.due_us(Tick(8 * HOUR)));
+        let change = ClockChange::CatchUp;
+        let motion = ClockMotion { number: 1, change, at_us, follows_outage: true };
+        let motion = Some(log.fixture.agree(motion));
+        let agenda = Agenda { time_us: at_us - 1_000_000, motion, ..Agenda::default() };
+        let decided = log.entry.next(world, &agenda);
+        assert_eq!(decided.decision.unwrap().refusal, refusal);
+        log.entry = decided.next(world, &Agenda { time_us: at_us, ..Agenda::default() });
+        let end = if refusal.is_some() { HOUR } else { 8 * HOUR };
+        assert_eq!((log.entry.reached.0, log.entry.leased.0, log.held_at()), (end, end, Some(end)));
+    }
+}
+
+#[test]
+fn a_region_that_plays_on_while_all_its_recorders_call_it_halted_is_known_of() {
+    let mut log = Log::new();
+    let id = log.name(0, &[WEST, EAST]).id();
+    let progress = RecorderProgress { tick: Tick(HOUR), halted: [(EAST, Tick(70))].into() };
+    log.file(Filing::Receipt(id, progress), &[0]);
+    let is_missed = |log: &Log, region, played| {
+        log.entry.annex.recorders.have_missed(&log.fixture.world, region, Tick(played))
+    };
+    assert!(is_missed(&log, EAST, HOUR / 2));
+    assert!(!is_missed(&log, EAST, 70) && !is_missed(&log, WEST, HOUR / 2));
+    let other = log.name(1, &[EAST]);
+    log.play(HOUR / 2, &[&other]);
+    assert!(!is_missed(&log, EAST, HOUR / 2));
+}
+
+#[test]
+fn a_receipt_takes_no_room_for_regions_that_are_not_its_recorders() {
+    let mut log = Log::new();
+    let id = log.name(0, &[WEST]).id();
+    let progress = RecorderProgress { tick: Tick(9), halted: [(EAST, Tick(0))].into() };
+    let signed = log.fixture.filed(Filing::Receipt(id, progress), &[0]);
+    assert!(!log.entry.is_changed_by(&log.fixture.world, &signed));
+}
+
+#[test]
+fn an_agency_that_fills_the_list_to_its_last_byte_can_still_be_voted_out() {
+    let fixture = Fixture::grid(32, 32, 1);
+    let mut log = Log { entry: ClockEntry::clone(fixture.world.first_entry()), fixture };
+    let all = Vec::from_iter(log.fixture.world.region_ids());
+    let shares = (0..24).map(|n| RecorderTerms { name: n.to_string(), ..log.terms(0, &all) });
+    let shares = Vec::from_iter(shares);
+    shares.iter().for_each(|it| log.file(Filing::Name(it.clone()), &[0, 1, 2]));
+    for terms in &shares {
+        let receipt = |count: &usize| {
+            let halted = all[..*count].iter().map(|it| (*it, Tick(0))).collect();
+            Filing::Receipt(terms.id(), RecorderProgress { tick: Tick(1), halted })
+        };
+        let fits = |count: &usize| {
+            log.entry.is_changed_by(&log.fixture.world, &log.fixture.filed(receipt(count), &[0]))
+        };
+        let most = Vec::from_iter(1..=all.len()).partition_point(fits);
+        log.file(receipt(&most), &[0]);
+    }
+    shares.iter().for_each(|it| log.file(Filing::Name(it.clone()), &[3]));
+    assert!(encoded_len(&log.entry.annex.recorders) > RECORDERS_BYTES_MAX * 3 / 4);
+    (1..=3).for_each(|agency| log.file(Filing::Drop(shares[0].id()), &[agency]));
+    assert_eq!(log.named(), shares.len() - 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue R1208")]
+fn a_region_that_is_proven_to_run_holds_the_world_though_its_recorder_calls_it_halted() {
+    let mut log = Log::new();
+    let id = log.name(0, &[WEST, EAST]).id();
+    // Each entry's frontier is a header of the west.
+    for tick in (0..=2 * HOUR).step_by(1_000) {
+        let progress = RecorderProgress { tick: Tick(tick), halted: [(WEST, Tick(0))].into() };
+        log.enter(tick, vec![log.fixture.filed(Filing::Receipt(id, progress), &[0])]);
+    }
+    assert_eq!(log.entry.leased.0, HOUR, "known issue R1208: its servers keep ever more");
+}

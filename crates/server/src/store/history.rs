@@ -85,8 +85,10 @@ impl<'a> HistoryReader<'a> {
     pub fn ticks_wanted(self, region: RegionId) -> u32 {
         let for_recorders = || {
             let entry = &self.clock.newest()?.entry;
-            let after = entry.annex.recorders.kept_after(self.world, region, entry.reached)?;
-            Some(self.holdings(region)?.chain.newest().since(after))
+            let newest = self.holdings(region)?.chain.newest();
+            // No recorder is late for a tick that the region has yet to play.
+            let reached = entry.reached.min(newest);
+            Some(newest.since(entry.annex.recorders.kept_after(self.world, region, reached)?))
         };
         for_recorders().unwrap_or(0).max(self.world.limits().keep_ticks)
     }

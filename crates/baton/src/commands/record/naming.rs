@@ -101,6 +101,11 @@ impl Naming {
             }
         };
         let signed = Filing::Name(terms).signed(&world, &self.application.keys);
+        ensure!(
+            listed.is_some() || entry.is_changed_by(&world, &signed),
+            "the council has no room for another recorder. An agency can have {UNNAMED_RECORDERS_MAX} \
+             that wait for consent: have some approved, or drop some with `baton recorders drop`"
+        );
         self.stage = Stage::Asked;
         if let Some(listed) =
             listed.filter(|it| signed.signers().all(|ours| it.backers.contains(&ours)))
@@ -117,16 +122,25 @@ impl Naming {
         Ok(())
     }
 
-    /// Signs for ticks that have been synced.
-    pub fn confirm(&self, session: &mut Session, progress: RecorderProgress) {
+    /// Signs for ticks that have been synced. `progress` is told how many ticks a region may be behind
+    /// the clock before that counts against the hold.
+    pub fn confirm(
+        &self,
+        session: &mut Session,
+        progress: impl FnOnce(u32) -> Option<RecorderProgress>,
+    ) {
         let (world, Application { agency, name, keys, .. }) =
             (session.world().clone(), &self.application);
         let listed = session.clock().entry(&world).annex.recorders.find(*agency, name);
         let Some(listed) = listed.filter(|it| self.stage == Stage::Named(it.terms.id())) else {
             return;
         };
-        let is_overdue = progress.tick.since(listed.tick())
-            > listed.terms.hold_ticks(&world) / HURRIED_AT_ONE_IN;
+        let slack = listed.terms.hold_ticks(&world) / HURRIED_AT_ONE_IN;
+        // With the delay of the entry, that is still short of a warning.
+        let Some(progress) = progress(slack / 2) else { return };
+        let mut excused = listed.progress.iter().flat_map(|it| &it.halted);
+        let is_overdue = progress.tick.since(listed.tick()) > slack
+            || excused.any(|(region, tick)| progress.of(*region).since(*tick) > slack);
         let (is_first, id) = (listed.progress.is_none(), listed.terms.id());
         let own = keys.iter().filter(|it| it.public() == world.edition().agency(*agency).key);
         session.file(now(), Filing::Receipt(id, progress).signed(&world, own));
@@ -136,13 +150,23 @@ impl Naming {
     }
 
     /// Has the name dropped, since the world must not wait for a recording that is over. Call it until
-    /// that [is done](Naming::is_over).
-    pub fn give_up(&mut self, session: &mut Session) {
+    /// that [is done](Naming::is_over). The name is left to a copy that has got beyond our `place`.
+    pub fn give_up(&mut self, session: &mut Session, place: impl Fn(RegionId) -> Option<Tick>) {
         let Some(clock) = self.fresh_clock(session) else { return };
         let (world, Application { agency, name, keys, .. }) =
             (session.world().clone(), &self.application);
         let listed = clock.entry(&world).annex.recorders.find(*agency, name);
+        let is_ahead = |it: &ListedRecorder| {
+            let has = |region| it.progress.as_ref().map(|it| it.of(region));
+            it.terms.regions.iter().any(|region| has(region) > place(region))
+        };
         match listed.filter(|it| self.check_it_is_ours(&world, it).is_ok()) {
+            Some(listed) if is_ahead(listed) => {
+                tracing::warn!(
+                    "another copy of this recorder has got further, and keeps the name {name}: if that is over too, drop it"
+                );
+                return self.stage = Stage::Over;
+            }
             Some(listed) => {
                 self.stage = Stage::Named(listed.terms.id());
                 session.file(now(), Filing::Drop(listed.terms.id()).signed(&world, keys));

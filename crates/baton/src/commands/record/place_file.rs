@@ -45,10 +45,7 @@ impl PlaceFile {
             }
             bytes => bytes.with_context(|| path.display().to_string())?,
         };
-        // Its first parts may be in an archive by now, so it is not taken to have begun late.
-        let began = Some(Tick(0));
-        let older =
-            || Some(Place { began, ticks: checked::<Format10>(&bytes)?.4, ..Place::default() });
+        let older = || Some(Place { ticks: checked::<Format10>(&bytes)?.4, ..Place::default() });
         let place = checked(&bytes).or_else(older).unwrap_or_else(|| {
             tracing::warn!("{} is damaged, so archived parts are not known of", path.display());
             Place::default()
@@ -98,6 +95,8 @@ mod tests {
         let old: Format10 = ((b"/kept".to_vec(), [None; 2]), Hash::ZERO, vec![1], 2, ticks.clone());
         let bytes = encode(&(&old, Hash::of(Domain::Recording, &old)));
         fs::write(folder.path().join(FILE_NAME), bytes).unwrap();
-        assert_eq!(PlaceFile::open(folder.path()).unwrap().place.ticks, ticks);
+        // It does not say where it began, which may have been late.
+        let place = Place { ticks, ..Place::default() };
+        assert_eq!(PlaceFile::open(folder.path()).unwrap().place, place);
     }
 }

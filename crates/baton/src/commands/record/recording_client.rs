@@ -98,10 +98,14 @@ impl RecordingClient {
         world: Arc<World>,
         (key, key_finder): (&SecretKey, KeyFinder),
         mut recorder: Recorder,
-        Task { place_file, naming, regions, spans, from, until, patience }: Task,
+        Task { mut place_file, naming, regions, spans, from, until, patience }: Task,
         metrics: Metrics,
     ) -> Result<Self> {
         let (start, from) = (now().steady, from.max(world.first_tick()));
+        // A region that it has never had may begin later than the others did.
+        if !regions.iter().all(|region| place_file.place.ticks.contains_key(region)) {
+            place_file.place.began = None;
+        }
         let wanted = Span { start: from, end: until };
         let track = |region| {
             Track::new(
@@ -249,8 +253,8 @@ impl RecordingClient {
         }
         let (due, world) = (self.session.time(now()).tick, self.session.world().clone());
         let awaited = self.checkpoints.awaited();
-        let progress = receipt::progress(&self.tracks, awaited, now().steady, due);
-        if let Some((naming, progress)) = self.naming.as_ref().zip(progress) {
+        let progress = |slack| receipt::progress(&self.tracks, awaited, now().steady, due, slack);
+        if let Some(naming) = &self.naming {
             naming.confirm(&mut self.session, progress);
         }
 
@@ -325,7 +329,8 @@ impl RecordingClient {
                 );
                 break;
             }
-            self.naming.iter_mut().for_each(|it| it.give_up(&mut self.session));
+            let place = |region| self.tracks.get(&region)?.place();
+            self.naming.iter_mut().for_each(|it| it.give_up(&mut self.session, place));
             self.turn()?;
         }
         Ok(())
@@ -495,7 +500,7 @@ impl RecordingClient {
         for group in GroupReport::all(world, reports) {
             if let Some((track, it)) = self.tracks.get_mut(&group.region).zip(group.progress(world))
             {
-                track.offered = track.offered.max(it.tick);
+                track.on_offer(it.tick, now().steady);
             }
         }
     }

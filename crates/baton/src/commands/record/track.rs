@@ -7,6 +7,8 @@ use baton_protocol::{CertifiedBlock, CheckpointId, Moment, Tick, encoded_len};
 
 /// A region that gives no block for this long, and whose servers tell of none, has halted.
 const HALTED_AFTER: Duration = Duration::from_secs(5);
+/// For this long the servers' word of how far they are counts as new.
+const OFFER_LASTS: Duration = Duration::from_secs(10);
 
 pub struct Track {
     /// The first and the last tick that are written, whatever gaps lie between.
@@ -25,8 +27,9 @@ pub struct Track {
     /// When it last gave a block, or was warned of.
     pub noted: Moment,
     last_block: Moment,
-    /// The furthest tick that f+1 of its servers have said that they have.
-    pub offered: Tick,
+    /// The furthest tick that f+1 of its servers have said that they have, and when they last spoke.
+    offered: Tick,
+    offered_at: Option<Moment>,
     /// The tick of the newest checkpoint that its headers have named.
     named: Option<Tick>,
     /// The bytes of blocks since the last checkpoint that was kept.
@@ -68,6 +71,7 @@ impl Track {
             noted: now,
             last_block: now,
             offered: Tick(0),
+            offered_at: None,
             named: None,
             replay_bytes: u64::MAX,
         }
@@ -83,10 +87,17 @@ impl Track {
         self.written().or(self.reached())
     }
 
-    /// Whether it is behind the clock only because its group has no more to give.
-    pub fn has_halted(&self, now: Moment, due: Tick) -> bool {
+    pub fn on_offer(&mut self, tick: Tick, now: Moment) {
+        (self.offered, self.offered_at) = (self.offered.max(tick), Some(now));
+    }
+
+    /// Whether it is behind the clock only because its group has no more to give: that has halted, or is
+    /// late by more than `slack` ticks.
+    pub fn is_excused(&self, now: Moment, due: Tick, slack: u32) -> bool {
         let place = self.place().unwrap_or_default();
-        now - self.last_block >= HALTED_AFTER && (self.offered..due).contains(&place)
+        let is_late =
+            due.since(place) > slack && self.offered_at.is_some_and(|at| now - at < OFFER_LASTS);
+        (now - self.last_block >= HALTED_AFTER || is_late) && (self.offered..due).contains(&place)
     }
 
     pub fn reached(&self) -> Option<Tick> {

@@ -24,6 +24,11 @@ impl Rig {
 
     /// The council says how far each agency's recorder of the west has got, by steps.
     fn record(&mut self, steps: &[u32]) {
+        self.record_at(steps, self.heights[0]);
+    }
+
+    /// The same, when the clock has reached this step.
+    fn record_at(&mut self, steps: &[u32], reached: u32) {
         let world = &self.fixture.world;
         let filings = steps.iter().zip(0..).flat_map(|(step, agency)| {
             let terms = Fixture::recorder(agency, &[WEST], 3_600);
@@ -33,7 +38,7 @@ impl Rig {
         let entry = world
             .first_entry()
             .next(world, &Agenda { filings: filings.collect(), ..Agenda::default() });
-        let reached = Tick(self.heights[0] * STEP_TICKS);
+        let reached = Tick(reached * STEP_TICKS);
         self.store.clock.keep_entry(
             &mut self.store.log,
             self.fixture.certify_entry(ClockEntry { reached, ..entry }),
@@ -198,4 +203,14 @@ fn a_restart_does_not_push_the_disk_over_its_budget() {
         }
         rig = rig.after_power_loss();
     }
+}
+
+#[test]
+fn a_slower_recorder_has_its_whole_hold_in_a_region_that_is_far_behind_the_clock() {
+    let mut rig = Rig::new();
+    for _ in 0..5 {
+        rig.run(20, &[WEST, EAST]);
+        rig.record_at(&[20, rig.heights[0]], 5_000);
+    }
+    assert!(rig.blocks(WEST).contains(&21));
 }
