@@ -62,6 +62,8 @@ At 24 ticks, all 83 counts equalled those that Shapely found from the original f
 It was a development build, with four servers, the gateway and the example on four busy cores. A live count took 8 to 282 ms, and the first 468.
 A perimeter took effect 1 or 2 ticks after its time. The same agency also drew all 82 zones while the exercise ran, which took 83 ticks, and held up two perimeters by 18 and 8 ticks.
 
+In another world, 1,000 shapes of 600 points each took 11 s to draw as one file. All four servers were then killed at once, and every shape came back to the bit.
+
 ## Counting 2 million people in 100 zones
 
 These figures are from `bb1209c0`, whose counting is unchanged. It had 64 regions, and zones of 81,000 points in all.
