@@ -77,6 +77,11 @@ Joining takes `--begin-again`. Otherwise a hostile agency could send a fresh dra
 `crates/upgrade` has the founding's file, the checks, the marks and the command's logic. The server keeps `store/stopped.rs`, which opens a store of any format and logs a founding, since that needs the store's private parts.
 The signed record and its check stay in `protocol/src/clock/founding.rs`, because servers, clients and audits verify it as a world's first entry.
 
+## Worlds of format 10
+
+Three of that release's stored worlds are in the tests, with two that it made for a planned change of the clock and for a proven liar.
+Plans that fall due cannot be stored, so two more were tried once: a paused world and a killed one, each with a change of speed and a pause some seconds ahead. The new program paused both at the very tick that the old one had named.
+
 ## Tests that changed in format 11
 
 | test | change |

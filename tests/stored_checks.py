@@ -3,6 +3,7 @@
 import json
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from stored_world import pick, until
 
@@ -32,7 +33,8 @@ def check_files(world, expected):
     if expected["audit"]:
         same("audit", expected["audit"], world.audit())
         same("custody", expected["custody"], world.custody(expected["custody"]["id"]))
-        same("export", expected["export"], world.export(expected["export"]["every"]))
+        export = expected["export"]
+        same("export", export, world.export(export["every"], export["columns"]))
         same("branches_at", expected["branches_at"], world.branches_at())
 
 
@@ -121,6 +123,33 @@ def closures(world, expected):
     return until(verdicts)
 
 
+def check_keys(world, expected):
+    """Each key still names its entity, and a row that was superseded still is."""
+    keyed = [e for e in expected["entities"] if e["key"]]
+    rows = expected["stale_rows"]
+    for agency in sorted({it["agency"] for it in keyed + rows} - set(expected["heirs"])):
+        post, place = world.gateway(agency), {"x_m": 5, "y_m": 5}
+        for entity in (e for e in keyed if e["agency"] == agency):
+            spawn = {"spawn": {"kind": "person", "at": place, "key": entity["key"]}}
+            same(entity["key"], entity["id"], until(partial(post, "command", spawn))["id"])
+        for row in (row for row in rows if row["agency"] == agency):
+            tally = until(partial(post, "reports", pick(row, "key tick") | place))
+            same(row["key"], {"applied": 0, "superseded": 1, "failures": []}, tally)
+    now = [e for e in until(world.snapshot)[1] if e["key"]]
+    same("later, the keys", [pick(e, "id agency key") for e in keyed], now)
+
+
+def check_members(world, expected):
+    """An admitted agency commands, and so does an heir. One that was expelled does not."""
+    for agency in expected["admitted"]:
+        world.send(agency, "spawn", "person", "--at", "5,5")
+    for agency in expected["heirs"]:
+        own = next(e for e in expected["entities"] if e["agency"] == agency and not e["lent_to"])
+        world.send(agency, "set", own["id"], "Inherited")
+        seizure = world.call("send", "--agency", agency, "--timeout", 3, "set", own["id"], "Seized")
+        assert seizure.returncode, f"{agency} was expelled, and still commands"
+
+
 def check_going_on(world, expected):
     """The exercise goes on, with its recording, event list, plans, invitation and closures."""
     recorder = world.start("record", world.recording)
@@ -131,7 +160,10 @@ def check_going_on(world, expected):
         expected["amendments"],
         until(lambda: world.json("amend", "status"))["edition"],
     )
-    joined = {"crews_edition": expected["amendments"] + 1}
+    # The council makes one of its own for each upgrade that the world has been through.
+    made_with = expected["made_with"]
+    upgrades = 1 + (made_with.get("first_format", made_with["format"]) < made_with["format"])
+    joined = {"crews_edition": expected["amendments"] + upgrades}
     until(lambda: same("amendments", joined, world.json("amend", "status")))
     until(lambda: world.run("status"))
 
@@ -182,6 +214,9 @@ def check_going_on(world, expected):
         guest = world.send(invitation["agency"], "spawn", "person", "--at", place)
         world.send(invitation["agency"], "board", guest, invitation["vehicle"])
     same("closures", expected["closures"], closures(world, expected))
+    if made_with["format"] >= 10:
+        check_keys(world, expected)
+        check_members(world, expected)
 
     last = world.json("clock", "pause")["tick"]
 

@@ -7,6 +7,7 @@ import contextlib
 import hashlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import tarfile
@@ -116,7 +117,34 @@ class StoredWorld:
             child.kill()
         return child.wait()
 
+    def gateway(self, agency):
+        """Starts one, and returns a function that posts to it."""
+        tokens = self.scratch / f"{agency}.tokens"
+        child = self.start(
+            "gateway", "--agency", agency, "--listen", "127.0.0.1:0", "--tokens", tokens
+        )
+
+        def address():
+            found = re.search(r"https://127\.0\.0\.1:\d+", child.log.read_text())
+            assert found, child.log.read_text()
+            return found[0]
+
+        url = until(address)
+        curl = [*self.network, need("curl"), "--silent", "--fail-with-body", "--noproxy", "*"]
+        curl += ["--cacert", tokens / "certificate.pem", "--max-time", str(PATIENCE_S)]
+        curl += ["--oauth2-bearer", (tokens / "command.token").read_text().strip()]
+
+        def post(path, body):
+            command = [*curl, "--json", json.dumps(body), f"{url}/v1/{path}"]
+            done = subprocess.run(command, capture_output=True, text=True)
+            assert done.returncode == 0, f"/v1/{path}: {done.stdout}"
+            return json.loads(done.stdout)
+
+        return post
+
     def send(self, agency, *command):
+        """An heir commands for an agency that was expelled."""
+        agency = self.expected.get("heirs", {}).get(agency, agency)
         return self.json("send", "--agency", agency, *command)["entity"]
 
     # The readers below give what `expected` holds.
@@ -147,7 +175,7 @@ class StoredWorld:
     def audit(self):
         found = self.json("audit", self.recording, "--world", self.folder)
         fields = "ok violations coverage cut_short start_tick ticks_checked"
-        fields += " entities handoffs commands reused_ids evidence"
+        fields += " entities handoffs commands reused_ids evidence clock"
         return pick(found, fields)
 
     def custody(self, entity):
@@ -160,16 +188,16 @@ class StoredWorld:
         owners = [{key: plain(value) for key, value in owner.items()} for owner in found["owners"]]
         return pick(found, "id kind agency") | {"owners": owners}
 
-    def export(self, every):
+    def export(self, every, columns):
+        """The last two columns are the longitude and the latitude."""
         file = self.scratch / "export.geojson"
         self.run("export", self.recording, file, "--every", every)
-        columns = ["tick", "time", "exercise_s", "entity", "kind", "agency", "region", "x_m", "y_m"]
-        columns += ["hops", "status", "aboard", "attributes"]
         features = json.loads(file.read_text())["features"]
         rows = [
-            [f["properties"][c] for c in columns] + f["geometry"]["coordinates"] for f in features
+            [f["properties"].get(c) for c in columns[:-2]] + f["geometry"]["coordinates"]
+            for f in features
         ]
-        return {"every": every, "columns": [*columns, "lon", "lat"], "rows": rows}
+        return {"every": every, "columns": columns, "rows": rows}
 
     def branches_at(self):
         again = self.json(
