@@ -62,6 +62,7 @@ The consortium's tests, the director's guide and the witness approve their recor
 
 Each test in the table is as strict as the old one, or stricter, since it asks for the ticks where the old one asked for a warning. The one exception is the disk that fetched no more than its budget, which the rule itself gives up.
 The new words of P7, 29 and 63 allow the hold and nothing else. But the product went further in two ways: [R1207](bugs/R1207-a-full-list-kept-out-the-votes-to-drop.md), and [R1208](bugs/R1208-a-region-that-is-called-halted-fills-its-disks.md), which is open.
+The test in which another recorder fills a gap failed once on a busy machine, because there was no gap. It had waited only until a quorum lacked tick 300, and now also waits until every server lacks the recorder's next tick.
 Promise 224 had said "A new disk fetches only the last `keep_ticks`".
 
 These ran on real processes, mostly at ten times real time, with no history budget. An unnamed probe showed that such servers do trim.
@@ -77,5 +78,6 @@ These ran on real processes, mostly at ten times real time, with no history budg
 | A folder is restored from a backup. | It marks a gap and exits with 3. The manual had said that this could not happen. |
 | Agencies in separate folders start the clock, and approve a recorder only after the servers have trimmed. | A gap from its first run to its second. The manual had that order, and now names recorders first. |
 | A catch-up, a ninth name, a copy's end, a huge hold, and a recorder that is cut off from one group. | R1200, R1201, R1203, R1205, R1206 and R1208. |
+| 60,000 people on too few cores, with a hold of 100 s. | R1201. The first `UNRECORDED` compared a region's newest tick with an older entry, and gave two false warnings in 14 looks. It now counts only ticks that the entry has reached. |
 
 No liar sat on the council in these runs, so that rests on the tests in made-up time.

@@ -174,7 +174,7 @@ impl Recorders {
 
     /// Whether a region that has played this tick is far beyond all its recorders. If they call it halted,
     /// the world is not held for them, and its servers keep ever more.
-    pub fn have_missed(&self, world: &World, region: RegionId, played: Tick) -> bool {
+    pub(crate) fn have_missed(&self, world: &World, region: RegionId, played: Tick) -> bool {
         let has_missed = |it: &ListedRecorder| {
             let has = it.named_at.max(it.progress.as_ref().map(|it| it.of(region)));
             played.since(has.unwrap_or_default()) > it.terms.hold_ticks(world) / WARNED_AT_ONE_IN

@@ -133,7 +133,7 @@ impl Metrics<'_> {
             "1 if all the recorders of some region are, so that the world is or will be held";
         self.single("recorders_will_hold", help, entry.held_at(world).is_some().into());
         let replicas = reading.status.replicas.iter();
-        let missed = replicas.filter(|it| recorders.have_missed(world, it.region, it.tick));
+        let missed = replicas.filter(|it| entry.is_unrecorded(world, it.region, it.tick));
         let help = "How many of our regions are far beyond all their recorders";
         self.single("regions_unrecorded", help, missed.count() as f64);
         self.single(

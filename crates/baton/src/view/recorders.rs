@@ -137,7 +137,7 @@ impl RecordersView {
         played: impl Iterator<Item = (RegionId, Tick)>,
     ) -> Self {
         let missed = played.filter(|(region, tick)| {
-            self.held_at.is_none() && entry.annex.recorders.have_missed(world, *region, *tick)
+            self.held_at.is_none() && entry.is_unrecorded(world, *region, *tick)
         });
         Self { unrecorded_regions: missed.map(|it| it.0).collect(), ..self }
     }

@@ -57,6 +57,13 @@ fn await_trimmed(shell: &Shell) {
     });
 }
 
+/// Its height, which is never above its tick. The server has no block from before it.
+fn oldest_checkpoint(shell: &Shell, server: u16) -> Option<u64> {
+    let files = fs::read_dir(shell.path(&format!("data/server-{server}"))).unwrap();
+    let names = files.filter_map(|it| it.ok()?.file_name().into_string().ok());
+    names.filter_map(|it| it.strip_prefix("checkpoint-0-")?.parse().ok()).min()
+}
+
 fn await_named(shell: &Shell, count: usize) {
     let named = || {
         list(&shell.json("recorders")["recorders"]).iter().filter(|it| it["named"] == true).count()
@@ -206,6 +213,11 @@ fn a_dead_recorder_does_not_hold_the_world_beside_another_which_fills_its_gap() 
     assert_eq!(await_status(&shell, "RECORDING LOST: agency-0"), Some(3));
     await_full_segments(&shell);
     await_trimmed(&shell);
+    // It may have got beyond the probe's tick, and one server that has its next tick would do.
+    let stop = shell.json("audit kept")["ticks_checked"].as_u64().unwrap();
+    eventually(|| {
+        (0..4).all(|server| oldest_checkpoint(&shell, server) > Some(stop)).then_some(())
+    });
     let last = shell.json("clock pause")["tick"].as_u64().unwrap();
     eventually(|| (shell.run("status --agency agency-1").code == Some(0)).then_some(()));
     // The second run finds the gap that the first has left.

@@ -13,9 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Act, AgencyId, Amendment, Annex, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
-    EditionId, Evidence, Frontier, Hash, Hashable, Height, Lease, Phase, Recorders, Round,
-    SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings, SignedFiling, SignedMotion, Tick,
-    Vote, VoteKind, World,
+    EditionId, Evidence, Frontier, Hash, Hashable, Height, Lease, Phase, Recorders, RegionId,
+    Round, SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings, SignedFiling, SignedMotion,
+    Tick, Vote, VoteKind, World,
 };
 
 /// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
@@ -347,6 +347,12 @@ impl ClockEntry {
     /// That tick, once operators should be warned of it.
     pub fn held_at(&self, world: &World) -> Option<Tick> {
         self.recorders_limit(world).filter(|_| self.annex.recorders.will_hold(world, self.reached))
+    }
+
+    /// Whether a region that has played this tick is far beyond all its recorders. Ticks since this entry
+    /// do not count, because it cannot have their receipts.
+    pub fn is_unrecorded(&self, world: &World, region: RegionId, played: Tick) -> bool {
+        self.annex.recorders.have_missed(world, region, played.min(self.reached))
     }
 
     /// How often the council makes an entry when it has no other business.

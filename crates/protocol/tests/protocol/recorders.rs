@@ -261,8 +261,10 @@ fn a_region_that_plays_on_while_all_its_recorders_call_it_halted_is_known_of() {
     let progress = RecorderProgress { tick: Tick(HOUR), halted: [(EAST, Tick(70))].into() };
     log.file(Filing::Receipt(id, progress), &[0]);
     let is_missed = |log: &Log, region, played| {
-        log.entry.annex.recorders.have_missed(&log.fixture.world, region, Tick(played))
+        log.entry.is_unrecorded(&log.fixture.world, region, Tick(played))
     };
+    assert!(!is_missed(&log, EAST, HOUR / 2), "the entry is older than that tick");
+    log.play(HOUR / 2, &[]);
     assert!(is_missed(&log, EAST, HOUR / 2));
     assert!(!is_missed(&log, EAST, 70) && !is_missed(&log, WEST, HOUR / 2));
     let other = log.name(1, &[EAST]);
