@@ -12,6 +12,16 @@ pub struct CheckpointQueue {
     waiting: VecDeque<(RegionId, Tick)>,
     under_way: BTreeSet<(RegionId, Tick)>,
     failed: BTreeSet<(RegionId, Tick)>,
+    is_last_try: bool,
+}
+
+/// What came of asking for a checkpoint.
+#[derive(Clone, Copy)]
+pub enum Download {
+    Came,
+    /// The servers have dropped it, have yet to write it, or were too busy ever to write it.
+    NotKept,
+    Unanswered,
 }
 
 impl CheckpointQueue {
@@ -32,7 +42,10 @@ impl CheckpointQueue {
         self.failed.extend(self.waiting.drain(..));
     }
 
+    /// Asks for them for the last time. A checkpoint only saves a reader the replay of some blocks, so
+    /// one that the servers still do not have is no longer wanted.
     pub fn retry_failed(&mut self) {
+        self.is_last_try = true;
         self.waiting.extend(std::mem::take(&mut self.failed));
     }
 
@@ -53,10 +66,14 @@ impl CheckpointQueue {
         Some(next)
     }
 
-    /// One has come, or failed.
-    pub fn on_done(&mut self, asked: (RegionId, Tick), has_come: bool) {
+    pub fn on_done(&mut self, asked: (RegionId, Tick), download: Download) {
         self.under_way.remove(&asked);
-        self.failed.extend((!has_come).then_some(asked));
+        let is_still_wanted = match download {
+            Download::Came => false,
+            Download::NotKept => !self.is_last_try,
+            Download::Unanswered => true,
+        };
+        self.failed.extend(is_still_wanted.then_some(asked));
     }
 }
 
@@ -71,13 +88,27 @@ fn regions_take_turns_and_leave_the_link_to_those_that_have_not_begun() {
     };
     assert_eq!(asked(&mut queue, true), [(9, 1)]);
     assert_eq!(asked(&mut queue, false), [(8, 2), (7, 1), (6, 1)]);
-    queue.on_done((RegionId(9), Tick(1)), true);
+    queue.on_done((RegionId(9), Tick(1)), Download::Came);
     assert_eq!(asked(&mut queue, false), [(0, 1)]);
-    queue.on_done((RegionId(8), Tick(2)), false);
+    queue.on_done((RegionId(8), Tick(2)), Download::NotKept);
     assert_eq!(queue.awaited().count(), 3);
     assert_eq!(Vec::from_iter(queue.lacking().iter().map(|it| it.0.0)), [0, 6, 7, 8]);
     queue.retry_failed();
     assert_eq!(asked(&mut queue, false), [(8, 2)]);
+}
+
+#[test]
+fn after_the_last_try_only_a_checkpoint_that_nobody_answered_for_is_lacking() {
+    let mut queue = CheckpointQueue::default();
+    let downloads = [Download::NotKept, Download::Unanswered];
+    (0..2).for_each(|region| queue.push(RegionId(region), Tick(1), 1_200));
+    for lacking in [&[0, 1][..], &[1]] {
+        while let Some(asked) = queue.pop(false) {
+            queue.on_done(asked, downloads[asked.0.index()]);
+        }
+        assert_eq!(Vec::from_iter(queue.lacking().iter().map(|it| it.0.0)), lacking);
+        queue.retry_failed();
+    }
 }
 
 #[test]

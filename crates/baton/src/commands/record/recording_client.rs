@@ -19,7 +19,7 @@ use baton_protocol::*;
 use baton_transport::{Endpoint, now};
 
 use super::{
-    checkpoint_queue::CheckpointQueue,
+    checkpoint_queue::{CheckpointQueue, Download},
     metrics::Metrics,
     naming::Naming,
     place_file::{Place, PlaceFile},
@@ -428,7 +428,8 @@ impl RecordingClient {
             None => Entry::Genesis { region, bytes },
         };
         if let Some(asked) = self.downloads.remove(&ticket) {
-            self.checkpoints.on_done(asked, asked.1 == tick);
+            let download = if asked.1 == tick { Download::Came } else { Download::NotKept };
+            self.checkpoints.on_done(asked, download);
             self.metrics.checkpoints.inc();
             return Ok(self.recorder.append(&entry)?);
         }
@@ -464,10 +465,13 @@ impl RecordingClient {
 
     fn on_failure(&mut self, ticket: Ticket, error: Error) -> Result<()> {
         let Some(region) = self.requests.remove(&ticket) else {
-            self.downloads
-                .remove(&ticket)
-                .into_iter()
-                .for_each(|it| self.checkpoints.on_done(it, false));
+            let download = match error {
+                Error::Trimmed { .. } => Download::NotKept,
+                _ => Download::Unanswered,
+            };
+            if let Some(asked) = self.downloads.remove(&ticket) {
+                self.checkpoints.on_done(asked, download);
+            }
             // The servers may be down, and the end must not wait as long for each of the others.
             if self.is_over && matches!(error, Error::TimedOut(_)) {
                 self.checkpoints.drop_waiting();
