@@ -188,7 +188,7 @@ def test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit(make_wor
         ([], "names its next server with `--heir 0`"),
         (["--heir", f"0={key}"], "whoever has it would vote as agency-0"),
         (["--heir", "0=9"], "none of the branch's"),
-        (["--heir", "0=1"], "gives one agency two seats"),
+        (["--heir", "0=1"], "gives one agency two members"),
         (["--heir", "0", "--heir", "1"], "--heir names server 1"),
     ]
     second = second_try(world, spare, heir, refused=refused, options=["--heir", "0"])

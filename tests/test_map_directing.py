@@ -98,7 +98,8 @@ def test_on_a_tablet_a_steward_closes_a_region_and_stops_a_bus(gateway, page):
     bus = gateway.spawn("vehicle", 500, 1400, name="Bus", speed_mps=0.05, plan=goto(900, 1400))
     page.goto(gateway.printed_links["control"])
     button(page, f"Region {theirs}").tap()
-    expect(page.locator(".region-card")).to_contain_text("Only its steward, agency-1, can close")
+    refusal = "Only its administrator, agency-1, can close"
+    expect(page.locator(".region-card")).to_contain_text(refusal)
     button(page, f"Region {ours}").tap()
     expect(page.locator(".region-card .orders")).to_be_in_viewport(ratio=1)
     page.get_by_label("people").tap()

@@ -156,10 +156,10 @@ def test_the_founding_takes_an_amendment_from_the_disks(tmp_path):
     with unpacked("format-8/mid-amendment", tmp_path) as world:
         folders, file = share_out(world), ["--founding", tmp_path / "founding.bin"]
         (next(folders[1].glob("data/*")) / "amendment-1").unlink()
-        assert "0 amendments" in world.run("upgrade", folders[1], *file)
+        assert "0 reconfigurations" in world.run("upgrade", folders[1], *file)
         assert "lacks what our disks hold" in refusal(world, folders[0], *file, "--sign")
         for folder in folders:
-            assert "1 amendments" in world.run("upgrade", folder, *file)
+            assert "1 reconfigurations" in world.run("upgrade", folder, *file)
         for folder in [*folders[2:], folders[0], folders[1]]:
             world.run("upgrade", folder, *file, "--sign")
         assert (folders[1] / "amendments/1.bin").exists()
@@ -168,7 +168,7 @@ def test_the_founding_takes_an_amendment_from_the_disks(tmp_path):
 def test_the_founding_enacts_an_amendment_that_the_disks_hold_only_as_a_lock(tmp_path):
     with unpacked("format-8/split/enacting", tmp_path) as world:
         assert not list(world.folder.rglob("amendment*"))
-        assert "1 amendments" in world.run("upgrade", world.folder)
+        assert "1 reconfigurations" in world.run("upgrade", world.folder)
         assert "It has been enacted" in world.run("amend", "show", world.folder / "change.toml")
         switch_on(world, world.expected)
         until(lambda: world.clock()["state"] == "running" or world.run("clock", "resume"))

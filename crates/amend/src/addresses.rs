@@ -49,7 +49,7 @@ fn check_council_can_spare(world: &World, reports: &Reports, server: ServerId) -
     let missing = Vec::from_iter(missing.iter().map(|it| it.to_string())).join(", ");
     ensure!(
         voting.len() != council.quorum() || !voting.contains(&&server),
-        "the council has no quorum without server {server}, so a wrong address could never be put \
+        "the control plane has no quorum without server {server}, so a wrong address could never be put \
          right. First bring back or replace those that do not vote there: {missing}"
     );
     Ok(())

@@ -85,7 +85,7 @@ impl Change {
                 for region in regions {
                     let mut leavers = edition.group(known(world, region)?).to_vec();
                     leavers.retain(|server| from.is_none_or(|from| from == *server));
-                    ensure!(!leavers.is_empty(), "that server has no seat in region {region}");
+                    ensure!(!leavers.is_empty(), "that server is not in region {region}'s group");
                     leavers.sort_by_key(|server| Reverse(edition.hosted_by(*server).count()));
                     seats.extend(leavers.into_iter().take(world.f()).map(|it| (region, it)));
                 }
@@ -142,7 +142,7 @@ fn expelling(
     let others = conditions.sound.iter().copied().filter(|it| !is_theirs(it)).collect();
     let mut clauses = seating::moving(edition, seats, &others).with_context(|| {
         format!(
-            "its seats take {} other agencies with servers: if need be, admit one first",
+            "its groups need {} other agencies with servers: if need be, admit one first",
             world.group_size()
         )
     })?;

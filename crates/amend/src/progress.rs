@@ -99,8 +99,8 @@ pub fn check_quorums(
         let voting = doubts.len();
         ensure!(
             Quorum::count(world.f(), doubts).is_met() || commits(region) >= Some(since),
-            "only {voting} of region {region}'s servers vote in its present seats, and it takes {} \
-             to hand one over, or more if some are doubtful. \
+            "only {voting} of region {region}'s servers vote in its present group, and it takes {} \
+             to change a member, or more if some are possibly rolled back. \
              See `baton status` and `baton amend status`",
             world.quorum()
         );

@@ -39,7 +39,7 @@ fn check_none_returns(before: &Edition, after: &Edition) -> Result<()> {
     for server in after.active_servers() {
         ensure!(
             !before.is_retired(server),
-            "server {server} is retired, and whoever has its old key would get a seat. A server comes \
+            "server {server} is retired, and whoever has its old key would join a group. A server comes \
              back only as a new one, with a new key"
         );
     }
@@ -62,7 +62,9 @@ pub fn newly_seatless_stewards(
 fn check_stewards(before: &Edition, after: &Edition) -> Result<()> {
     if let Some((region, _)) = newly_seatless_stewards(before, after).next() {
         let name = &after.agency(after.steward(region)).name;
-        bail!("{name} would have no seat, and yet be the steward of region {region}");
+        bail!(
+            "{name} would have no server in any group, and yet be the administrator of region {region}"
+        );
     }
     Ok(())
 }

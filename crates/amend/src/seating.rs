@@ -46,8 +46,8 @@ pub fn moving(
         };
         let idlest = loads.iter().filter(|(it, _)| may_sit(it)).min_by_key(|(_, load)| **load);
         let idlest = *idlest.map(|(server, _)| server).with_context(|| format!(
-            "no server can take server {leaver}'s seat in region {region}: each is of an agency that has a \
-             seat there already, does not answer, or has lied"
+            "no server can take server {leaver}'s place in region {region}: each is of an agency that has a \
+             member there already, does not answer, or has lied"
         ))?;
         let newcomer = *chosen.entry((leaver, group.clone())).or_insert(idlest);
         group.insert(newcomer);

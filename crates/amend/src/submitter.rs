@@ -16,7 +16,7 @@ use baton_setup::{Draft, WorldFolder};
 
 use crate::{Progress, Reports, check_addresses, progress::check_quorums};
 
-pub const REFUSED: &str = "the amendment is refused";
+pub const REFUSED: &str = "the reconfiguration is refused";
 
 const GLANCE: Duration = Duration::from_millis(10);
 const SURVEY_GAP: Duration = Duration::from_millis(250);
@@ -126,7 +126,7 @@ impl Submitter<'_> {
     fn enact_step(&self, step @ Draft { amendment, .. }: &Draft) -> Result<()> {
         // Once an amendment has its number, as another agency may have seen to, that is the answer.
         if let (Err(error), None) = (self.send(step), self.taker_of(amendment)) {
-            let doubt = "it was submitted before, or left with the council, and may yet be enacted. \
+            let doubt = "it was submitted before, or left with the control plane, and may yet be enacted. \
                          It is not sent now";
             return Err(match self.was_submitted(amendment)? {
                 true => error.context(OutcomeUnknown(doubt.into())),
@@ -138,8 +138,8 @@ impl Submitter<'_> {
             ensure!(
                 Instant::now() < deadline,
                 OutcomeUnknown(
-                    "the council has not enacted it yet, as it cannot without a quorum, or while it waits \
-                     for the last one's newcomer. It still may: see `baton amend status`, and submit it again"
+                    "the control plane has not enacted it yet, as it cannot without a quorum, or while it waits \
+                     for the last one's new server. It still may: see `baton amend status`, and submit it again"
                         .into()
                 )
             );
@@ -147,7 +147,7 @@ impl Submitter<'_> {
         }
         ensure!(
             self.taker_of(amendment) == Some(amendment.hash()),
-            "another amendment was enacted first, so this one must be drafted and signed again"
+            "another reconfiguration was enacted first, so this one must be drafted and signed again"
         );
         Ok(())
     }

@@ -50,7 +50,7 @@ impl Log {
     pub fn lack_edition(&mut self, edition: EditionId, site: Site) {
         if self.lacked_editions.insert(edition) {
             let message = format_args!(
-                "amendment {edition} is neither in the recording's notes nor beside the world file, \
+                "reconfiguration {edition} is neither in the recording's notes nor beside the world file, \
                  so what needs it cannot be checked"
             );
             self.report(Breach::Uncheckable, site, message);

@@ -62,7 +62,7 @@ pub fn compare_overlaps(
             auditor.feed(Entry::Evidence(fork));
         } else if let Some(tick) = unproven {
             let message = format_args!(
-                "the recordings differ in region {region} from tick {tick}. Its seats have changed \
+                "the recordings differ in region {region} from tick {tick}. Its servers have changed \
                  since, so either it forked, or retired keys have forged one of them"
             );
             auditor.doubt(Site::at(region, tick), message);

@@ -20,7 +20,7 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "region {0}'s seats have changed, and retired keys could have forged the blocks that the recording \
+    "region {0}'s servers have changed, and retired keys could have forged the blocks that the recording \
      ends with. No recorder of ours has signed them. If you trust it all the same, give --its-own-world"
 )]
 pub struct Unvouched(pub RegionId);

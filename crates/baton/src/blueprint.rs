@@ -42,14 +42,14 @@ pub struct Blueprint {
     /// After an outage of everything that is longer than this, the world waits to be resumed
     #[arg(long, default_value_t = Limits::default().outage_s, value_name = "SECONDS")]
     outage: u32,
-    /// For how long regions play on while they are cut off from the council, which keeps the clock
+    /// For how long regions play on while they are cut off from the control plane, which keeps the clock
     #[arg(long, default_value_t = Limits::default().lease_s, value_name = "SECONDS")]
     lease: u32,
     // More patches may spread a hot spot that nobody expected, but that gain was not measured. They
     // are off because of their cost: two a server took 12% more traffic than one, and four took 26%
     // more, and 11% more CPU. Try them if you cannot tell where the crowds will be. See
     // journal/placement.md.
-    /// More, smaller patches spread a hot spot over more servers [default: as few as are even]
+    /// More, smaller shards spread a hot spot over more servers [default: as few as are even]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     patches_per_server: Option<u16>,
     #[command(flatten)]

@@ -187,7 +187,7 @@ fn ask_if_admitted(world: &Arc<World>, key: &SecretKey) -> Result<(), Error> {
 /// A folder that cannot be written to is no reason to stop.
 pub fn keep_amendments(folder: &WorldFolder, world: &World) {
     folder.keep_amendments(world, |error| {
-        tracing::warn!(%error, "an amendment cannot be saved, so the next start will not know it");
+        tracing::warn!(%error, "a reconfiguration cannot be saved, so the next start will not know it");
     });
 }
 

@@ -10,8 +10,8 @@ use baton_protocol::{EditionId, Hash, World};
 pub struct HeldEdition {
     // With this, keys that were retired by that edition mislead nobody. It is off because only a person
     // can bring the id. Give it for another agency's recording, and when a server starts on an empty disk.
-    /// Refuse to go on unless the world is known to have had this edition, so that retired keys cannot pass
-    /// for its members. `baton status` prints the id
+    /// Refuse to go on unless the world is known to have had this epoch, so that retired keys cannot pass
+    /// for its members. `baton status` prints the epoch's id
     #[arg(long = "edition", value_name = "ID")]
     id: Option<Hash>,
 }
@@ -28,8 +28,8 @@ impl HeldEdition {
         let mut all = (0..=newest.0).filter_map(|number| world.edition_named(EditionId(number)));
         all.find(|it| it.hash() == id).map(|it| it.id()).with_context(|| {
             format!(
-                "no edition up to {newest}, the newest known here, has the id {id}. If that id is right, \
-                 amendments are missing: `baton amend status` fetches them into the world's folder"
+                "no epoch up to {newest}, the newest known here, has the id {id}. If that id is right, \
+                 reconfigurations are missing: `baton amend status` fetches them into the world's folder"
             )
         })
     }

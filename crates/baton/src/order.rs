@@ -119,13 +119,13 @@ pub enum Verb {
     Accept { id: Subject },
     /// End a loan or an offer, from either side
     Recall { id: Subject },
-    /// As a region's steward, refuse entry to these kinds and no others
+    /// As a region's administrator, refuse entry to these kinds and no others
     Close {
         region: RegionId,
         #[arg(required = true, value_parser = parse::kind)]
         kinds: Vec<Kind>,
     },
-    /// As a region's steward, admit all kinds again
+    /// As a region's administrator, admit all kinds again
     Open { region: RegionId },
 }
 

@@ -36,7 +36,7 @@ impl ServerPaths {
         let Some(Party::Server(id)) = world.edition().party_with(&key.public()) else {
             let path = self.key.display();
             bail!(
-                "{path} is not the key of any server in the world {:?}. If an amendment has added it, `baton amend status` fetches that",
+                "{path} is not the key of any server in the world {:?}. If a reconfiguration has added it, `baton amend status` fetches that",
                 world.name()
             );
         };

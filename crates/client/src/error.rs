@@ -74,11 +74,11 @@ pub enum Error {
     ScheduleUnconfirmed { why: Option<ScheduleError> },
     /// Nothing was signed.
     #[error(
-        "the clock is unchanged: a change takes {needed} of the council's servers, which are {}, and \
+        "the clock is unchanged: a change takes {needed} of the control plane's servers, which are {}, and \
          only {heard} answer", numbers(.council)
     )]
     NoCouncil { council: Vec<ServerId>, heard: usize, needed: usize },
-    #[error("it takes {needed} of the council's servers, and only {heard} answer")]
+    #[error("it takes {needed} of the control plane's servers, and only {heard} answer")]
     TooFewSeats { heard: usize, needed: usize },
     /// From a recording that is read in place of the servers, and lacks those ticks.
     #[error("{0}")]
@@ -121,7 +121,7 @@ impl From<ScheduleError> for Error {
 fn hindrance(why: Option<ScheduleError>) -> String {
     match why {
         Some(why) => format!("the change is not known to be in force ({why})"),
-        None => "the council has not decided the change".into(),
+        None => "the control plane has not decided the change".into(),
     }
 }
 

@@ -228,7 +228,7 @@ pub enum Rejection {
     #[error("the command's last valid tick has passed")]
     Expired,
     #[error(
-        "that is for another agency to do: only a region's steward may close it, and only an \
+        "that is for another agency to do: only a region's administrator may close it, and only an \
          entity's own agency may command it, or its borrower while it is lent"
     )]
     WrongAgency,

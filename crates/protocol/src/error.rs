@@ -12,9 +12,9 @@ pub struct CharterError {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
-    #[error("the world has no such region, seat or agency")]
+    #[error("the world has no such region, group member or agency")]
     Stranger,
-    #[error("it names edition {0} of the world, which is not known here")]
+    #[error("it names epoch {0} of the world, which is not known here")]
     UnknownEdition(EditionId),
     #[error("its signers have been replaced since")]
     Retired,

@@ -85,7 +85,9 @@ impl fmt::Display for Stall {
             StallReason::Doubtful => {
                 write!(f, "its disk may be old, so its vote does not count without {servers}")
             }
-            StallReason::OldClock => write!(f, "it has had no word from the council to play on"),
+            StallReason::OldClock => {
+                write!(f, "it has had no word from the control plane to play on")
+            }
             StallReason::Diverged => write!(f, "a certified block does not follow from its state"),
         }
     }

@@ -26,9 +26,11 @@ pub enum ServerError {
     Initialised,
     #[error("the genesis of region {0} is not the one that the world file names")]
     WrongGenesis(RegionId),
-    #[error("it has no forgotten votes in region {0}: it votes there already, or has no seat")]
+    #[error(
+        "it has no forgotten votes in region {0}: it votes there already, or is not in that group"
+    )]
     NotForgotten(RegionId),
-    #[error("this server has forgotten no vote in the council, so there is nothing to trust")]
+    #[error("this server has forgotten no vote in the control plane, so there is nothing to trust")]
     NotForgottenInCouncil,
     #[error("the second store cannot be kept in {0}")]
     SecondStore(io::Error),

@@ -11,7 +11,7 @@ use crate::{
 };
 
 const HEADING: &str = "\
-# An amendment to a Baton world. It is public. `baton amend show` says what it does, and a comment
+# A reconfiguration to a Baton world. It is public. `baton amend show` says what it does, and a comment
 # here could say anything.
 ";
 

@@ -48,7 +48,7 @@ impl Group {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "f = {f} needs servers from {} different agencies, so that none has two seats in a group; \
+    "f = {f} needs servers from {} different agencies, so that none has two servers in a group; \
      there are servers from only {agencies}",
     3 * usize::from(*f) + 1
 )]

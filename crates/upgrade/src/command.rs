@@ -188,11 +188,7 @@ impl Conversion {
     fn sign(&self, ours: &Ours, file: &mut FoundingFile) -> Result<()> {
         let (Ours { world, folder, disks }, agencies) = (ours, ours.signers());
         let keys = folder.keys_folder();
-        ensure!(
-            !agencies.is_empty(),
-            "{} has the key of no agency that holds seats",
-            keys.display()
-        );
+        ensure!(!agencies.is_empty(), "{} has the key of no voting agency", keys.display());
         ours.marks().require_not_abandoned(file)?;
         for agency in &agencies {
             ours.marks().require_free_to_sign(*agency, file, disks.is_any_founded())?;
@@ -216,7 +212,7 @@ impl Conversion {
     fn describe(&self, Ours { world, disks, .. }: &Ours, file: &FoundingFile) -> Result<bool> {
         let (founding, signed) = (file.founding(), file.signed.signatures.count());
         say(format!(
-            "founding {:.16} of {}: tick {}, {} changes of the clock, {} amendments, a lease of {} s",
+            "founding {:.16} of {}: tick {}, {} changes of the clock, {} reconfigurations, a lease of {} s",
             founding.hash(),
             wall_time(founding.founded_us),
             founding.reached,

@@ -19,7 +19,7 @@ const EARLY_US_MAX: i64 = 2_000_000;
 /// What the operator has chosen.
 #[derive(clap::Args)]
 pub struct Terms {
-    /// For how long regions play on without hearing from the council. All who sign give the same
+    /// For how long regions play on without hearing from the control plane. All who sign give the same
     #[arg(long, value_name = "SECONDS", default_value_t = Limits::default().lease_s)]
     #[arg(value_parser = clap::value_parser!(u32).range(i64::from(LEASE_S_LEAST)..))]
     pub lease_s: u32,
@@ -57,7 +57,7 @@ pub fn check(world: &World, file: &FoundingFile, disks: &Disks, terms: &Terms) -
         );
     }
     let newest = world.edition().id();
-    ensure!(edition == newest, "the founding lacks amendment {newest}, which we have");
+    ensure!(edition == newest, "the founding lacks reconfiguration {newest}, which we have");
     for disk in &disks.read {
         let name = &disk.name;
         ensure!(
@@ -66,7 +66,7 @@ pub fn check(world: &World, file: &FoundingFile, disks: &Disks, terms: &Terms) -
         );
         ensure!(
             !disk.survey.locked.iter().any(|locked| file.lacks_bill(locked)),
-            "{name} was enacting an amendment that the founding lacks"
+            "{name} was enacting a reconfiguration that the founding lacks"
         );
         disk.require_within(world, file)?;
     }

@@ -36,8 +36,8 @@ export function RegionCard({ picture, takesOrders }: { picture: Picture; takesOr
         <Closing {...status} />
       ) : (
         <p class="quiet">
-          Only its steward, <AgencyTag picture={picture} agency={steward} />, can close it, with its
-          gateway’s control token.
+          Only its administrator, <AgencyTag picture={picture} agency={steward} />, can close it,
+          with its gateway’s control token.
         </p>
       )}
     </Card>

@@ -113,7 +113,7 @@ impl Replay {
             let allowance = quotas.patch_bytes_per_s / world.tick_hz();
             if u64::from(for_commands) + u64::from(for_motion) > allowance.into() {
                 let message =
-                    format_args!("agency {agency} was lent more than a patch may lend it");
+                    format_args!("agency {agency} was lent more than a shard may lend it");
                 self.report(Breach::WrongHold, None, message);
             }
             if self.budgets[agency.index()].claims_all && for_motion < self.equal_part(agency) {

@@ -160,7 +160,7 @@ fn a_region_lends_no_more_than_the_allowance_and_only_as_a_tick_begins() {
     let story = limited([sleeper()], |it| it.patch_bytes_per_s = 2_000);
     let lending = |bytes| [lent(Budget::Commands, 60), lent(Budget::Motion, bytes), wake(0)];
     story.at(WEST, 11, lending(40)).passes();
-    story.at(WEST, 11, lending(41)).breaks(&[(WrongHold, "more than a patch may lend")]);
+    story.at(WEST, 11, lending(41)).breaks(&[(WrongHold, "more than a shard may lend")]);
     story.at(WEST, 11, [wake(0), lent(Budget::Motion, 1)]).breaks(&[(WrongHold, "out of turn")]);
 }
 

@@ -77,7 +77,8 @@ fn an_auditor_who_lacks_an_amendment_says_so_and_finds_no_breach() {
     for notes in [vec![], vec![Entry::Amendment(amendments[1].clone()), Entry::Clock(entry)]] {
         let dir = story.record(&[notes, blocks.clone()].concat());
         let findings = audit_recording(unamended.detached(), dir.path()).unwrap();
-        let says_so = findings.violations.iter().any(|it| it.message.contains("amendment 1 is"));
+        let says_so =
+            findings.violations.iter().any(|it| it.message.contains("reconfiguration 1 is"));
         assert!(says_so && !findings.shows_a_breach(), "{:#?}", findings.violations);
     }
 }

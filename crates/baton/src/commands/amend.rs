@@ -31,7 +31,7 @@ use crate::{
     output::{Output, exit_code, remark},
 };
 
-/// Change the agencies, their quotas, the servers or their seats while the world runs
+/// Change the agencies, their quotas, the servers or the groups while the world runs
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example, in which three of four agencies agree to let a fifth join:
@@ -52,7 +52,7 @@ pub struct Amend {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// Draft a change, sign it, and leave it with the council for the others to approve
+    /// Draft a change, sign it, and leave it with the control plane for the others to approve
     Propose {
         #[command(subcommand)]
         what: Drafting,
@@ -68,21 +68,21 @@ enum Step {
         #[command(flatten)]
         waiting: Waiting,
     },
-    /// Write a new amendment to a file
+    /// Write a new reconfiguration to a file
     Draft {
         file: PathBuf,
         #[command(subcommand)]
         what: Drafting,
     },
-    /// Say what an amendment does, and who has still to sign it
+    /// Say what a reconfiguration does, and who has still to sign it
     Show { file: PathBuf },
-    /// Show an amendment, and add your agency's signature to its file
+    /// Show a reconfiguration, and add your agency's signature to its file
     Sign {
         file: PathBuf,
         #[command(flatten)]
         signing: Signing,
     },
-    /// Have an amendment enacted, and wait until every group has made the change
+    /// Have a reconfiguration enacted, and wait until every group has made the change
     ///
     /// Exits with 2 if it is refused, and with 3 if it may yet be enacted, by this submission or
     /// by an earlier one from the same folder.
@@ -93,7 +93,7 @@ enum Step {
         #[command(flatten)]
         waiting: Waiting,
     },
-    /// Fetch the amendments into the world's folder, and say how far the groups have got with them
+    /// Fetch the reconfigurations into the world's folder, and say how far the groups have got with them
     ///
     /// Exits with 1 until every group has made every change.
     Status,
@@ -165,7 +165,11 @@ impl Amend {
                 let (_, mut draft) = self.read(&files[0])?;
                 for file in &files[1..] {
                     let (_, copy) = self.read(file)?;
-                    ensure!(copy.id() == draft.id(), "{} is another amendment", file.display());
+                    ensure!(
+                        copy.id() == draft.id(),
+                        "{} is another reconfiguration",
+                        file.display()
+                    );
                     draft.merge(copy);
                 }
                 self.submit(&self.connection.open()?, &draft, waiting)?;
@@ -261,7 +265,7 @@ impl Amend {
             self.output.show(&proposal)?;
             Ok(proposal.wording.is_carried())
         };
-        let doubt = OutcomeUnknown("our signature may have reached the council".into());
+        let doubt = OutcomeUnknown("our signature may have reached the control plane".into());
         Ok(leave().context(doubt)?.then_some(draft))
     }
 

@@ -8,7 +8,7 @@ use baton_setup::{Card, WorldFolder, members};
 
 use crate::{blueprint::Blueprint, output::Output, view::WorldView};
 
-/// Joining, step 2, by anyone: make the world file from the agencies' cards and a map
+/// Setting up, by one agency: make the world file from the agencies' cards and a map
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

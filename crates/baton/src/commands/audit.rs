@@ -99,7 +99,7 @@ impl fmt::Display for Audited {
             )?;
             writeln!(
                 f,
-                "its signers' seats have changed since, so retired keys may have forged it"
+                "its group's members have changed since, so retired keys may have forged it"
             )?;
         }
         for violation in &findings.violations {
@@ -162,7 +162,7 @@ impl Audited {
         if !self.is_held_to_an_edition {
             writeln!(
                 f,
-                "If the world has been amended since, retired keys could have forged the recording. \
+                "If the world has been reconfigured since, retired keys could have forged the recording. \
                  For one that somebody else made, give --edition the id that `baton status` prints."
             )?;
         }

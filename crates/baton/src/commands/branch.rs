@@ -55,7 +55,7 @@ pub struct Branch {
     /// The new card of an agency that has lost its keys or moved its servers
     #[arg(long = "card", value_name = "FILE")]
     cards: Vec<PathBuf>,
-    /// Who gets the seats of a server that another branch has retired, if the command asks: its agency's
+    /// Who takes the place of a server that another branch has retired, if the command asks: its agency's
     /// next server (3, or 3=KEY for the other agencies), or one that is listed (3=7)
     #[arg(long = "heir", value_name = "SERVER[=HEIR]")]
     heirs: Vec<NamedHeir>,
@@ -66,7 +66,7 @@ pub struct Branch {
     /// We have lost our keys, and with them the means to check the parent. We know it by its id
     #[arg(long)]
     keys_lost: bool,
-    /// The parent's id, as the other agencies know it. --keys-lost needs it if an amendment, and no
+    /// The parent's id, as the other agencies know it. --keys-lost needs it if a reconfiguration, and no
     /// --card, has given us our new key
     #[arg(long, value_name = "ID")]
     parent: Option<Hash>,
@@ -114,7 +114,7 @@ impl Branch {
         if members.id() > edition {
             remark(format!(
                 "A key of tick {tick} has been retired since, so the branch has the members of \
-                 amendment {}. An agency that does not know of it gets another id.",
+                 reconfiguration {}. An agency that does not know of it gets another id.",
                 members.id()
             ));
         }
@@ -184,7 +184,9 @@ fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
         edition.active_servers().all(|it| !parent.edition().is_retired(it))
             && edition.members().all(|it| !parent.edition().has_changed_key(it, edition.id()))
     });
-    sound.next().with_context(|| format!("amendment {then} is neither recorded nor beside --world"))
+    sound
+        .next()
+        .with_context(|| format!("reconfiguration {then} is neither recorded nor beside --world"))
 }
 
 /// The keys that a world or its forebears once had, and that count no longer.

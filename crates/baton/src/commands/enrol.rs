@@ -7,7 +7,7 @@ use baton_setup::{Address, AgencyName, Card, WorldFolder};
 
 use crate::output::say;
 
-/// Joining, step 1, by each agency: make its private keys and its public card
+/// Setting up: make your agency's private keys and its public card
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:

@@ -34,7 +34,7 @@ use crate::{
 Examples:
   baton gateway --world town
   baton gateway --world town --cot 127.0.0.1:8087 --cot-no-auth --cot-filter kind=vehicle,fire
-  baton gateway --world ours --countersign council
+  baton gateway --world ours --countersign city
   baton gateway --world ours --replay kept
   baton gateway --world ours --listen 0.0.0.0:8400 --tls-cert c.pem --tls-key k.pem
 

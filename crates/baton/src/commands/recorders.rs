@@ -42,7 +42,7 @@ pub struct RecordersCommand {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// Consent to a recorder. It is named once over two thirds of the agencies with seats have
+    /// Consent to a recorder. It is named once over two thirds of the voting agencies have
     Approve {
         #[arg(value_name = "AGENCY/NAME")]
         recorder: String,
@@ -78,7 +78,7 @@ impl RecordersCommand {
                 if self.file(&client, Filing::Drop(id))?.is_some() {
                     let needed = Recorders::consents_needed(client.world().edition());
                     remark(format!(
-                        "It is dropped once its own agency, or {needed} with seats, have run this."
+                        "It is dropped once its own agency, or {needed} voting agencies, have run this."
                     ));
                 }
             }
@@ -99,7 +99,8 @@ impl RecordersCommand {
                 let mut listed = clock.entry(world).annex.recorders.listed().iter();
                 return Ok(listed.find(|it| it.terms.id() == signed.filing.recorder()).cloned());
             }
-            let doubt = "the council has not taken it in yet, and still may: see `baton recorders`";
+            let doubt =
+                "the control plane has not taken it in yet, and still may: see `baton recorders`";
             ensure!(Instant::now() < deadline, OutcomeUnknown(doubt.into()));
             client.file(signed.clone());
             thread::sleep(ASK_AGAIN_AFTER);

@@ -142,7 +142,7 @@ impl Serve {
         mark_disk_at_first_vote(&server, monitor.clone())?;
         let served = baton_server::serve(monitor.watch(node, &mut endpoint), endpoint, &stopping);
         if let Err(error) = counter.close() {
-            tracing::warn!(%error, "the counter was not saved, so a reboot will put the disk in doubt");
+            tracing::warn!(%error, "the counter was not saved, so after a reboot the disk counts as possibly rolled back");
         }
         served.with_context(|| format!("{name} failed"))?;
         tracing::info!("{name} has stopped");
@@ -155,11 +155,11 @@ impl Serve {
 fn keep_amendments_off_the_disk(OwnServer { world, id, .. }: &OwnServer, lasting: &Path) {
     let folder = WorldFolder::new(lasting.join(format!("world-{:.16}-server-{id}", world.id())));
     if let Err(FileError { path, .. }) = folder.read_amendments(world) {
-        tracing::warn!(path = %path.display(), "a copy of an amendment is unreadable, and will be written anew");
+        tracing::warn!(path = %path.display(), "a copy of a reconfiguration is unreadable, and will be written anew");
     }
     let keep = move |world: &World| {
         if let Err(error) = folder.rewrite_amendments(world) {
-            tracing::warn!(%error, "with no copy of the amendments, a new disk may not find its mates");
+            tracing::warn!(%error, "with no copy of the reconfigurations, a new disk may not find its peers");
         }
     };
     keep(world);

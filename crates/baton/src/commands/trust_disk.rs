@@ -16,7 +16,7 @@ contradict itself, exactly as a liar would. It cannot be undone.
   - Use it only for a group that has halted because more than f of its servers lost their disks.
     With f or fewer, start them on empty folders, and they rejoin by themselves.
   - Of k lost disks in a group, trust k - f AND NO MORE. The others then rejoin safely.
-  - It votes only once f+1 mates that have kept their disks are running. With fewer, the lost disks
+  - It votes only once f+1 peers that have kept their disks are running. With fewer, the lost disks
     may have had the only copies of acknowledged commands, so the group stays halted.
   - With more than f trusted or lying servers in one group, acknowledged commands can be lost and
     entities duplicated, and the region's borders can be severed for good.
@@ -35,7 +35,7 @@ pub struct TrustDisk {
     /// The halted regions in which this server is to be trusted
     #[arg(required_unless_present_any = ["moved", "council"], value_name = "REGION")]
     regions: Vec<RegionId>,
-    /// Trust it in the clock's council, when that alone has lost too many disks
+    /// Trust it in the control plane, when that alone has lost too many disks
     #[arg(long, conflicts_with_all = ["regions", "moved"])]
     council: bool,
     #[command(flatten)]
@@ -51,7 +51,7 @@ pub struct TrustDisk {
     // With this a group goes on though more than 2f of its disks are lost. It is off because those may
     // have certified blocks that no survivor has, and nothing can then tell. Turn it on only if the
     // exercise can bear that. See journal/bugs/K100-trusted-disks-lose-blocks.md.
-    /// Vote even if f or fewer mates have kept their disks. Acknowledged commands that those lack are
+    /// Vote even if f or fewer peers have kept their disks. Acknowledged commands that those lack are
     /// then LOST, and no server can tell
     #[arg(long, conflicts_with = "moved")]
     accept_loss: bool,
@@ -80,7 +80,7 @@ impl TrustDisk {
             trust_disk(&server.world, &server.key, disk, &regions, trust, now())
         })?;
         if self.council {
-            say(format!("{} will vote in the council", server.name()))?;
+            say(format!("{} will vote in the control plane", server.name()))?;
         }
         for (region, height) in regions.iter().zip(heights) {
             say(format!("{} will vote in region {region}, above height {height}", server.name()))?;
@@ -88,11 +88,13 @@ impl TrustDisk {
         if trust == Trust::WithoutLoss {
             let needed = server.world.f() + 1;
             say(format!(
-                "it stays `rejoining` until it hears {needed} mates that have kept their disks"
+                "it stays `rejoining` until it hears {needed} peers that have kept their disks"
             ))?;
             let seats = server.world.edition().council().witnesses();
             if seats > needed {
-                say(format!("in the council, a trusted seat must hear {seats} such seats"))?;
+                say(format!(
+                    "in the control plane, a trusted server must hear {seats} such servers"
+                ))?;
             }
         }
         say(format!(

@@ -312,7 +312,7 @@ impl List<'_> {
                 let name = &edition.agency(steward).name;
                 ensure!(
                     steward == self.agency,
-                    Amendable(format!("only its steward, {name}, may close region {region}"))
+                    Amendable(format!("only its administrator, {name}, may close region {region}"))
                 );
                 true
             }

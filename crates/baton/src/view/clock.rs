@@ -160,7 +160,7 @@ impl fmt::Display for ClockView {
             (Phase::NotStarted { starts_us: None } | Phase::Interrupted, _)
                 if self.lacks_council =>
             {
-                write!(f, "\nit stands still at least until the council is back")
+                write!(f, "\nit stands still at least until the control plane is back")
             }
             (_, Some((last, at))) if last > *tick => {
                 write!(f, "\nit pauses at tick {last}, at {at}")?;

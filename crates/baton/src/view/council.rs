@@ -73,13 +73,15 @@ impl fmt::Display for CouncilRow {
         if !self.quorum {
             writeln!(
                 f,
-                "\nNO COUNCIL: too few of its servers vote. The clock cannot be changed, and the \
+                "\nNO CONTROL PLANE: too few of its servers vote. The clock cannot be changed, and the \
                  regions stop when their lease ends"
             )?;
         }
         self.seats.iter().try_for_each(|CouncilSeat { server, standing }| {
             let trouble = standing.and_then(Standing::trouble);
-            trouble.map_or(Ok(()), |trouble| writeln!(f, "in the council, {server} is {trouble}"))
+            trouble.map_or(Ok(()), |trouble| {
+                writeln!(f, "in the control plane, {server} is {trouble}")
+            })
         })
     }
 }

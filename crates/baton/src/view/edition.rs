@@ -20,6 +20,6 @@ impl EditionView {
 
 impl fmt::Display for EditionView {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "edition {}, whose id is {}", self.number, self.id)
+        write!(f, "epoch {}, whose id is {}", self.number, self.id)
     }
 }

@@ -92,7 +92,7 @@ impl fmt::Display for RecorderView {
         let Self { agency, name, regions, hold_s, .. } = self;
         write!(f, "{agency}/{name} records regions {regions}, may be {hold_s} s behind, and ")?;
         match self.tick {
-            Some(tick) => write!(f, "has reached tick {tick}.")?,
+            Some(tick) => write!(f, "is named. It has reached tick {tick}.")?,
             None => write!(f, "is not named yet. {}", self.how_to_approve())?,
         }
         if !self.halted_regions.is_empty() {

@@ -82,8 +82,8 @@ impl fmt::Display for WorldView {
         writeln!(out, "map\t{regions} regions on {width} m by {height} m, with f = {f}")?;
         let start = start.as_deref().unwrap_or("`baton clock start`");
         writeln!(out, "clock\t{tick_hz} ticks a second from {start}\n")?;
-        write!(out, "agency\tkey\tservers\tseats\tsteward of\tentities max\tcommands max")?;
-        writeln!(out, "\theld MiB\tcommand KiB/s\tmotion KiB/s\tmotion KiB/tick\tpatch KiB/s")?;
+        write!(out, "agency\tkey\tservers\treplicas\tadministers\tentities max\tcommands max")?;
+        writeln!(out, "\theld MiB\tcommand KiB/s\tmotion KiB/s\tmotion KiB/tick\tshard KiB/s")?;
         self.agencies.iter().try_for_each(|agency| {
             let AgencyView { name, key, heir, servers, seats, steward_of, quotas } = agency;
             let key =

@@ -94,7 +94,7 @@ fn an_agency_is_expelled_while_its_region_waits_for_a_newcomer() {
     let file = signed(&shell, "expel agency-1 --heir agency-2", &[0, 2, 3]);
     let submit = format!("amend submit {file} --no-wait");
     let ran = eventually(|| Some(shell.run(&submit)).filter(|it| it.code != Some(3)));
-    assert!(!ran.errors.contains("in its present seats"), "known issue C621");
+    assert!(!ran.errors.contains("in its present group"), "known issue C621");
     assert_eq!(ran.code, Some(0), "{}", ran.errors);
 }
 

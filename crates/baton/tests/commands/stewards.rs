@@ -31,13 +31,13 @@ fn an_agency_that_loses_its_last_seat_can_no_longer_close_a_region_and_its_heir_
     let file = signed(&shell, &format!("move 0 --from {old} --to {heir}"), &others);
     let wording = shell.ok(&format!("amend show {file}"));
     assert!(
-        wording.contains(&format!("makes agency-{heir} the steward of regions 0")),
+        wording.contains(&format!("makes agency-{heir} the administrator of regions 0")),
         "{wording}"
     );
     shell.ok(&format!("amend submit {file}"));
     shell.ends_with(1, &format!("send --agency agency-{old} close 0 person"));
     shell.ok(&format!("send --agency agency-{heir} open 0"));
-    shell.fails(&format!("amend draft x.toml steward agency-{old} 0"), "would have no seat");
+    shell.fails(&format!("amend draft x.toml steward agency-{old} 0"), "would have no server");
 
     let third = others.iter().find(|it| **it != heir).unwrap();
     let steward = format!("steward agency-{third} 0");
@@ -64,7 +64,7 @@ fn nobody_signs_away_a_stewards_last_seat_alone_and_a_branch_mends_a_world_where
     let clauses = vec![Clause::Reseat { region, seat, server }];
     let mut draft = Draft::new(Amendment::to(world.edition(), clauses));
     draft.create(&shell.path("bare.toml")).unwrap();
-    shell.fails("amend sign bare.toml", "and yet be the steward of region 0");
+    shell.fails("amend sign bare.toml", "and yet be the administrator of region 0");
 
     for agency in world.edition().agency_ids() {
         let key = folder.read_key(&world, baton_protocol::Party::Agency(agency)).unwrap();
@@ -95,7 +95,10 @@ fn a_list_that_has_closed_a_region_goes_on_when_that_has_another_steward() {
     shell.ok(&format!("amend submit {}", signed(&shell, "steward agency-3 0", &[1, 2, 3])));
 
     write("2,0,open 0");
-    shell.fails("inject e.csv --agency agency-0", "e.csv:3: command: only its steward, agency-3");
+    shell.fails(
+        "inject e.csv --agency agency-0",
+        "e.csv:3: command: only its administrator, agency-3",
+    );
     write("2,0,\"spawn fire --at 5,5\"");
     shell.ok("inject e.csv --agency agency-0");
     let report = shell.json("inject e.csv --agency agency-0 --report");

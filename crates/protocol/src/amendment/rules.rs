@@ -7,15 +7,19 @@ use crate::*;
 /// Why an amendment cannot be enacted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AmendmentError {
-    #[error("it amends edition {amends}, and the world has gone on to edition {newest}")]
+    #[error("it follows epoch {amends}, and the world has gone on to epoch {newest}")]
     Outdated { amends: EditionId, newest: EditionId },
-    #[error("it was drafted for another world, or on top of an amendment that was not enacted")]
+    #[error(
+        "it was drafted for another world, or on top of a reconfiguration that was not enacted"
+    )]
     OtherPredecessor,
     #[error("it changes nothing")]
     Empty,
-    #[error("it takes more than {BILL_BYTES_MAX} bytes, or about ten thousand seats, so split it")]
+    #[error(
+        "it takes more than {BILL_BYTES_MAX} bytes, or about ten thousand changes of member, so split it"
+    )]
     TooLarge,
-    #[error("the world has no room for another agency, server or edition")]
+    #[error("the world has no room for another agency, server or epoch")]
     Full,
     #[error("the world has no agency {0}")]
     NoSuchAgency(AgencyId),
@@ -25,25 +29,25 @@ pub enum AmendmentError {
     BadName(String),
     #[error(transparent)]
     BadQuotas(CharterError),
-    #[error("it would expel agency {1}, and leave it a seat in region {0}")]
+    #[error("it would expel agency {1}, and leave it a server in region {0}")]
     StillSeated(RegionId, AgencyId),
     #[error("the world has no server {0}")]
     NoSuchServer(ServerId),
     #[error("the world has no region {0}")]
     NoSuchRegion(RegionId),
-    #[error("region {0} has no seat {1}")]
+    #[error("region {0} has no member {1}")]
     NoSuchSeat(RegionId, Seat),
     #[error("{0} is not an Ed25519 public key, or is or was another member's")]
     BadKey(PublicKey),
-    #[error("server {1} has a seat in region {0} already")]
+    #[error("server {1} is in region {0}'s group already")]
     AlreadySeated(RegionId, ServerId),
-    #[error("it would give agency {1} two seats in region {0}")]
+    #[error("it would give agency {1} two servers in region {0}")]
     TwoSeats(RegionId, AgencyId),
     #[error(
-        "it changes more than f seats of region {0} at once, so those who stay would not be a quorum"
+        "it changes more than f members of region {0} at once, so those who stay would not be a quorum"
     )]
     TooManySeats(RegionId),
-    #[error("nothing proves that the last change of region {0}'s seats is over")]
+    #[error("nothing proves that the last change of region {0}'s members is over")]
     Unfinished(RegionId),
     #[error("it needs {0}")]
     TooFewSigners(String),
@@ -124,11 +128,11 @@ impl Amendment {
         {
             return Ok(());
         }
-        let anything = format!("{most} of the {} agencies that hold seats", seated.len());
+        let anything = format!("{most} of the {} voting agencies", seated.len());
         let own = affair.and_then(|own| edition.agencies().get(own.index()));
         Err(AmendmentError::TooFewSigners(match own {
             Some(own) => format!(
-                "the signatures of {} and of {f} more with seats, or else those of {anything}",
+                "the signatures of {} and of {f} more that vote, or else those of {anything}",
                 own.name
             ),
             None => format!("the signatures of {anything}"),

@@ -11,11 +11,11 @@ pub enum ScheduleError {
     Unsigned { got: u16, needed: u16 },
     #[error("the signature of agency {0} is false, repeated, or for another world")]
     BadSignature(AgencyId),
-    #[error("only an agency that holds a seat may sign a change of the clock")]
+    #[error("only an agency with a server in some group may sign a change of the clock")]
     NoSeat,
     #[error("it is stale: another change has been decided since it was drafted")]
     Stale,
-    #[error("it follows a change that the council has not decided")]
+    #[error("it follows a change that the control plane has not decided")]
     Premature,
     #[error("it is too fast: it asks for {asked}, and this world allows {allowed}")]
     TooFast { asked: Speed, allowed: Speed },

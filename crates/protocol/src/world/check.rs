@@ -114,11 +114,11 @@ pub(super) fn groups(charter: &Charter) -> Result<(), CharterError> {
         )?;
         let agencies: BTreeSet<_> =
             region.servers.iter().map(|s| charter.servers[s.index()].agency).collect();
-        require(agencies.len() == size, &key, "gives one agency two seats")?;
+        require(agencies.len() == size, &key, "gives one agency two members")?;
         require(
             region.first_leader.index() < size,
             format_args!("region.{n}.first_leader"),
-            "names no seat",
+            "names no member",
         )?;
         let known = region.steward.index() < charter.agencies.len();
         require(known, format_args!("region.{n}.steward"), "names no agency")?;
@@ -126,7 +126,7 @@ pub(super) fn groups(charter: &Charter) -> Result<(), CharterError> {
     for server in charter.parent.iter().flat_map(|parent| &parent.retired) {
         require(server.index() < charter.servers.len(), "parent.retired", "names no server")?;
         let is_seated = charter.regions.iter().any(|region| region.servers.contains(server));
-        require(!is_seated, "parent.retired", format_args!("server {server} has a seat"))?;
+        require(!is_seated, "parent.retired", format_args!("server {server} is in a group"))?;
     }
     expulsions(charter)
 }
@@ -141,7 +141,11 @@ fn expulsions(charter: &Charter) -> Result<(), CharterError> {
         let mut servers = charter.servers.iter().zip((0..).map(ServerId));
         let has_nothing = servers.all(|(it, id)| it.agency != *agency || retired.contains(&id))
             && charter.regions.iter().all(|region| region.steward != *agency);
-        require(has_nothing, key, format_args!("agency {agency} has a server, or is a steward"))?;
+        require(
+            has_nothing,
+            key,
+            format_args!("agency {agency} has a server, or administers a region"),
+        )?;
     }
     Ok(())
 }

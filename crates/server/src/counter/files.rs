@@ -60,12 +60,12 @@ impl FileCounter {
     pub fn open(world: &World, server: ServerId, folders: &CounterFolders) -> io::Result<Self> {
         let name = format!("counter-{:.16}-server-{server}", world.id());
         let volatile = open_volatile(folders, &name).inspect_err(|error| {
-            tracing::warn!(%error, "with no counter in memory, a crash will put the disk in doubt");
+            tracing::warn!(%error, "with no counter in memory, after a crash the disk counts as possibly rolled back");
         });
         let lasting = match open_lasting(folders, &name) {
             Err(error) if folders.is_second_store => return Err(error),
             lasting => lasting.inspect_err(|error| {
-                tracing::warn!(%error, "with no `--counter` folder, a reboot will put the disk in doubt");
+                tracing::warn!(%error, "with no `--counter` folder, after a reboot the disk counts as possibly rolled back");
             }),
         };
         let (volatile, lasting) = (volatile.ok(), lasting.ok());

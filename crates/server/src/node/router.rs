@@ -281,7 +281,7 @@ impl Router {
             self.observe_peers(now);
         }
         if change == Change::Amendment {
-            tracing::info!(edition = %self.services.world.edition().id(), "the world has been amended");
+            tracing::info!(edition = %self.services.world.edition().id(), "the world has been reconfigured");
             self.dismiss_retired_keys(now.steady, out, drop_input);
             let contacts = self.control.members.contacts().iter().copied().map(Link::Server);
             contacts
@@ -299,14 +299,14 @@ impl Router {
         let lost = Vec::from_iter(self.crews.regions().filter(|region| !seats.contains(region)));
         self.crews.remove(&lost, now);
         for region in lost {
-            tracing::info!(%region, "this server's seat has passed to another");
+            tracing::info!(%region, "this server has left the region's group");
             self.services.store.release(region);
             self.clients.subscribers.dismiss(region, out);
         }
         let mut given = Vec::new();
         for region in seats {
             if self.crews.of(region).is_none() {
-                tracing::info!(%region, "this server has been given a seat");
+                tracing::info!(%region, "this server has joined the region's group");
                 self.services.store.take_up(region);
                 given.extend(self.restore(now, region, Default::default()));
             }

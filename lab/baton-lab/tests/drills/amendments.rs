@@ -67,5 +67,5 @@ fn replacing_more_than_f_of_a_group_at_once_is_refused() {
     let drill = Drill::new(&replace(0, "{ servers = [0, 1] }"), &["duration_s=1"]);
     assert_eq!(drill.run(&[]), Some(2));
     let problems = drill.report("report.json").0["problems"].to_string();
-    assert!(problems.contains("amend.0") && problems.contains("seats"), "{problems}");
+    assert!(problems.contains("amend.0") && problems.contains("more than f members"), "{problems}");
 }

@@ -36,8 +36,8 @@ pub fn with_id(open: Vec<Draft>, id: &str) -> Result<Draft> {
     ensure!(id.len() >= ID_DIGITS, "a proposal's id has {ID_DIGITS} digits");
     let id = id.to_ascii_lowercase();
     open.into_iter().find(|it| it.id().to_string().starts_with(&id)).context(
-        "the council has no such proposal. It may be enacted, or another may have taken its number, or \
-         the council's servers may have restarted: see `baton amend list` and `baton amend status`",
+        "the control plane has no such proposal. It may be enacted, or another may have taken its number, or \
+         the control plane's servers may have restarted: see `baton amend list` and `baton amend status`",
     )
 }
 

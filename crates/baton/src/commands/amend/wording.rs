@@ -37,7 +37,8 @@ impl Wording {
                 None => lack.as_ref().map(ToString::to_string),
                 Some(_) if is_enacted => None,
                 Some(_) => Some(
-                    "it must be drafted again, since another amendment has taken its number".into(),
+                    "it must be drafted again, since another reconfiguration has taken its number"
+                        .into(),
                 ),
             };
             sequel = Some(Box::new(Self {
@@ -108,7 +109,7 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
             .for_each(|it| seats.entry(it).or_default().push(region));
     }
     lines.extend(seats.into_iter().map(|((old, new), regions)| {
-        format!("gives {} the seats of {} in regions {}", name(*new), name(*old), listed(regions))
+        format!("gives {} the place of {} in regions {}", name(*new), name(*old), listed(regions))
     }));
     let mut stewards = BTreeMap::<_, Vec<_>>::new();
     for region in world.region_ids().filter(|it| before.steward(*it) != after.steward(*it)) {
@@ -116,21 +117,21 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
     }
     lines.extend(stewards.into_iter().map(|(agencies, regions)| {
         let [old, new] = agencies.map(|agency| &after.agency(agency).name);
-        format!("makes {new} the steward of regions {}, in place of {old}", listed(regions))
+        format!("makes {new} the administrator of regions {}, in place of {old}", listed(regions))
     }));
     lines.extend(after.server_ids().filter(|it| after.pardons(*it, before.id())).map(|server| {
         format!("pardons {} for everything that it has signed so far", name(server))
     }));
     let retired = before.active_servers().filter(|server| after.is_retired(*server));
     lines.extend(
-        retired.map(|server| format!("retires {}, which is left with no seat", name(server))),
+        retired.map(|server| format!("retires {}, which is left in no group", name(server))),
     );
     lines
 }
 
 impl fmt::Display for Wording {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Amendment {}, whose hash is {}:", self.number, self.hash)?;
+        writeln!(f, "Reconfiguration {}, whose hash is {}:", self.number, self.hash)?;
         self.does.iter().try_for_each(|line| writeln!(f, "  - {line}"))?;
         match &self.signed_by[..] {
             [] => writeln!(f, "Nobody has signed it.")?,

@@ -127,7 +127,7 @@ fn chosen(
         bail!(
             "server {leaver} has been retired in another branch, so its key may have leaked, and no heir \
              of it fits this one. {name} names its next server with `--heir {leaver}`, and tells the others \
-             what to give. Or all give its seats to another server, with `--heir {leaver}=SERVER`"
+             what to give. Or all give its place to another server, with `--heir {leaver}=SERVER`"
         );
     };
     let place = edition.servers().iter().filter(|it| it.agency == former.agency).count();
@@ -187,7 +187,7 @@ fn retire(
             plan.servers.sort();
             plan.first_leader = Seat(plan.servers.partition_point(|it| *it < leader).try_into()?);
         }
-        outcome = format!("server {id} gets its seats");
+        outcome = format!("server {id} takes its place");
     }
     parent.retired.push(leaver);
     parent.retired.sort();

@@ -325,7 +325,7 @@ impl RecordingClient {
         while self.naming.as_ref().is_some_and(|it| !it.is_over()) {
             if now().steady > deadline || stopping.load(Ordering::Relaxed) {
                 tracing::warn!(
-                    "the council may not know that the recording is over: if `baton recorders` lists it, drop it"
+                    "the control plane may not know that the recording is over: if `baton recorders` lists it, drop it"
                 );
                 break;
             }

@@ -31,7 +31,7 @@ impl fmt::Display for Doubts {
             f,
             "
 DOUBTFUL: {}
-  They cannot tell whether their disks are old, as after a power cut, so their groups need one vote more.
+  Their disks are possibly rolled back, as after a power cut, so their groups need one vote more.
   Bring back a server that is missing, and they go on by themselves. If none can come back, stop each of
   these whose disk was NOT put back from a snapshot or a backup, and start it again after
     baton trust-disk --moved --world WORLD --key KEY --data FOLDER

@@ -42,7 +42,7 @@ impl fmt::Display for Rollback {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "COUNCIL ROLLED BACK: it has lost a change of the clock that it had confirmed. These \
+            "CONTROL PLANE ROLLED BACK: it has lost a change of the clock that it had confirmed. These \
              servers hold that change, and stand still: {}. They go on once the agencies have made \
              {} more with `baton clock`, such as a pause and a resume",
             listed(&self.holders),

@@ -116,7 +116,10 @@ fn a_rollback_of_the_council_takes_two_true_entries_of_the_same_seats() {
     };
     let held = state(&fixture, 0, 5, 2);
     let text = find(&fixture, state(&fixture, 0, 9, 1), &held).unwrap();
-    assert!(text.starts_with("COUNCIL ROLLED BACK") && text.contains("made 2 more"), "{text}");
+    assert!(
+        text.starts_with("CONTROL PLANE ROLLED BACK") && text.contains("made 2 more"),
+        "{text}"
+    );
     assert_eq!(find(&fixture, state(&fixture, 0, 9, 2), &held), None);
 
     let mut forged = held.clone();

@@ -251,7 +251,7 @@ impl Control {
     fn learn_from_entry(&mut self, verifier: &mut Verifier) {
         let enacted = self.clock.state().certified.as_ref().and_then(Enacted::by_council);
         if let Some(Err(why)) = enacted.map(|enacted| verifier.learn(enacted)) {
-            tracing::error!(%why, "the council has enacted an unsound amendment");
+            tracing::error!(%why, "the control plane has enacted an unsound reconfiguration");
         }
     }
 

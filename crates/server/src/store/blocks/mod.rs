@@ -312,7 +312,7 @@ impl Blocks {
     fn warn_of_lost_events(&self, header: &Hashed<Header>) {
         let Header { region, height, .. } = **header;
         if self.chains[&region].note_eventless(height, header.hash()) {
-            tracing::warn!(%region, %height, "a block's events have rotted, so mates will be asked");
+            tracing::warn!(%region, %height, "a block's events have rotted, so peers will be asked");
         }
     }
 
@@ -328,7 +328,7 @@ impl Blocks {
         while let Some(extent) = self.extent_of(region, height.next()) {
             if let Some((child, _)) = self.read_logged(log, extent)? {
                 if self.chains[&region].note_eventless(height, child.commit.header.parent) {
-                    tracing::warn!(%region, %height, "a block has rotted, so mates will be asked");
+                    tracing::warn!(%region, %height, "a block has rotted, so peers will be asked");
                 }
                 break;
             }

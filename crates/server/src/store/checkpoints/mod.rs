@@ -143,7 +143,7 @@ impl Checkpoints {
         let chunk = chunk.filter(|chunk| vouched.is_none_or(|it| chunk.is_part_of(&it.id)));
         let has_rotted = chunk.is_none() && !self.jobs.has_failed() && stored.should_have(request);
         if has_rotted && stored.rotten.borrow_mut().insert(height) {
-            tracing::warn!(%region, %height, "a checkpoint has rotted, so mates will be asked");
+            tracing::warn!(%region, %height, "a checkpoint has rotted, so peers will be asked");
         }
         chunk
     }

@@ -71,7 +71,7 @@ fn doubt(votes: &mut VoteLog, log: &mut Log) -> bool {
     if is_news {
         tracing::warn!(
             "no counter shows that the disk is whole, as after a power cut, so this server is doubtful \
-                 until it has rejoined its groups. If they stay halted, `baton status` says what to do"
+                 (possibly rolled back) until it has rejoined its groups. If they stay halted, `baton status` says what to do"
         );
     }
     is_news
