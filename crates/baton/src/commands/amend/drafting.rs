@@ -4,15 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use baton_amend::{Change, NewServer};
-use baton_protocol::{Agency, AmendmentError, RegionId, ServerId, World};
+use baton_protocol::{Agency, AmendmentError, Party, RegionId, ServerId, World};
 use baton_setup::{Address, Card, CardServer, WorldFolder};
 
 use super::keys::NewKeys;
-use crate::{blueprint::QuotaOptions, connection::agency_named};
+use crate::{blueprint::QuotaOptions, connection::agency_named, output::remark};
 
 #[derive(clap::Subcommand)]
 pub enum Drafting {
-    /// Give all the seats of servers, dead or alive, to new ones with new keys
+    /// Replace servers, dead or alive, with new ones that have new keys
     ///
     /// Their agency runs this, since the new keys are made in its folder. It also rotates a key.
     Replace {
@@ -22,7 +22,7 @@ pub enum Drafting {
         #[arg(long = "address", required = true, value_name = "HOST:PORT")]
         addresses: Vec<Address>,
     },
-    /// Add a server of your own, which has no seats until some are moved to it
+    /// Add a server of your own, which is in no group until a region is moved to it
     AddServer {
         agency: String,
         #[arg(value_name = "HOST:PORT")]
@@ -34,36 +34,36 @@ pub enum Drafting {
         #[arg(value_name = "HOST:PORT")]
         address: Address,
     },
-    /// Move f seats of each of these regions from the busiest servers to the idlest
+    /// Move f replicas of each of these regions from the busiest servers to the idlest
     Move {
         #[arg(required = true, value_name = "REGION")]
         regions: Vec<RegionId>,
-        /// Move this server's seats
+        /// Move this server's replicas
         #[arg(long, value_name = "SERVER")]
         from: Option<ServerId>,
         /// Move them to this server
         #[arg(long, value_name = "SERVER")]
         to: Option<ServerId>,
     },
-    /// Move all of a region's seats to the least loaded servers
+    /// Move all of a region's replicas to the least loaded servers
     Relocate {
         region: RegionId,
         /// Move it to this region's servers instead
         #[arg(long, value_name = "REGION")]
         beside: Option<RegionId>,
     },
-    /// Let an agency join. Its servers, if it has any, get their share of the seats
+    /// Let an agency join. Its servers, if it has any, get their share of the replicas
     Admit {
         /// The card that its `baton enrol` made
         card: PathBuf,
         #[command(flatten)]
         quotas: QuotaOptions,
     },
-    /// Put an agency out. Its keys are retired, and its seats go to the idlest servers
+    /// Put an agency out. Its keys are retired, and its replicas go to the idlest servers
     Expel {
         #[arg(value_name = "AGENCY")]
         name: String,
-        /// Who is to command its entities, and be the steward of its regions
+        /// Who is to command its entities, and be the administrator of its regions
         #[arg(long, value_name = "AGENCY")]
         heir: String,
     },
@@ -91,7 +91,7 @@ pub enum Drafting {
         #[arg(required = true, value_name = "SERVER")]
         servers: Vec<ServerId>,
     },
-    /// Make an agency the steward of these regions, so that it alone may close and open them
+    /// Make an agency the administrator of these regions, so that it alone may close and open them
     Steward {
         #[arg(value_name = "AGENCY")]
         name: String,
@@ -113,7 +113,11 @@ impl Drafting {
                         .servers()
                         .get(id.index())
                         .ok_or(AmendmentError::NoSuchServer(id))?;
-                    Ok((id, keys.for_server(server.agency, address)?))
+                    // Key files are numbered within their agency, so a name is no guide to its server.
+                    let old = folder.key_file(world, Party::Server(id));
+                    let new = keys.for_server(server.agency, address)?;
+                    remark(format!("The old key, of server {id}, is in {}.", old.display()));
+                    Ok((id, new))
                 };
                 Change::Replace(servers.iter().zip(addresses).map(newcomer).collect::<Result<_>>()?)
             }

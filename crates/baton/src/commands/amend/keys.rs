@@ -7,6 +7,8 @@ use baton_amend::{NewServer, Reviewed};
 use baton_protocol::{Agency, AgencyId, PublicKey, World};
 use baton_setup::{Address, WorldFolder, new_key, read_key, write_key};
 
+use crate::output::remark;
+
 /// Refuses an amendment that gives this agency, or a new server of its, a key that its folder lacks.
 /// Whoever has that key would act as the agency, or get a seat of its, perhaps beside one of its own.
 pub fn check_own_keys(
@@ -91,6 +93,7 @@ impl<'a> NewKeys<'a> {
         }
         let key = read_key(&path)?.public();
         check_is_for(self.world, folder, &key, &path)?;
+        remark(format!("The new server's key is in {}.", path.display()));
         Ok(NewServer { key, address: address.to_string() })
     }
 }
