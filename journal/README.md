@@ -92,6 +92,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 
 - [lab](lab.md): everything that tries to break the product is in `lab/`, and none of it is in `baton`.
 - [manual](manual.md): the manual was cut to under a third, and where each part that still holds went.
+- [first-reading](first-reading.md): where a model that was new to Baton stumbled in the manual, and the standard words in messages.
 - [audit](audit.md): the audit takes one census and then checks each event, and lets each region run at its own pace.
 - [drill](drill.md): a scenario's clients keep small records, and its figures are worked out afterwards.
 - [imitated-links](imitated-links.md): links of finite size carry real packets between network namespaces, and time themselves.

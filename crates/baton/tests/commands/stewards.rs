@@ -42,7 +42,7 @@ fn an_agency_that_loses_its_last_seat_can_no_longer_close_a_region_and_its_heir_
     let third = others.iter().find(|it| **it != heir).unwrap();
     let steward = format!("steward agency-{third} 0");
     let too_few = signed(&shell, &steward, &[heir, *third]);
-    shell.fails(&format!("amend submit {too_few}"), "3 of the 4 agencies");
+    shell.fails(&format!("amend submit {too_few}"), "3 of the 4 voting agencies");
     shell.ok(&format!("amend submit {}", signed(&shell, &steward, &others)));
     let closed = shell.json(&format!("send --agency agency-{third} close 0 fire"));
 
