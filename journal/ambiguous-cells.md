@@ -37,3 +37,17 @@ A file that begins with gzip's two bytes is unpacked. It was told to be saved as
 | `a_few_seconds_are_not_taken_for_days` | Replaced by `a_few_seconds_are_read_once_they_cannot_be_days`. Its two files, with a lone `1.5` and a lone `2`, are now refused: that is the cost above |
 | `a_duration_that_pandas_wrote_in_days_is_not_read_as_seconds` | has the new words |
 | The two that were expected to fail for `.xls` | demand the refusal and its cause |
+
+## A second look at durations
+
+The rule above read pandas' 0, 2, 30 and 600 days as seconds, and refused a typed 0, 5, 10. Size cannot tell them apart, so the writers' marks are back, and no size excuses a marked number.
+In `.xlsx` the marks outlast a spreadsheet's save, so an unmarked whole number is read there. pandas' `.xls` is known by the writer's name in it.
+
+**Cost.** A person's number with the format `0` is refused, since it has the bytes of a duration from pandas that was saved again. So are pandas' floats in `.ods`, and any seconds in its `.xls`.
+**What is left** is a file whose marks have been removed, which is in the limits. No file was saved again by a real spreadsheet for this: openpyxl stood in for one.
+
+| test | change | as strict? |
+| --- | --- | --- |
+| `a_day_and_a_half_from_pandas_…` | 1,200 days are refused, where they had to load as seconds | Stricter |
+| `a_few_seconds_are_read_once_…` | a typed 2 must load, where a typed 20 had to be refused | It demands the right answer in place of a refusal |
+| Those in the table above | read again | Yes. The refusal of a lone typed `2` is undone |

@@ -31,3 +31,6 @@ And a column with a duration beyond the column's range is taken for seconds, unl
 
 **Third fix.** One rule replaces the writers' signs, in every kind of workbook: see [ambiguous cells](../ambiguous-cells.md).
 `three_hours_in_an_old_workbook_are_not_taken_for_an_eighth_of_a_second` failed before it.
+
+**Fourth fix.** That rule read days as seconds if they were out of range, or whole and beside such a number. The writers' marks now count whatever the number's size.
+`whole_days_are_refused_beside_a_number_that_is_out_of_range_as_days` has files that loaded before it.

@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::{
     Cell, Column, ColumnsRead, Layout, Lookalike, Row,
     exported::Exported,
-    labels::label_of,
+    labels::{label_of, name_of},
     places::{GEOMETRY, LAT, LON, Place},
     read_table,
 };
@@ -218,7 +218,7 @@ fn kind_of(row: &Row) -> Result<Kind, String> {
 /// A row with none carries its name there too, for the programs that read it there.
 fn attributes_of(row: &Row) -> Result<Attributes, String> {
     let bytes = match row.cell("attributes") {
-        Cell::Empty => row.text("name")?.as_bytes().into(),
+        Cell::Empty => name_of(row)?.into_bytes(),
         Cell::Bytes(bytes) => bytes.clone(),
         _ => hex::decode(&*row.text("attributes")?)
             .map_err(|_| "attributes: must be bytes, in hex. For text, use the column name")?,

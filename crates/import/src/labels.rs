@@ -8,7 +8,7 @@ use unicode_normalization::UnicodeNormalization;
 use crate::{Cell, Row, printed_list::printed_list};
 
 pub fn label_of(row: &Row) -> Result<Label, String> {
-    let name = composed_if_long(row.text("name")?.into());
+    let name = name_of(row)?;
     let shortened = || Name::in_bytes(name.as_bytes());
     let name = match (Name::unless_blank(&name), row.cell("attributes")) {
         // Its attributes will have the whole of it, so a long one loses nothing by being shortened.
@@ -26,13 +26,20 @@ pub fn label_of(row: &Row) -> Result<Label, String> {
     Ok(LabelParts { name, r#type, priority, tags }.into())
 }
 
-/// Some programs save each accent as a character of its own, which must not make a name too long. Other
-/// names are left as they are, since composing also replaces the rarer forms of some Chinese characters.
-fn composed_if_long(name: String) -> String {
-    match name.parse::<Name>() {
-        Err(LabelError::Length { .. }) => name.nfc().collect(),
-        _ => name,
-    }
+/// The whole of it, on one line, and the same however its spaces and accents were saved.
+pub fn name_of(row: &Row) -> Result<String, String> {
+    Ok(composed(&Vec::from_iter(row.text("name")?.split_whitespace()).join(" ")))
+}
+
+/// Some programs save each accent as a character of its own. Composing would also replace the rarer
+/// forms of some Chinese characters, which people's names have, so those are kept out of it.
+fn composed(text: &str) -> String {
+    let is_rare_form = |c| matches!(c, '\u{f900}'..='\u{faff}' | '\u{2f800}'..='\u{2fa1f}');
+    let parts = text.split_inclusive(is_rare_form).flat_map(|part| {
+        let others = part.trim_end_matches(is_rare_form);
+        others.nfc().chain(part[others.len()..].chars())
+    });
+    parts.collect()
 }
 
 fn part<T: FromStr<Err = LabelError>>(row: &Row, column: &str) -> Result<Option<T>, String> {
@@ -40,6 +47,7 @@ fn part<T: FromStr<Err = LabelError>>(row: &Row, column: &str) -> Result<Option<
 }
 
 fn parse<T: FromStr<Err = LabelError>>(column: &str, text: &str) -> Result<T, String> {
-    text.parse()
+    composed(text)
+        .parse()
         .map_err(|why| format!("{column}: {why}. If the column means something else, rename it"))
 }

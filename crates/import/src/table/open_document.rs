@@ -1,6 +1,7 @@
 //! How an OpenDocument sheet shows its cells. The library that reads their values does not tell.
 
 use std::{
+    collections::BTreeSet,
     error::Error,
     io::{self, Cursor},
 };
@@ -25,6 +26,8 @@ pub struct Looks {
     pub bare_formulas: Vec<(u32, u32)>,
     /// Each run of equal cells that show more than their number.
     pub padded: Vec<Dimensions>,
+    /// The row and column of each number that is stored with a decimal point or an exponent.
+    pub floats: BTreeSet<(u32, u32)>,
 }
 
 pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
@@ -83,6 +86,7 @@ pub fn looks_of(workbook: &[u8], sheet: &str) -> Result<Looks> {
                 if let Some(value) = attribute(&tag, "office:value")? {
                     let is_padded = shown.as_ref().is_some_and(|it| is_padded_in(it, &value));
                     looks.padded.extend(is_padded.then(|| area(rows.max(1), columns)));
+                    looks.floats.extend(value.contains(['.', 'e']).then_some((row, column)));
                 }
                 if attribute(&tag, "office:time-value")?.is_some() {
                     looks.times.push((area(rows.max(1), columns), shown.unwrap_or_default()));

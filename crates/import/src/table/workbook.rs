@@ -1,5 +1,6 @@
 //! A workbook from Excel or LibreOffice. Its table is on the one visible sheet that names the columns.
 
+mod days;
 mod formulas;
 
 use std::{collections::BTreeMap, io::Cursor, mem, path::Path};
@@ -8,6 +9,7 @@ use baton_setup::FileError;
 use calamine::{
     Data, DataRef, Dimensions, Reader, SheetType, SheetVisible, Sheets, open_workbook_auto_from_rs,
 };
+use days::{Formats, Marks};
 
 use super::{
     Cell, ColumnsRead, Layout, Take, as_shown,
@@ -39,7 +41,14 @@ struct Sheet {
     name: String,
     heading: Heading,
     cells: Cells,
-    /// As in [`Looks`], for an `.xlsx` sheet.
+    styles: Styles,
+}
+
+/// What the formats of an `.xlsx` sheet say of its numbers.
+#[derive(Default)]
+struct Styles {
+    formats: Formats,
+    /// As in [`Looks`].
     padded: Vec<Dimensions>,
 }
 
@@ -52,14 +61,15 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
     let mut sheet = find_sheet(&mut workbook, layout, &mut read).map_err(wrong)?;
     let looks = looks_of(&mut workbook, &bytes, &sheet.name).map_err(wrong)?;
     sheet.doubt_times(&looks.times);
+    let Styles { formats, padded } = mem::take(&mut sheet.styles);
     if matches!(workbook, Sheets::Xls(_)) {
         let everywhere = Dimensions { start: (0, 0), end: (u32::MAX, u32::MAX) };
         sheet.doubt_labels(layout, &[everywhere], UNSEEN);
     } else {
-        let padded = [mem::take(&mut sheet.padded), looks.padded].concat();
-        sheet.doubt_labels(layout, &padded, PADDED);
+        sheet.doubt_labels(layout, &[padded, looks.padded].concat(), PADDED);
     }
-    sheet.doubt_seconds(layout);
+    let marks = Marks::of((&mut workbook, &bytes), &sheet.name, formats, looks.floats);
+    sheet.doubt_seconds(layout, &marks);
     let unsaved = formulas::without_result((&mut workbook, &bytes), &sheet.name, &sheet.cells);
     for (row, column) in
         unsaved.map_err(|error| wrong(error.to_string()))?.into_iter().chain(looks.bare_formulas)
@@ -96,8 +106,8 @@ fn find_sheet(
         if (typ, visible) != (SheetType::WorkSheet, SheetVisible::Visible) {
             continue;
         }
-        let mut padded = Vec::new();
-        let cells = cells_of(workbook, &name, &mut padded).map_err(|error| error.to_string())?;
+        let mut styles = Styles::default();
+        let cells = cells_of(workbook, &name, &mut styles).map_err(|error| error.to_string())?;
         let text = |(place, cell): (_, &Cell)| Some((place, cell.text().ok()?.into_owned()));
         let texts = |(row, cells)| (row as usize + 1, filled(cells).filter_map(text).collect());
         let rows = cells.iter().map(|(row, cells)| texts((*row, cells)));
@@ -108,7 +118,7 @@ fn find_sheet(
         if let Some(Sheet { name: other, .. }) = found {
             return Err(format!("the sheets {other} and {name} both have the columns: hide one"));
         }
-        found = Some(Sheet { name, heading, cells, padded });
+        found = Some(Sheet { name, heading, cells, styles });
     }
     found.ok_or_else(|| layout.no_header())
 }
@@ -120,7 +130,7 @@ fn filled(row: &BTreeMap<u32, Cell>) -> impl Iterator<Item = (usize, &Cell)> {
 fn cells_of(
     workbook: &mut Workbook,
     sheet: &str,
-    padded: &mut Vec<Dimensions>,
+    styles: &mut Styles,
 ) -> Result<Cells, calamine::Error> {
     let mut cells = Cells::new();
     let mut put =
@@ -133,8 +143,10 @@ fn cells_of(
                 let format = format.map_or("", |it| &it.format_code);
                 let (at, value) =
                     (cell.get_position(), cell_of(&cell.get_value().clone().into(), format));
-                if matches!(value, Cell::Number(number) if is_padded_by(format, number)) {
-                    padded.push(Dimensions { start: at, end: at });
+                if let Cell::Number(number) = value {
+                    styles.formats.note(at, format);
+                    let alone = Dimensions { start: at, end: at };
+                    styles.padded.extend(is_padded_by(format, number).then_some(alone));
                 }
                 put(at, value);
             }
@@ -191,23 +203,18 @@ impl Sheet {
         }
     }
 
-    /// pandas and Polars write a duration as a bare number of days, and leave no sure sign of that. So a
-    /// number that would be in range as days is ambiguous, unless it is whole and its column has one
-    /// that would not be.
-    fn doubt_seconds(&mut self, layout: &Layout) {
+    fn doubt_seconds(&mut self, layout: &Layout, marks: &Marks) {
         let top = self.heading.last_line as u32;
         for (column, name) in &self.heading.names {
             let days_max = layout.column_named(name).and_then(|it| layout.columns[it.0].days_max);
             let (Some(days_max), column) = (days_max, *column as u32) else { continue };
-            let mut cells = self.cells.range(top..).filter_map(|(_, row)| row.get(&column));
-            let has_seconds = cells.any(|it| matches!(it, Cell::Number(it) if *it > days_max));
-            for cell in self.cells.range_mut(top..).filter_map(|(_, row)| row.get_mut(&column)) {
-                if let Cell::Number(number) = *cell
-                    && (f64::MIN_POSITIVE..=days_max).contains(&number)
-                    && !(has_seconds && number.fract() == 0.0)
-                {
-                    *cell = Cell::SecondsOrDays(number);
-                }
+            let numbers =
+                self.cells.range(top..).filter_map(|(row, cells)| match cells.get(&column)? {
+                    Cell::Number(number) => Some(((*row, column), *number)),
+                    _ => None,
+                });
+            for ((row, _), number) in marks.could_be_days(numbers.collect(), days_max) {
+                self.cells.entry(row).or_default().insert(column, Cell::SecondsOrDays(number));
             }
         }
     }

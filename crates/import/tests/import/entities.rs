@@ -152,12 +152,13 @@ fn leaving_after(name: &str, number: &str) -> Result<Vec<Entrant>, FileError> {
 #[test]
 fn a_day_and_a_half_from_pandas_is_not_taken_for_a_second_and_a_half() {
     for name in ["duration-pandas.xlsx", "duration-pandas.ods", "duration-polars.xlsx"] {
-        for days in ["1.5", "2.0", "0.125", "0.025", "1.0138888888888888", "0.0002372685185185185"]
-        {
+        let parts = ["1.5", "0.125", "0.025", "1.0138888888888888", "0.0002372685185185185"];
+        for days in parts.into_iter().chain(["2.0", "30.0", "30.5", "1200.0"]) {
             assert_says(leaving_after(name, days).unwrap_err(), "a duration, in days");
         }
-        assert_eq!(leaving_after(name, "1200"), Ok(buses()), "no bus waits for so many days");
     }
+    // That is how pandas writes a whole number that is no duration.
+    assert_eq!(leaving_after("duration-pandas.ods", "1200"), Ok(buses()));
 }
 
 #[test]
@@ -168,7 +169,7 @@ fn a_few_seconds_are_read_once_they_cannot_be_days() {
     };
     let first_is = |number: &str| departs("<v>1200</v>", &format!("<v>{number}</v>"));
     assert_says(first_is("1.5").unwrap_err(), "with 1.5 for seconds or 129600 for days");
-    assert_says(first_is("20").unwrap_err(), ":4: depart_s: 20 could be seconds");
+    assert_eq!(first_is("2"), Ok(vec![40, 0]));
     assert_eq!(first_is("21"), Ok(vec![420, 0]));
     assert_eq!(departs("<v>0</v>", "<v>5</v>"), Ok(vec![24_000, 100]));
     // Only the first has been put right.
@@ -181,6 +182,13 @@ fn a_few_seconds_are_read_once_they_cannot_be_days() {
 #[test]
 fn three_hours_in_an_old_workbook_are_not_taken_for_an_eighth_of_a_second() {
     assert_says(load(&sample("duration-three-hours.xls")).unwrap_err(), "or 10800 for days");
+}
+
+#[test]
+fn whole_days_are_refused_beside_a_number_that_is_out_of_range_as_days() {
+    for name in ["days-pandas.xlsx", "days-pandas.ods", "days-polars.xlsx", "days.xls"] {
+        assert_says(load(&sample(name)).unwrap_err(), ":3: depart_s: 2 could be seconds");
+    }
 }
 
 #[test]
@@ -464,6 +472,15 @@ fn a_name_is_not_shortened_for_how_its_accents_were_saved() {
     let csv = format!("kind,x_m,y_m,name\nvehicle,1,2,{}", "e\u{302}\u{301}".repeat(30));
     let spawn = load_text("a.csv", csv).unwrap().remove(0).spawn;
     assert_eq!(spawn.label.name.as_deref(), Some(&*"\u{1ebf}".repeat(30)));
+}
+
+#[test]
+fn a_label_is_the_same_however_its_accents_and_spaces_were_saved() {
+    let labelled =
+        |it| load_text("a.csv", format!("kind,x_m,y_m,name,type,tags\nfire,1,2,{it},{it},{it}"));
+    assert_eq!(labelled("Zoe\u{308}\u{a0} 7"), labelled("Zoë 7"));
+    let spawn = labelled("\u{fa19}e\u{308}").unwrap().remove(0).spawn;
+    assert_eq!(spawn.label.name.as_deref(), Some("\u{fa19}ë"));
 }
 
 #[test]
