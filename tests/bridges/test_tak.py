@@ -248,6 +248,28 @@ def test_a_marker_that_may_have_been_deleted_while_the_bridge_was_down_is_unconf
     assert entity(gateway, "tak/known", lambda it: not it.get("tags"))["id"] == known
 
 
+def test_markers_outlast_a_restart_as_unconfirmed_though_the_server_repeats_nothing(
+    make_world, taky, loop
+):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    phone.send(position("shown"), position("shown", stale=700))
+    shown = entity(gateway, "tak/shown", lambda it: not it.get("tags"))["id"]
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    phone.send(position("waiting"))
+    memory = world.folder / "bridges/agency-1/tak.memory"
+    eventually(lambda: b"tak/waiting" in memory.read_bytes(), "the memory")
+    bridge.kill()
+    taky.kill()
+    taky.start()
+    taky.bridge(world, "--only", "in")
+    world.run("clock", "resume")
+    assert entity(gateway, "tak/shown", is_unconfirmed)["id"] == shown
+    entity(gateway, "tak/waiting", is_unconfirmed)
+
+
 def test_a_deletion_in_a_pause_outlasts_a_kill(make_world, taky, loop):
     world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")

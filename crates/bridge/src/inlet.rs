@@ -53,7 +53,8 @@ pub struct Inlet {
 }
 
 impl Inlet {
-    /// An entity that an earlier bridge left is removed unless it is heard of within `grace`.
+    /// An entity that an earlier bridge left is removed unless it is remembered, or heard of within
+    /// `grace`.
     pub fn open(
         (gateway, client): (Arc<Gateway>, Arc<Client>),
         prefix: String,
@@ -62,7 +63,9 @@ impl Inlet {
         memory: Option<(Memory, Vec<Record>)>,
     ) -> Arc<Self> {
         let (memory, saved) = memory.unzip();
-        let tracks = Mutex::new(Tracks::new(client.world().clone(), saved.unwrap_or_default()));
+        // The file may have been a bridge's of another name.
+        let saved = saved.into_iter().flatten().filter(|(key, _)| key.starts_with(&prefix));
+        let tracks = Mutex::new(Tracks::new(client.world().clone(), saved.collect()));
         let inlet = Arc::new(Self {
             gateway,
             client,
@@ -307,9 +310,13 @@ impl Inlet {
                 for key in keys.filter(|key| key.starts_with(&self.prefix)) {
                     lock(&self.tracks).adopt(key, grace);
                 }
+                let (now_us, now) = (self.unix_us(Instant::now()), self.now());
+                let mut tracks = lock(&self.tracks);
                 if present.stale.is_empty() {
-                    return lock(&self.tracks).finish_adopting();
+                    tracks.finish_adopting();
+                    return tracks.recall(now_us, now);
                 }
+                tracks.recall(now_us, now);
             }
         }
     }

@@ -90,6 +90,11 @@ impl Order {
         outcome
     }
 
+    /// The things that are still in the world by their last events, each standing where that put it.
+    pub fn recall_all(&self, now_us: i64) -> impl Iterator<Item = (&EntityKey, Sighting)> {
+        self.tak.iter().filter_map(move |(key, events)| Some((key, events.recall(now_us)?)))
+    }
+
     pub fn tak_things(&self) -> usize {
         self.tak.len() + self.deleted.len()
     }

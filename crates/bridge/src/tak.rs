@@ -60,8 +60,9 @@ pub fn start(bridge: &Bridge, settings: Settings) -> Result<(), StartError> {
 
 fn open_intake(bridge: &Bridge, memory: &Path) -> Result<Intake, StartError> {
     let (memory, saved) = Memory::open(memory).map_err(StartError::Memory)?;
-    let (is_new, client, timeout) =
-        (saved.is_empty(), bridge.client.clone(), bridge.gateway().timeout());
+    // An earlier bridge may have been killed in its first greeting.
+    let is_new = saved.iter().all(|(_, events)| events.since_its_link() < LEFTOVER_GRACE);
+    let (client, timeout) = (bridge.client.clone(), bridge.gateway().timeout());
     let tombstones = async move {
         if is_new { Tombstones::fetch(&client, timeout).await } else { Tombstones::default() }
     };

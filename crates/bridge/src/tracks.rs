@@ -169,8 +169,30 @@ impl Tracks {
     /// Takes on an entity that an earlier bridge left.
     pub fn adopt(&mut self, key: EntityKey, expires: Duration) {
         let expires = if self.order.is_gone(&key) { Duration::ZERO } else { expires };
-        let left = Track { expires: Some(expires), doubt: Doubt::unknown(), ..Track::default() };
+        let mut doubt = Doubt::unknown();
+        doubt.set(true);
+        let left = Track { expires: Some(expires), doubt, has_entity: true, ..Track::default() };
         self.all.entry(key).or_insert(left);
+    }
+
+    /// A TAK server need not repeat a marker to a new link, so what is remembered stays until it is
+    /// stale, as it would have with no restart. An entity stays where it is, which may be newer than
+    /// the memory. Only once all are adopted is a thing known to have none, and given one.
+    pub fn recall(&mut self, now_us: i64, now: Duration) {
+        for (key, seen) in self.order.recall_all(now_us) {
+            let has_room = self.all.len() < TRACKS_MAX;
+            match self.all.get_mut(key) {
+                Some(Track { expires: Some(expires), sighting: None, .. }) => {
+                    *expires = (now + seen.lifetime).max(*expires);
+                }
+                None if has_room && self.has_adopted_all => {
+                    let track = self.all.entry(key.clone()).or_default();
+                    track.see(seen, now);
+                    track.doubt.set(true);
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Gives back time for which the clock has turned out to have stood still. Nor was a thing silent

@@ -119,6 +119,12 @@ impl Events {
         Some(Sighting { at, a_second_on: at, altitude_m, heading_deg, kind, label, lifetime, age })
     }
 
+    /// How long after its link was made the event in force came.
+    pub fn since_its_link(&self) -> Duration {
+        let us = self.in_force.map_or(0, |it| it.came_us.saturating_sub(it.linked_us));
+        Duration::from_micros(us.try_into().unwrap_or(0))
+    }
+
     /// When the event in force should have come, by the servers' clocks.
     pub fn expected_us(&self) -> Option<i64> {
         self.in_force.map(|it| it.sent_us + self.slow_us)

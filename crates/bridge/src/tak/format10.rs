@@ -1,5 +1,5 @@
-//! The deleted markers that a bridge of format 10 had the world remember, for a bridge that has no
-//! memory yet. It removed a key that it made from each one's last event, which left a tombstone.
+//! The deleted markers that a bridge of format 10 had the world remember, for a bridge that has yet
+//! to hear a whole greeting. It removed a key that it made from each one's last event, which left a tombstone.
 
 use std::{
     collections::BTreeSet,

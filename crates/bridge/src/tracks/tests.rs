@@ -552,11 +552,32 @@ fn whichever_event_a_server_repeats_the_next_bridge_has_the_one_in_force_until_t
 }
 
 #[test]
-fn a_remembered_thing_that_is_not_heard_of_again_goes_after_its_grace() {
+fn a_remembered_marker_stays_unconfirmed_until_it_is_stale_though_no_server_repeats_it() {
+    let mut earlier = tracks();
+    let stamp = EventStamp { sent_us: 0, came_us: 0, linked_us: 0, digest: 1, act: Act::Mark };
+    let seen = Sighting { lifetime: 900 * SECOND, ..sighting(&earlier, 20) };
+    earlier.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO).unwrap();
+    for has_entity in [true, false] {
+        let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
+        has_entity.then(|| next.adopt(key(), 300 * SECOND));
+        next.finish_adopting();
+        next.recall(100_000_000, Duration::ZERO);
+        if has_entity {
+            assert_eq!(next.retag(&key(), &Tags::NONE), "unconfirmed".parse().ok());
+        } else {
+            assert_eq!(tags(&mut next, 0), "unconfirmed");
+        }
+        assert_eq!((1..999).find(|it| !rows(&mut next, *it).is_empty()), Some(800));
+    }
+}
+
+#[test]
+fn a_remembered_thing_that_is_stale_and_not_heard_of_again_goes_after_its_grace() {
     let mut earlier = tracks();
     assert!(is_taken(&mut earlier, Act::Mark, (100, 100, LIVE)));
     let mut next = restarted(&mut earlier);
     next.adopt(key(), 300 * SECOND);
+    next.recall(9_000_000_000, Duration::ZERO);
     assert_eq!((0..999).find(|it| !rows(&mut next, *it).is_empty()), Some(300));
 }
 
