@@ -21,3 +21,5 @@ Without the route file three runs of four were right, but the demand that SUMO h
 **Fix.** `--load-state` is refused if the routes, the additional files or the state have a flow with `probability` or `period="exp(…)"`. Whether other draws, such as a random `departPos`, come out the same after a load was not tried.
 
 **Tests.** `test_a_saved_state_is_refused_unless_its_flows_go_on_as_they_would_have`.
+
+Other draws differ too: see [B1292](B1292-other-draws-after-a-saved-state.md).

@@ -293,6 +293,32 @@ def test_a_saved_state_is_refused_unless_its_flows_go_on_as_they_would_have(
         assert "r.xml is random, so after --load-state" in capfd.readouterr().err
 
 
+@pytest.mark.parametrize(
+    ("more", "saving", "refusal"),
+    [
+        ('departPos="random" route="a"', "", None),
+        ('route="a"', "--save-state.rng=false", "saved without --save-state.rng"),
+        ('arrivalPos="random" route="a"', "", "was drawn a second time"),
+        ('route="either"', "", "the routeDistribution either"),
+    ],
+)
+def test_a_saved_state_is_refused_unless_its_cars_draw_what_they_would_have(
+    scenario, tmp_path, capfd, more, saving, refusal
+):
+    routes = '<route id="a" edges="ab bc"/><route id="b" edges="cd"/>'
+    if "either" in more:
+        routes = f'<routeDistribution id="either">{routes}</routeDistribution>'
+    cars = (f'<vehicle id="{n}" depart="{7 * n}" {more}/>' for n in range(60))
+    (tmp_path / "r.xml").write_text(f"<routes>{routes}{''.join(cars)}</routes>")
+    whole_s = end_s(scenario, tmp_path, f"{SAVE_AT_10_S} {saving}")
+    if refusal:
+        with pytest.raises(subprocess.CalledProcessError):
+            end_s(scenario, tmp_path, "--load-state s.xml")
+        assert refusal in capfd.readouterr().err
+    else:
+        assert end_s(scenario, tmp_path, "--load-state s.xml") == whole_s
+
+
 def test_from_now_is_not_reckoned_while_no_region_answers(make_world, scenario):
     world = make_world("--outage", 600)
     gateway = world.gateway()

@@ -7,6 +7,7 @@ from contextlib import contextmanager, redirect_stdout
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from xml.etree import ElementTree
 
 import numpy as np
@@ -23,6 +24,7 @@ PEDESTRIAN = "pedestrian"
 # Its place among the counts that SUMO saves of its people, and of its containers.
 WAITING_FOR_A_RIDE = 7
 FLOWS = {"flow", "personFlow", "containerFlow"}
+SAVE_GENERATORS = "--save-state.rng"
 GZIP_MAGIC = b"\x1f\x8b"
 
 
@@ -51,6 +53,8 @@ class Scenario:
     def __init__(self, config: Path, options: Sequence[str]) -> None:
         self._config = config
         self._classes: dict[str, str] = {}
+        if not any(it.startswith(SAVE_GENERATORS) for it in options):
+            options = [*options, SAVE_GENERATORS]
         with self._plainly():
             libsumo.start(["sumo", "--configuration-file", str(config), *options])
         self.step_s: float = libsumo.simulation.getDeltaT()
@@ -59,8 +63,11 @@ class Scenario:
         # come from a saved state it subtracts them twice, and the count stays short by that many.
         state = libsumo.simulation.getOption("load-state")
         self._uncounted = _waiting_in(Path(state)) if state else 0
-        if state:
-            _refuse_random_flows(state)
+        if state and (why := _why_inexact(Path(state))):
+            raise ScenarioError(
+                f"{why}, so after --load-state SUMO would give other traffic than before. Leave out "
+                "--load-state: the scenario is then played from its beginning, which is exact"
+            )
 
     @staticmethod
     def close() -> None:
@@ -129,19 +136,27 @@ def _waiting_in(state: Path) -> int:
     return sum(int(it.split()[WAITING_FOR_A_RIDE]) for it in counts)
 
 
-def _refuse_random_flows(state: str) -> None:
-    """SUMO draws their departures anew as it loads a state, even one that has its generators."""
+def _why_inexact(state: Path) -> str | None:
+    """Why the state that has just been loaded would not go on as the run that saved it did."""
     lists = [libsumo.simulation.getOption(it) for it in ("route-files", "additional-files")]
     names = [name.strip() for names in lists for name in names.split(",") if name.strip()]
-    for path in map(Path, [*names, state]):
+    # These come out otherwise even if the generators are as they were.
+    for path in [*map(Path, names), state]:
         for element in _elements(path):
-            is_random = "probability" in element.attrib or "exp" in element.get("period", "")
-            if element.tag in FLOWS and is_random:
-                raise ScenarioError(
-                    f"the flow {element.get('id')} in {path} is random, so after --load-state SUMO "
-                    "would give other traffic than before. Leave out --load-state: the scenario is "
-                    "then played from its beginning, which is exact"
-                )
+            has_odds = "probability" in element.attrib or "exp" in element.get("period", "")
+            if element.tag == "routeDistribution" or (element.tag in FLOWS and has_odds):
+                return f"the {element.tag} {element.get('id', '')} in {path} is random"
+    if not (saved := _generators(state)):
+        return f"{state} was saved without {SAVE_GENERATORS}"
+    with TemporaryDirectory() as folder:
+        libsumo.simulation.saveState(str(again := Path(folder, "state.xml")))
+        if _generators(again) != saved:
+            return 'something random, such as arrivalPos="random", was drawn a second time'
+    return None
+
+
+def _generators(state: Path) -> dict[str, str]:
+    return next((dict(it.attrib) for it in _elements(state) if it.tag == "rngState"), {})
 
 
 def _elements(path: Path) -> Iterator[ElementTree.Element]:
