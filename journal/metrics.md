@@ -64,3 +64,7 @@ Our own dead or stuck servers are never silenced, so a group that has halted bec
 
 **Changed tests.** The cases in `alerts.test.yml` keep their faults and expect the new labels. Ten new ones list every alert that fires in ten minutes.
 Five tests that read a region's own series (`stall_checks.rs`, `operating.rs`, `test_http.py`, `test_operating.py`, `test_python.py`) make the same assertions on `/metrics/all`.
+A second reader found those five as strict. The alerts' cases that were read are stricter, since they now list all that fires.
+
+Seed 3000085008001 was less strict than it said. The judge stopped at the first violation, so an expiry hid any later one, and the checks of keys, the clock and the ledger.
+It now names an expiry only if all else holds, and the test demands that it is of the agency with the tiny budget.

@@ -31,3 +31,4 @@ So `Blocks` is lent `Checkpoints` when it appends, and a thread would have to ow
 One thing differs on disk: a new segment restates the same entries in another order, within one flush.
 
 **Changed tests.** The store's tests call the parts by their new paths, and no assertion has changed. Those that reached into the index use small hooks that exist only in tests.
+A second reader found the same number of tests and assertions before and after each half, and only paths and hooks in the commonest changes of the store's. They are as strict.

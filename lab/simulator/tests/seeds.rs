@@ -428,13 +428,15 @@ fn seeds_that_once_failed_pass() {
 const MEETS_G303: u64 = 3_000_085_008_001;
 
 /// It meets G303 in only some of its takes, and any change to the system gives it other luck. So it may
-/// pass. Once G303 is fixed it must, with the others.
+/// pass. Once G303 is fixed it must, with the others. The judge names an expiry only if all else holds,
+/// and agency 2 is the one with the tiny budget.
 #[test]
 fn a_seed_whose_backlog_outlasts_its_commands_fails_only_by_known_issue_g303() {
     match simulate(MEETS_G303, AsDrawn).map_err(|why| why.to_string()) {
         Ok(passed) => assert!(!passed.was_overloaded),
         Err(why) => {
-            let has_expired = why.ends_with("the command's last valid tick has passed");
+            let has_expired =
+                why.ends_with("of agency 2 was rejected: the command's last valid tick has passed");
             assert!(why.contains("GoodCommandRejected") && has_expired, "{why}");
             eprintln!("known issue G303: {why}");
         }
