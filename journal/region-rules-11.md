@@ -48,3 +48,13 @@ A person with 16 bytes of attributes costs about 470 bytes to release. So one ag
 | The simulator's judge of `Reported` | demands the last place on the line that is in the world, and not the nearest | Yes. It still accepts one place only, and finds it by its own search |
 | `test_a_rider_that_alights_does_not_go_back_to_its_old_altitude` | demands 1,200 m, and not just other than 900 | Stricter |
 | `blocks_of_format_9_execute_as_they_did` | covers format 10 too | Yes |
+
+## A tester's runs
+
+**K27 is not fixed.** Its own test still fails with its own load, so it is back as an expected failure, beside the new one. The other three changed tests are as strict as the table says.
+
+On real processes, a report that was 5 s late stopped at 380 m, where the old program slid on to 333 and 343. A rider alighted beyond a border at 1,200 m, where it had 900. Both held after an upgrade from format 10, also for a rider that had boarded before it.
+Reports and a removal from 6,100 ticks ago were `expired`, and a report from 5,800 ago applied. Both worlds' recordings passed the audit.
+
+`stampede.toml` was cut to 16 regions, four servers and a hundredth of the background, and kept its 60,000 crossings a second and its liars, now among four agencies. Both programs handed over all 720,000, and neither throttled any agency.
+Their p99 was 4.0 s (old) and 3.9 s, in one run each on four cores that others shared, which says nothing of speed. The whole scenario was not run.

@@ -30,6 +30,7 @@ open at format 10.
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
+- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
 - [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
 - [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
@@ -219,6 +220,9 @@ open at format 10.
 - [B1020](B1020-a-simulator-on-the-bridges-machine-was-not-heard.md): A simulator on the DIS bridge's own machine was not heard
 - [B1021](B1021-names-in-chinese-lost-to-number-plates.md): Engines that are named in Chinese were crowded out of a sample by number plates
 - [B1022](B1022-stale-things-came-back-after-an-outage.md): After a short outage, things that had gone stale were shown
+- [B1290](B1290-a-restart-loses-markers-that-are-not-repeated.md): A restart lost the markers that a TAK server does not repeat
+- [B1292](B1292-other-draws-after-a-saved-state.md): From a saved state, other random draws gave other traffic too
+- [B1293](B1293-a-kill-in-the-first-greeting.md): A kill in the first greeting after an upgrade brought deleted markers back
 - [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
 - [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks
 - [C3](C3-two-liars-draw-a-replica-on.md): Two liars halt a group of seven for good
@@ -932,6 +936,7 @@ open at format 10.
 - [T1103](T1103-an-exports-box-dropped-half-a-world.md): An export's box left out what was east of the date line
 - [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
 - [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
+- [T1291](T1291-a-name-depended-on-how-it-was-saved.md): A world's id depended on how a name's accents and spaces were saved
 - [W1](W1-witness-passed-unchecked.md): The witness passed records that it had not checked
 - [W2](W2-outsider-missed-a-liar.md): The outsider excused a proven liar for too long
 - [W3](W3-restarted-mates-forget-stamps.md): Mates that restart forget an old disk's stamps, though their logs hold them

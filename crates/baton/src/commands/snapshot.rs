@@ -15,7 +15,8 @@ Examples:
   baton snapshot --world town
   baton snapshot 0 1 --world town --tick 1200 --kind vehicle --json
 
-If an owner hangs on a neighbour that cannot be reached, it fails and names the neighbour.")]
+If an owner hangs on a neighbour that cannot be reached, it fails and names the neighbour.
+With --json, actual_speed_mps is how fast an entity is going, and speed_mps is the speed of its last order.")]
 pub struct Snapshot {
     /// The regions' numbers [default: all]
     regions: Vec<RegionId>,

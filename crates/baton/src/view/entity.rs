@@ -24,6 +24,8 @@ pub struct EntityView {
     lon_lat: [f64; 2],
     speed_mps: f64,
     planned_speed_mps: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    actual_speed_mps: Option<f64>,
     /// East and north.
     velocity_mps: [f64; 2],
     #[serde(skip)]
@@ -77,6 +79,7 @@ impl EntityView {
             lon_lat: Projection::new(world.origin()).lon_lat(*position),
             speed_mps: speed_mps(*velocity),
             planned_speed_mps: f64::from(entity.speed) / 1e3,
+            actual_speed_mps: None,
             velocity_mps: [velocity.x, velocity.y].map(metres),
             velocity: *velocity,
             hops: entity.hops,
@@ -95,7 +98,7 @@ impl EntityView {
 
     /// A snapshot's JSON is stored and compared across formats, so its `speed_mps` is the planned speed.
     pub fn in_snapshot(self) -> Self {
-        Self { speed_mps: self.planned_speed_mps, ..self }
+        Self { speed_mps: self.planned_speed_mps, actual_speed_mps: Some(self.speed_mps), ..self }
     }
 }
 
