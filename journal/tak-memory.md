@@ -45,3 +45,18 @@ B1001 asked that a late move stay late after a restart, and B800 that no move be
 | `only_a_greeting_has_waited_…`, `events_that_were_held_up_…`, `a_slow_phones_live_event_…` | the same events, judged as greetings or not | The age is no longer used. A slow phone's first event counts as a greeting if it is dated before the link |
 | `test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it` | `test_events_wait_for_the_servers_time_and_only_a_live_one_is_carried_on` | The same bound for a live event. A greeting must stand |
 | Those that were expected to fail for B732, B744, B800, B1001, K21 and K23 | plain tests of the fix, or of the limit's answer, as each bug's file lists | They asserted nothing that held |
+
+## A tester's runs
+
+These used a made-up TAK server and real processes.
+
+| fault | result |
+| --- | --- |
+| 100,000 markers in a greeting, and two kills during it, each with the file's end torn off | All came, in 19 s and 260 MB. After half were deleted and the bridge killed again, the other half kept their ids and none came back. |
+| A server that sends no greeting | Markers were lost: [B1290](bugs/B1290-a-restart-loses-markers-that-are-not-repeated.md). |
+| Writes fail, markers change, and the bridge is killed | While it ran, all was right. After the restart a marker that had been deleted meanwhile came back as `unconfirmed`. With no greeting, one that had been deleted before and placed again meanwhile was removed. |
+
+The last is in the limits. A memory that is known to be old could be emptied, but then every marker that is not repeated would go, and not only those that had changed.
+
+`a_remembered_thing_that_is_not_heard_of_again_goes_after_its_grace` demanded B1290's loss. It now does so only of a thing that is stale, and the new test demands that any other goes when it is.
+The price is that a marker which was deleted while the bridge was down stays, with the tag, even if its server no longer repeats it. So it already did when only the link was down.
