@@ -65,8 +65,8 @@ class Scenario:
         self._uncounted = _waiting_in(Path(state)) if state else 0
         if state and (why := _why_inexact(Path(state))):
             raise ScenarioError(
-                f"{why}, so after --load-state SUMO would give other traffic than before. Leave out "
-                "--load-state: the scenario is then played from its beginning, which is exact"
+                f"{why}, so after --load-state SUMO would give other traffic than before. Leave "
+                "out --load-state: the scenario is then played from its beginning, which is exact"
             )
 
     @staticmethod
