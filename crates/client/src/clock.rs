@@ -246,14 +246,24 @@ impl Clock {
 
     /// Takes a server's answer about the time. `asked` is echoed by the server and may be a lie,
     /// but that spoils only the server's own sample.
-    pub fn on_answer(&mut self, now: Moment, server: ServerId, asked: Moment, unix_us: i64) {
+    /// Says whether it was taken.
+    pub fn on_answer(
+        &mut self,
+        now: Moment,
+        server: ServerId,
+        asked: Moment,
+        unix_us: i64,
+    ) -> bool {
         let source = &mut self.sources[server.index()];
-        if (self.stepped_at..=now).contains(&asked) && mem::take(&mut source.owes_answer) {
+        let is_taken =
+            (self.stepped_at..=now).contains(&asked) && mem::take(&mut source.owes_answer);
+        if is_taken {
             source.answered = asked;
             let sample = Bounds::measured(asked, now, unix_us);
             source.sample = Some(source.sample.map_or(sample, |older| sample.narrowed_by(older)));
             self.has_new_samples = true;
         }
+        is_taken
     }
 
     /// Takes in the answers that have come. Returns whether the time has just been confirmed, or

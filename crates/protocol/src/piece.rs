@@ -30,7 +30,7 @@ pub struct Piece {
 }
 
 impl Piece {
-    fn matches_header(&self) -> bool {
+    pub fn matches_header(&self) -> bool {
         let events = root(Domain::Changes, self.size, self.offset, &self.bytes, &self.path);
         let changes = events.map(|events| Hash::of_pair(Domain::Changes, &events, &self.notices));
         changes == Some(self.commit.header.changes)

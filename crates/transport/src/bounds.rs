@@ -56,7 +56,9 @@ pub const REDIAL: Duration = Duration::from_millis(75);
 /// The wait before dialling again after a wrong key, world, format or host name. Those will not
 /// mend soon, and each try costs real work.
 pub const REDIAL_MISTAKEN: Duration = Duration::from_secs(1);
-/// The same for a server with no seat that has been turned away. It may dial the whole world for weeks.
+/// The wait before a client dials a server again that has exceeded [`OVERHEAD_BYTES_MAX`].
+pub const REDIAL_WASTEFUL: Duration = Duration::from_secs(20);
+/// The wait for a server with no seat that has been turned away. It may dial the whole world for weeks.
 pub const REDIAL_SEATLESS: Duration = Duration::from_secs(2);
 
 /// Connections that the kernel keeps for us to accept. We empty a full queue in under a second, so
@@ -97,6 +99,12 @@ pub fn server_frame_bytes(receiver: Party) -> usize {
         Party::Agency(_) => SERVER_FRAME_BYTES_MAX,
     }
 }
+
+/// What a client reads of one server beyond what frames have earned. An honest server may be halfway
+/// through a heavy frame and an ordinary one. Each frame earns twice its length, and a record's envelope.
+pub const OVERHEAD_BYTES_MAX: usize = 2 * SERVER_FRAME_BYTES_MAX;
+pub const OVERHEAD_BYTES_PER_SWEEP: usize = 256 << 10;
+pub const FRAME_OVERHEAD_BYTES: usize = 64;
 
 /// One system call reads at most this much. Each read is charged before the next, so a sender
 /// cannot cause more uncharged work than one read's worth, whatever it sends.

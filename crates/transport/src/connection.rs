@@ -61,6 +61,8 @@ pub enum Ending {
     HungUp,
     #[error("it sent too many of TLS's own messages")]
     Chatter,
+    #[error("it sent too many bytes that made no message")]
+    Wasteful,
     #[error("that server shares no region and no border with this one")]
     NotAPeer,
     #[error("a newer connection replaced it")]

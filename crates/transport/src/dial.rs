@@ -10,7 +10,7 @@ use std::{
 use baton_protocol::Moment;
 use mio::Token;
 
-use crate::{bounds, connection::Ending};
+use crate::{bounds, connection::Ending, overhead::Overhead};
 
 const LOOKUP_CHECK: Duration = Duration::from_millis(5);
 /// A server that cannot be reached may have moved, so its name is looked up again this often.
@@ -30,6 +30,8 @@ pub struct Dial {
     silent_sweeps: u32,
     /// Whether `Down` has been reported since the link was last up.
     pub reported: bool,
+    /// Only a client counts it.
+    pub overhead: Overhead,
     name: String,
     /// Tried in turn, from the one that last worked.
     addresses: Vec<SocketAddr>,
@@ -47,6 +49,7 @@ impl Dial {
             patience_sweeps: bounds::HANDSHAKE_SWEEPS,
             silent_sweeps: bounds::SILENT_SWEEPS,
             reported: false,
+            overhead: Overhead::default(),
             name: name.to_owned(),
             addresses: Vec::from_iter(literal),
             untried: 0,
@@ -143,7 +146,11 @@ impl Dial {
         }
         let mistaken = matches!(ending, Ending::Tls(_) | Ending::AnotherFormat(_))
             || self.addresses.is_empty();
-        let wait = if mistaken { bounds::REDIAL_MISTAKEN } else { bounds::REDIAL };
+        let wait = match ending {
+            Ending::Wasteful => bounds::REDIAL_WASTEFUL,
+            _ if mistaken => bounds::REDIAL_MISTAKEN,
+            _ => bounds::REDIAL,
+        };
         self.attempt = Attempt::At(now + wait);
     }
 }

@@ -39,6 +39,7 @@ mod knock;
 mod knock_filter;
 mod listener;
 mod meter;
+mod overhead;
 mod pace;
 mod passive_links;
 mod rate_limit;

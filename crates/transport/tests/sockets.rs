@@ -501,3 +501,36 @@ fn a_failure_at_a_servers_new_address_is_reported_and_one_at_its_old_address_is_
     until(&mut [&mut client], |_| mute.accept().is_ok());
     assert_eq!(client.events, [Down(S1)]);
 }
+
+/// Whether a client still dials a server that has four times sent it 48 MiB, of a frame of this length.
+fn is_dialled_after_frames_of(length: usize) -> bool {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut client, mut link) = stage.client_of(&mut server, 0);
+    for _ in 0..4 {
+        client.events.clear();
+        server.endpoint.send(link, &vec![0; length]);
+        until(&mut [&mut server, &mut client], |all| {
+            let is_sent = length > 48 << 20 && all[0].endpoint.backlog(link) < length - (48 << 20);
+            is_sent || all[1].frames().len() == 1 || all[1].saw(&Down(S1))
+        });
+        server.endpoint.close(link);
+        until(&mut [&mut client], |all| all[0].saw(&Down(S1)));
+        server.events.clear();
+        let latest = now().steady + Duration::from_secs(10);
+        let new_link = |it: &Member| {
+            it.events.iter().find_map(|it| if let Up(it) = it { Some(*it) } else { None })
+        };
+        until(&mut [&mut server, &mut client], |all| {
+            new_link(all[0]).is_some() || now().steady > latest
+        });
+        let Some(next) = new_link(&server) else { return false };
+        link = next;
+    }
+    true
+}
+
+#[test]
+fn a_client_drops_a_server_whose_frames_never_end() {
+    assert!(is_dialled_after_frames_of(48 << 20));
+    assert!(!is_dialled_after_frames_of(SERVER_FRAME_BYTES_MAX));
+}

@@ -30,19 +30,3 @@ fn gets_a_slow_checkpoint(keep_ticks: u32) -> bool {
 fn a_checkpoint_that_is_still_kept_is_fetched_though_newer_ones_are_made_meanwhile() {
     assert!(gets_a_slow_checkpoint(400));
 }
-
-#[test]
-#[should_panic(expected = "known issue K25")]
-fn a_client_stops_listening_to_a_replica_that_floods_it_with_what_it_never_asked_for() {
-    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
-    bench.subscribe(WEST, 1);
-    bench.run_ticks(20);
-    let request = ChunkRequest { region: WEST, height: Height(1), offset: 0 };
-    let chunk = testing::chunk_of(&testing::noise(CHUNK_BYTES_MAX), request).unwrap();
-    for _ in 0..(128 << 20) / CHUNK_BYTES_MAX {
-        bench.inject(ServerId(3), &Response::Chunk(chunk.clone()));
-        bench.run_ms(1);
-    }
-    let refusals = bench.ask(|session, _| session.refusals());
-    assert!(refusals > 0, "known issue K25: it has decoded all 128 MiB");
-}

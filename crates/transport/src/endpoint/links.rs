@@ -200,6 +200,7 @@ impl Endpoint {
             | Ending::NotReading
             | Ending::TooLongToSend(_)
             | Ending::Chatter
+            | Ending::Wasteful
             | Ending::WrongClass => true,
             Ending::NotAPeer => !is_seatless_caller,
             _ => false,

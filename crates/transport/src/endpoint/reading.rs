@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, mem, time::Duration};
 
-use baton_protocol::{CLIENT_FRAME_BYTES_MAX, FORMAT, Link, Moment, Party, ServerId};
+use baton_protocol::{CLIENT_FRAME_BYTES_MAX, FORMAT, Link, LinkEvent, Moment, Party, ServerId};
 use mio::{Interest, Token};
 
 use super::{Endpoint, LISTENER, WAKER, line_up};
@@ -174,6 +174,17 @@ impl Endpoint {
         *cost += wire.len() as u64 * if long { price::LONG_FRAME_BYTE } else { price::BYTE }
             + (connection.records_read() - records) * price::RECORD
             + (self.events.len() - events) as u64 * price::FRAME;
+        if let (Party::Agency(_), Some(Link::Server(server))) = (self.me, connection.link())
+            && let Some(dial) = self.dials.get_mut(&server)
+        {
+            let length = |event: &LinkEvent| match event {
+                LinkEvent::Frame(_, frame) => frame.len(),
+                _ => 0,
+            };
+            if dial.overhead.is_exceeded_by(wire.len(), self.events[events..].iter().map(length)) {
+                return Err(Ending::Wasteful);
+            }
+        }
         taken.map(|()| wire.len())
     }
 
