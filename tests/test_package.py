@@ -27,7 +27,7 @@ for file in "$@"; do
 done
 """
 PACK = [sys.executable, "-m", "deploy.packaging"]
-SERVICES = ["baton-gateway.service", "baton-recorder.service", "baton-server.service"]
+SERVICES = [f"baton-{it}.service" for it in ["firewall", "gateway", "recorder", "server"]]
 
 
 @pytest.fixture(scope="module")
@@ -68,7 +68,9 @@ def test_the_debian_package_has_the_same_and_puts_the_services_in_place(package,
         assert re.match(r"(drwxr-xr-x|-rwxr-xr-x|-rw-r--r--|lrwxrwxrwx) root/root ", line)
     check("dpkg-deb", "--extract", deb, tmp_path)
     check("cmp", package / "bin/baton", tmp_path / "usr/bin/baton")
-    check("diff", "-r", "-x", "bin", "-x", "*.service", package, tmp_path / "usr/share/baton")
+    moved = ["-x", "bin", "-x", "*.service", "-x", "*.timer"]
+    check("diff", "-r", *moved, package, tmp_path / "usr/share/baton")
+    assert (tmp_path / "lib/systemd/system/baton-firewall.timer").exists()
     for name in SERVICES:
         assert "\nExecStart=/usr/bin/baton " in (tmp_path / "lib/systemd/system" / name).read_text()
 

@@ -17,6 +17,7 @@ SHIPPED = [
     "SECURITY.md",
     "deploy/*.json",
     "deploy/*.nft",
+    "deploy/*.timer",
     "deploy/*.service",
     "deploy/alerts.yml",
     "deploy/dashboard.json",

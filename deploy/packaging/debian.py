@@ -38,7 +38,7 @@ def lay_out(contents: Path, root: Path) -> None:
     (shared / "bin").rename(root / "usr/bin")
     services = root / "lib/systemd/system"
     services.mkdir(parents=True)
-    for service in shared.glob("deploy/*.service"):
+    for service in [*shared.glob("deploy/*.service"), *shared.glob("deploy/*.timer")]:
         text = service.read_text().replace("/usr/local/bin/baton", "/usr/bin/baton")
         (services / service.name).write_text(text)
         service.unlink()

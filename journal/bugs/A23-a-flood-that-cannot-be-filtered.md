@@ -1,6 +1,6 @@
 # A23. A flood of connections that cannot be filtered keeps servers out
 
-**State:** fixed in part
+**State:** limit
 
 **Found by.** Not recorded. It is what the fix of [A12](A12-a-flood-of-connections.md) left.
 
@@ -34,3 +34,6 @@ also be accepted and heard. `a_flood_from_where_two_agencies_have_proven_keys_do
 **Attacked.** A stranger could pass the filter, which is [S46](S46-a-syn-that-ends-a-handshake.md). The tests of the filter failed for a user to whom the kernel refuses it: they now say that they are skipped,
 except in CI. A second reader found them as strict as those that they replace. Whoever has copied a knock from the wire can have that agency left out, as `knock.rs` allows.
 So did a third for `floods/main.rs`: the flood and the limits are the same, and CI fails where others skip.
+
+**In format 11.** Cards list their agencies' addresses, and `baton firewall` admits only those ([the decision](../strangers-and-liars.md)). The test is `test_a_flood_from_many_addresses_keeps_no_member_out_whatever_it_sends`.
+A flood from admitted addresses, or one that fills the link, is [a limit](../../docs/limits.md#floods).

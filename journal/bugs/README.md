@@ -9,7 +9,6 @@ open at format 10.
 
 ## Open, wholly or in part
 
-- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out
 - [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
@@ -28,10 +27,7 @@ open at format 10.
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
-- [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
-- [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
 - [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
-- [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
 - [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
 - [K44](K44-two-dead-seats-stop-every-region.md): Two dead seats of the council stop every region
@@ -78,6 +74,7 @@ open at format 10.
 ## Limits
 
 - [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means
+- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out
 - [B744](B744-a-held-up-deletion-wins.md): A TAK deletion that was held up removes a marker that was placed anew
 - [B800](B800-a-slow-clock-looks-like-a-slow-link.md): A TAK phone with a slow clock cannot be told from one with a slow link
 - [K1](K1-one-command-for-two-entities.md): With a forged id, one command could apply to both entities
@@ -85,6 +82,7 @@ open at format 10.
 - [K18](K18-a-rolled-back-council-loses-a-pause.md): A council whose disks are all rolled back loses a pause
 - [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
 - [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
+- [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
 - [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice
 - [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined
 - [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment
@@ -493,12 +491,13 @@ open at format 10.
 - [K14](K14-a-replay-followed-one-side-of-a-fork.md): A replay followed one side of a fork in silence
 - [K19](K19-two-untried-cases-of-changed-rosters.md): Two cases of changed rosters had never been tried
 - [K24](K24-one-agency-jams-a-founding.md): One agency can jam an upgrade's founding
-- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
+- [K25](K25-a-liar-takes-a-clients-core.md): One lying replica can take a whole core of a client
 - [K29](K29-a-liar-doles-out-commits.md): A liar that doles out commits has an outage played
 - [K30](K30-a-liar-and-one-fast-clock-level.md): A liar and one fast clock can make the clock leap
 - [K31](K31-a-spares-key-cannot-be-retired.md): A spare's leaked key could not be retired
 - [K32](K32-a-true-conviction-lapses.md): A true conviction was forgotten when an accuser left
 - [K33](K33-allowances-do-not-follow-the-seats.md): Allowances do not follow the seats
+- [K35](K35-old-modes-and-advisories.md): Old recordings stay readable, and two sets of dependencies are unchecked
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
 - [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change

@@ -71,7 +71,8 @@ mod tests {
         let check = |clause, mbit_s: u32| {
             let after = before.amended(&Amendment::to(before, vec![clause]), 1).unwrap();
             let (name, link_mbit_s) = ("parks".parse().unwrap(), mbit_s.try_into().ok());
-            let card = Card { name, key: key(70), link_mbit_s, servers: Vec::new() };
+            let (connects_from, servers) = Default::default();
+            let card = Card { name, key: key(70), link_mbit_s, connects_from, servers };
             check_allowances(world, (before, &after), || Ok(vec![card]))
                 .map_err(|it| it.to_string())
         };

@@ -10,6 +10,7 @@ mod clock;
 mod custody;
 mod enrol;
 mod export;
+mod firewall;
 mod gateway;
 mod init;
 mod init_disks;
@@ -60,6 +61,7 @@ pub enum Command {
     Load(load::LoadCommand),
     Check(check::Check),
     InitDisks(init_disks::InitDisks),
+    Firewall(firewall::FirewallCommand),
     TrustDisk(trust_disk::TrustDisk),
     Amend(amend::Amend),
     Upgrade(upgrade::Upgrade),
@@ -102,6 +104,7 @@ impl Command {
             Self::Load(command) => command.run(),
             Self::Check(command) => command.run(),
             Self::InitDisks(command) => command.run(),
+            Self::Firewall(command) => command.run(),
             Self::TrustDisk(command) => command.run(),
             Self::Amend(command) => command.run(),
             Self::Upgrade(command) => command.run(),

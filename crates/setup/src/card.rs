@@ -8,7 +8,7 @@ use baton_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileError, TomlFile, WorldFolder,
+    FileError, Network, TomlFile, WorldFolder,
     file::{self, Readers},
     new_key, write_key,
 };
@@ -85,6 +85,10 @@ pub struct Card {
     /// part of the world, so it may change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub link_mbit_s: Option<NonZeroU32>,
+    /// Where its servers, gateways and recorders connect from, for the others' firewalls. It is no part of
+    /// the world either. With none, it may be anywhere.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub connects_from: Vec<Network>,
     /// An agency that only commands and watches has none.
     #[serde(default, rename = "server", skip_serializing_if = "Vec::is_empty")]
     pub servers: Vec<CardServer>,
@@ -112,8 +116,8 @@ impl Card {
         let servers = addresses.into_iter().enumerate().map(|(place, address)| {
             Ok(CardServer { key: make_key(&folder.server_key_file(&name, place))?, address })
         });
-        let card =
-            Self { key, link_mbit_s: None, servers: servers.collect::<Result<_, _>>()?, name };
+        let servers = servers.collect::<Result<_, _>>()?;
+        let card = Self { name, key, link_mbit_s: None, connects_from: Vec::new(), servers };
         folder.mark_enrolled(&card).map(|()| card)
     }
 

@@ -4,11 +4,13 @@
 mod card;
 mod draft;
 mod file;
+mod firewall;
 mod folder;
 mod key_file;
 mod link_load;
 mod load;
 mod map;
+mod network;
 mod placement;
 mod ports;
 mod projection;
@@ -24,11 +26,13 @@ pub use file::{
     FileError, NewFile, Readers, make_folder, make_private_folder, read_if_there, read_text,
     text_of,
 };
+pub use firewall::Firewall;
 pub use folder::*;
 pub use key_file::*;
 pub use link_load::*;
 pub use load::*;
 pub use map::*;
+pub use network::Network;
 pub use placement::*;
 pub use ports::*;
 pub use projection::*;

@@ -3,7 +3,7 @@
 use std::{num::NonZeroU32, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
-use baton_setup::{Address, AgencyName, Card, WorldFolder};
+use baton_setup::{Address, AgencyName, Card, Network, WorldFolder};
 
 use crate::output::say;
 
@@ -23,6 +23,13 @@ pub struct Enrol {
     /// Where the others reach a server; once for each server that the agency runs
     #[arg(long = "server", value_name = "HOST:PORT")]
     servers: Vec<Address>,
+    // With this on every card, `baton firewall` shuts strangers out. It is off because only the agency
+    // knows its addresses. Give it whenever servers can be reached from the internet. See
+    // journal/strangers-and-liars.md.
+    /// An address or network from which its servers, gateways and recorders connect, such as
+    /// 192.0.2.0/24; once for each. The others' firewalls admit only these
+    #[arg(long, value_name = "NETWORK", value_delimiter = ',')]
+    connects_from: Vec<Network>,
     // With this `baton check` warns of a link that is too small. On links of 100 Mbit/s the
     // evacuation once had a p99 handoff of 23 s, and nothing warned of it. The warning's own gain
     // was not measured. It is off because only the agency knows its link. Give it whenever the
@@ -40,7 +47,8 @@ impl Enrol {
         // Keys that are made without their card would be of no use, and in the way of another try.
         ensure!(!path.exists(), "{} exists already. To enrol again, move it away", path.display());
         let card = Card::enrol(&folder, self.name, self.servers)?;
-        let card = Card { link_mbit_s: self.link_mbit_s, ..card };
+        let card =
+            Card { link_mbit_s: self.link_mbit_s, connects_from: self.connects_from, ..card };
         card.write(&path)?;
         say(format!("{} has the key {}", card.name, card.key))?;
         say(format!("Send {} to the other agencies, and nothing else.", path.display()))?;

@@ -153,7 +153,7 @@ impl Serve {
 /// With its disk a server would lose its mates' present keys and addresses, and its world's folder may be
 /// read-only. So it keeps a copy of the amendments beside its counter.
 fn keep_amendments_off_the_disk(OwnServer { world, id, .. }: &OwnServer, lasting: &Path) {
-    let folder = WorldFolder::new(lasting.join(format!("world-{:.16}-server-{id}", world.id())));
+    let folder = WorldFolder::beside_counter(lasting, world, *id);
     if let Err(FileError { path, .. }) = folder.read_amendments(world) {
         tracing::warn!(path = %path.display(), "a copy of a reconfiguration is unreadable, and will be written anew");
     }

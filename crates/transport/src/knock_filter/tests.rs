@@ -249,20 +249,21 @@ fn a_member_that_hides_its_knock_from_the_server_does_not_keep_another_out_for_l
     assert!((0..64).any(gets_in));
 }
 
-/// No kernel takes a filter for so many members, or for a quarter of them.
+/// No kernel takes a filter for so many members, or for a quarter of them. The firewall keeps strangers from
+/// doing this and the next: see `tests/test_firewall.py`. From an address that it admits, both are limits.
 #[test]
-#[should_panic(expected = "known issue A23")]
+#[should_panic(expected = "limit A23")]
 fn a_flood_that_the_kernel_refuses_to_filter_does_not_keep_a_peer_out() {
     let gets_in = Door::new(20_000).admits_a_peer([PEER].into_iter(), &STRANGER);
-    assert!(gets_in, "known issue A23: the queue stays full");
+    assert!(gets_in, "limit A23: the queue stays full");
 }
 
 #[test]
-#[should_panic(expected = "known issue K26")]
+#[should_panic(expected = "limit K26")]
 fn a_flood_with_a_knock_that_was_copied_from_the_wire_does_not_keep_its_maker_out() {
     let mut door = Door::new(2);
     (0..CONNECTIONS_MAX).for_each(|_| door.note_late(&STRANGER));
     (0..CONNECTIONS_MAX).for_each(|_| door.note_late(&knock(HONEST)));
     let is_heard = door.filter.heard.is_some_and(|it| it.contains_key(&words_of(&knock(HONEST))));
-    assert!(is_heard, "known issue K26: its maker is left out");
+    assert!(is_heard, "limit K26: its maker is left out");
 }
