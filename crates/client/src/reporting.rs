@@ -122,6 +122,9 @@ pub(crate) struct Reporter {
     stalls: BTreeMap<RegionId, u32>,
     /// The [progress](Commander::progress) of each lane's bulletins, as of the last review.
     progress: BTreeMap<Lane, Tick>,
+    /// It is after the tick of each row that was given up too late to be taken back, but for those dated
+    /// ahead. Of two rows from one tick the first wins, so a later row must not be given the same.
+    pub earliest_date: Tick,
 }
 
 impl Reporter {
@@ -140,6 +143,7 @@ impl Reporter {
             next_review: Moment(0),
             stalls: BTreeMap::new(),
             progress: BTreeMap::new(),
+            earliest_date: Tick(0),
         }
     }
 
@@ -393,7 +397,7 @@ impl Reporter {
         for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
             let Self { world, tracks, batches, .. } = self;
             let rows = drafting::take_rows(lane, (tracks, batches), &mut out, world);
-            for draft in drafting::draft(rows) {
+            for draft in drafting::draft(rows, out.time.tick) {
                 let bulletin = (draft.bulletin, draft.dates);
                 self.send(lane, bulletin, Cargo::Tracks(draft.rows), &mut out);
             }
@@ -433,6 +437,8 @@ impl Reporter {
                 // Its tick may be given up, and be certified only after the caller's later rows have applied.
                 if commander.is_held(*id) {
                     commander.withdraw(*id);
+                } else if commander.is_open(*id) {
+                    self.earliest_date = self.earliest_date.max(flight.dates.certified.next());
                 }
             }
         }
@@ -497,6 +503,8 @@ impl Reporter {
         let is_standstill = |it: &Failure| {
             matches!(it, Failure::NoEffect(Error::NotRunning(_) | Error::MayBeRunning(_)))
         };
+        let is_taken_back =
+            matches!(failure, Some(Failure::NoEffect(Error::Backlog | Error::Overtaken(_))));
         let refusal = failure.filter(is_standstill).map(RowFailure::from);
         for SentRow { slot, errand, .. } in rows {
             self.tracks.change(slot, &self.world, |track| {
@@ -505,8 +513,9 @@ impl Reporter {
                 }
                 if (track.agency, track.activity) == (id.agency, Activity::Sent(id.number)) {
                     refusal.iter().for_each(|why| track.on_refused(why, &mut self.batches));
-                    // With no wish left it has nothing to repeat, and its next need not wait.
-                    let rests = track.destination(&self.world).is_some();
+                    // With no wish left it has nothing to repeat, and its next need not wait. Nor need
+                    // the rows of a bulletin that we have taken back, as for another row's sake.
+                    let rests = !is_taken_back && track.destination(&self.world).is_some();
                     track.activity = if rests { Activity::Resting } else { Activity::Idle };
                 }
             });

@@ -76,11 +76,10 @@ impl Gateway {
         }
         let (client, called) = (self.client()?, Instant::now());
         if dates_rows {
-            // It is never before an answer that the caller may have had.
-            let answered = client.newest_answer();
+            let earliest = client.earliest_date();
             client.confirm_fresh_time(self.timeout).await?;
             let terms = client.terms_for_undated(called, self.timeout);
-            return Ok(Terms { called: terms.called.max(answered), ..terms });
+            return Ok(Terms { called: terms.called.max(earliest), ..terms });
         }
         let now = self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?;
         Ok(Terms::new(now.tick, client.schedule(), self.timeout))

@@ -21,7 +21,7 @@ pub(super) struct Errand {
     pub given_up: Option<(u64, Error)>,
     /// The same for single commands, which would undo something later.
     pub overtaken: BTreeSet<u64>,
-    /// The bulletins that would undo its commands, each with the last tick in which it may act.
+    /// The bulletins and other entities' commands that would undo its own, each with the last tick in which it may act.
     pub behind: BTreeMap<CommandId, Tick>,
     /// Nothing is signed until its region has certified this tick.
     pub needs_certified: Tick,

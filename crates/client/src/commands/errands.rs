@@ -95,7 +95,8 @@ impl Errands {
     ) {
         let id = self.id_of(key, command.number);
         assert!(self.queued.insert(id, key).is_none(), "a command would be answered twice");
-        let ahead = Deed::of(&command.order).map_or(Vec::new(), |deed| self.overtake(deed));
+        let deeds = [Deed::of(&command.order), Deed::on_vehicle(&command.order)];
+        let ahead = Vec::from_iter(deeds.into_iter().flatten().flat_map(|it| self.overtake(it)));
         let errand = self.errands.entry(key).or_insert_with(|| {
             let is_fresh = place.is_live()
                 && self.watches.has_followed(place.region, place.tick)

@@ -36,8 +36,8 @@ pub(crate) enum Sort {
     Command,
     /// A report or a removal, from this tick.
     Row(Tick),
-    /// One with a key, which takes the key's entity for its answer.
-    Spawn,
+    /// A write that is for another target, and needs this entity: a spawn with its key, or a boarding.
+    Use,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +52,12 @@ impl Deed {
     pub fn of(order: &Order) -> Option<Self> {
         let Order::Entity(entity, action) = order else { return None };
         Some(Self { entity: *entity, sort: Sort::Command, effect: Effect::of(action) })
+    }
+
+    /// What a command asks of the vehicle that it names.
+    pub fn on_vehicle(order: &Order) -> Option<Self> {
+        let Order::Entity(_, Action::Board { vehicle }) = order else { return None };
+        Some(Self { entity: *vehicle, sort: Sort::Use, effect: Effect::Neither })
     }
 
     fn could_undo(self, later: Self) -> bool {

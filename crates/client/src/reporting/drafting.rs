@@ -1,6 +1,6 @@
 //! Making bulletins of the rows that wait for one region.
 
-use baton_protocol::{Bulletin, KeyStep, Tick, World, encoded_len};
+use baton_protocol::{Bulletin, COMMANDS_LIFETIME_TICKS, KeyStep, Tick, World, encoded_len};
 
 use super::{
     Dispatch,
@@ -101,16 +101,19 @@ fn entry_of(row: &Outgoing, world: &World) -> Tick {
     report.map_or(Tick(0), |it| edges::entry(it, world))
 }
 
-pub(super) fn draft(mut rows: Vec<Taken>) -> Vec<Draft> {
+pub(super) fn draft(mut rows: Vec<Taken>, now: Tick) -> Vec<Draft> {
+    // A bulletin expires with the first of its rows, so one that soon may must take no other with it.
+    let company = |it: &Dates| (it.entry, it.last.min(now.plus(COMMANDS_LIFETIME_TICKS)));
     // Steps must come first, and ids pack best in rising order.
     rows.sort_by_key(|((row, dates), _)| match row {
-        Outgoing::Step(KeyStep::Renew(it)) => (dates.entry, 0, Some(it.id)),
-        Outgoing::Step(_) => (dates.entry, 0, None),
-        Outgoing::Report(id, _) => (dates.entry, 1, Some(*id)),
+        Outgoing::Step(KeyStep::Renew(it)) => (company(dates), 0, Some(it.id)),
+        Outgoing::Step(_) => (company(dates), 0, None),
+        Outgoing::Report(id, _) => (company(dates), 1, Some(*id)),
     });
     let mut drafts = Vec::<Draft>::new();
     for ((row, dates), (slot, lead)) in rows {
-        let has_room = |it: &Draft| it.bytes < BULLETIN_BYTES_FULL && it.dates.entry == dates.entry;
+        let has_room =
+            |it: &Draft| it.bytes < BULLETIN_BYTES_FULL && company(&it.dates) == company(&dates);
         if !drafts.last().is_some_and(has_room) {
             drafts.push(Draft { dates, ..Draft::default() });
         }

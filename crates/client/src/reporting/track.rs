@@ -248,7 +248,7 @@ impl Track {
         let (sort, effect) = match self.wishes.first()? {
             Statement::Position { report, .. } => (Sort::Row(report.fix.tick), Effect::Moves),
             Statement::Removal(tick) => (Sort::Row(*tick), Effect::Ends),
-            Statement::Spawn(_) => (Sort::Spawn, Effect::Neither),
+            Statement::Spawn(_) => (Sort::Use, Effect::Neither),
         };
         Some(Deed { entity, sort, effect })
     }

@@ -81,3 +81,26 @@ fn a_row_from_before_a_forgotten_removal_does_nothing_to_the_keys_new_entity() {
     }
     assert_eq!(bench.owners(), [EAST]);
 }
+
+#[test]
+fn an_undated_report_that_is_given_up_at_any_moment_does_not_supersede_the_next() {
+    for (before_ms, after_ms) in (0..50).step_by(10).flat_map(|it| (0..60).map(move |ms| (it, ms)))
+    {
+        let mut bench = bench();
+        bench.report([parked("a", 10, bench.tick())]);
+        move_servers(&mut bench, 10, 10);
+        bench.run_ms(100 + before_ms);
+        let begin = |bench: &mut Bench, x_m| {
+            let mut terms = terms(bench);
+            terms.called = terms.called.max(bench.ask(|session, _| session.earliest_date()));
+            let row = parked("a", x_m, terms.called);
+            bench.begin_on(terms, row)
+        };
+        let old = begin(&mut bench, 20);
+        bench.run_ms(after_ms);
+        bench.ask(|session, now| session.abandon_rows(now, [old]));
+        let new = begin(&mut bench, 150);
+        let seen = (counts(bench.tally(new)), bench.owners());
+        assert_eq!(seen, ([1, 0, 0], vec![MIDDLE]), "at {before_ms} ms, and {after_ms} ms later");
+    }
+}

@@ -157,3 +157,58 @@ fn whatever_is_given_up_takes_effect_before_the_entitys_next_write_or_never() {
         assert!(is_confirmed || !deeds(&bench).is_empty(), "{story}: neither took effect");
     }
 }
+
+/// Rows that wait for one region share bulletins, and a bulletin is taken back or expires as a whole.
+#[test]
+fn a_row_is_not_held_up_by_another_callers_that_is_given_up_or_soon_expires() {
+    let ticks_beside = |other: Option<(u32, bool)>, wait_ticks| {
+        let mut bench = bench();
+        bench.report([spawn("a", 10), spawn("b", 10)]);
+        bench.run_ticks(wait_ticks);
+        bench.group(WEST).holds_lists_ms = 300;
+        let (began, called) = (bench.tick(), bench.tick().plus(3));
+        let terms = bench.undated(called, TIMEOUT);
+        let patient = bench.begin_on(terms.clone(), parked("a", 20, called));
+        if let Some((life, hangs_up)) = other {
+            let terms = Terms { last_tick: called.plus(life), ..terms };
+            let old = bench.begin_on(terms, parked("b", 20, called));
+            bench.run_ticks(2);
+            bench.ask(|session, now| session.abandon_rows(now, hangs_up.then_some(old)));
+        }
+        assert_eq!(counts(bench.tally(patient)), [1, 0, 0]);
+        bench.tick().since(began)
+    };
+    for (other, wait_ticks) in
+        [(2, false), (6_000, true)].into_iter().flat_map(|it| [(it, 0), (it, 10)])
+    {
+        let (alone, beside) =
+            (ticks_beside(None, wait_ticks), ticks_beside(Some(other), wait_ticks));
+        assert!(beside <= alone + 1, "beside {other:?} it took {beside} ticks, and not {alone}");
+    }
+}
+
+/// Riders are left where their vehicle stood.
+#[test]
+fn the_end_of_a_vehicle_that_is_given_up_does_not_undo_a_later_boarding() {
+    for is_by_key in [false, true] {
+        let (mut bench, vehicle) = (bench(), EntityId(1));
+        bench.report([spawn("rider", 10)]);
+        bench.report([parked("bus", 10, bench.tick())]);
+        bench.group(WEST).holds_lists_ms = 2_000;
+        let batch =
+            is_by_key.then(|| bench.begin_report(US, vec![removal("bus", bench.tick())], 0));
+        let command = (!is_by_key).then(|| bench.send(Order::Entity(vehicle, Action::Retire)).id);
+        bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+        bench.run_ticks(1);
+        bench.group(WEST).holds_lists_ms = 0;
+        bench.ask(|session, now| {
+            command.into_iter().for_each(|id| session.abandon(id));
+            session.abandon_rows(now, batch);
+        });
+        let id = bench.send(Order::Entity(FIRST, Action::Board { vehicle })).id;
+        bench.run_until(|it| it.answers().any(|answer| answer.id == id));
+        let has_boarded = bench.answers().any(|it| it.id == id && it.result.is_ok());
+        bench.run_ticks(120);
+        assert_eq!(bench.owners().len(), 1 + usize::from(has_boarded), "by key: {is_by_key}");
+    }
+}
