@@ -478,6 +478,10 @@ open at format 10.
 - [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
 - [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
 - [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state
+- [G1230](G1230-a-given-up-report-superseded-the-next.md): A report that was given up superseded the next one
+- [G1231](G1231-a-new-connection-forgot-what-was-given-up.md): A new Python connection forgot the calls that were given up
+- [G1232](G1232-one-callers-last-tick-held-up-the-rest.md): One caller's last tick held up the other callers' rows
+- [G1233](G1233-a-given-up-retirement-undid-a-boarding.md): A retirement that was given up undid a later boarding
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

@@ -3,6 +3,8 @@
 Each call is a caller of its own, with a random id and generation 0. So threads and forks share no
 counter, and one thread's Ctrl-C gives up no other's call. A call that ends without its answer is
 fenced: before the next write leaves, an empty call with that id and generation 1 must be answered.
+That holds for all of a process's connections to one address, since a program that has given a call
+up often connects again.
 """
 
 import secrets
@@ -53,6 +55,13 @@ class Calls:
         finally:
             if not call.is_answered:
                 self._unfenced.add(caller)
+
+
+_by_address: dict[str, Calls] = {}
+
+
+def calls_to(address: str) -> Calls:
+    return _by_address.setdefault(address, Calls())
 
 
 def _naming(caller: str, generation: int) -> Metadata:

@@ -7,7 +7,7 @@ from typing import Any
 
 import grpc
 
-from .calls import Calls
+from .calls import calls_to
 from .errors import Metadata
 from .v1.command_pb2 import Commands
 from .v1.gateway_pb2_grpc import GatewayStub
@@ -23,7 +23,7 @@ class Line:
         self._channel, self.stub, self.address = channel, GatewayStub(channel), address
         self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self.metadata: Metadata = self.auth
-        self.calls = Calls()
+        self.calls = calls_to(address)
 
     def close(self) -> None:
         self._channel.close()
