@@ -73,3 +73,31 @@ Three things followed from dates that may be ahead of the client's own time:
 | `a_distant_client_with_a_slow_clock_is_not_a_tick_behind` | checks the date, and not the time | Same clock and link. It allowed 50 ms, and now allows no tick, at 100 moments |
 | `a_row_that_is_dated_before_the_resume_and_handed_on_after_it_undoes_no_later_one` | a second case | The first is unchanged |
 | `test_a_ctrl_c_ends_the_call_that_would_send_the_rest_of_a_load`, `test_a_part_of_a_table_does_not_race_with_one_that_has_its_keys_first_row` | allow for the greeting | The same call must be cancelled, and the same parts ordered |
+
+**A second reader's verdict.** The list is whole, but for tests that only pass the new `Terms` or `Call`. Each is as strict, with two remarks.
+
+- `a_row_outlasts_the_impatient_caller_of_one_that_supersedes_it` now also demands that the row which was given up is not applied. That is stricter.
+- The test of a table's parts no longer counts the greeting, which its mock now swallows. `test_a_call_that_was_given_up_is_refused_if_it_comes_after_any_threads_next` needs that greeting, so it is still checked.
+
+## A tester's runs
+
+On real processes, 40 callers each gave up one of seven writes, and sent one of six for the same entity. They hung up over HTTP/1, reset a gRPC call or stream, or raised their generation while the request, its body or its hang-up was delayed.
+
+| run | pairs | undone |
+| --- | --- | --- |
+| no fault | 1,728 | 3, all [G1230](bugs/G1230-a-given-up-report-superseded-the-next.md) |
+| with that mended, a row and then a report | 2,443 | 1, with no id over HTTP/1; not traced |
+| two reports, with an id or on one gRPC channel | 3,100 | 0 |
+| the same ways, entities that keep crossing, pauses, frozen servers and a frozen gateway | 1,494 | 0 |
+| crossing, at ten times real time | 982 | 0 |
+| crossing, on a small budget | 1,705 | 0. Some had the right plan and stood still, as the quota for motion makes them |
+
+- Python, interrupted behind a relay that delayed its request, held on one connection, from another thread and in a fork. It failed [on a new connection](bugs/G1231-a-new-connection-forgot-what-was-given-up.md).
+  Format 10's package was undone in none of nine such rounds, and in at least two with its own gateway.
+- Hundreds of interrupts at random moments can hang all of a connection's threads, with format 10's package too. gRPC's own thread then waits for one of its locks, which an interrupt has presumably left held.
+- Waiting for the last tick, and then going on through another gateway, held in 4 rounds of 4. In two the old gateway was killed.
+- 400,000 ids that raised their generations took 15 MiB, and the last 100,000 of them took none.
+- Two faults were of other kinds: [a caller could hold up the others' rows](bugs/G1232-one-callers-last-tick-held-up-the-rest.md), and [a boarding could be undone](bugs/G1233-a-given-up-retirement-undid-a-boarding.md).
+- Not tried on real processes: a distant gateway, and JSON over HTTP/2.
+
+The witness now gives calls up too. In 15 calm seconds on format 10's last release, it found 10 of 52 undone.

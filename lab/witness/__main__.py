@@ -97,9 +97,9 @@ def main():
         "--only",
         action="append",
         default=[],
-        choices=[*names, "reports"],
+        choices=[*names, "reports", "quitters"],
         metavar="NAME",
-        help=f"repeatable: {', '.join(names)}; or reports, which adds those to the load",
+        help=f"repeatable: {', '.join(names)}; or reports or quitters, which add those to the load",
     )
     parser.add_argument(
         "--crowd",

@@ -7,7 +7,7 @@ from math import inf
 from typing import Any
 
 from .history import History
-from .reporters import SPAWNED_KEYS
+from .reporters import KEYS, SPAWNED_KEYS
 
 Record = dict[str, list[dict[str, Any]]]
 Complain = Callable[..., None]
@@ -48,9 +48,15 @@ def _check_lives(history: History, removals: dict[str, list[int]], complain: Com
         for old, new in pairwise(entities):
             if history.retired.get(old, inf) >= history.born[new]:
                 complain(69, f"{key} is both entity {old} and {new} at tick {history.born[new]}")
-        for entity in history.retired.keys() & entities:
+        for entity in history.retired.keys() & entities if key in KEYS else ():
             if max(removals[key], default=-inf) < _newest(history, entity):
                 complain(9, f"entity {entity} was retired, and no removal of {key} is new enough")
+
+
+def _coasted(x_m: float, vx_mps: float, age_ticks: int, width_m: float) -> float:
+    """A line stops at the last of its ticks that is in the world."""
+    places = (x_m + vx_mps * it / TICK_HZ for it in range(min(age_ticks, COAST_TICKS), 0, -1))
+    return next((it for it in places if 0 <= it < width_m), x_m)
 
 
 def _check_effects(record: Record, history: History, complain: Complain) -> None:
@@ -68,10 +74,9 @@ def _check_effects(record: Record, history: History, complain: Complain) -> None
             if entity not in history.holders.get(key, ()) or event["report_tick"] != body["tick"]:
                 complain(73, f"nobody sent what tick {tick} has: {event}")
                 continue
-            x_m = (
-                body["x_m"][row] + body["vx_mps"] * min(tick - body["tick"], COAST_TICKS) / TICK_HZ
-            )
-            due = [min(max(x_m, 0), record["keys_sent"][0]["size_m"][0]), body["y_m"][row]]
+            width_m = record["keys_sent"][0]["size_m"][0]
+            x_m = _coasted(body["x_m"][row], body["vx_mps"], tick - body["tick"], width_m)
+            due = [x_m, body["y_m"][row]]
             if any(abs(a - b) > 0.002 for a, b in zip(due, event["from_m"], strict=True)):
                 complain(73, f"its report puts it at {due} at tick {tick}, and not as in {event}")
 
@@ -130,9 +135,7 @@ def _check_spawns(record: Record, history: History, complain: Complain) -> None:
 def _check_answers(
     record: Record, history: History, removals: dict[str, list[int]], complain: Complain
 ) -> None:
-    # The history may end before the tick of an answer that came at about its end, or later.
-    ends = (it[history.last]["at"] for it in history.blocks.values() if history.last in it)
-    known_until = min([*ends, *(it["at"] for it in record["calm"])]) if record["calm"] else 0
+    known_until = history.known_until(record)
     answers = [it for it in record["keys_answered"] if it["at"] < known_until]
     for key, _, body in _rows(answers, "reports"):
         ticks = [_newest(history, it) for it in history.holders.get(key, ())] + removals[key]

@@ -18,7 +18,7 @@ from .world import SIDE_M
 _marks = itertools.count()
 KINDS = ["person", "vehicle", "aircraft"]  # fires are the crowd, which only a census reads
 FILTER = "kind=" + ",".join(KINDS)
-_BROKEN = (OSError, http.client.HTTPException, ValueError)
+BROKEN = (OSError, http.client.HTTPException, ValueError)
 
 
 def entity_seen(it):
@@ -71,7 +71,7 @@ def call(record, gateway, path, body=None):
         return json.load(request(gateway, path, body))
     except ConnectionRefusedError:
         return {"error": {"code": "unsent"}}
-    except _BROKEN as error:
+    except BROKEN as error:
         if isinstance(error, TimeoutError):
             record.complain(32, f"{gateway.name} did not answer {path} {body or ''} in {HANG_S} s")
         return {"error": {"code": "lost"}}
@@ -362,7 +362,7 @@ class Watcher(Client):
                 asked = {}
                 if self.stage.load_ends.is_set() or time.monotonic() > leaves:
                     return
-        except _BROKEN:
+        except BROKEN:
             pass
 
 

@@ -2,11 +2,21 @@
 
 from itertools import pairwise
 
+from .check_quitters import is_confirmed
 from .history import History
+from .quitters import KEY_PREFIX, LATER_ALTITUDE_M, OLD_ALTITUDE_M
 
 
 def _events(record, kind):
-    """Each event of a kind in the history, with the tick that holds it."""
+    """Each event of a kind in the history, with the tick that holds it. The quitters' entities have
+    checks of their own, and are left out.
+    """
+    births = (it for _, it in _all_events(record, "spawned"))
+    theirs = {it["id"] for it in births if it.get("key", "").startswith(KEY_PREFIX)}
+    return (it for it in _all_events(record, kind) if it[1].get("id") not in theirs)
+
+
+def _all_events(record, kind):
     for tick in record["tick"]:
         for event in tick["events"] if tick["reader"] == "subscriber" else ():
             if event["event"] == kind:
@@ -699,6 +709,65 @@ def keep_an_old_entity_in_a_python_watch(record):
     return 24
 
 
+def _given_up(record, later, is_wanted=lambda _: True):
+    """The first call that was given up for such a write, and what happened to its key."""
+    calls = (it for it in record["given_up"] if it["later"] == later and is_wanted(it))
+    given_up = next(it for it in calls if is_confirmed(it["answer"]))
+    return given_up, History(record, lambda *_: None).effects[given_up["key"]]
+
+
+def _add_event(record, at, event):
+    tick = next(it for it in record["tick"] if (it["reader"], it["tick"]) == ("subscriber", at))
+    tick["events"].append(event)
+
+
+def undo_a_drive_with_a_report_that_was_given_up(record):
+    answer = _given_up(record, "drive")[0]["answer"]
+    report = {"event": "reported", "id": answer["id"], "altitude_m": OLD_ALTITUDE_M}
+    _add_event(record, answer["tick"] + 1, report)
+    return 273
+
+
+def undo_a_report_with_a_retirement_that_was_given_up(record):
+    report = next(it for it in _given_up(record, "report")[1] if it.altitude_m == LATER_ALTITUDE_M)
+    _add_event(record, report.tick + 1, {"event": "retired", "id": report.entity})
+    return 273
+
+
+def undo_a_spawn_with_a_removal_that_was_given_up(record):
+    answer = _given_up(record, "spawn")[0]["answer"]
+    _add_event(record, answer["tick"] + 1, {"event": "retired", "id": answer["id"]})
+    return 273
+
+
+def undo_a_retirement_with_a_spawn_that_was_given_up(record):
+    given_up, _ = _given_up(record, "retire")
+    spawn = {"event": "spawned", "id": -1, "kind": "vehicle", "agency": "", "key": given_up["key"]}
+    _add_event(record, given_up["answer"]["tick"] + 1, spawn)
+    return 273
+
+
+def let_a_report_that_was_given_up_supersede_the_next(record):
+    entities = {it.entity for it in _given_up(record, "report")[1]}
+    for _, event in _all_events(record, "reported"):
+        if event["id"] in entities:
+            event["altitude_m"] = OLD_ALTITUDE_M
+    return 273
+
+
+def apply_a_call_after_its_last_tick(record):
+    given_up = next(it for it in record["given_up"] if "last_tick" in it)
+    entity = History(record, lambda *_: None).effects[given_up["key"]][0].entity
+    _add_event(record, given_up["last_tick"] + 1, {"event": "retired", "id": entity})
+    return 274
+
+
+def refuse_a_live_call_as_given_up(record):
+    refusal = {"code": "expired", "message": "its caller has given it up"}
+    record["given_up"][0]["answer"] = {"error": refusal}
+    return 15
+
+
 OF_PYTHON = [
     drop_a_row_from_a_data_frame,
     raise_an_error_for_a_command_that_applied,
@@ -801,4 +870,11 @@ DOCTORINGS = [
     undo_a_report,
     lose_a_confirmed_report,
     misplace_a_report,
+    undo_a_drive_with_a_report_that_was_given_up,
+    undo_a_report_with_a_retirement_that_was_given_up,
+    undo_a_spawn_with_a_removal_that_was_given_up,
+    undo_a_retirement_with_a_spawn_that_was_given_up,
+    let_a_report_that_was_given_up_supersede_the_next,
+    apply_a_call_after_its_last_tick,
+    refuse_a_live_call_as_given_up,
 ]

@@ -5,6 +5,18 @@ lab/spec/region.md.
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from itertools import pairwise
+from typing import Any, NamedTuple
+
+from .quitters import KEY_PREFIX
+
+
+class Effect(NamedTuple):
+    """An event that only a write can have caused."""
+
+    tick: int
+    what: str
+    entity: int
+    altitude_m: float | None
 
 
 class History:
@@ -36,11 +48,17 @@ class History:
         )  # for each entity, the commands that took effect by (region, tick)
         self.holders = defaultdict(list)  # the entities that each key has had
         self.reported = defaultdict(list)  # for each entity, (tick, event)
+        # For each of the quitters' keys. Their entities are left out of `applied` and `reported`.
+        self.effects, self._quitters_keys = defaultdict(list), {}
         self._frozen, self._command_ids, self._closed = set(), {}, defaultdict(list)
         for tick in range(1, self.last + 1):
             for region, blocks in self.blocks.items():
                 for event in blocks.get(tick, {}).get("events", ()):
                     getattr(self, "_on_" + event["event"], self._on_other)(region, tick, event)
+                    self._note_effect(tick, event)
+        for entity in self._quitters_keys:
+            self.applied.pop(entity, None)
+            self.reported.pop(entity, None)
 
         # The export has what the events do not show. For each tick:
         # id -> (region, hops, mark, vehicle, x, y).
@@ -66,6 +84,11 @@ class History:
 
     def keyed(self):
         return {entity for entities in self.holders.values() for entity in entities}
+
+    def known_until(self, record: dict[str, list[dict[str, Any]]]) -> float:
+        """The history may end before the tick of an answer that came at this time, or later."""
+        ends = (it[self.last]["at"] for it in self.blocks.values() if self.last in it)
+        return min([*ends, *(it["at"] for it in record["calm"])]) if record["calm"] else 0
 
     def header(self, region, tick):
         return self.blocks[region].get(tick, {}).get("header")
@@ -104,6 +127,15 @@ class History:
                     it,
                 )
 
+    def _note_effect(self, tick: int, event: dict[str, Any]) -> None:
+        what, outcome = event["event"], event.get("outcome", ())
+        entity = outcome["applied"] if "applied" in outcome else event.get("id")
+        if event.get("key", "").startswith(KEY_PREFIX):
+            self._quitters_keys[entity] = event["key"]
+        if entity in self._quitters_keys and what in ("spawned", "answered", "reported", "retired"):
+            effect = Effect(tick, what, entity, event.get("altitude_m"))
+            self.effects[self._quitters_keys[entity]].append(effect)
+
     def _expect_live(self, region, tick, entity, what):
         owner = self.owner(entity, tick)
         if owner is None or owner[0] != region or entity in self._frozen:
@@ -115,6 +147,9 @@ class History:
     def _on_other(self, region, tick, event):
         if "id" in event:
             self._expect_live(region, tick, event["id"], event["event"])
+
+    def _on_had_key(self, *_: object) -> None:
+        """It follows its entity's retirement."""
 
     def _on_closed(self, region, tick, event):
         self._closed[region] = event["kinds"]

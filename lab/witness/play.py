@@ -22,6 +22,7 @@ from . import (
     operations,
     pileups,
     power_cuts,
+    quitters,
     reporters,
     splits,
     stalls,
@@ -127,6 +128,10 @@ class Play:
             users.append(self.python.PythonWatcher(stage, self.rng("python"), "python"))
         if self.seed >= reporters.FIRST_SEED or "reports" in self.only:
             users += self.reporters()
+        if self.seed >= quitters.FIRST_SEED or "quitters" in self.only:
+            for gateway in world.gateways:
+                name = f"{gateway.name}-quitter"
+                users.append(quitters.Quitter(stage, self.rng(name), name, gateway))
         self.users = [self.in_background(it.run) for it in users]
 
     def reporters(self):

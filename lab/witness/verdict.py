@@ -9,6 +9,7 @@ from . import (
     check_errands,
     check_operating,
     check_power_cuts,
+    check_quitters,
     check_reads,
     check_reports,
     check_splits,
@@ -40,6 +41,7 @@ def judge(record):
         check_unknowns.check(record, history, complain)
         check_reads.check(record, history, complain)
         check_reports.check(record, history, complain)
+        check_quitters.check(record, history, complain)
         check_operating.check(record, history, complain)
         check_strains.check(record, history, complain)
         check_errands.check(record, complain)
@@ -106,6 +108,10 @@ def gaps(record):
         it["answer"].get("applied") for it in record["keys_answered"]
     ):
         yield "no report was applied"
+    elif record["tidied"] and not any(
+        check_quitters.is_confirmed(it["answer"]) for it in record["given_up"]
+    ):
+        yield "no write was confirmed after one that was given up"
     elif all("code" in it for it in record["read"]):
         yield "no read was answered"
 
@@ -123,7 +129,7 @@ def summary(record):
         f"{len(record['amendment'])} amendments, "
         f"{sum(it['acts'] for it in record['lie'])} lies; "
         f"{outcomes['applied']} commands applied, {outcomes['failed']} failed and "
-        f"{outcomes['unknown']} unknown; "
+        f"{outcomes['unknown']} unknown; {len(record['given_up'])} calls given up; "
         f"{sum('code' not in it for it in record['read'])} reads, {len(record['update'])} "
         f"updates of watches, {handoffs} handoffs"
     )
