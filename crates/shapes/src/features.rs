@@ -77,6 +77,9 @@ fn without_place(error: &serde_json::Error) -> BadShape {
 fn shape(feature: Object, naming: &Naming) -> Result<Shape, BadShape> {
     baton_import::check_crs(&feature.crs).map_err(BadShape::new)?;
     let geometry = feature.geometry.ok_or_else(|| BadShape::new("it has no geometry"))?;
+    // PostGIS declares it in the geometry.
+    let crs = geometry.foreign_members.as_ref().and_then(|members| members.get("crs"));
+    crs.map_or(Ok(()), baton_import::check_crs).map_err(BadShape::new)?;
     let geometry = Geometry::from_geojson(geometry.value)?;
     let mut properties = feature.properties.unwrap_or_default();
     let (name, class) = (naming.name_of(&properties)?, naming.class_of(&properties)?);

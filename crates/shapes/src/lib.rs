@@ -10,6 +10,7 @@ mod atlas;
 mod features;
 mod geometry;
 mod grid;
+mod interior;
 mod prepared;
 mod raster;
 mod revision;

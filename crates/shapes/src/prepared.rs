@@ -4,13 +4,10 @@ use std::sync::OnceLock;
 
 use baton_protocol::{Point, Rect, World};
 use baton_setup::{Projection, metres};
-use geo::{
-    Coord, Intersects, LineString, MultiPolygon, Orient, Polygon, SimplifyVw,
-    indexed::IntervalTreeMultiPolygon, orient::Direction,
-};
+use geo::{LineString, SimplifyVw};
 use rstar::{AABB, RTree, primitives::Line};
 
-use crate::{Geometry, Path, raster::Raster};
+use crate::{Geometry, Path, interior::Interior, raster::Raster};
 
 /// A world may lie across the date line, and a shape on either side of that.
 const TURNS: [f64; 3] = [-360.0, 0.0, 360.0];
@@ -52,7 +49,7 @@ pub(crate) struct Prepared {
     pub extent: Extent,
     bounds: Option<Rect>,
     /// In degrees.
-    inside: OnceLock<IntervalTreeMultiPolygon<f64>>,
+    inside: OnceLock<Interior>,
     /// In the world's metres.
     edges: OnceLock<RTree<Line<[f64; 2]>>>,
     raster: OnceLock<Option<Raster>>,
@@ -80,14 +77,8 @@ impl Prepared {
     }
 
     fn covers_exactly(&self, geometry: &Geometry, projection: &Projection, point: Point) -> bool {
-        let inside = self.inside.get_or_init(|| {
-            // The index sums all rings' windings, so holes must wind the other way.
-            let polygons = geometry.polygons().iter().map(|rings| polygon(rings));
-            IntervalTreeMultiPolygon::new(
-                &MultiPolygon::from_iter(polygons).orient(Direction::Default),
-            )
-        });
-        inside.intersects(&coord(&projection.lon_lat(point)))
+        let inside = self.inside.get_or_init(|| Interior::of(geometry.polygons()));
+        inside.covers(projection.lon_lat(point))
     }
 
     pub fn has_edge_within(
@@ -109,19 +100,6 @@ impl Prepared {
     }
 }
 
-/// Adding zero makes zero of minus zero, which the index would tell apart.
-fn coord([lon, lat]: &[f64; 2]) -> Coord {
-    Coord { x: lon + 0.0, y: lat + 0.0 }
-}
-
-fn line(path: &Path) -> LineString {
-    path.iter().map(coord).collect()
-}
-
-fn polygon(rings: &[Path]) -> Polygon {
-    Polygon::new(line(&rings[0]), rings[1..].iter().map(line).collect())
-}
-
 /// A world lies within 180 degrees east of its origin. An edge that is very long may come to it twice.
 fn in_metres(
     projection: &Projection,
@@ -138,7 +116,7 @@ fn in_metres(
 
 /// By Visvalingam's method. Douglas and Peucker's recurses, as deeply as another agency cares to make it.
 fn simplified(path: &Path) -> Path {
-    let (mut simple, mut detail) = (line(path), FINEST_DETAIL);
+    let (mut simple, mut detail) = (LineString::from(path.clone()), FINEST_DETAIL);
     while simple.0.len() > SKETCH_POINTS_MAX {
         (simple, detail) = (simple.simplify_vw(detail), detail * 2.0);
     }

@@ -58,10 +58,13 @@ fn a_refusal_names_its_cause() {
     };
     let with = |properties| collection(&[(a(), triangle()), (properties, triangle())]);
     let projected = json!({"crs": {"properties": {"name": "EPSG:7855"}}, "features": []});
+    let mut on_agd66 = triangle();
+    on_agd66["crs"] = json!({"type": "name", "properties": {"name": "EPSG:4202"}});
     for (text, cause) in [
         ("name,wkt".into(), "it is not GeoJSON"),
         (collection(&[]), "give 1 to 10000 shapes"),
         (projected.to_string(), "EPSG:7855"),
+        (collection(&[(a(), on_agd66)]), "EPSG:4202"),
         (collection(&[(a(), Value::Null)]), "it has no geometry"),
         (of("Point", json!([0, 0])), "it is a point"),
         (of("Polygon", json!([])), "is empty"),

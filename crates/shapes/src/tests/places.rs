@@ -42,6 +42,34 @@ fn an_edge_is_inside_and_a_hole_is_not_whichever_way_it_winds() {
 }
 
 #[test]
+fn rings_that_cross_or_touch_themselves_go_by_the_even_odd_rule_and_parts_add_up() {
+    let origin = [150.1, -33.5];
+    let at = |[x, y]: [i32; 2]| Projection::new(origin).lon_lat(Point { x: x * 1000, y: y * 1000 });
+    let path = |corners: &[[i32; 2]]| Vec::from_iter(corners.iter().copied().map(at));
+    let square = |from, to| ring(at([from, from]), at([to, to])).to_vec();
+    let pentagram = path(&[[50, 95], [20, 5], [95, 60], [5, 60], [80, 5]]);
+    let spiked = path(&[[1, 50], [10, 50], [10, 90], [90, 90], [90, 10], [10, 10], [10, 50]]);
+    let bow_tie = path(&[[0, 0], [99, 99], [99, 0], [0, 99]]);
+    let lobes =
+        [[5, 25], [75, 95]].map(|[west, east]| ring(at([west, 45]), at([east, 55])).to_vec());
+    for (polygons, due) in [
+        (vec![vec![pentagram]], [true, false, true]),
+        (vec![vec![spiked, square(40, 60)]], [true, false, true]),
+        (vec![[vec![bow_tie], lobes.to_vec()].concat()], [false, true, false]),
+        (vec![vec![square(10, 90), square(30, 60), square(40, 70)]], [true, false, true]),
+        (vec![vec![square(10, 60)], vec![square(40, 90)]], [true; 3]),
+        (vec![vec![square(10, 90), square(15, 85)], vec![square(40, 60)]], [false, true, false]),
+    ] {
+        let mut turned = polygons.clone();
+        turned[0][0].reverse();
+        for polygons in [polygons, turned] {
+            let geometry = json!({"type": "MultiPolygon", "coordinates": polygons});
+            assert_eq!(holds(origin, geometry, 0.0, [22_000, 52_000, 78_000]), due, "{polygons:?}");
+        }
+    }
+}
+
+#[test]
 fn a_shape_may_be_cut_at_the_date_line() {
     // The date line is 55.7 m into the world, and 0.0001 degrees are 11.1 m.
     let (origin, xs) = ([179.9995, 0.0], [44_000, 45_000, 66_000, 67_000]);
