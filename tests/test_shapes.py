@@ -110,6 +110,17 @@ def test_a_drawing_that_was_given_up_does_not_undo_a_later_one(gateway, ours):
     assert shape(ours.shapes.get()["features"][0]["geometry"]) == star(20)
 
 
+def test_a_long_file_lets_other_drawings_pass(gateway, ours):
+    long = collection({f"Part {n}": star(150_000) for n in range(3)})
+    ticks = [ours.shapes.draw(star(9), name="Fire").tick]
+    with ThreadPoolExecutor(1) as pool:
+        drawing = pool.submit(gateway.json, "/v1/shapes", long)
+        while not drawing.done():
+            ticks.append(ours.shapes.draw(star(9), name="Fire").tick)
+    # Behind all of its uploads, one drawing would wait for most of the file's ticks.
+    assert max(np.diff(ticks)) < (drawing.result()["tick"] - ticks[0]) / 2
+
+
 def test_counts_and_filters_agree_with_shapely_on_a_snapshot_of_the_same_tick(gateway, ours):
     dice = np.random.default_rng(1)
     ours.send_all(
@@ -267,6 +278,23 @@ def test_zones_are_there_before_the_start(make_world, tmp_path):
     assert {name: shape(it["geometry"]) for name, it in listed.items()} == zones
     assert listed["east"]["properties"]["baton_agency"] == "agency-2"
     assert listed["east"]["properties"]["baton_tick"] == 0
+
+
+def test_a_load_of_zones_alone_says_that_it_replaces_the_entities(tmp_path):
+    def run(*arguments):
+        command = [BATON, *arguments]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
+
+    for port, name in enumerate("abcd", 7400):
+        run("enrol", name, "--name", name, "--server", f"127.0.0.1:{port}")
+    run("assemble", *tmp_path.glob("*/*.card.toml"), "--origin", "150.1,-33.5", "--out", "a")
+    (tmp_path / "crew.csv").write_text("kind,x_m,y_m\nperson,5,5\n")
+    (tmp_path / "zones.geojson").write_text(json.dumps(collection({"east": star(9)})))
+    crew, zones = ["crew.csv"], ["--shapes", "zones.geojson"]
+    assert "no longer" not in run("load", "--world", "a", *crew).stderr
+    assert "entities are no longer" in run("load", "--world", "a", *zones).stderr
+    assert "no longer" not in run("load", "--world", "a", *crew, *zones).stderr
+    assert "shapes are no longer" in run("load", "--world", "a", *crew).stderr
 
 
 def test_a_halted_region_spoils_only_the_counts_over_it_even_if_it_keeps_the_shapes(make_world):

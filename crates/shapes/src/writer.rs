@@ -1,11 +1,15 @@
 //! Getting a revision into the world. Each of these blocks its thread.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use baton_client::{Answer, Client, Error, Failure, Issued, Reply};
 use baton_protocol::{Order, Rejection, Tick};
 
 use crate::Revision;
+
+/// A client's commands for one region go in order, so its other drawings, erasures and spawns there wait
+/// behind these. A default quota pays for them in half a second.
+const UPLOADS_UNDER_WAY_MAX: usize = 4;
 
 #[derive(Clone)]
 pub struct Writer {
@@ -26,18 +30,19 @@ impl Writer {
 
     /// Sends what must come before the revision's one command. Whatever happens, no shape changes.
     pub fn upload(&self, revision: &Revision) -> Result<Result<(), Rejection>, Error> {
-        let sent = revision.uploads().iter().map(|order| self.client.send(order.clone()));
-        let mut ended = Ok(Ok(()));
-        for sent in Vec::from_iter(sent) {
-            match (&ended, sent) {
-                (Ok(Ok(())), sent) => {
-                    ended = sent.and_then(|sent| Ok(self.outcome(sent)?.map(drop)));
+        let mut sent = revision.uploads().iter().map(|order| self.client.send(order.clone()));
+        let mut under_way = VecDeque::from_iter(sent.by_ref().take(UPLOADS_UNDER_WAY_MAX));
+        while let Some(first) = under_way.pop_front() {
+            let ended = first.and_then(|first| Ok(self.outcome(first)?.map(drop)));
+            if !matches!(ended, Ok(Ok(()))) {
+                for (issued, reply) in under_way.into_iter().flatten() {
+                    self.client.abandon(issued.id, reply);
                 }
-                (_, Ok((issued, reply))) => _ = self.client.abandon(issued.id, reply),
-                (_, Err(_)) => {}
+                return ended;
             }
+            under_way.extend(sent.next());
         }
-        ended
+        Ok(Ok(()))
     }
 
     /// Waits for one of a revision's commands, and gives it up if it takes too long.
