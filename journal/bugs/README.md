@@ -482,6 +482,10 @@ open at format 10.
 - [G1231](G1231-a-new-connection-forgot-what-was-given-up.md): A new Python connection forgot the calls that were given up
 - [G1232](G1232-one-callers-last-tick-held-up-the-rest.md): One caller's last tick held up the other callers' rows
 - [G1233](G1233-a-given-up-retirement-undid-a-boarding.md): A retirement that was given up undid a later boarding
+- [G1320](G1320-rings-that-cross-themselves-gave-wrong-counts.md): Rings that cross or touch themselves gave wrong counts
+- [G1321](G1321-a-long-file-held-up-other-commands.md): A long file held up its gateway's other commands
+- [G1322](G1322-a-crs-in-a-geometry-was-ignored.md): A coordinate system in a shape's geometry was ignored
+- [G1323](G1323-one-agency-took-away-the-maps-counts.md): One agency's shapes took away all of the map's counts
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { type Tally, tallied, trend } from "./tallies";
+import { countable, type Tally, tallied, trend } from "./tallies";
 
 function after(...answers: [seconds: number, count: number, stale?: boolean][]): Tally {
   let tallies = new Map<string, Tally>();
@@ -27,4 +27,13 @@ test("a count that lacks a region makes no trend, then or later", () => {
 test("neither a pause nor a long watch adds readings without end", () => {
   expect(after([5, 1], [5, 1], [5, 1]).readings).toHaveLength(1);
   expect(after([0, 1], [300, 2], [700, 3]).readings.map(({ count }) => count)).toEqual([2, 3]);
+});
+
+test("an agency with thousands of shapes does not take away the others' counts", () => {
+  const of = (agency: string, length: number) => Array.from({ length }, () => ({ agency }));
+  expect(countable([...of("roads", 4015), ...of("police", 81)]).leftOut).toEqual([]);
+  expect(countable([...of("roads", 4015), ...of("police", 81), ...of("fire", 1)])).toEqual({
+    counted: ["fire", "police"],
+    leftOut: ["roads"],
+  });
 });

@@ -5,12 +5,14 @@ import { getJson, poll } from "../gateway/http";
 import type { Counts, Kind } from "../gateway/types";
 import { Freshness } from "./freshness";
 import { atShown, type Playhead } from "./playhead";
-import { type Shapes, shapeKey } from "./shapes";
+import { type Shape, type Shapes, shapeKey } from "./shapes";
 
 const EVERY_MS = 1000;
 /** These two are exercise time. */
 const KEPT_S = 600;
 const TREND_S = 60;
+/** The most shapes that the gateway counts at once. One agency may have more. */
+const SHAPES_MAX = 4096;
 
 export interface Reading {
   seconds: number;
@@ -40,9 +42,10 @@ export class Tallies {
   follow(shapes: Shapes, playhead: Playhead | null, tickHz: number): () => void {
     const hasAreas = computed(() => shapes.all.value.some(({ isArea }) => isArea));
     const jumps = computed(() => playhead?.shown.value.take);
-    const take = (counts: Counts) => {
+    const take = ({ counts, leftOut }: { counts: Counts; leftOut: string[] }) => {
       this.byShape.value = tallied(this.byShape.peek(), counts, tickHz);
-      this.problem.value = null;
+      this.problem.value =
+        leftOut.length > 0 ? `Too many to count: the shapes of ${leftOut.join(", ")}.` : null;
       this.age.renew();
     };
     const fail = ({ message }: Error) => {
@@ -52,11 +55,29 @@ export class Tallies {
       const [kind] = [this.kind.value, jumps.value];
       [this.byShape.value, this.problem.value] = [new Map(), null];
       if (!kind || !hasAreas.value) return;
-      const ask = () =>
-        getJson<Counts>(`v1/counts?by=shape&kind=${kind}&allow_stale=true${atShown(playhead)}`);
+      const ask = async () => {
+        const { counted, leftOut } = countable(shapes.all.peek());
+        const isNarrowed = leftOut.length > 0 && counted.length > 0;
+        const whose = isNarrowed ? `&shape_agency=${encodeURIComponent(counted.join())}` : "";
+        const query = `by=shape&kind=${kind}&allow_stale=true${whose}${atShown(playhead)}`;
+        return { counts: await getJson<Counts>(`v1/counts?${query}`), leftOut };
+      };
       return poll({ everyMs: EVERY_MS, ask, take, fail });
     });
   }
+}
+
+/** The agencies whose shapes fit in one count. Those with the fewest go first, so none can crowd them out. */
+export function countable(shapes: Pick<Shape, "agency">[]) {
+  const sizes = new Map<string, number>();
+  for (const { agency } of shapes) sizes.set(agency, (sizes.get(agency) ?? 0) + 1);
+  const [counted, leftOut]: string[][] = [[], []];
+  let total = 0;
+  for (const [agency, size] of [...sizes].sort((a, b) => a[1] - b[1])) {
+    total += size;
+    (total <= SHAPES_MAX ? counted : leftOut).push(agency);
+  }
+  return { counted, leftOut };
 }
 
 export function tallied(before: Map<string, Tally>, { tick, counts }: Counts, tickHz: number) {
