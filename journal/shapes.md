@@ -90,3 +90,31 @@ The floor is reading 256 MB of entities, about 30 ms of CPU. Most of the rest is
 Two tests of the demo changed, since its buttons are now shown only to the control token, which alone could ever use them. One opens the control link, and the other also checks that a viewer has no buttons.
 Of `bb1209c0`'s, the model of writers and sweepers went with its mechanism. Its promises were that a revision is whole or absent at every tick, and leaves nothing behind.
 `crates/region/tests/region/shapes.rs` and `tests/test_shapes.py` hold the new mechanism to both.
+
+A second reader checked those two, and the changes to `conftest.py`, `test_map.py` and the guard's list of routes. Each is as strict, or adds to what was checked.
+
+## Under faults
+
+A tester ran these on real servers, with a development build on four busy cores. They found [G1320](bugs/G1320-rings-that-cross-themselves-gave-wrong-counts.md) and
+[G1321](bugs/G1321-a-long-file-held-up-other-commands.md), and reading found two more. `baton load --shapes` alone also dropped the entities of an earlier load, with only a count of 0 to show it. It now says so.
+
+| run | result |
+| --- | --- |
+| The leader killed in mid-upload, thrice; the gateway once; the event list's player thrice | Each file was whole or absent, and the list's rows applied in order. |
+| Three writers of the same names at once | One file stood, whole. |
+| A drawing that timed out on frozen servers, and then another, eight times | The later one stood. |
+| Counts in whole regions and in rims a metre wide, with 720 riders and 72 crossings over 8 ticks | They equalled Shapely's. |
+| An heir's `--of` and `agency=`, also in a branch; a world upgraded from format 10 | They worked, and another agency was refused. |
+| Four agencies exchanged `.load` files with shapes | They got one id. An altered file was refused. |
+| A gateway started while a home was dead | It failed or named the home, as the manual says. |
+| A server with an empty disk, after 16 MiB of shapes and a checkpoint | It rejoined in 8 s, and then made a quorum. The recording passed its audit. |
+| 48 variants of a file | None was misread. Each refusal named its place. |
+
+One agency drew a million points three times in a row, which took 50 s, while another steered in the same region. Nothing halted, and no steer failed.
+
+| the other agency's wait, ms | median | p99 | longest | changes of leader |
+| --- | --- | --- | --- | --- |
+| quiet, for 8 s and 25 s | 51, 50 | 105, 97 | 106, 102 | 1, 0 |
+| during the drawing, in two runs | 50, 50 | 258, 167 | 779, 1,435 | 8, 8 |
+
+So a file of that size can make the lead move. That was not traced, and the same cores were compiling. Nor was a leader made to lie about shapes.
