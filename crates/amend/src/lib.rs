@@ -15,7 +15,7 @@ mod seating;
 mod submitter;
 
 pub use addresses::check_addresses;
-pub use allowances::check_allowances;
+pub use allowances::{check_allowances, fit_allowances};
 use baton_client::Report;
 use baton_protocol::ServerId;
 pub use change::{Change, NewServer};

@@ -56,15 +56,20 @@ pub fn fit_to_links(
         let Some(needed) = hosting.needs_beyond(link, charter.f.into(), quotas) else {
             return quotas;
         };
-        let cut = |rate: u32| (u64::from(rate) * link).div_ceil(needed) as u32;
-        Quotas {
-            command_bytes_per_s: cut(quotas.command_bytes_per_s),
-            motion_bytes_per_s: cut(quotas.motion_bytes_per_s),
-            patch_bytes_per_s: cut(quotas.patch_bytes_per_s),
-            ..quotas
-        }
+        with_rates(quotas, |rate| (rate * link).div_ceil(needed))
     };
     links.into_iter().fold(quotas, fit)
+}
+
+/// Lowers each of the rates that a link must carry.
+pub fn with_rates(quotas: Quotas, lower: impl Fn(u64) -> u64) -> Quotas {
+    let cut = |rate: u32| lower(rate.into()).min(rate.into()) as u32;
+    Quotas {
+        command_bytes_per_s: cut(quotas.command_bytes_per_s),
+        motion_bytes_per_s: cut(quotas.motion_bytes_per_s),
+        patch_bytes_per_s: cut(quotas.patch_bytes_per_s),
+        ..quotas
+    }
 }
 
 /// Each is as in [`Quotas`], and applies to every agency.

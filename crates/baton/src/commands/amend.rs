@@ -14,8 +14,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_amend::{
-    Conditions, Progress, REFUSED, Reviewed, Submitter, check_addresses, check_allowances,
-    open_petitions, review,
+    Change, Conditions, Progress, REFUSED, Reviewed, Submitter, check_addresses, check_allowances,
+    fit_allowances, open_petitions, review,
 };
 use baton_client::{Client, Report};
 use baton_console::OutcomeUnknown;
@@ -196,7 +196,10 @@ impl Amend {
         let (world, reports) = (client.world(), self.survey(client)?);
         let change = what.change(world, &self.connection.folder()?)?;
         let conditions = Conditions::new(world, client.clock().entry(world), &reports);
-        let draft = change.draft(world, &conditions)?;
+        let mut draft = change.draft(world, &conditions)?;
+        if matches!(change, Change::Expel { .. }) {
+            draft = fit_allowances(world, &draft.amendment, || self.cards())?;
+        }
         check_addresses(world, &draft, &reports).context(REFUSED)?;
         self.check_links(world, &draft)?;
         Ok(draft)
@@ -204,12 +207,14 @@ impl Amend {
 
     /// By the cards in our folder, since links are no part of the world.
     fn check_links(&self, world: &World, draft: &Draft) -> Result<()> {
-        let cards = || {
-            let files = self.connection.folder()?.card_files()?;
-            Ok(files.iter().map(|path| Card::read(path)).collect::<Result<_, _>>()?)
-        };
-        let check = |it: &Reviewed| check_allowances(world, (&it.before, &it.after), cards);
+        let check =
+            |it: &Reviewed| check_allowances(world, (&it.before, &it.after), || self.cards());
         review(world, draft)?.iter().try_for_each(check).context(REFUSED)
+    }
+
+    fn cards(&self) -> Result<Vec<Card>> {
+        let files = self.connection.folder()?.card_files()?;
+        Ok(files.iter().map(|path| Card::read(path)).collect::<Result<_, _>>()?)
     }
 
     /// It needs the servers only if the folder lacks the edition that the draft amends.
