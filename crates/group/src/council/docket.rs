@@ -111,7 +111,7 @@ impl Docket {
             overrun: chamber.overrun,
             sightings: chamber.sightings.clone(),
             motion: self.motion.clone(),
-            act: self.bills.to_enact(chamber).cloned(),
+            act: self.bills.to_enact(chamber).filter(|_| !charges::come_first(chamber)).cloned(),
             rejoins: self.rejoins().collect(),
             filings: self.filings.for_agenda(),
             charges: charges::to_bring(chamber),
@@ -150,7 +150,10 @@ impl Docket {
             && chamber.verifier.sightings(&agenda.sightings).is_ok()
             && Filings::are_sound(chamber, &agenda.filings)
             && charges::are_sound(chamber, &agenda.charges)
-            && agenda.act.iter().all(|it| self.bills.has_checked(it))
+            && agenda
+                .act
+                .iter()
+                .all(|it| self.bills.has_checked(it) && !charges::come_first(chamber))
             && agenda.motion.iter().all(|it| chamber.verifier.motion(it).is_ok());
         is_sound.then(|| chamber.entry.next(chamber.world, agenda))
     }

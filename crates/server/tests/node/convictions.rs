@@ -206,6 +206,33 @@ fn a_lying_proposer_convicts_nobody_with_a_false_proof_or_a_retired_key() {
     }
 }
 
+/// Every seat holds the proof, and the bill that retires one of its accusers. The liar proposes the bill alone.
+#[test]
+fn a_lying_proposer_cannot_void_a_proof_by_having_an_amendment_enacted_first() {
+    let mut crews = Crews::new();
+    let last = crews.entry(0).clone();
+    let liar = proposer(&last, Round(0));
+    crews.switch_off(liar);
+    let proof = false_block(&crews, [0, 3]);
+    (0..4).for_each(|seat| crews.tell(SOUND, seat, HOME, Message::Evidence(proof.clone())));
+    let clause = Clause::Reseat { region: ABROAD, seat: Seat(0), server: ServerId(SPARE) };
+    let amendment = Amendment::to(crews.fixture.world.edition(), vec![clause]);
+    let bill = Arc::new(crews.fixture.bill(amendment, &[0, 1, 2, 3]));
+    crews.submit(&Request::Bill(bill.clone()));
+    crews.run_ms(20);
+    let honest = (liar + 1) % 4;
+    assert_eq!((proven(&crews, honest), crews.entry(honest)), (vec![ACCUSED], &last));
+
+    let agenda =
+        Agenda { time_us: crews.unix_us(), act: Some(Arc::new(bill.act())), ..Agenda::default() };
+    propose(&mut crews, (&last, Round(0)), agenda);
+    crews.run_ms(3_000);
+    assert_eq!(
+        (crews.entry(honest).enacted, logged(&crews, honest)),
+        (EditionId(1), vec![ACCUSED])
+    );
+}
+
 #[test]
 fn a_halted_council_hides_no_proof_and_logs_it_when_it_is_back() {
     let mut crews = Crews::new();
