@@ -3,7 +3,7 @@
 //! It is not enough that a server holds a pause, since it may have heard of it too late. So it also says
 //! how far it may have voted. A pause is final once too few are left for a polka beyond it.
 
-use baton_protocol::{ClockEntry, Now, Reach, RegionId, ServerId, Tick};
+use baton_protocol::{ClockEntry, Edition, Now, Reach, RegionId, ServerId, Tick};
 
 use crate::{present::RollCall, servers::Servers};
 
@@ -22,16 +22,17 @@ pub(crate) fn canvass(now: Now, servers: &mut Servers, roll_call: &mut RollCall)
     let (query, mut is_complete) = (roll_call.begin_lately(now), true);
     for server in world.edition().active_servers() {
         roll_call.ask(now, server, query, servers);
-        let has_heard =
-            roll_call.has_answered_after(server, motions) && has_on_disk(servers, server, motions);
-        is_complete &= has_heard || servers.is_lost(now, server);
+        is_complete &=
+            has_heard(servers, roll_call, server, motions) || servers.is_lost(now, server);
     }
     is_complete
 }
 
-/// A server tells of an entry only once a restart cannot lose it.
-fn has_on_disk(servers: &Servers, server: ServerId, motions: u64) -> bool {
-    servers.clock.agreement.held_by(server).is_some_and(|it| it.motions >= motions)
+/// Whether it has answered since it heard of so many motions. It tells of an entry only once a restart
+/// cannot lose it.
+fn has_heard(servers: &Servers, roll_call: &RollCall, server: ServerId, motions: u64) -> bool {
+    roll_call.has_answered_after(server, motions)
+        && servers.clock.agreement.held_by(server).is_some_and(|it| it.motions >= motions)
 }
 
 impl<'a> Adherence<'a> {
@@ -47,9 +48,26 @@ impl<'a> Adherence<'a> {
     pub fn unreached(&self) -> impl Iterator<Item = RegionId> {
         let world = self.servers.world();
         world.region_ids().filter(|region| match self.stop {
-            Some(stop) => self.count(*region, |it| !it.may_pass(stop)) < world.quorum(),
+            Some(stop) => !self.rules_out(*region, stop),
             None => !self.has_quorum_heard(*region),
         })
+    }
+
+    /// Whether no roster can have a polka beyond this tick. One that is yet to sit may do so before the
+    /// pause, so it needs a quorum too. There a newcomer counts without a word on its votes, since it has cast none.
+    fn rules_out(&self, region: RegionId, stop: Tick) -> bool {
+        let (world, [newest, oldest]) = (self.servers.world(), self.servers.open_rosters(region));
+        let count = |roster| self.count_in(region, roster, |it| !it.may_pass(stop));
+        let is_waiting = |server: &&ServerId| {
+            oldest.seat_of(region, **server).is_none()
+                && self.has_heard(**server)
+                && self.roll_call.reaches(region, newest, world).all(|(it, _)| it != **server)
+        };
+        let waiting = match count(oldest) >= world.quorum() {
+            true => newest.group(region).iter().filter(is_waiting).count(),
+            false => 0,
+        };
+        count(newest) + waiting >= world.quorum()
     }
 
     /// Whether a group that has heard of the change has said that it went too far. The council is then
@@ -62,17 +80,24 @@ impl<'a> Adherence<'a> {
         })
     }
 
-    /// How many of a roster have said such a thing since they heard of the change.
+    /// The most of any open roster that have said such a thing since they heard of the change.
     fn count(&self, region: RegionId, is_such: impl Fn(&Reach) -> bool) -> usize {
-        let (world, motions) = (self.servers.world(), self.entry.motions);
-        let counts = |(server, reach): &(ServerId, &Reach)| {
-            self.roll_call.has_answered_after(*server, motions)
-                && has_on_disk(self.servers, *server, motions)
-                && is_such(reach)
-        };
-        let count_in =
-            |roster| self.roll_call.reaches(region, roster, world).filter(counts).count();
-        self.servers.open_rosters(region).into_iter().map(count_in).fold(0, usize::max)
+        let rosters = self.servers.open_rosters(region).into_iter();
+        rosters.map(|roster| self.count_in(region, roster, &is_such)).fold(0, usize::max)
+    }
+
+    fn count_in(
+        &self,
+        region: RegionId,
+        roster: &Edition,
+        is_such: impl Fn(&Reach) -> bool,
+    ) -> usize {
+        let reaches = self.roll_call.reaches(region, roster, self.servers.world());
+        reaches.filter(|(server, reach)| self.has_heard(*server) && is_such(reach)).count()
+    }
+
+    fn has_heard(&self, server: ServerId) -> bool {
+        has_heard(self.servers, self.roll_call, server, self.entry.motions)
     }
 
     fn has_quorum_heard(&self, region: RegionId) -> bool {

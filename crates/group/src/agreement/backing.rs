@@ -1,7 +1,7 @@
 //! How far the blocks go that a replica has proposed or voted for.
 //!
-//! With a liar's signature beside ours, any of them can level the clock, even one that has lost its
-//! height. So a pause is final only once no replica has backed a block beyond it.
+//! With a polka, any of them can level the clock, even one that has lost its height. So a pause is final
+//! only once a quorum has backed no block beyond it.
 
 use baton_protocol::{BLOCK_TICKS_MAX, Height, Tick};
 

@@ -35,6 +35,14 @@ impl Enacted {
         Some(Arc::new(Self { bill, proof: Enactment::Council(certified.clone()) }))
     }
 
+    /// The council's entry that enacts it. One of format 8 has none.
+    pub fn entry(&self) -> Option<&Arc<CertifiedEntry>> {
+        match &self.proof {
+            Enactment::Council(certified) => Some(certified),
+            Enactment::Clerk(..) => None,
+        }
+    }
+
     /// About the tick at which the world stood when it was enacted.
     pub fn tick(&self, world: &World) -> Tick {
         match &self.proof {

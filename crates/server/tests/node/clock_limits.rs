@@ -43,6 +43,25 @@ fn a_council_whose_clocks_are_fast_carries_a_change() {
     assert_eq!(crews.ticks(), [crews.entry(0).schedule.last_tick().unwrap().0]);
 }
 
+/// Three of the four abroad hold the pause, so it is called final. Then the spare replaces one of them, and
+/// hears of the clock only from server 5, which keeps the pause from it and from server 7.
+#[test]
+fn a_roster_that_is_seated_after_a_pause_was_planned_does_not_play_past_it() {
+    let mut crews = Crews::new();
+    let passes =
+        |_, to, it: &Message| !([5, 7, SPARE].contains(&to) && matches!(it, Message::Clock(_)));
+    crews.submit(&Request::Motion(crews.agreed(Pause, 15_000_000)));
+    crews.run_screening(1_000, passes);
+    let pause = crews.entry(0).schedule.last_tick().unwrap();
+    assert_eq!([4, 6, 7].map(|server| crews.entry(server).motions), [1, 1, 0]);
+    crews.reseat(0);
+    crews.run_screening(1_000, passes);
+    crews.switch_on(SPARE);
+    crews.run_screening(16_000, passes);
+    let replica = crews.replica(SPARE, ABROAD);
+    assert_eq!((replica.edition, replica.tick), (EditionId(1), pause));
+}
+
 /// The council is cut off until its new log has outgrown the one that the group abroad holds.
 fn rolled_back_after(change: ClockChange) -> (Crews, Schedule) {
     let mut crews = Crews::new();

@@ -166,7 +166,18 @@ impl Control {
     pub fn observe_peers(&mut self, now: Now, services: &mut Services, crews: &mut Crews) {
         crews.wake_each(|crew| crew.observe(&services.peers, now));
         self.own_epoch_us = now.unix_us.saturating_sub_unsigned(now.steady.0);
+        if let Some(certified) = self.missed_change(&services.world) {
+            self.adopt(now.steady, services, crews, certified);
+        }
         self.review_clock(now.steady, services, crews);
+    }
+
+    /// The entry of the newest amendment, if it has a change of the clock that ours lacks. A pause that was
+    /// called final must bind a roster that is seated later, whoever has told its members of their seats.
+    fn missed_change(&self, world: &World) -> Option<Arc<CertifiedEntry>> {
+        let (enacting, ours) = (world.edition().enacted()?.entry()?, self.clock.entry());
+        (enacting.entry.motions > ours.motions && enacting.entry.rank() > ours.rank())
+            .then(|| enacting.clone())
     }
 
     pub fn on_clock_news(
