@@ -133,6 +133,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [older-faults](older-faults.md): the faults, limits and loosened tests that were known at `066d6f8d`, with ids that begin with K.
 - [unlanded](unlanded.md): what became of the work after `066d6f8d` that was refused.
 - [planted](planted.md): a whole run of the planted bugs, and those that escaped.
+- [limits-second-reading](limits-second-reading.md): an attempt to refute each limit, and what it found.
 - [convictions](convictions.md): the council logs who has lied, an amendment pardons, and no clock dates a proof.
 - [restored-tests](restored-tests.md): a verdict on each fault test that had been loosened.
 - [suspicions](suspicions.md): what became of the things that the review of `b7cb232` suspected.

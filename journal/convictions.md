@@ -21,7 +21,7 @@ No clock takes part. `may_be_forgetting`, `has_lapsed`, the dates in the log and
 | demand | argument |
 | --- | --- |
 | No honest server is convicted | An entry needs an honest seat's prevote. That seat has verified each proof, by an edition at least as new as the last that the log had enacted (`council/charges.rs`). So more than f accusers still had their seats when the entry was made, and one is honest. Two votes need only the culprit's own key. |
-| A true conviction is not lost | Each entry copies the record. The liar's mates show the proof to the council's seats until it is logged, and proposers take turns. |
+| A true conviction is not lost | Each entry copies the record. The liar's mates show the proof to the council's seats until it is logged, and proposers take turns. A seat that holds a proof which could lapse takes up no amendment until that is logged ([M1261](bugs/M1261-an-amendment-overtakes-a-proof.md)). |
 | A halted council hides nothing | Status also counts each proof that it can verify. A halted council enacts no amendment, so no proof lapses meanwhile. |
 | A liar voids no draft | A conviction takes neither a motion's number nor an edition. Only a pardon does, and that needs f+1 agencies. |
 | Entries stay small | The record has 7 bytes for each convicted server that still has a seat: 1.4 kB if one agency's 200 servers all lie. It is empty otherwise, and takes no bytes. A liar causes one entry, however often it lies. An agenda has at most 8 proofs. |
@@ -66,3 +66,13 @@ Both entries must be of the same seats. Otherwise the keys of a retired council 
 | The expected failures of K18, K68, M713 (two), K15, M36, K34, A21, K1 and K33 | Each plays the same faults, and demands the honest answer that its bug's file gives. They demanded what no protocol can give. |
 
 `docs/operating.md` said that status says `ATTESTED` "if the proof can no longer be checked, but f+1 servers say that they verified it in time". The council's certificate replaces that word.
+
+## A tester's runs
+
+These were on real processes, with the lab's liars.
+
+- A seat of the council proposed a false block. Status exited with 3 through its restart, a power cut of all, the replacement of two of its mates, the loss of the last one's disk, and a pause. A pardon in the pause gave 0. Its next lie gave 3 again, and a halted council still named it.
+- Eight servers had 15 rounds of power cuts, some in the middle of a change of the clock, and of old or empty disks on the council. In 13 of them another seat lied. Nobody was convicted, and no server took the council for rolled back.
+  Each old disk in a power cut of all halted its group until `trust-disk --moved`, which is O30. As a control, all four seats were rolled back, and status said so.
+
+Reading found [M1261](bugs/M1261-an-amendment-overtakes-a-proof.md). The changed tests in `node/convictions.rs` are as strict as the table says. So are the former expected failures, but that M713's case without a lock [is no limit](limits-second-reading.md).

@@ -1,6 +1,6 @@
 # M713. A change of speed that the council finishes late takes effect in the past
 
-**State:** limit
+**State:** open where no certificate can exist, and otherwise a limit
 
 **Found by.** A tester with liars, though it takes none.
 
@@ -49,3 +49,5 @@ The fair try gets as near as can be without those, and changes no lock.
 
 **In format 11.** Each seat reports by how many ticks its clock leapt when it took up the last change. If more seats than may lie say so, `baton clock` and `baton status` print "the last change was decided late: N ticks were caught up".
 The figure is not stored, so after the seats restart it is only in their logs. Tests: the two that end in `is_said_to_be_late`, and `a_late_change_is_shown_on_the_word_of_more_seats_than_may_lie`.
+
+**Read again.** The proof does not cover a polka on which nobody locked, since a quorum's precommits for nothing show that no certificate exists. That case is a known issue again: see [the second reading](../limits-second-reading.md).

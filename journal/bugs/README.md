@@ -55,6 +55,7 @@ open at format 10.
 - [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
+- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
@@ -86,7 +87,6 @@ open at format 10.
 - [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice
 - [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined
 - [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment
-- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past
 
 ## Not bugs, or not reproduced
 
@@ -691,6 +691,9 @@ open at format 10.
 - [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
 - [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
 - [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start did not notice a rotten checkpoint
+- [M1260](M1260-a-new-roster-plays-past-a-final-pause.md): A group whose members change plays past a pause that was called final
+- [M1261](M1261-an-amendment-overtakes-a-proof.md): A lying proposer voids a proof by having an amendment enacted first
+- [M1262](M1262-a-small-link-blocks-an-expulsion.md): A small link blocks an expulsion
 - [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
 - [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
 - [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
