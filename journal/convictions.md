@@ -67,7 +67,7 @@ Both entries must be of the same seats. Otherwise the keys of a retired council 
 
 `docs/operating.md` said that status says `ATTESTED` "if the proof can no longer be checked, but f+1 servers say that they verified it in time". The council's certificate replaces that word.
 
-## A tester's runs
+## Trial runs
 
 These were on real processes, with the lab's liars.
 

@@ -79,7 +79,7 @@ Three things followed from dates that may be ahead of the client's own time:
 - `a_row_outlasts_the_impatient_caller_of_one_that_supersedes_it` now also demands that the row which was given up is not applied. That is stricter.
 - The test of a table's parts no longer counts the greeting, which its mock now swallows. `test_a_call_that_was_given_up_is_refused_if_it_comes_after_any_threads_next` needs that greeting, so it is still checked.
 
-## A tester's runs
+## Trial runs
 
 On real processes, 40 callers each gave up one of seven writes, and sent one of six for the same entity. They hung up over HTTP/1, reset a gRPC call or stream, or raised their generation while the request, its body or its hang-up was delayed.
 

@@ -49,7 +49,7 @@ A person with 16 bytes of attributes costs about 470 bytes to release. So one ag
 | `test_a_rider_that_alights_does_not_go_back_to_its_old_altitude` | demands 1,200 m, and not just other than 900 | Stricter |
 | `blocks_of_format_9_execute_as_they_did` | covers format 10 too | Yes |
 
-## A tester's runs
+## Trial runs
 
 **K27 is not fixed.** Its own test still fails with its own load, so it is back as an expected failure, beside the new one. The other three changed tests are as strict as the table says.
 

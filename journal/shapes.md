@@ -95,7 +95,7 @@ A second reader checked those two, and the changes to `conftest.py`, `test_map.p
 
 ## Under faults
 
-A tester ran these on real servers, with a development build on four busy cores. They found [G1320](bugs/G1320-rings-that-cross-themselves-gave-wrong-counts.md) and
+These ran on real servers, with a development build on four busy cores. They found [G1320](bugs/G1320-rings-that-cross-themselves-gave-wrong-counts.md) and
 [G1321](bugs/G1321-a-long-file-held-up-other-commands.md), and reading found two more. `baton load --shapes` alone also dropped the entities of an earlier load, with only a count of 0 to show it. It now says so.
 
 | run | result |

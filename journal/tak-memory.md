@@ -46,7 +46,7 @@ B1001 asked that a late move stay late after a restart, and B800 that no move be
 | `test_a_greeting_waits_for_the_servers_time_and_is_carried_on_to_it` | `test_events_wait_for_the_servers_time_and_only_a_live_one_is_carried_on` | The same bound for a live event. A greeting must stand |
 | Those that were expected to fail for B732, B744, B800, B1001, K21 and K23 | plain tests of the fix, or of the limit's answer, as each bug's file lists | They asserted nothing that held |
 
-## A tester's runs
+## Trial runs
 
 These used a made-up TAK server and real processes.
 

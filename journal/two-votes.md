@@ -75,7 +75,7 @@ Each of 13 flaws gives a counter-example. All of it takes 12 s on four cores. It
 **A second reader** compared the tests of a final pause, and those in `random_*.rs`, `pauses.rs`, `restarts.rs`, `traffic.rs`, `vote_set.rs`, `measured.rs`, `slow_disks.rs` and `outages.rs`. Each is as strict for two votes, and `random_heights.rs` is stricter.
 `lone_locks.rs` and `doubts.rs` were not compared. No test of a final pause, old or new, had a change of members, and that hid [M1260](bugs/M1260-a-new-roster-plays-past-a-final-pause.md).
 
-## A tester's runs
+## Trial runs
 
 - Eleven pauses were called final on real processes, beside a liar whose clock was up to 5 s fast. In eight of them a mate was dead, or one or two were cut off from all but the liar. None moved. As a control, three servers were cut off four times: the group was named each time, and the pause moved.
 - Ten worlds of `e46d6d56` were killed while three agencies spawned vehicles at the borders, six of them with `--one-vote`. Nine came back without one server. All took a command, had each of 1,035 confirmed spawns once, and convicted nobody.

@@ -53,7 +53,7 @@ The cost is that a large world which plays faster than two threads read shows no
 | `test_a_card_says_why_old_handoffs_are_not_shown` | It asks for the true reason |
 | `test_a_layer_of_geoparquet_…`, and the outsider's judge | They check `planned_speed_mps` as they did `speed_mps`, and the latter against the motion |
 
-## A tester's runs
+## Trial runs
 
 - A gateway of 1,024 regions and 100,000 entities was frozen for nine tenths of the time during a search. Once it was behind, one server was killed and another frozen. It named both within 13 s, and blamed no other. A gateway that was not behind took under 3 s.
 - A replay of 272 regions and 120,000 entities was asked for every 5th, 30th and 100th tick across three closures, as fast as it answered. All 213 answers for those regions were right.

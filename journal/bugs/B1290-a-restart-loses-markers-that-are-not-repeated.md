@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of the bridges and the importer.
+**Found by.** Trials of the bridges and the importer.
 
 **How it showed.** With a server that sends no greeting, a restarted bridge left its markers without the tag `unconfirmed`, and was to remove them after five minutes. One that had come in a pause never got an entity. The memory had them all.
 

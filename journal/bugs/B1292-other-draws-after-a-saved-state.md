@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of the bridges and the importer.
+**Found by.** Trials of the bridges and the importer.
 
 **How it showed.** SUMO 1.28 played 100 cars for 800 s, whole and from states at 60 s and 333 s. Every position was compared.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of the bridges and the importer.
+**Found by.** Trials of the bridges and the importer.
 
 **How it showed.** By reading. They would have had the tag `unconfirmed`.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [calls that are given up](../given-up-calls.md), on real processes with no fault.
+**Found by.** Trials of [calls that are given up](../given-up-calls.md), on real processes with no fault.
 
 **How it showed.** A caller gave up a report with no tick, and at once sent another for that key. That was answered as superseded, and the entity stayed where the old one had put it. It took 3 of about 80 such pairs, with and without an id.
 

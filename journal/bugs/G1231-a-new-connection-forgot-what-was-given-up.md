@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [calls that are given up](../given-up-calls.md), with a relay that delayed a request and its hang-up.
+**Found by.** Trials of [calls that are given up](../given-up-calls.md), with a relay that delayed a request and its hang-up.
 
 **How it showed.** A program was interrupted in a removal, a `set`, a report or a drawing, connected again, and had its next write confirmed. The old call then undid that, in all four cases. A notebook does this when a cell is stopped and run again.
 

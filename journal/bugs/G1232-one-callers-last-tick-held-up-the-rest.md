@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [calls that are given up](../given-up-calls.md), on real processes at ten times real time.
+**Found by.** Trials of [calls that are given up](../given-up-calls.md), on real processes at ten times real time.
 
 **How it showed.** A patient caller had 65 reports confirmed in 6 s. Beside callers whose last ticks were 4 or 8 ticks ahead it had 4 or 5, and one took 4 s. Beside callers that hung up it had 32, and one took 1 s.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [calls that are given up](../given-up-calls.md), by reading the code.
+**Found by.** Trials of [calls that are given up](../given-up-calls.md), by reading the code.
 
 **How it showed.** A vehicle's `retire` or removal was given up while a slow leader had it. A person's `board` of that vehicle was then confirmed, and the vehicle vanished afterwards.
 

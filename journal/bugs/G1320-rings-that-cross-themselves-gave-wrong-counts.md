@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [shapes](../shapes.md).
+**Found by.** Trials of [shapes](../shapes.md).
 
 **How it showed.** Among 3,120 entities, a perimeter with a spike and an unburnt hole held 1,163, where Shapely found 766. A ring that loops over itself held 656 for 377, and a bow tie with holes 974 for 877.
 

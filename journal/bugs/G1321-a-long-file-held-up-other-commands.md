@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [shapes](../shapes.md).
+**Found by.** Trials of [shapes](../shapes.md).
 
 **How it showed.** While a gateway uploaded a million points, a small drawing through it timed out after 10 s as `unknown`, and a spawn in that region took 5 s.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [shapes](../shapes.md).
+**Found by.** Trials of [shapes](../shapes.md).
 
 **How it showed.** By reading. PostGIS writes `crs` in the geometry. A zone on AGD66 was taken as WGS 84, which is about 200 m off.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [shapes](../shapes.md).
+**Found by.** Trials of [shapes](../shapes.md).
 
 **How it showed.** By reading. The map counted every shape in one request, which takes 4,096. One agency may have 10,000, such as closed roads.
 

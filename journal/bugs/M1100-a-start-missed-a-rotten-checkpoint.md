@@ -12,7 +12,7 @@
 
 **Cost.** It reads them at the scrub's 1 MB/s, so with large checkpoints the warning comes that much later than the start. The first whole scrub comes ten minutes after that one.
 
-**Test.** `a_checkpoint_that_rotted_before_a_start_is_found_at_once`, which was seen to fail without the fix. The tester's script now gives four warnings, and the snapshot.
+**Test.** `a_checkpoint_that_rotted_before_a_start_is_found_at_once`, which was seen to fail without the fix. The script that found it now gives four warnings, and the snapshot.
 
 **A changed test.** The fix was once withdrawn, because its reads change the luck of seed 3000085008001, which then meets [G303](G303-a-backlog-on-a-tiny-budget.md). That bug is older, open, and loses nothing.
 The seed still runs as it was. On shared chains it may now fail by a good command's expiry and in no other way, which is less strict than before. On solo chains it must pass.

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester, by reading, and then on whole servers in made-up time.
+**Found by.** Reading, and then trials on whole servers in made-up time.
 
 **How it showed.** Three of four servers held a planned pause, so it was called final at tick 320. A newcomer then replaced one of the three. It and the fourth heard of the clock only from a liar, which kept the pause from them. Those three played on to tick 379.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester who tried to refute the limit that was left of [M832](M832-evidence-that-readers-refuse.md).
+**Found by.** An attempt to refute the limit that was left of [M832](M832-evidence-that-readers-refuse.md).
 
 **How it showed.** Every honest seat held the proof of a false block, and a bill that replaces one of its accusers. The proposer left the proof out, and the bill was enacted. The proof could then not be verified, and nobody stood convicted.
 Both wait together after the council has been halted. A liar can also time its lie by the bill.

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [K33](K33-allowances-do-not-follow-the-seats.md)'s fix, on real processes.
+**Found by.** Trials of [K33](K33-allowances-do-not-follow-the-seats.md)'s fix, on real processes.
 
 **How it showed.** Five agencies declared 20 Mbit/s each. `baton amend` refused to expel one: "That takes 26 Mbit/s, and its card says 20".
 

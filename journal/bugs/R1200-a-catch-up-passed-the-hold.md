@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), on real processes.
+**Found by.** Trials of [named recorders](../named-recorders.md), on real processes.
 
 **How it showed.** A world was held at tick 2,386 for a dead recorder. After `baton clock catch-up` it played to 6,807, while `baton status` still said that it stood at 2,386.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), on real processes.
+**Found by.** Trials of [named recorders](../named-recorders.md), on real processes.
 
 **How it showed.** After an outage that was longer than the hold, a catch-up with a healthy recorder said `RECORDING AT RISK` and `HELD`, and the clock was interrupted again. A region that is too slow for the clock would do the same.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), by reading the code.
+**Found by.** Trials of [named recorders](../named-recorders.md), by reading the code.
 
 **How it showed.** When a group returned after more than a hold, its servers kept only what the fastest recorder lacked. Another that was away for a moment could get a gap. A run on real processes wrote too little for the servers to trim.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), on real processes.
+**Found by.** Trials of [named recorders](../named-recorders.md), on real processes.
 
 **How it showed.** An agency had eight names waiting for consent. Its ninth recorder went on recording, with no name and no message.
 

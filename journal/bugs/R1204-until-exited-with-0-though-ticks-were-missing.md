@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), on real processes and by reading the code.
+**Found by.** Trials of [named recorders](../named-recorders.md), on real processes and by reading the code.
 
 **How it showed.** It did so for a recording of format 10 that began at tick 1,877, for one that was later given more regions, and for one whose parts on both sides of a gap had all been archived.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), on real processes.
+**Found by.** Trials of [named recorders](../named-recorders.md), on real processes.
 
 **How it showed.** `baton record clone --until` on a copy of a folder gave up the name. The original ended with an error, and the world had no recorder until the agencies named it again.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), on real processes.
+**Found by.** Trials of [named recorders](../named-recorders.md), on real processes.
 
 **How it showed.** One agency asked for `--hold 4000000000`. `baton recorders approve` signed that, and showed it only afterwards. Such a recorder fills the disks, with no warning and no hold.
 

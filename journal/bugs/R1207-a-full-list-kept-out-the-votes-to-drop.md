@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), by reading the code.
+**Found by.** Trials of [named recorders](../named-recorders.md), by reading the code.
 
 **How it showed.** With six named shares in a world of 4,096 regions, an agency could fill the list to its last byte with halted regions. No vote to drop its recorders would then fit, so it could hold the world for good.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of the bridges and the importer.
+**Found by.** Trials of the bridges and the importer.
 
 **How it showed.** A table with decomposed accents, or a no-break space in a name, gave another genesis hash than the clean one.
 
