@@ -22,6 +22,7 @@ fn main() -> io::Result<()> {
         ("stage", region::stage_seeds()),
         ("world_file", files::world_seeds()),
         ("small_files", files::small_seeds()),
+        ("shapes", shapes::seeds()),
         ("scenario", files::scenario_seeds()),
         ("recording", recording::file_seeds()),
         ("entries", recording::entry_seeds()),

@@ -75,6 +75,8 @@ pub fn seeds() -> Seeds {
         "cot?agency=agency-1&follow=true",
         "view?limit=5",
         "density?columns=4&rows=4",
+        "counts?by=shape,tag&shape_class=zone&within_m=9&allow_stale=true",
+        "shapes.geojson?shape=a&shape_agency=agency-1&known=3",
         "../index.html",
         "view\tauthorization: Bearer a-token-of-ample-length",
         "view\tauthorization: Basic bWU6YS10b2tlbi1vZi1hbXBsZS1sZW5ndGg=",

@@ -16,6 +16,7 @@ pub mod recording;
 pub mod region;
 pub mod schedule;
 pub mod session;
+pub mod shapes;
 mod town;
 
 use borsh::{BorshDeserialize, BorshSerialize};

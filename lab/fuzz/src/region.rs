@@ -69,8 +69,16 @@ fn story() -> Vec<Inputs> {
         ticks: [first].into_iter().chain(vec![TickInputs::default(); quiet]).collect(),
         ..Inputs::default()
     };
+    // Region 0 keeps the shapes of agency 0.
+    let mut drawing = Commands { agency: AgencyId(0), ..(*town::commands().commands).clone() };
+    drawing.list.retain_mut(|command| {
+        let Order::Shapes(owner, order) = &mut command.order else { return false };
+        *owner = AgencyId(0);
+        matches!(**order, ShapeOrder::Draw { .. })
+    });
+    let commands = vec![Hashed::new(drawing), town::commands().commands];
     vec![
-        block(TickInputs { commands: vec![town::commands().commands], ..Default::default() }, 5),
+        block(TickInputs { commands, ..Default::default() }, 5),
         block(TickInputs { batches: vec![(RegionId(1), batch())], ..Default::default() }, 5),
         block(TickInputs::default(), 25),
         block(TickInputs { forks: vec![RegionId(1)], ..Default::default() }, 2),

@@ -56,6 +56,9 @@ pub fn commands() -> SignedCommands {
     let plan = Plan::Route(Arc::new(vec![here, Point::default()]));
     let spawn =
         Spawn::unlabelled(Kind::Aircraft, here, 9, plan, [7].as_slice().into());
+    let key = ShapeKey::of("zone");
+    let drawings = encode(&Drawings::from([(key, Bytes::from_static(b"a polygon"))]));
+    let shapes = |order: ShapeOrder| Order::Shapes(AgencyId(3), order.into());
     let orders = [
         on(3, Action::Board { vehicle: EntityId::new(region, 2) }),
         on(1, Action::Steer(Velocity { x: 5, y: 1 })),
@@ -65,6 +68,8 @@ pub fn commands() -> SignedCommands {
         on(0, Action::Drive { speed: 20_000, plan: Plan::Orbit { centre: here, radius: 500 } }),
         on(0, Action::Retire),
         Order::Close { region, kinds: [Kind::Fire].into_iter().collect() },
+        shapes(ShapeOrder::Draw { uploads: Vec::new(), rest: drawings.into() }),
+        shapes(ShapeOrder::Erase([key].into())),
     ];
     let command = |(order, number)| Command {
         number,
@@ -99,7 +104,6 @@ pub fn requests() -> Vec<Request> {
         Request::Reach { query: 1 },
         Request::Await { region, tick: Tick(2) },
         Request::Window { region: RegionId(1), blocks: 1 },
-        Request::Recorded(RecorderPlace { recording: 1, ticks: [(region, Tick(1))].into() }),
     ]
 }
 
