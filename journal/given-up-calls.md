@@ -86,12 +86,16 @@ On real processes, 40 callers each gave up one of seven writes, and sent one of 
 | run | pairs | undone |
 | --- | --- | --- |
 | no fault | 1,728 | 3, all [G1230](bugs/G1230-a-given-up-report-superseded-the-next.md) |
-| with that mended, a row and then a report | 2,443 | 1, with no id over HTTP/1; not traced |
+| with that mended, a row and then a report | 2,443 | 1, with no id over HTTP/1 |
 | two reports, with an id or on one gRPC channel | 3,100 | 0 |
 | the same ways, entities that keep crossing, pauses, frozen servers and a frozen gateway | 1,494 | 0 |
 | crossing, at ten times real time | 982 | 0 |
 | crossing, on a small budget | 1,705 | 0. Some had the right plan and stood still, as the quota for motion makes them |
+| the same again, and on a smaller one | 2,562 | 1, with no id over HTTP/1 |
+| two labels with no id over HTTP/1, the second sent the moment that the gateway closes the first connection | 4,139 | 3 |
+| the same, 50 ms later | 4,900 | 0 |
 
+- So a busy gateway can take a call on one connection before it has acted on a hang-up on another. [The limit](../docs/limits.md#calls-that-are-given-up) for callers with no id blamed only links and proxies, and now says so.
 - Python, interrupted behind a relay that delayed its request, held on one connection, from another thread and in a fork. It failed [on a new connection](bugs/G1231-a-new-connection-forgot-what-was-given-up.md).
   Format 10's package was undone in none of nine such rounds, and in at least two with its own gateway.
 - Hundreds of interrupts at random moments can hang all of a connection's threads, with format 10's package too. gRPC's own thread then waits for one of its locks, which an interrupt has presumably left held.

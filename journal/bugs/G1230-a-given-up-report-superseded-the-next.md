@@ -9,6 +9,6 @@
 **Cause.** Both were given the same tick, and of two rows from one tick the first wins. The old one had been signed just before the next tick fell due, so it could not be taken back.
 
 **Fix.** When a row is given up too late to be taken back, later rows with no tick are dated after it. A row is signed only once its tick is certified, so no date runs more than a tick ahead for this.
-It then took 0 of 3,100 pairs. With hang-ups over HTTP/1 and no id it took 1 of about 400, on an overloaded machine. That was not traced: it fits [the limit](../../docs/limits.md#calls-that-are-given-up) for a hang-up that the gateway sees too late.
+It then took 0 of 3,100 pairs. With hang-ups over HTTP/1 and no id it took 1 of about 400, on an overloaded machine. That fits [the limit](../../docs/limits.md#calls-that-are-given-up) for a hang-up that the gateway sees too late.
 
 **Tests.** `an_undated_report_that_is_given_up_at_any_moment_does_not_supersede_the_next`, which fails without the fix.
