@@ -31,6 +31,33 @@ A section whose heading ends in "at format 10" has the old page's words, unchang
 
 The old pages are all in `e46d6d56`.
 
+## A second reading
+
+A reader who had not written the manual compared it with `e46d6d56`. The users' pages, the promises, the limits and the changelog were read side by side.
+For the pages that moved whole, a script looked for each old line in today's Markdown. Those that it missed in `region.md` and `tendermint.md` were sampled, and are openings, changed rules and the one vote.
+The old architecture, glossary and page on testing were rewritten, and were not compared line by line. No restored figure was measured again.
+
+**Verdict.** The cut had lost the following, which is now back in `docs/` or the changelog. Finer rules that cost a user neither data nor a halt stay in the journal.
+
+| kind | what had gone |
+| --- | --- |
+| promises | A group bears one old disk besides f liars, and such a server rejoins before it votes or answers. Wrong clocks cannot break P1 to P6. A replayed command applies once. Guests cross on their host's room. Retired keys stay powerless after a restart, and an expelled agency's too. A command that only waits its turn is never `unknown`. What a gateway countersigns. |
+| limits | What one agency can take of a border, of memory and by its quotas, and that several can slow a server. The bounds on commands besides the quotas. More than f wrong clocks. The 1,024 spans, and the default of `keep_ticks`. The service has no `CAP_NET_ADMIN`. |
+| warnings | Restoring a counter, `/dev/shm` at a logout, a timeout on a batch, a leaver's key, editing the world file, what `baton-sumo` removes, and branching before a breach. |
+| upgrade steps | Where a script finds the map's link, and `ExtraParts`, both of format 9. |
+
+Merges had also brought a fixed bug (K32) back into the known issues, and the README did not name the two open bugs that give a wrong answer.
+
+Ten numbered promises have other words than at `e46d6d56`. 55, 91 and 224 promise more, and 236 has a new spelling. 29 and 63 allow [the hold](named-recorders.md), as P7 does.
+13 and 17 keep their words, and hold within [the limits on calls](../docs/limits.md#calls-that-are-given-up). These four are narrower, because a fix needed it:
+
+| promise | old words | why |
+| --- | --- | --- |
+| 162 | "A bridge keeps nothing on disk" | [A TAK bridge's memory](tak-memory.md) keeps deleted markers deleted. |
+| 212 | "An agency signs only one founding. Up to f servers of a group may come late or never." | [Each disk is waited for](upgrade.md) until it is given up by name, since it may hold a confirmed change. |
+| 225 | "Servers remember how far a recorder has got, across restarts. Once half of their history is newer, `baton status` says `RECORDING AT RISK`" | Only [a named recorder](named-recorders.md) is remembered. One that is run with `--unnamed` gets no warning. |
+| 267 | "`cut_off` with 503 when no region is both reachable and on time" | [A gateway that cannot tell](what-a-reader-does-not-know.md) says `behind`. |
+
 ## When things go wrong, at format 10
 
 A **checkpoint** is a copy of a region's whole state at one height, whose hash a later header certifies.
