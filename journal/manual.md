@@ -34,8 +34,8 @@ The old pages are all in `e46d6d56`.
 ## A second reading
 
 A reader who had not written the manual compared it with `e46d6d56`. The users' pages, the promises, the limits and the changelog were read side by side.
-For the pages that moved whole, a script looked for each old line in today's Markdown. Those that it missed in `region.md` and `tendermint.md` were sampled, and are openings, changed rules and the one vote.
-The old architecture, glossary and page on testing were rewritten, and were not compared line by line. No restored figure was measured again.
+For the pages that moved whole, a script looked for each old line in today's Markdown. Those that it missed in the design pages and the glossary were read too. They are walks through the code, definitions, changed rules and the one vote, which is gone.
+No restored figure was measured again.
 
 **Verdict.** The cut had lost the following, which is now back in `docs/` or the changelog. Finer rules that cost a user neither data nor a halt stay in the journal.
 
