@@ -31,8 +31,6 @@ const GLANCE: Duration = Duration::from_millis(50);
 const SURVEY_TIME: Duration = Duration::from_secs(1);
 /// How long servers get to stop by themselves.
 const GRACE: Duration = Duration::from_secs(10);
-const LEAVER_ADVICE: &str = "has been replaced, and runs in case it still has its vote. \
-    Destroy its key once `baton amend status` says that every group is whole";
 
 /// Run all the servers whose keys are in a world's folder, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -82,7 +80,12 @@ impl Up {
             match running.add(Process::start(&self, &world, &folder, leaver)?) {
                 Ok(ready) => {
                     say(ready)?;
-                    remark(format!("{} {LEAVER_ADVICE}", ServerView::new(&world, leaver)));
+                    remark(format!(
+                        "{} has been replaced, and runs in case it still has its vote. Destroy its \
+                         key, {}, once `baton amend status` says that every group is whole",
+                        ServerView::new(&world, leaver),
+                        folder.key_file(&world, Party::Server(leaver)).display()
+                    ));
                 }
                 Err(why) => remark(format!("{why}. It has been replaced, and is left out")),
             }
