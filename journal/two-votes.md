@@ -79,3 +79,4 @@ Each of 13 flaws gives a counter-example. All of it takes 12 s on four cores. It
 
 - Eleven pauses were called final on real processes, beside a liar whose clock was up to 5 s fast. In eight of them a mate was dead, or one or two were cut off from all but the liar. None moved. As a control, three servers were cut off four times: the group was named each time, and the pause moved.
 - Ten worlds of `e46d6d56` were killed while three agencies spawned vehicles at the borders, six of them with `--one-vote`. Nine came back without one server. All took a command, had each of 1,035 confirmed spawns once, and convicted nobody.
+- The 21 drills of lies, crashes, the clock and amendments passed, and among them those of `divide` and `confide`.

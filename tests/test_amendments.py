@@ -7,6 +7,7 @@ import subprocess
 import tomllib
 
 import baton
+import pytest
 
 from conftest import BATON, PATIENCE_S, ROOT, Gateway, eventually, free_ports
 
@@ -194,3 +195,10 @@ def test_a_second_try_gives_no_seat_to_a_server_whose_heir_does_not_fit(make_wor
     second = second_try(world, spare, heir, refused=refused, options=["--heir", "0"])
     assert second["parent"]["retired"] == [0]
     assert second["server"][4]["key"] in (world.folder / "add-server.toml").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="known issue R1263")
+def test_a_second_try_needs_nothing_from_an_agency_that_the_first_has_expelled(make_world):
+    world = make_world("--grid", "5x1", "--agencies", 5)
+    second = second_try(world, ["expel", "agency-4", "--heir", "agency-0"])
+    assert second["parent"]["retired"] == [4]
