@@ -13,7 +13,7 @@ use tempfile::NamedTempFile;
 /// How the name of a file begins until it is whole. One that a crash leaves can be deleted.
 const UNFINISHED: &str = ".unfinished-";
 
-/// Shown as `world.toml:12: region.3.servers: gives one agency two seats`.
+/// Shown as `world.toml:12: region.3.servers: gives one agency two members`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub struct FileError {
     pub path: PathBuf,

@@ -199,7 +199,7 @@ mod tests {
     fn a_bad_charter_names_its_key() {
         assert!(error_after(|c| c.regions[0].bounds.max.x += 1).contains("overlaps region 0"));
         assert!(error_after(|c| c.regions[0].bounds.max.x -= 1).contains("gap"));
-        assert!(error_after(|c| c.servers[1].agency = AgencyId(0)).contains("two seats"));
+        assert!(error_after(|c| c.servers[1].agency = AgencyId(0)).contains("two members"));
         assert!(error_after(|c| c.servers[1].key = c.servers[0].key).starts_with("server.1.key"));
         assert!(error_after(|c| c.regions[3].genesis.tick = Tick(7)).contains("another tick"));
         let error = error_after(|c| c.agencies[2].quotas.motion_bytes_per_s = 0);
