@@ -2,7 +2,7 @@
 
 **State:** open
 
-**Found by.** A tester of [R801](R801-a-second-try-gives-back-a-changed-key.md)'s fix, on real processes.
+**Found by.** Trials of [R801](R801-a-second-try-gives-back-a-changed-key.md)'s fix, on real processes.
 
 **How it shows.** One of five agencies is expelled in a branch. A second branch of the same parent is then refused until that agency's server has an heir. No listed server can be it, since each shares a group with the leaver. An expulsion in the parent itself is no trouble.
 
