@@ -68,3 +68,8 @@ A second reader found those five as strict. The alerts' cases that were read are
 
 Seed 3000085008001 was less strict than it said. The judge stopped at the first violation, so an expiry hid any later one, and the checks of keys, the clock and the ledger.
 It now names an expiry only if all else holds, and the test demands that it is of the agency with the tiny budget.
+
+## Each region's tick
+
+At first the summary folded `region_tick` too. That broke every script that waits for a region to tick, even in a world of four regions, and gained nothing there.
+It now lists the 21 regions that are furthest behind, which is all that a server of the whole exercise has. Its least value is still right. The most series that a server can have rose from 180 to 200.

@@ -71,7 +71,8 @@ def test_the_usual_page_adds_up_the_regions_and_is_short(urls):
     page = scrape(urls[0].removesuffix("/all"))
     check("promtool", "check", "metrics", given=page)
     assert total(page, "crossings_total", step="accepted") == WALKERS
-    assert "region=" not in page and len(re.findall(r"^baton_", page, re.MULTILINE)) <= 200
+    assert set(re.findall(r"^(\w+)\{.*region=", page, re.MULTILINE)) == {"baton_server_region_tick"}
+    assert len(re.findall(r"^baton_", page, re.MULTILINE)) <= 200
 
 
 def test_the_use_of_a_quota_is_what_the_agency_holds(urls):

@@ -14,6 +14,9 @@ use prometheus::{
 const FINE_LABELS: [&str; 3] = ["region", "neighbour", "peer_agency"];
 /// The most series of a gauge that a summary has. Those with the largest values are kept.
 const GAUGE_SERIES_MAX: usize = 10;
+/// The gauge that says which region is stuck. A summary lists the regions that are furthest behind.
+const REGION_TICK: &str = "baton_server_region_tick";
+const REGION_TICKS_MAX: usize = 21;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Detail {
@@ -47,6 +50,11 @@ fn fold_for(name: &str) -> fn(f64, f64) -> f64 {
 }
 
 fn summarise(family: &mut MetricFamily) {
+    if family.name() == REGION_TICK {
+        let (regions, tick) = (family.mut_metric(), |it: &Metric| it.get_gauge().get_value());
+        regions.sort_by(|a, b| tick(a).total_cmp(&tick(b)));
+        return regions.truncate(REGION_TICKS_MAX);
+    }
     let is_counter = match family.get_field_type() {
         MetricType::COUNTER => true,
         MetricType::GAUGE => false,
@@ -85,4 +93,17 @@ fn metric((labels, value): (Vec<LabelPair>, f64), is_counter: bool) -> Metric {
         metric.set_gauge(gauge);
     }
     metric
+}
+
+#[test]
+fn a_summary_lists_the_ticks_of_the_regions_that_are_furthest_behind() {
+    let opts = prometheus::Opts::new(REGION_TICK, "The newest committed tick");
+    let ticks = prometheus::GaugeVec::new(opts, &["region"]).unwrap();
+    (0..100).for_each(|n| ticks.with_label_values(&[n.to_string()]).set(f64::from(1_000 - n)));
+    let registry = Registry::new();
+    registry.register(Box::new(ticks)).unwrap();
+    let page = Detail::Summary.render(&registry);
+    let series = Vec::from_iter(page.lines().filter(|line| !line.starts_with('#')));
+    assert_eq!(series.len(), REGION_TICKS_MAX);
+    assert_eq!(series[0], format!(r#"{REGION_TICK}{{region="99"}} 901"#));
 }
