@@ -388,21 +388,6 @@ tests:
               summary: No recorder of some region keeps up, so the world is or will be held
               runbook: a-recorder-that-is-behind
 
-  - name: a running region that its recorders call halted
-    interval: 10s
-    input_series:
-      - { series: 'baton_server_regions_unrecorded{instance="a"}', values: 1x20 }
-      - { series: 'baton_server_recorders_will_hold{instance="a"}', values: 0x9 1x10 }
-    alert_rule_test:
-      - alertname: BatonRegionUnrecorded
-        eval_time: 90s
-        exp_alerts:
-          - exp_labels: { severity: critical }
-            exp_annotations:
-              summary: No recorder gets some region's ticks, so our disks are filling
-              runbook: a-recorder-that-is-behind
-      - { alertname: BatonRegionUnrecorded, eval_time: 3m, exp_alerts: [] }
-
   - name: recorders that are down, stuck, behind or short of room, beside one that is well
     interval: 10s
     input_series:

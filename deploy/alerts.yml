@@ -176,14 +176,6 @@ groups:
           summary: No recorder of some region keeps up, so the world is or will be held
           runbook: a-recorder-that-is-behind
 
-      - alert: BatonRegionUnrecorded
-        expr: max(baton_server_regions_unrecorded) > 0 unless max(baton_server_recorders_will_hold) == 1
-        for: 1m
-        labels: { severity: critical }
-        annotations:
-          summary: No recorder gets some region's ticks, so our disks are filling
-          runbook: a-recorder-that-is-behind
-
       - alert: BatonBorderSevered
         expr: count(sum by (instance) (baton_server_border_severed) > 0)
         labels: { severity: critical }

@@ -27,12 +27,37 @@ Only the chosen ones were built. The others were thought through.
   A name's id hashes the height at which it was asked for, and no request from before its agency's last drop counts, so nothing can be replayed onto a later name.
   My first idea was one counter of drops in every signature. An agency could then have voided the votes against its recorder for ever, by adding and dropping others.
 - **Any agency** can ask for an entry twice a second, as any seat already could, and can have eight names waiting.
-- **A named recorder's agency** can sign for ticks that it lacks, or call a running region halted. The first costs others nothing within their own hold. The second makes that region's servers keep its ticks without a bound, until the recorder is dropped.
-  An honest recorder that reaches the council, and for hours fewer than f+1 servers of a running group, does the same. No tick is lost. `baton recorders` lists such regions, and the recorder's own alert fires.
+- **A named recorder's agency** can sign for ticks that it lacks, or call a running region halted. The first costs others nothing within their own hold. The second is refuted by the region's header.
+
+## A halt is not taken on trust
+
+At first the council believed a recorder that called a region halted, so one that lied or was cut off filled that region's disks ([R1208](bugs/R1208-a-region-that-is-called-halted-fills-its-disks.md)).
+Now such a recorder counts as being as far behind the clock as the region's certified header shows it to be behind the region. The warnings and the hold need no case of their own, so `UNRECORDED`, its gauge and its alert are gone.
+
+The entry keeps one region and one tick, since only the worst region ends the lease. Servers pass the worst header to their contacts, once for each 32nd of the hold, and send nothing while recorders keep up.
+Liars cannot hold the world, since a header needs a quorum. They cannot lift a hold, since the entry gives up its header only for a worse one, or when a receipt or a drop has made it harmless. A proposer that leaves a header out delays it by one entry.
+
+| not built | why |
+| --- | --- |
+| The region's replicas stop a hold beyond their recorders. | It needs no message. But a shard's regions share one schedule, so each would need a clock of its own. The world would go on without the region, which would look like a failed group. |
+| Any header that is far beyond the receipt ends the excuse. | This was my first idea. A group that died a quarter of a hold after its recorder did would then hold the world, though it had really halted. |
+| The header is in each agenda, and not in the entry. | One lying proposer would give a whole lease. That is the model's `OldHeaderReplacesNew`. |
+
+On real processes, at ten times real time and with a hold of 2,000 ticks, the only recorder was cut off from one group at tick 460. Status warned by tick 1,319, and the world was held at 2,575.
+It went on by itself when the link was back. Then half of that group was killed for 5,000 ticks, and the rest of the world ran on. The audit found no gap in 18,524 ticks.
+
+What it costs, and what is left:
+
+- The world stops a little beyond the hold: by a 32nd of it, and by the time that a header takes to get into an entry.
+- A lease is never taken back. So a region that returns from a long halt may play its whole backlog unrecorded, though the world is then held.
+- A group that dies when all its recorders lack nearly a hold of it shortens the lease to what is left of that hold. If they lack a whole one, it holds the world until it returns, or another recorder is named.
+- The header needs a path of honest servers to the council. A group that gets its leases only through liars is not stopped.
 
 ## The model
 
-`lab/spec/src/recorders.rs` has two recorders, crashes, replayed receipts and a drop, in 45,080 states. Each of its six flaws gives a counter-example, of 4 to 17 steps. It leaves out halted regions and naming, which the protocol's tests have.
+`lab/spec/src/recorders.rs` has two recorders, replayed receipts and a drop. One search adds crashes, in 52,024 states. The other adds a region that falls behind, false halts, old headers and a catch-up, in 466,360.
+Both at once were sound too, in 11,745,282 states and 58 s, which is too slow to keep. Each of its twelve flaws gives a counter-example, and four are the old rules of R1200, R1201, R1202 and R1208.
+It has one region, and leaves out naming and the list's size, which the protocol's tests have. R1203 to R1207 touch none of its rules.
 
 ## Promises that changed
 
@@ -54,6 +79,7 @@ The agencies may name only one agency's recorders for a region. That agency can 
 | A move, a copy or a namesake neither hides a dead recorder nor leaves a false warning (five tests of the place file, and half of `a_dead_recorder_is_warned_of_beside_one_with_its_path…`). | `…no_namesake_speaks_for_it`, and `a_copy_or_a_move_keeps_the_name…`. |
 | A recorder marks its gap, with or without its parts, and another fills it. | The same checks. A gap now takes `--unnamed`, or a second recorder and a short hold. The tests wait for the trimming itself, and not for a warning. |
 | A recorder that stops before the first tick is warned of, and the end of one outlasts the servers' crash. | The same, with a short hold in place of a small budget. |
+| `…all_its_recorders_call_it_halted_is_known_of` asked for `UNRECORDED`, and an alert's test for `BatonRegionUnrecorded`. | It asks for the tick of the hold and the region's name, and still for no warning of a halted region, or beside a second recorder. `BatonWorldWillBeHeld` fires, and has its test. |
 | `record --until` exits with 0 for a recording that begins late (two tests). | It exits with 3, and with 0 once `--from` says so. |
 
 The consortium's tests, the director's guide and the witness approve their recorders first. The longest message of the council may be longer by the list of recorders.
@@ -61,7 +87,7 @@ The consortium's tests, the director's guide and the witness approve their recor
 ## A second reader
 
 Each test in the table is as strict as the old one, or stricter, since it asks for the ticks where the old one asked for a warning. The one exception is the disk that fetched no more than its budget, which the rule itself gives up.
-The new words of P7, 29 and 63 allow the hold and nothing else. But the product went further in two ways: [R1207](bugs/R1207-a-full-list-kept-out-the-votes-to-drop.md), and [R1208](bugs/R1208-a-region-that-is-called-halted-fills-its-disks.md), which is open.
+The new words of P7, 29 and 63 allow the hold and nothing else. But the product went further in two ways: [R1207](bugs/R1207-a-full-list-kept-out-the-votes-to-drop.md), and [R1208](bugs/R1208-a-region-that-is-called-halted-fills-its-disks.md), both since fixed.
 The test in which another recorder fills a gap failed once on a busy machine, because there was no gap. It had waited only until a quorum lacked tick 300, and now also waits until every server lacks the recorder's next tick.
 Promise 224 had said "A new disk fetches only the last `keep_ticks`".
 

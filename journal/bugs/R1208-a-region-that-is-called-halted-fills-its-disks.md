@@ -1,6 +1,6 @@
 # R1208. A running region that its recorders call halted fills its servers' disks
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of [named recorders](../named-recorders.md), on real processes.
 
@@ -8,8 +8,7 @@
 
 **Cause.** The council takes a recorder's word that a region has no more to give.
 
-**Done so far.** After a quarter of the hold `baton status` says `UNRECORDED` and exits with 3, and `BatonRegionUnrecorded` fires. No tick is lost.
+**Fix.** Servers bring the council the region's own certified header, and the recorder [counts as that far behind](../named-recorders.md#a-halt-is-not-taken-on-trust). The usual warnings and the hold follow.
 
-**What is left.** Nothing bounds it. A server could bring the council a certified header of such a region, which would end the excuse, so that the world is held. That needs a change of the agenda and of the model.
-
-**Tests.** `a_region_that_plays_on_while_all_its_recorders_call_it_halted_is_known_of`. `a_region_that_is_proven_to_run_holds_the_world_though_its_recorder_calls_it_halted` is expected to fail.
+**Tests.** `a_running_region_that_is_called_halted_holds_the_world_though_one_of_its_servers_is_silent`, `a_region_that_is_proven_to_run_holds_the_world_though_its_recorder_calls_it_halted`,
+`no_proposer_lifts_a_hold_by_an_old_header_or_none_and_the_recorders_receipt_does` and `a_proposer_cannot_forge_a_regions_header`. In the model, the old rule is the flaw `HaltIsTakenOnTrust`.

@@ -830,6 +830,7 @@ open at format 10.
 - [R1205](R1205-ending-a-copy-dropped-the-running-recorder.md): Ending a copy dropped the running recorder
 - [R1206](R1206-a-hold-was-approved-unseen.md): A hold was approved unseen
 - [R1207](R1207-a-full-list-kept-out-the-votes-to-drop.md): A full list of recorders kept out the votes to drop one
+- [R1208](R1208-a-region-that-is-called-halted-fills-its-disks.md): A running region that its recorders call halted fills its servers' disks
 - [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
 - [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client

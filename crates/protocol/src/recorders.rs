@@ -6,6 +6,8 @@
 //! - **R3, keep.** Servers keep each tick that no recorder of its region has, and each that one lacks
 //!   until that is older than the recorder's hold.
 //! - **R4, hold.** The lease ends where some region would be further than that beyond all its recorders.
+//! - **R5, halt.** A recorder that calls a region halted counts as being as far behind the clock as the
+//!   region's own header shows it to be behind the region.
 
 mod filing;
 mod progress;
@@ -28,12 +30,17 @@ const BYTES_FOR_DROPS: usize = RECORDERS_BYTES_MAX / 8;
 pub const UNNAMED_RECORDERS_MAX: usize = 8;
 /// Operators are warned once a recorder has used up one part in so many of its hold.
 const WARNED_AT_ONE_IN: u32 = 4;
+/// A region's header is news to the council once for each of so many parts of the hold.
+const HOLD_PARTS: u64 = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Recorders {
     listed: Vec<ListedRecorder>,
     /// The entry that last dropped one of each agency's. No request from before then counts.
     dropped_at: BTreeMap<AgencyId, Height>,
+    /// R5: the region that is proven to be furthest beyond its recorders, and the tick that it has played.
+    /// Only the worst region ends the lease, so one is enough. It takes the same room when there is none.
+    unrecorded: (RegionId, Tick),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -159,39 +166,97 @@ impl Recorders {
         Some(awaited.fold(recorded, Tick::min))
     }
 
-    /// R4: the last tick that may be leased, if no hold is taken to be shorter than `least_ticks`.
-    pub(crate) fn limit(&self, world: &World, least_ticks: u32) -> Option<Tick> {
-        let allows =
-            |it: &ListedRecorder| it.tick().plus(it.terms.hold_ticks(world).max(least_ticks));
-        world.region_ids().filter_map(|region| self.of(region).map(allows).max()).min()
-    }
-
-    /// Whether some region has recorders, and all of them are [at risk](ListedRecorder::is_at_risk).
-    pub(crate) fn will_hold(&self, world: &World, reached: Tick) -> bool {
-        let is_at_risk = |it: &ListedRecorder| it.is_at_risk(world, reached);
-        world.region_ids().any(|region| self.of(region).map(is_at_risk).min() == Some(true))
-    }
-
-    /// Whether a region that has played this tick is far beyond all its recorders. If they call it halted,
-    /// the world is not held for them, and its servers keep ever more.
-    pub(crate) fn have_missed(&self, world: &World, region: RegionId, played: Tick) -> bool {
-        let has_missed = |it: &ListedRecorder| {
-            let has = it.named_at.max(it.progress.as_ref().map(|it| it.of(region)));
-            played.since(has.unwrap_or_default()) > it.terms.hold_ticks(world) / WARNED_AT_ONE_IN
+    /// R5: how many [parts](HOLD_PARTS) of its hold the best recorder lacks of a region that has played
+    /// this tick. It is 0 unless one calls the region halted, since the clock shows as much otherwise.
+    pub(crate) fn parts_unrecorded(
+        &self,
+        world: &World,
+        least_ticks: u32,
+        (region, played): (RegionId, Tick),
+    ) -> u64 {
+        let parts = |it: &ListedRecorder| {
+            let hold = it.terms.hold_ticks(world).max(least_ticks).max(1);
+            HOLD_PARTS * u64::from(played.since(it.tick_in(region))) / u64::from(hold)
         };
-        self.of(region).map(has_missed).min() == Some(true)
+        let is_called_halted = self.of(region).any(|it| it.tick_in(region) < it.tick());
+        self.of(region).filter(|_| is_called_halted).map(parts).min().unwrap_or(0)
+    }
+
+    pub(crate) fn unrecorded(&self) -> (RegionId, Tick) {
+        self.unrecorded
+    }
+
+    /// R5: keeps the worst of what these regions are proven to have played, and what was proven before.
+    pub(crate) fn note_played(
+        &mut self,
+        world: &World,
+        least_ticks: u32,
+        played: impl Iterator<Item = (RegionId, Tick)>,
+    ) {
+        let parts = |it: &(RegionId, Tick)| self.parts_unrecorded(world, least_ticks, *it);
+        let all = played.chain([self.unrecorded]).filter(|it| parts(it) > 0);
+        self.unrecorded = all.max_by_key(|it| (parts(it), it.1)).unwrap_or_default();
+    }
+
+    /// The tick from which a recorder's hold is counted in this region.
+    fn counted_from(&self, it: &ListedRecorder, region: RegionId, reached: Tick) -> Tick {
+        let (unrecorded, played) = self.unrecorded;
+        match played.min(reached).since(it.tick_in(region)) {
+            lacking @ 1.. if region == unrecorded => it.tick().min(reached.minus(lacking)),
+            _ => it.tick(),
+        }
+    }
+
+    /// R4: the last tick that may be leased, if no hold is taken to be shorter than `least_ticks`.
+    pub(crate) fn limit(&self, world: &World, least_ticks: u32, reached: Tick) -> Option<Tick> {
+        let allows = |it: &ListedRecorder, region| {
+            self.counted_from(it, region, reached).plus(it.terms.hold_ticks(world).max(least_ticks))
+        };
+        let best = |region| self.of(region).map(|it| allows(it, region)).max();
+        world.region_ids().filter_map(best).min()
+    }
+
+    /// Whether some region has recorders, and all of them are at risk in it.
+    pub(crate) fn will_hold(&self, world: &World, reached: Tick) -> bool {
+        world.region_ids().any(|region| {
+            let is_at_risk = |it| self.is_at_risk_in(world, it, region, reached);
+            self.of(region).map(is_at_risk).min() == Some(true)
+        })
+    }
+
+    /// Whether operators should be warned of this recorder.
+    pub fn is_at_risk(&self, world: &World, it: &ListedRecorder, reached: Tick) -> bool {
+        let mut regions = it.terms.regions.iter();
+        it.named_at.is_some() && regions.any(|at| self.is_at_risk_in(world, it, at, reached))
+    }
+
+    /// The region that this recorder calls halted, though it is proven to have played on.
+    pub fn missed_by(&self, it: &ListedRecorder) -> Option<RegionId> {
+        let (region, played) = self.unrecorded;
+        (it.tick_in(region) < played.min(it.tick())).then_some(region)
+    }
+
+    fn is_at_risk_in(
+        &self,
+        world: &World,
+        it: &ListedRecorder,
+        region: RegionId,
+        reached: Tick,
+    ) -> bool {
+        reached.since(self.counted_from(it, region, reached))
+            > it.terms.hold_ticks(world) / WARNED_AT_ONE_IN
     }
 }
 
 impl ListedRecorder {
-    /// The tick from which its hold is counted. It is not behind in a region that has halted, or for
-    /// the ticks from before it was named.
+    /// How far it has got in the regions that it does not call halted. It is not behind for the ticks from
+    /// before it was named.
     pub fn tick(&self) -> Tick {
         self.named_at.max(self.progress.as_ref().map(|it| it.tick)).unwrap_or_default()
     }
 
-    pub fn is_at_risk(&self, world: &World, reached: Tick) -> bool {
-        let allowed = self.terms.hold_ticks(world) / WARNED_AT_ONE_IN;
-        self.named_at.is_some() && reached.since(self.tick()) > allowed
+    /// How far it has got in this region, halted or not.
+    pub fn tick_in(&self, region: RegionId) -> Tick {
+        self.named_at.max(self.progress.as_ref().map(|it| it.of(region))).unwrap_or_default()
     }
 }

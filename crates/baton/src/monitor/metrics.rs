@@ -126,16 +126,13 @@ impl Metrics<'_> {
         let (world, entry) = (self.world, reading.clock.entry(self.world));
         let (ours, recorders) =
             (world.edition().agency_of(reading.status.server), &entry.annex.recorders);
-        let mut at_risk = recorders.named().filter(|it| it.is_at_risk(world, entry.reached));
+        let mut at_risk =
+            recorders.named().filter(|it| recorders.is_at_risk(world, it, entry.reached));
         let help = "1 if a recorder of our agency is behind by a quarter of its hold";
         self.single("recorder_at_risk", help, at_risk.any(|it| it.terms.agency == ours).into());
         let help =
             "1 if all the recorders of some region are, so that the world is or will be held";
         self.single("recorders_will_hold", help, entry.held_at(world).is_some().into());
-        let replicas = reading.status.replicas.iter();
-        let missed = replicas.filter(|it| entry.is_unrecorded(world, it.region, it.tick));
-        let help = "How many of our regions are far beyond all their recorders";
-        self.single("regions_unrecorded", help, missed.count() as f64);
         self.single(
             "recorders_named",
             "How many recorders are named",

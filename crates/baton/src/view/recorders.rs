@@ -25,6 +25,8 @@ pub struct RecorderView {
     /// The last tick that it has signed for, in all its regions that have not halted.
     tick: Option<Tick>,
     halted_regions: Vec<RegionId>,
+    /// One of those that is proven to have played on.
+    missed_region: Option<RegionId>,
     at_risk: bool,
     /// Whether the servers need no longer keep its next tick, since another recorder has that.
     lost: bool,
@@ -54,7 +56,8 @@ impl RecorderView {
             would_drop: it.opponents.iter().map(name).collect(),
             tick: it.progress.as_ref().map(|it| it.tick).or(it.named_at),
             halted_regions: it.progress.iter().flat_map(|it| it.halted.keys().copied()).collect(),
-            at_risk: it.is_at_risk(world, entry.reached),
+            at_risk: entry.annex.recorders.is_at_risk(world, it, entry.reached),
+            missed_region: entry.annex.recorders.missed_by(it),
             lost: named && it.terms.regions.iter().any(is_lost),
         }
     }
@@ -74,6 +77,13 @@ impl RecorderView {
     /// What to tell operators if it is at risk.
     fn warning(&self) -> String {
         let (Self { agency, name, .. }, tick) = (self, self.tick.unwrap_or_default());
+        if let Some(region) = self.missed_region {
+            return format!(
+                "RECORDING AT RISK: {agency}'s does not get the ticks of region {region}. The servers keep them \
+                 for now.\n  Check that it runs, and can reach that region's servers. Or name another recorder, \
+                 and run `baton recorders drop {agency}/{name}`."
+            );
+        }
         let (state, advice) = match self.lost {
             true => {
                 ("LOST", "Another recording has the ticks that the servers may have dropped since")
@@ -112,8 +122,6 @@ pub struct RecordersView {
     /// The tick at which the world is or will be held, if all the recorders of some region are at risk.
     held_at: Option<Tick>,
     held: bool,
-    /// The regions that play on far beyond all their recorders, though the world is not held for those.
-    unrecorded_regions: Vec<RegionId>,
 }
 
 impl RecordersView {
@@ -125,28 +133,12 @@ impl RecordersView {
             recorders,
             held_at,
             held: held_at.is_some_and(|tick| tick <= tick_due),
-            unrecorded_regions: Vec::new(),
         }
-    }
-
-    /// Compares the recorders' word with the tick that each region has played.
-    pub fn with_regions(
-        self,
-        world: &World,
-        entry: &ClockEntry,
-        played: impl Iterator<Item = (RegionId, Tick)>,
-    ) -> Self {
-        let missed = played.filter(|(region, tick)| {
-            self.held_at.is_none() && entry.is_unrecorded(world, *region, *tick)
-        });
-        Self { unrecorded_regions: missed.map(|it| it.0).collect(), ..self }
     }
 
     /// Whether this agency should act. Another's recorder is its own affair, until it would hold the world.
     pub fn concern(&self, agency: AgencyId) -> bool {
-        self.held_at.is_some()
-            || !self.unrecorded_regions.is_empty()
-            || self.recorders_at_risk.iter().any(|it| it.owner == agency)
+        self.held_at.is_some() || self.recorders_at_risk.iter().any(|it| it.owner == agency)
     }
 
     /// Nothing, unless some recorder is far behind.
@@ -158,15 +150,8 @@ impl RecordersView {
             ),
             false => format!("WILL BE HELD: the world stops at tick {tick}, unless such a recorder catches up."),
         });
-        let unrecorded = (!self.unrecorded_regions.is_empty()).then(|| {
-            format!(
-                "UNRECORDED: no recorder gets the ticks of regions {}, so their servers' disks are filling.\n  \
-                 See `baton recorders`, and mend their links, or name another recorder.",
-                listed(&self.unrecorded_regions)
-            )
-        });
         let at_risk = self.recorders_at_risk.iter().map(RecorderView::warning);
-        let lines = at_risk.chain(hold).chain(unrecorded);
+        let lines = at_risk.chain(hold);
         lines.map(|line| format!("\n{line}\n")).collect()
     }
 }

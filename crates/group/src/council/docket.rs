@@ -114,6 +114,7 @@ impl Docket {
             act: self.bills.to_enact(chamber).filter(|_| !charges::come_first(chamber)).cloned(),
             rejoins: self.rejoins().collect(),
             filings: self.filings.for_agenda(),
+            unrecorded: chamber.unrecorded.cloned(),
             charges: charges::to_bring(chamber),
         }
     }
@@ -139,6 +140,7 @@ impl Docket {
                 && ClockEntry::takes_effect_us(&it.motion, agenda.time_us)
                     .is_some_and(|at_us| at_us < chamber.unix_us - allowed_us)
         };
+        let mut headers = agenda.frontier.iter().chain(&agenda.unrecorded);
         let is_sound = u128::from(agenda.time_us.abs_diff(chamber.unix_us))
             <= tolerance.as_micros()
             && (is_ahead(chamber.unix_us) || !is_ahead(agenda.time_us))
@@ -146,7 +148,7 @@ impl Docket {
             && agenda.rejoins.len() <= 2 * COUNCIL_SEATS_MAX
             && (agenda.next_edition == chamber.entry.next_edition
                 || self.may_hand_over(chamber, agenda.next_edition))
-            && agenda.frontier.iter().all(|it| it.verify(chamber.verifier).is_ok())
+            && headers.all(|it| it.verify(chamber.verifier).is_ok())
             && chamber.verifier.sightings(&agenda.sightings).is_ok()
             && Filings::are_sound(chamber, &agenda.filings)
             && charges::are_sound(chamber, &agenda.charges)

@@ -25,6 +25,10 @@ pub struct ClockNews {
     pub moved_us: i64,
     /// The proof of that and the sender's own word, if the receiver could use them.
     pub sightings: Sightings,
+    /// The worst that the sender can prove of a region, by [`ClockEntry::parts_unrecorded`].
+    pub parts_unrecorded: u64,
+    /// The proof of that, if the receiver has none as bad.
+    pub unrecorded: Option<Frontier>,
     /// Whether the receiver is to reply with its own news.
     pub ask: bool,
 }

@@ -43,6 +43,8 @@ pub struct Chamber<'a> {
     /// The newest entry that the server has, and the furthest that it knows any region to have got.
     pub entry: &'a Hashed<ClockEntry>,
     pub frontier: Option<&'a Frontier>,
+    /// See [`Agenda::unrecorded`](baton_protocol::Agenda::unrecorded).
+    pub unrecorded: Option<&'a Frontier>,
     /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
     pub overrun: Tick,
     pub sightings: &'a Sightings,

@@ -80,6 +80,8 @@ pub struct Agenda {
     pub act: Option<Arc<Act>>,
     pub rejoins: Vec<(ServerId, Hash)>,
     pub filings: Vec<Arc<SignedFiling>>,
+    /// The header of a region that has played on, though its recorders call it halted.
+    pub unrecorded: Option<Frontier>,
     /// Proofs against servers that the council has yet to convict.
     pub charges: Vec<Evidence>,
 }
@@ -162,6 +164,9 @@ impl ClockEntry {
         if next.catch_up_us <= time_us && next.interrupted_at(world).is_none() {
             next.reached = next.reached.max(next.schedule.tick_at(next.catch_up_us));
         }
+        let played = agenda.frontier.iter().chain(&agenda.unrecorded).map(Frontier::played);
+        let lease_ticks = next.lease_ticks(world);
+        next.annex.recorders.note_played(world, lease_ticks, played);
         if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
             next.decide(world, signed);
         }
@@ -336,11 +341,14 @@ impl ClockEntry {
         self.schedule.tick_at(self.time_us + micros(self.lease.seconds) + spare_us)
     }
 
+    fn lease_ticks(&self, world: &World) -> u32 {
+        self.full_lease(world).since(self.schedule.tick_at(self.time_us))
+    }
+
     /// The tick at which the world is held, unless its recorders get further. One that keeps up costs
     /// no part of the lease, however fast the clock runs, and none takes back a tick that may be played.
     fn recorders_limit(&self, world: &World) -> Option<Tick> {
-        let lease_ticks = self.full_lease(world).since(self.schedule.tick_at(self.time_us));
-        let limit = self.annex.recorders.limit(world, lease_ticks)?;
+        let limit = self.annex.recorders.limit(world, self.lease_ticks(world), self.reached)?;
         Some(limit.max(self.leased).max(self.level_max).max(self.reached))
     }
 
@@ -349,10 +357,12 @@ impl ClockEntry {
         self.recorders_limit(world).filter(|_| self.annex.recorders.will_hold(world, self.reached))
     }
 
-    /// Whether a region that has played this tick is far beyond all its recorders. Ticks since this entry
-    /// do not count, because it cannot have their receipts.
-    pub fn is_unrecorded(&self, world: &World, region: RegionId, played: Tick) -> bool {
-        self.annex.recorders.have_missed(world, region, played.min(self.reached))
+    /// How far a region that has played this tick is beyond the recorders that call it halted, in parts
+    /// of their hold. It is 0 unless this entry knows of nothing as bad.
+    pub fn parts_unrecorded(&self, world: &World, played: (RegionId, Tick)) -> u64 {
+        let (recorders, lease_ticks) = (&self.annex.recorders, self.lease_ticks(world));
+        let parts = |played| recorders.parts_unrecorded(world, lease_ticks, played);
+        Some(parts(played)).filter(|it| *it > parts(recorders.unrecorded())).unwrap_or(0)
     }
 
     /// How often the council makes an entry when it has no other business.

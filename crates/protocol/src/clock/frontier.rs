@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Commit, Hashed, Header, ProofError, Tick, Verifier, VoteKind};
+use crate::{Certificate, Commit, Hashed, Header, ProofError, RegionId, Tick, Verifier, VoteKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Frontier {
@@ -16,10 +16,16 @@ pub enum Frontier {
 
 impl Frontier {
     pub fn tick(&self) -> Tick {
-        match self {
-            Self::Committed(commit) => commit.header.last_tick,
-            Self::Locked(header, _) => header.last_tick,
-        }
+        self.played().1
+    }
+
+    /// Its region, and that tick.
+    pub fn played(&self) -> (RegionId, Tick) {
+        let header = match self {
+            Self::Committed(commit) => &commit.header,
+            Self::Locked(header, _) => header,
+        };
+        (header.region, header.last_tick)
     }
 
     pub fn verify(&self, verifier: &mut Verifier) -> Result<(), ProofError> {

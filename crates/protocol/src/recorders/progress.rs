@@ -10,7 +10,7 @@ use crate::{RegionId, Tick};
 pub struct RecorderProgress {
     /// It has this tick of all its regions but the halted ones.
     pub tick: Tick,
-    /// The regions that have no later tick to give it. They are listed apart, so that a group that is
+    /// The regions that have no later tick to give it, by its own word. They are listed apart, so that a group that is
     /// down, or far behind the clock, does not hold the rest of the world.
     pub halted: BTreeMap<RegionId, Tick>,
 }

@@ -22,10 +22,17 @@ impl Log {
 
     /// Makes an entry at the time at which this tick is due, and has been played if it was leased.
     fn enter(&mut self, tick: u32, filings: Vec<Arc<SignedFiling>>) {
-        let header = Header { last_tick: Tick(tick).min(self.entry.leased), ..Header::default() };
-        let frontier = Some(Frontier::Committed(self.fixture.certify(header).into()));
-        let time_us = self.entry.schedule.due_us(Tick(tick));
-        let agenda = Agenda { time_us, frontier, filings, ..Agenda::default() };
+        self.enter_agenda(tick, Agenda { filings, ..Agenda::default() });
+    }
+
+    fn header(&self, region: RegionId, tick: Tick) -> Frontier {
+        let header = Header { region, last_tick: tick.min(self.entry.leased), ..Header::default() };
+        Frontier::Committed(self.fixture.certify(header).into())
+    }
+
+    fn enter_agenda(&mut self, tick: u32, agenda: Agenda) {
+        let frontier = Some(self.header(WEST, Tick(tick)));
+        let agenda = Agenda { time_us: self.entry.schedule.due_us(Tick(tick)), frontier, ..agenda };
         self.entry = self.entry.next(&self.fixture.world, &agenda);
     }
 
@@ -49,6 +56,15 @@ impl Log {
             let receipts = keeping_up.iter().map(|it| self.fixture.receipt(it, Tick(tick)));
             self.enter(tick, receipts.collect());
         }
+    }
+
+    /// An entry for this tick, in which a recorder calls the east halted at `has`. The proposer may bring a
+    /// header of the east.
+    fn excuse(&mut self, tick: u32, terms: &RecorderTerms, has: u32, played: Option<u32>) {
+        let progress = RecorderProgress { tick: Tick(tick), halted: [(EAST, Tick(has))].into() };
+        let receipt = self.fixture.filed(Filing::Receipt(terms.id(), progress), &[terms.agency.0]);
+        let unrecorded = played.map(|it| self.header(EAST, Tick(it)));
+        self.enter_agenda(tick, Agenda { filings: vec![receipt], unrecorded, ..Agenda::default() });
     }
 
     fn named(&self) -> usize {
@@ -257,19 +273,44 @@ fn a_catch_up_does_not_pass_a_hold_and_what_it_lets_be_played_is_leased() {
 #[test]
 fn a_region_that_plays_on_while_all_its_recorders_call_it_halted_is_known_of() {
     let mut log = Log::new();
-    let id = log.name(0, &[WEST, EAST]).id();
-    let progress = RecorderProgress { tick: Tick(HOUR), halted: [(EAST, Tick(70))].into() };
-    log.file(Filing::Receipt(id, progress), &[0]);
-    let is_missed = |log: &Log, region, played| {
-        log.entry.is_unrecorded(&log.fixture.world, region, Tick(played))
-    };
-    assert!(!is_missed(&log, EAST, HOUR / 2), "the entry is older than that tick");
-    log.play(HOUR / 2, &[]);
-    assert!(is_missed(&log, EAST, HOUR / 2));
-    assert!(!is_missed(&log, EAST, 70) && !is_missed(&log, WEST, HOUR / 2));
+    let terms = log.name(0, &[WEST, EAST]);
+    for tick in (0..=HOUR / 2).step_by(1_000) {
+        log.excuse(tick, &terms, 70, Some(70));
+    }
+    assert_eq!(log.held_at(), None);
+    log.excuse(HOUR / 2, &terms, 70, Some(HOUR / 2));
+    assert_eq!(log.held_at(), Some(70 + HOUR));
+    let recorders = &log.entry.annex.recorders;
+    assert!(recorders.is_at_risk(&log.fixture.world, &recorders.listed()[0], log.entry.reached));
+    assert_eq!(recorders.missed_by(&recorders.listed()[0]), Some(EAST));
     let other = log.name(1, &[EAST]);
     log.play(HOUR / 2, &[&other]);
-    assert!(!is_missed(&log, EAST, HOUR / 2));
+    assert_eq!(log.held_at(), None);
+}
+
+#[test]
+fn no_proposer_lifts_a_hold_by_an_old_header_or_none_and_the_recorders_receipt_does() {
+    let mut log = Log::new();
+    let terms = log.name(0, &[WEST, EAST]);
+    for tick in (0..=HOUR).step_by(1_000) {
+        log.excuse(tick, &terms, 0, Some(tick));
+    }
+    for played in [None, Some(0), Some(HOUR / 2)] {
+        log.excuse(HOUR + 1_000, &terms, 0, played);
+        assert_eq!((log.entry.leased.0, log.held_at()), (HOUR, Some(HOUR)));
+    }
+    log.excuse(HOUR + 1_000, &terms, HOUR, None);
+    assert!(log.entry.leased.0 > HOUR + 1_000 && log.held_at().is_none());
+}
+
+#[test]
+fn no_header_of_a_halted_region_holds_the_world_though_its_recorder_lacks_half_a_hold_of_it() {
+    let mut log = Log::new();
+    let terms = log.name(0, &[WEST, EAST]);
+    for tick in (0..=3 * HOUR).step_by(1_000) {
+        log.excuse(tick, &terms, 0, Some(tick.min(HOUR / 2)));
+    }
+    assert_eq!(log.entry.reached.0, 3 * HOUR);
 }
 
 #[test]
@@ -307,7 +348,6 @@ fn an_agency_that_fills_the_list_to_its_last_byte_can_still_be_voted_out() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R1208")]
 fn a_region_that_is_proven_to_run_holds_the_world_though_its_recorder_calls_it_halted() {
     let mut log = Log::new();
     let id = log.name(0, &[WEST, EAST]).id();
@@ -316,5 +356,5 @@ fn a_region_that_is_proven_to_run_holds_the_world_though_its_recorder_calls_it_h
         let progress = RecorderProgress { tick: Tick(tick), halted: [(WEST, Tick(0))].into() };
         log.enter(tick, vec![log.fixture.filed(Filing::Receipt(id, progress), &[0])]);
     }
-    assert_eq!(log.entry.leased.0, HOUR, "known issue R1208: its servers keep ever more");
+    assert_eq!(log.entry.leased.0, HOUR);
 }

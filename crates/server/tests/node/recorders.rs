@@ -89,6 +89,38 @@ fn a_dead_recorder_never_holds_the_world_beside_one_that_keeps_up() {
     }
 }
 
+/// For so many seconds, the recorder says that its region has halted at tick 10.
+fn call_halted(crews: &mut Crews, terms: &RecorderTerms, seconds: u32) {
+    for _ in 0..seconds {
+        let tick = crews.entry(0).reached;
+        let progress = RecorderProgress { tick, halted: [(ABROAD, Tick(10))].into() };
+        file(crews.fixture.filed(Filing::Receipt(terms.id(), progress), &[0]), crews);
+    }
+}
+
+#[test]
+fn a_running_region_that_is_called_halted_holds_the_world_though_one_of_its_servers_is_silent() {
+    let mut crews = brief();
+    let terms = name(&mut crews, 0, 10);
+    crews.switch_off(4);
+    call_halted(&mut crews, &terms, 25);
+    let held = crews.entry(0).held_at(&crews.fixture.world).unwrap().0;
+    assert_eq!(last_tick(&crews), held);
+    assert!((210..=240).contains(&held), "{held} is not a hold beyond the receipt");
+    file(crews.fixture.receipt(&terms, Tick(held)), &mut crews);
+    crews.run_ms(1_000);
+    assert!(last_tick(&crews) > held);
+}
+
+#[test]
+fn a_region_that_has_halted_holds_nothing_whatever_its_last_servers_show() {
+    let mut crews = brief();
+    let terms = name(&mut crews, 0, 10);
+    (4..6).for_each(|server| crews.switch_off(server));
+    call_halted(&mut crews, &terms, 25);
+    assert!(last_tick(&crews) > 500 && crews.node(0).clock().interrupted_at.is_none());
+}
+
 #[test]
 fn a_stopped_recorders_ticks_outlast_every_disk_and_a_seat() {
     let mut crews = brief();
@@ -128,17 +160,35 @@ fn a_proposer_cannot_forge_a_receipt() {
         if is_forged {
             signed.signatures = crews.fixture.receipt(&terms, Tick(10)).signatures.clone();
         }
-        let last = crews.entry(0).clone();
-        let agenda =
-            Agenda { time_us: crews.unix_us(), filings: vec![signed.into()], ..Agenda::default() };
-        let proposal = crate::council::propose(&mut crews, (&last, Round(0)), agenda);
-        let mut is_prevoted = false;
-        crews.run_screening(3_000, |_, _, message| {
-            is_prevoted |= vote_in(message).is_some_and(|(it, _)| it.value == proposal.value);
-            true
-        });
-        assert_eq!(is_prevoted, !is_forged);
+        let agenda = Agenda { filings: vec![signed.into()], ..Agenda::default() };
+        assert_eq!(is_prevoted(&mut crews, agenda), !is_forged);
     }
+}
+
+#[test]
+fn a_proposer_cannot_forge_a_regions_header() {
+    let mut crews = brief();
+    name(&mut crews, 0, 3_600);
+    for is_forged in [true, false] {
+        let header = |tick| Header { region: ABROAD, last_tick: Tick(tick), ..Header::default() };
+        let mut commit = crews.fixture.certify(header(20));
+        if is_forged {
+            commit.header = crews.fixture.certify(header(900)).header;
+        }
+        let unrecorded = Some(Frontier::Committed(commit.into()));
+        assert_eq!(is_prevoted(&mut crews, Agenda { unrecorded, ..Agenda::default() }), !is_forged);
+    }
+}
+
+fn is_prevoted(crews: &mut Crews, agenda: Agenda) -> bool {
+    let (last, agenda) = (crews.entry(0).clone(), Agenda { time_us: crews.unix_us(), ..agenda });
+    let proposal = crate::council::propose(crews, (&last, Round(0)), agenda);
+    let mut is_prevoted = false;
+    crews.run_screening(3_000, |_, _, message| {
+        is_prevoted |= vote_in(message).is_some_and(|(it, _)| it.value == proposal.value);
+        true
+    });
+    is_prevoted
 }
 
 #[test]

@@ -39,6 +39,7 @@ impl Seat {
             unix_us,
             entry: clock.entry(),
             frontier: clock.frontier(),
+            unrecorded: clock.unrecorded(),
             overrun: clock.overrun(),
             sightings: &clock.movement.proven.1,
             charges: &self.charges,

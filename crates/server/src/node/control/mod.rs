@@ -118,7 +118,7 @@ impl Control {
     pub fn regroup(&mut self, services: &mut Services) -> BTreeSet<ServerId> {
         let before = self.members.contacts().clone();
         self.members.choose_contacts(services, &mut self.clock);
-        self.clock.forget_frontier();
+        self.clock.forget_headers();
         for server in self.members.contacts() - &before {
             convictions::remind_of_liars(services, server);
         }
@@ -213,6 +213,12 @@ impl Control {
             self.clock.move_frontier(frontier);
             self.review_clock(now, services, crews);
         }
+        if let Some(header) = news.unrecorded.filter(|it| self.clock.wants_unrecorded(it.played()))
+        {
+            header.verify(&mut services.verifier)?;
+            self.clock.note_unrecorded(header);
+            self.review_clock(now, services, crews);
+        }
         let sightings = self.clock.movement.news_in(news.sightings, unix_us);
         if !sightings.0.is_empty() {
             services.verifier.sightings(&sightings)?;
@@ -276,6 +282,16 @@ impl Control {
             let counts = |it: &Frontier| clock.wants(it.tick(), clock.overrun(), unix_us);
             if let Some(frontier) = frontiers.filter(counts).max_by_key(Frontier::tick) {
                 self.clock.move_frontier(frontier);
+            }
+        }
+        for replica in crews.replicas() {
+            let played = replica.tip().map(|tip| (replica.region(), tip.tick));
+            let is_wanted = |played| self.clock.wants_unrecorded(played);
+            if played.is_some_and(is_wanted)
+                && let Some(header) =
+                    replica.frontiers_beyond(Tick(0)).find(|it| is_wanted(it.played()))
+            {
+                self.clock.note_unrecorded(header);
             }
         }
         self.council.alarm = Moment(0);
