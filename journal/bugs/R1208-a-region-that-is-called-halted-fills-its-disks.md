@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of [named recorders](../named-recorders.md), on real processes.
+**Found by.** Trials of [named recorders](../named-recorders.md), on real processes.
 
 **How it showed.** The only recorder was cut off from one group. The world ran for over three holds, that group's servers kept every tick, and `baton status` exited with 0. A lying agency whose recorders alone are named can do the same at will, which is more than the stated share of promise 63.
 

@@ -68,7 +68,6 @@ open at format 10.
 - [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s
 - [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
-- [R1208](R1208-a-region-that-is-called-halted-fills-its-disks.md): A running region that its recorders call halted fills its servers' disks
 - [R1263](R1263-no-heir-for-an-expelled-agency.md): A second branch asks an expelled agency to name its heir
 - [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
