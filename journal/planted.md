@@ -118,3 +118,37 @@ The guard of M802 had no bug of its own, and has one now.
 One wrong guess: that last test first kept sightings from every server. The world was then interrupted with no bug and no restart, since the council learns from sightings that a world which is behind moves.
 
 A second reader found the three tests that moved to `doubled.toml` as strict as before: their bodies are unchanged, and each narrow bug has a new test. So is the refitted bug of the slow caller.
+
+## The refit for format 11
+
+**The problem.** The store, the node, the pacemaker and the client's write path were split or replaced. Then 106 of the 588 bugs no longer fitted the source.
+Refitting them all would tie every move of code to bugs that guard only a timer. So a misfit is now refitted if it guards safety, and may be deleted if it guards only speed.
+
+| fitted as they were | refitted | dropped | new | in all |
+| ---: | ---: | ---: | ---: | ---: |
+| 482 | 77 | 29 | 16 | 575 |
+
+**None has been run since.** All 575 fit, and pass `cargo check` when planted in batches of edits that do not overlap. That does not show that a test catches them.
+The tests of the new bugs were chosen by reading. An old bug may also have become harmless, or be hidden by a new guard. The last whole run is the one above.
+
+**Refitted,** with the same meaning: the misfits about votes and their syncs, old and copied disks, rot, trimming, certificates, the clock's entries, pauses and rosters.
+So were those that let a liar keep the lead, or memory or a disk grow without bound, or that leave a server or a command stuck.
+
+**Dropped.** Their tests stay, but for the last line's.
+
+| bugs | what they guarded |
+| ---: | --- |
+| 23 | When a slow leader is timed, charged or replaced. Four were fixes for seeds 1245, 2069317, 8122025 and 10502007085. |
+| 4 | What a chunk, a status, a padded message or unpacking costs its sender. |
+| 1 | That a slow disk leaves checkpoints out. |
+| 1 | That a restart remembers the recorders' places (M160). Servers keep no such list now: [the council's entry does](named-recorders.md). |
+
+**Three had lost their tests,** each to a replacement that its decision's entry names.
+
+| bug | now |
+| --- | --- |
+| a conviction by a leaver's word stands | It names `a_conviction_stands_unless_its_proof_needs_a_leavers_word_…`. |
+| M160: status exits with 0 though our recorder is at risk | It names `a_recorder_is_not_at_risk_before_the_first_tick_…`. |
+| M160: a restart forgets the recorders | Dropped. "An entry is lost when its segment is trimmed" and "a server trims what a named recorder lacks" stand for it. |
+
+**New:** six in `given-up.toml`, six in `recorders.toml`, three in `convictions.toml`, and one in `final-pause.toml` for a roster that is seated after a pause was planned.
