@@ -226,6 +226,7 @@ def check_going_on(world, expected):
             assert audit["start_tick"] + audit["ticks_checked"] >= last, (
                 "the recording does not go on"
             )
+            assert audit["clock"]["proven_until"] >= last, "a pause leaves the last ticks undated"
 
     until(is_recorded)
     assert recorder.poll() is None and world.stop(recorder) == 0, (

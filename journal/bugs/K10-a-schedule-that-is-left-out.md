@@ -34,3 +34,6 @@ To leave those times out would take them from every honest recording of format 9
 A replay still shows estimates, and says from which tick. Ticks from before a world took up format 11 keep their `time`, since stored recordings must export as they did. That is a limit: no forger can pass a later tick off as one of those, because its block names its edition.
 `a_recording_that_lacks_the_newest_schedule_gives_no_wrong_time` is now a plain test. It and one other test of the audit's times read the true time from `estimated_end_unix_ms`, since their entries prove none.
 `test_python_starts_speeds_pauses_steps_and_resumes_and_both_times_are_right` exports a recording that still grows. It checks every tick's time as before, from whichever column has it, and that only proven ticks have `time`.
+
+**At the end of a day.** The manual has operators pause and then switch everything off, so the stopping recorder found no council, and the last 98 of 260 ticks had no `time`. A recorder now asks for that entry as soon as the world stands still.
+The stored worlds' test demands it of a recorder that is still running. If a running world's servers and recorder stop together, the last ticks still have only `estimated_time`.

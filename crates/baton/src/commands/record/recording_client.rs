@@ -33,6 +33,7 @@ const GLANCE: Duration = Duration::from_millis(50);
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 /// In between, the open parts show how far it has got.
 const SAVE_PLACE_EVERY: Duration = Duration::from_secs(60);
+const HURRY_EVERY: Duration = Duration::from_millis(250);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 const SURVEY_TIME: Duration = Duration::from_secs(2);
 /// The timeout for one checkpoint. It can be long, since the client turns from one replica to the
@@ -88,6 +89,7 @@ pub struct RecordingClient {
     surveys_open: usize,
     next_survey: Moment,
     next_sync: Moment,
+    next_hurry: Moment,
     next_save: Moment,
     until: Tick,
     patience: Duration,
@@ -150,6 +152,7 @@ impl RecordingClient {
             surveys_open: 0,
             next_survey: start,
             next_sync: start,
+            next_hurry: start,
             next_save: start + SAVE_PLACE_EVERY,
             until,
             patience,
@@ -164,6 +167,11 @@ impl RecordingClient {
     pub fn ticks(&self) -> Option<Span> {
         let share = |shared: Span, track: &Track| Some(shared.shared_with(track.ticks?));
         self.tracks.values().try_fold(Span::ALL, share).filter(|shared| shared.ticks() > 0)
+    }
+
+    /// The last tick that any of them has.
+    fn last_tick(&self) -> Option<Tick> {
+        self.tracks.values().filter_map(|it| Some(it.ticks?.end)).max()
     }
 
     pub fn has_reached_its_end(&self) -> bool {
@@ -209,6 +217,7 @@ impl RecordingClient {
             self.failure.get_or_insert(Error::KeyRetired.into());
         }
         self.mind_name()?;
+        self.date_pause(moment)?;
         self.recorder.append_amendments(self.session.world())?;
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
@@ -272,6 +281,20 @@ impl RecordingClient {
         if let Some(certified) = newest.filter(|it| it.entry.settled() > self.dated) {
             self.dated = certified.entry.settled();
             self.recorder.append(&Entry::Clock(certified))?;
+        }
+        Ok(())
+    }
+
+    /// A paused world is often switched off along with us, and the council can then no longer be asked to
+    /// prove the times of the last ticks.
+    fn date_pause(&mut self, moment: Moment) -> Result<()> {
+        if moment < self.next_hurry || self.session.time(now()).phase.is_running() {
+            return Ok(());
+        }
+        self.next_hurry = moment + HURRY_EVERY;
+        self.note_renewal()?;
+        if Some(self.dated) < self.last_tick() {
+            self.session.hurry_council(now());
         }
         Ok(())
     }
@@ -340,7 +363,7 @@ impl RecordingClient {
     /// council is out of reach.
     fn await_entry(&mut self) -> Result<()> {
         let (deadline, world) = (now().steady + self.patience, self.session.world().clone());
-        let last = self.tracks.values().filter_map(|it| Some(it.ticks?.end)).max();
+        let last = self.last_tick();
         let is_awaited = |it: &Self| {
             Some(it.session.clock().entry(&world).settled()) < last
                 || it.naming.as_ref().is_some_and(Naming::is_waiting)
