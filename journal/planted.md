@@ -121,12 +121,12 @@ A second reader found the three tests that moved to `doubled.toml` as strict as 
 
 ## The refit for format 11
 
-**The problem.** The store, the node, the pacemaker and the client's write path were split or replaced. Then 106 of the 588 bugs no longer fitted the source.
+**The problem.** The store, the node, the pacemaker and the client's write path were split or replaced. Then 107 of the 588 bugs no longer fitted the source.
 Refitting them all would tie every move of code to bugs that guard only a timer. So a misfit is now refitted if it guards safety, and may be deleted if it guards only speed.
 
 | fitted as they were | refitted | dropped | new | in all |
 | ---: | ---: | ---: | ---: | ---: |
-| 482 | 77 | 29 | 16 | 575 |
+| 481 | 78 | 29 | 16 | 575 |
 
 **None has been run since.** All 575 fit, and pass `cargo check` when planted in batches of edits that do not overlap. That does not show that a test catches them.
 The tests of the new bugs were chosen by reading. An old bug may also have become harmless, or be hidden by a new guard. The last whole run is the one above.
