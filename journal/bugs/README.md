@@ -25,6 +25,7 @@ open at format 10.
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
+- [G1234](G1234-a-restarted-gateway-forgets-given-up-calls.md): A write that was given up can undo one that goes through a restarted gateway
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
