@@ -58,7 +58,7 @@ An attestation counts only if the founding's schedule is at least as late as the
 
 - **An empty folder** may be a disk that is not mounted. It counts only if its own agency gives it up.
 - **A server that the last amendment replaced** still votes until its successor has taken over. It is awaited unless the furthest block is of the newest edition and every newcomer has blocks.
-- **A newcomer with no disk** is attested as never started by the folder that has its key, since a world that was killed just then must open. A signer whose disks have a stamp from it waits all the same.
+- **A newcomer with no disk** is attested as never started by the folder that has its key, since a world that was killed just then must open. It is awaited all the same if any attested disk has heard from it ([U1380](bugs/U1380-a-new-servers-disk-outside-the-folder.md)).
 
 The old words of promise 212 were "An agency signs only one founding. Up to f servers of a group may come late or never." The second now takes `--give-up`, since it could undo a confirmed change.
 
@@ -91,6 +91,14 @@ Plans that fall due cannot be stored, so two more were tried once: a paused worl
 | `test_agencies_upgrade_without_one_that_comes_late`, `test_disks_that_a_signed_founding_does_not_cover_are_refused` | Each first sees the refusal, and then adds `--give-up`. |
 | `a_survey_finds_the_schedule_and_a_tick_that_is_only_locked_and_writes_nothing` | It is two tests: what is found stays with the store, and that nothing is written moved with the survey. |
 | `one_that_a_recorder_has_gone_on_with_is_closed_to_other_users` | Removed. It asked the library for what `baton record` does, and `privacy.rs` tests there. |
+
+A second reader found each as strict. The test that a survey writes nothing now has a new disk, but `test_agencies_upgrade_without_one_that_comes_late` demands the same of a killed world of format 8.
+For U1380, `a_replaced_server_is_awaited_while_its_successor_has_not_taken_over` has a disk attest that it heard the newcomer, where the caller said so.
+
+## Trial runs
+
+Two more upgrades ended in a world that stood as it was stored. In one, servers' keys and agencies' keys were in different folders, all disks began again while one signer completed the old draft, and the last round was killed at renames.
+In the other, three agencies began again after the fourth had upgraded. They could not sign without giving it up, and took its founding once they had deleted the mark that the refusal names.
 
 ## What stays
 

@@ -259,6 +259,22 @@ def test_an_upgrade_waits_for_each_server_that_may_have_run(tmp_path):
             assert "has been upgraded" in world.run("upgrade", world.folder, "--give-up", awaited)
 
 
+def test_a_new_server_whose_disk_is_outside_the_folder_is_awaited_until_it_is_read(tmp_path):
+    with unpacked("format-8/replaced-twice", tmp_path) as world:
+        upgrade = [world.folder, "--founding", tmp_path / "founding.bin"]
+        (tmp_path / "elsewhere").mkdir()
+        disks = (world.folder / "data").rename(tmp_path / "elsewhere/data")
+
+        def read(n):
+            world.run("upgrade", *upgrade, "--server", n, "--data", disks / f"server-{n}")
+
+        for n in (1, 3, 4):
+            read(n)
+        assert "--give-up 2,5\n" in refusal(world, *upgrade, "--sign")
+        read(5)
+        world.run("upgrade", *upgrade, "--sign")
+
+
 def test_an_upgrade_closes_old_recordings_to_other_users(tmp_path):
     with unpacked("format-8/paused", tmp_path) as world:
         folders = [world.recording, shutil.copytree(world.recording, tmp_path / "elsewhere")]

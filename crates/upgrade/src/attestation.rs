@@ -14,16 +14,18 @@ use ed25519_zebra::VerificationKey;
 
 use crate::Survey;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Finding {
     Read {
         /// That of its schedule.
         rank: Option<(u64, i64, Hash)>,
         has_blocks: bool,
+        /// The servers that it knows to have run.
+        heard: BTreeSet<ServerId>,
     },
     /// Its own operators have given it up.
     Lost,
-    /// The last amendment added the server, and it has no disk yet.
+    /// The last amendment added the server, and the folder with its key has no disk for it. That may be elsewhere.
     NeverStarted,
 }
 
@@ -33,11 +35,12 @@ impl Finding {
         Self::Read {
             rank: rank.map(|(number, drafted_us, Reverse(id))| (number, drafted_us, id)),
             has_blocks: survey.frontier.is_some(),
+            heard: survey.mates.clone(),
         }
     }
 
-    fn is_covered_by(self, founding: &Founding) -> bool {
-        let Self::Read { rank: Some((number, drafted_us, id)), .. } = self else { return true };
+    fn is_covered_by(&self, founding: &Founding) -> bool {
+        let Self::Read { rank: Some((number, drafted_us, id)), .. } = *self else { return true };
         founding.schedule.as_ref().is_some_and(|it| it.rank() >= (number, drafted_us, Reverse(id)))
     }
 }
@@ -50,21 +53,29 @@ pub struct Attestations {
 }
 
 impl Attestations {
+    /// A run that finds no disk does not take back what another has read.
     pub fn add(&mut self, world: &World, server: ServerId, key: &SecretKey, finding: Finding) {
-        let signature = key.sign(&self.statement(world, server, finding).0);
+        if finding == Finding::NeverStarted && self.verified(world, server).is_some() {
+            return;
+        }
+        let signature = key.sign(&self.statement(world, server, &finding).0);
         self.signed.insert(server, (finding, signature));
     }
 
     /// The servers that may hold a change which the founding lacks. `played` is the edition of the furthest
-    /// block, and `heard` are the servers that our own disks have heard from.
+    /// block.
     pub fn awaited(
         &self,
         world: &World,
         founding: &Founding,
         played: EditionId,
-        heard: &BTreeSet<ServerId>,
     ) -> BTreeSet<ServerId> {
         let finding = |server: ServerId| self.verified(world, server);
+        let has_run = |server: &ServerId| {
+            self.signed.keys().any(|witness| {
+                matches!(finding(*witness), Some(Finding::Read { heard, .. }) if heard.contains(server))
+            })
+        };
         let (mut servers, before) = (world.edition().seated_servers(), seated_before(world));
         // Those that the last amendment replaced vote until their successors have taken over.
         let has_blocks =
@@ -74,21 +85,21 @@ impl Attestations {
         }
         servers.retain(|server| match finding(*server) {
             None => true,
-            Some(Finding::NeverStarted) => heard.contains(server),
+            Some(Finding::NeverStarted) => has_run(server),
             Some(finding) => !finding.is_covered_by(founding),
         });
         servers
     }
 
     /// A false signature counts as none, so it cannot spoil the file.
-    fn verified(&self, world: &World, server: ServerId) -> Option<Finding> {
-        let (finding, signature) = *self.signed.get(&server)?;
+    fn verified(&self, world: &World, server: ServerId) -> Option<&Finding> {
+        let (finding, signature) = self.signed.get(&server)?;
         let key = VerificationKey::try_from(world.edition().server(server).key.0).ok()?;
         let statement = self.statement(world, server, finding);
         key.verify(&signature.0.into(), &statement.0).ok().map(|()| finding)
     }
 
-    fn statement(&self, world: &World, server: ServerId, finding: Finding) -> Hash {
+    fn statement(&self, world: &World, server: ServerId, finding: &Finding) -> Hash {
         Hash::of(Domain::Founding, &("disk", world.id(), self.begun_again_us, server, finding))
     }
 }

@@ -209,7 +209,7 @@ impl Conversion {
     }
 
     /// Says what a founding holds and what it lacks. Returns whether enough agencies have signed it.
-    fn describe(&self, Ours { world, disks, .. }: &Ours, file: &FoundingFile) -> Result<bool> {
+    fn describe(&self, Ours { world, .. }: &Ours, file: &FoundingFile) -> Result<bool> {
         let (founding, signed) = (file.founding(), file.signed.signatures.count());
         say(format!(
             "founding {:.16} of {}: tick {}, {} changes of the clock, {} reconfigurations, a lease of {} s",
@@ -223,7 +223,7 @@ impl Conversion {
         let Err(ScheduleError::Unsigned { needed, .. }) = file.signed.check(world) else {
             return Ok(true);
         };
-        let awaited = self.terms.awaited(world, file, disks);
+        let awaited = self.terms.awaited(world, file);
         say(if signed == 0 && !awaited.is_empty() {
             let names = awaited.iter().map(|it| server_name(world, *it));
             format!("Pass it on: it waits for the disks of {}.", listed(names))

@@ -1,7 +1,6 @@
 //! The disks that one run of `baton upgrade` has in hand.
 
 use std::{
-    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -70,11 +69,6 @@ impl Disks {
             ensure!(is_found, "the key of server {only} is not here, or its disk is not");
         }
         Ok(disks)
-    }
-
-    /// The servers that are known to have run.
-    pub fn heard(&self) -> BTreeSet<ServerId> {
-        self.read.iter().flat_map(|disk| &disk.survey.mates).copied().collect()
     }
 
     pub fn is_any_founded(&self) -> bool {

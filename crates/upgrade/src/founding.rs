@@ -155,13 +155,13 @@ impl FoundingFile {
         self.attestations.add(world, server, key, Finding::NeverStarted);
     }
 
-    /// The servers whose disks may hold a later change of the clock. `heard` are known to have run.
-    pub fn awaited(&self, world: &World, heard: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
+    /// The servers whose disks may hold a later change of the clock.
+    pub fn awaited(&self, world: &World) -> BTreeSet<ServerId> {
         let played = self.frontier.as_ref().map_or(EditionId::FIRST, |it| match it {
             Frontier::Committed(commit) => commit.header.edition,
             Frontier::Locked(header, _) => header.edition,
         });
-        self.attestations.awaited(world, self.founding(), played, heard)
+        self.attestations.awaited(world, self.founding(), played)
     }
 
     pub fn has_surveyed(&self, server: ServerId) -> bool {

@@ -39,8 +39,8 @@ pub struct Terms {
 
 impl Terms {
     /// The servers whose disks must still be read.
-    pub fn awaited(&self, world: &World, file: &FoundingFile, disks: &Disks) -> Vec<ServerId> {
-        let awaited = file.awaited(world, &disks.heard()).into_iter();
+    pub fn awaited(&self, world: &World, file: &FoundingFile) -> Vec<ServerId> {
+        let awaited = file.awaited(world).into_iter();
         awaited.filter(|server| !self.give_up.contains(server)).collect()
     }
 }
@@ -70,7 +70,7 @@ pub fn check(world: &World, file: &FoundingFile, disks: &Disks, terms: &Terms) -
         );
         disk.require_within(world, file)?;
     }
-    let awaited = terms.awaited(world, file, disks);
+    let awaited = terms.awaited(world, file);
     ensure!(
         awaited.is_empty(),
         "a later change of the clock may be on the disks of {}. Run `baton upgrade --founding FILE` where each \

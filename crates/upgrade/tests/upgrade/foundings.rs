@@ -1,6 +1,6 @@
 //! The file that agencies pass round to upgrade a world of format 8.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use baton_protocol::{testing::Fixture, *};
 use baton_upgrade::{FoundingFile, Survey};
@@ -68,7 +68,7 @@ fn of_three_disks(fixture: &Fixture) -> FoundingFile {
 }
 
 fn awaited(fixture: &Fixture, file: &FoundingFile) -> Vec<u16> {
-    file.awaited(&fixture.world, &BTreeSet::new()).iter().map(|it| it.0).collect()
+    file.awaited(&fixture.world).iter().map(|it| it.0).collect()
 }
 
 #[test]
@@ -105,5 +105,6 @@ fn a_replaced_server_is_awaited_while_its_successor_has_not_taken_over() {
 
     file.attest_never_started(&fixture.world, ServerId(4), &fixture.server_keys[4]);
     assert_eq!(awaited(&fixture, &file), [3]);
-    assert!(file.awaited(&fixture.world, &[ServerId(4)].into()).contains(&ServerId(4)));
+    add(&fixture, &mut file, 0, &Survey { mates: [ServerId(4)].into(), ..disk(None) });
+    assert_eq!(awaited(&fixture, &file), [3, 4]);
 }
