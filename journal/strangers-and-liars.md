@@ -45,3 +45,14 @@ So the only lockout is of a client at an address that its own agency has not lis
 - `a_client_stops_listening_to_a_replica_that_floods_it_with_what_it_never_asked_for` moved to `floods.rs`, and is no longer expected to fail.
 - The two expected failures in `knock_filter/tests.rs` say `limit` in place of `known issue`. They run no firewall, and `tests/test_firewall.py` has the flood with one.
 - `tests/test_package.py` expects the new service and timer.
+
+A second reader compared these with format 10's. The flood's test and the two limits have the same faults and assertions, and the package's test demands more.
+
+## Trial runs
+
+A gateway and a recorder were frozen across two reconfigurations, for 2 to 25 s, and two servers in turn for 4 s. Meanwhile watches were opened and closed, commands sent, and up to 32 MB of shapes drawn and read.
+With 150,000 entities and with a million, on four servers, no client dropped or shunned a server. Those runs had no liar as a control, and replaced no server.
+In one earlier run the gateway and the recorder both ended without a word while they were frozen, as the shell that had started them exited. That was probably the hang-up signal for an orphaned process group.
+
+Ten spellings on a card and four changes of a server's address were tried on the firewall, which found [F1381](bugs/F1381-the-firewall-locked-out-a-member.md).
+Names are looked up one after another, so a resolver that hangs can outlast the service's 300 s in a large world. The old rules then stay, and lack any newcomer. That was read, and not run.

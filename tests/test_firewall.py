@@ -158,6 +158,23 @@ def test_a_card_changes_the_firewall_and_not_the_world(hosts, tmp_path):
     assert code == 1 and "OPEN TO STRANGERS: police" in said
 
 
+def test_a_server_whose_name_is_not_found_keeps_its_last_address(hosts):
+    hosts.renew()
+    world = hosts.etc / "world.toml"
+    world.write_text(world.read_text().replace("10.1.0.1:", "police.invalid:"))
+    for _ in range(2):
+        said, code = hosts.renew()
+        assert code == 0 and "police.invalid:7400 was not found" in said
+    assert hosts.admitted("10.1.0.1", STRANGERS[0]) == ["10.1.0.1"]
+
+
+def test_an_ipv4_network_may_be_written_as_ipv6(hosts):
+    card = hosts.etc / "cards/police.card.toml"
+    card.write_text(card.read_text().replace("10.1.5.0/24", "::ffff:10.8.0.0/112"))
+    assert hosts.renew()[1] == 0
+    assert hosts.admitted("10.8.1.1", STRANGERS[0]) == ["10.8.1.1"]
+
+
 def test_systemd_accepts_the_service_and_its_timer(tmp_path):
     units = [tmp_path / f"baton-firewall.{it}" for it in ["service", "timer"]]
     for unit in units:

@@ -264,6 +264,7 @@ open at format 10.
 - [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
 - [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed
 - [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
+- [F1381](F1381-the-firewall-locked-out-a-member.md): The firewall locked out a member when DNS failed, or for a card's spelling
 - [G1](G1-outage-command.md): A command from a long outage undid a later one
 - [G2](G2-expired-row.md): `baton inject` played an expired row after a later one
 - [G3](G3-row-overtakes.md): A late `baton inject` let a row overtake one that names `@1`
@@ -949,6 +950,7 @@ open at format 10.
 - [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
 - [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
 - [T1291](T1291-a-name-depended-on-how-it-was-saved.md): A world's id depended on how a name's accents and spaces were saved
+- [U1380](U1380-a-new-servers-disk-outside-the-folder.md): An upgrade did not wait for a new server whose disk is outside the folder
 - [W1](W1-witness-passed-unchecked.md): The witness passed records that it had not checked
 - [W2](W2-outsider-missed-a-liar.md): The outsider excused a proven liar for too long
 - [W3](W3-restarted-mates-forget-stamps.md): Mates that restart forget an old disk's stamps, though their logs hold them

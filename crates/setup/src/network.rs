@@ -2,7 +2,7 @@
 
 use std::{fmt, net::IpAddr, str::FromStr};
 
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,10 +20,20 @@ impl Network {
     }
 }
 
-impl From<IpAddr> for Network {
+impl From<IpNet> for Network {
     /// A firewall sees an IPv4 caller as such, even if a socket shows it as `::ffff:…`.
+    fn from(network: IpNet) -> Self {
+        let network = network.trunc();
+        match (network.addr().to_canonical(), network.prefix_len().checked_sub(96)) {
+            (IpAddr::V4(address), Some(bits)) => Self(Ipv4Net::new_assert(address, bits).into()),
+            _ => Self(network),
+        }
+    }
+}
+
+impl From<IpAddr> for Network {
     fn from(address: IpAddr) -> Self {
-        Self(address.to_canonical().into())
+        IpNet::from(address).into()
     }
 }
 
@@ -32,7 +42,7 @@ impl FromStr for Network {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let text = text.trim();
-        let network = text.parse().map(|it: IpNet| Self(it.trunc()));
+        let network = text.parse().map(|it: IpNet| it.into());
         let network = network.or_else(|_| text.parse().map(|it: IpAddr| it.into()));
         network.map_err(|_| "must be an IP address or network, such as 192.0.2.7 or 192.0.2.0/24")
     }

@@ -8,8 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use baton_protocol::{Edition, Party};
-use baton_setup::{Card, Firewall, Network, NewFile, Readers, WorldFolder, read_key};
+use baton_protocol::{Edition, Party, ServerId};
+use baton_setup::{
+    Card, Firewall, Network, NewFile, Readers, WorldFolder, read_if_there, read_key,
+};
 
 use crate::{output::say, world_path::WorldPath};
 
@@ -62,8 +64,12 @@ impl FirewallCommand {
         let cards = cards_in(&self.cards.map_or(folder, WorldFolder::new), edition)?;
         let unlisted = unlisted_members(edition, &cards);
         let listed = cards.iter().flat_map(|card| card.connects_from.iter().copied());
-        let admitted = unlisted.is_empty().then(|| listed.chain(servers_of(edition)).collect());
-        let rules = Firewall { port, admitted }.to_string();
+        let old = read_if_there(&self.out)?.unwrap_or_default();
+        let servers = servers_of(edition, &String::from_utf8_lossy(&old));
+        let known = listed.chain(servers.iter().map(|(_, network)| *network));
+        let admitted = unlisted.is_empty().then(|| known.collect());
+        let mut rules = Firewall { port, admitted }.to_string();
+        rules.extend(servers.iter().map(|(id, network)| format!("{}{network}\n", note_of(*id))));
         NewFile::holding(&self.out, Readers::Anyone, rules.as_bytes())?.replace()?;
 
         for Card { name, connects_from, .. } in
@@ -104,15 +110,26 @@ fn unlisted_members<'a>(edition: &'a Edition, cards: &[Card]) -> Vec<&'a str> {
 }
 
 /// So a server that is added or moved needs no new card. One that has been replaced may still hold seats.
-fn servers_of(edition: &Edition) -> Vec<Network> {
+/// One whose name is not found keeps the addresses that it had in the `old` rules.
+fn servers_of(edition: &Edition, old: &str) -> BTreeSet<(ServerId, Network)> {
     let members = BTreeSet::from_iter(edition.members());
-    let servers = edition.servers().iter().filter(|server| members.contains(&server.agency));
-    let addresses = servers.flat_map(|server| {
-        let (address, agency) = (&server.address, &edition.agency(server.agency).name);
-        let warn = |error: &_| {
-            tracing::warn!("{address} was not found, so only {agency}'s card admits it: {error}")
+    let servers = edition.server_ids().filter(|id| members.contains(&edition.agency_of(*id)));
+    let addresses = servers.flat_map(|id| {
+        let address = &edition.server(id).address;
+        let networks: Vec<Network> = match address.to_socket_addrs() {
+            Ok(found) => found.map(|it| it.ip().into()).collect(),
+            Err(error) => {
+                tracing::warn!("{address} was not found, so its last address is used: {error}");
+                let note = note_of(id);
+                old.lines().filter_map(|line| line.strip_prefix(&note)?.parse().ok()).collect()
+            }
         };
-        address.to_socket_addrs().inspect_err(warn).into_iter().flatten()
+        networks.into_iter().map(move |network| (id, network))
     });
-    addresses.map(|address| address.ip().into()).collect()
+    addresses.collect()
+}
+
+/// How a comment in the rules begins that keeps one of a server's addresses for the next run.
+fn note_of(server: ServerId) -> String {
+    format!("# server {server} is at ")
 }
