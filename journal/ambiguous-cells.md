@@ -51,3 +51,5 @@ In `.xlsx` the marks outlast a spreadsheet's save, so an unmarked whole number i
 | `a_day_and_a_half_from_pandas_…` | 1,200 days are refused, where they had to load as seconds | Stricter |
 | `a_few_seconds_are_read_once_…` | a typed 2 must load, where a typed 20 had to be refused | It demands the right answer in place of a refusal |
 | Those in the table above | read again | Yes. The refusal of a lone typed `2` is undone |
+
+A third reader checked the first two rows against the change, and agrees.

@@ -60,3 +60,4 @@ The last is in the limits. A memory that is known to be old could be emptied, bu
 
 `a_remembered_thing_that_is_not_heard_of_again_goes_after_its_grace` demanded B1290's loss. It now does so only of a thing that is stale, and the new test demands that any other goes when it is.
 The price is that a marker which was deleted while the bridge was down stays, with the tag, even if its server no longer repeats it. So it already did when only the link was down.
+A third reader checked that test: it keeps its bound of 300 s, and covers less only by the case that lost a marker, which the new test demands the opposite of.
