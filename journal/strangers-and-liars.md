@@ -51,8 +51,8 @@ A second reader compared these with format 10's. The flood's test and the two li
 ## Trial runs
 
 A gateway and a recorder were frozen across two reconfigurations, for 2 to 25 s, and two servers in turn for 4 s. Meanwhile watches were opened and closed, commands sent, and up to 32 MB of shapes drawn and read.
-With 150,000 entities and with a million, on four servers, no client dropped or shunned a server. Those runs had no liar as a control, and replaced no server.
-In one earlier run the gateway and the recorder both ended without a word while they were frozen, as the shell that had started them exited. That was probably the hang-up signal for an orphaned process group.
+With 150,000 entities and with a million, on four servers, no client dropped or shunned a server. Nor did one when each reconfiguration replaced a server. Those runs had no liar as a control.
+In one earlier run the gateway and the recorder both ended without a word while they were frozen, as the shell that had started them exited. A frozen `sleep` that was started the same way died of SIGHUP.
 
 Ten spellings on a card and four changes of a server's address were tried on the firewall, which found [F1381](bugs/F1381-the-firewall-locked-out-a-member.md).
 Names are looked up one after another, so a resolver that hangs can outlast the service's 300 s in a large world. The old rules then stay, and lack any newcomer. That was read, and not run.
