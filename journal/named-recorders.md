@@ -35,7 +35,7 @@ At first the council believed a recorder that called a region halted, so one tha
 Now such a recorder counts as being as far behind the clock as the region's certified header shows it to be behind the region. The warnings and the hold need no case of their own, so `UNRECORDED`, its gauge and its alert are gone.
 
 The entry keeps one region and one tick, since only the worst region ends the lease. Servers pass the worst header to their contacts, once for each 32nd of the hold, and send nothing while recorders keep up.
-Liars cannot hold the world, since a header needs a quorum. They cannot lift a hold, since the entry gives up its header only for a worse one, or when a receipt or a drop has made it harmless. A proposer that leaves a header out delays it by one entry.
+Liars cannot hold the world, since a header needs a quorum. Servers cannot lift a hold, since the entry gives up its header only for a worse one, or when a receipt or a drop has made it harmless. But that also frees the other regions for a lease ([R1391](bugs/R1391-each-receipt-lifts-the-hold-of-other-regions.md)). A proposer that leaves a header out delays it by one entry.
 
 | not built | why |
 | --- | --- |
@@ -106,4 +106,19 @@ These ran on real processes, mostly at ten times real time, with no history budg
 | A catch-up, a ninth name, a copy's end, a huge hold, and a recorder that is cut off from one group. | R1200, R1201, R1203, R1205, R1206 and R1208. |
 | 60,000 people on too few cores, with a hold of 100 s. | R1201. The first `UNRECORDED` compared a region's newest tick with an older entry, and gave two false warnings in 14 looks. It now counts only ticks that the entry has reached. |
 
-No liar sat on the council in these runs, so that rests on the tests in made-up time.
+No liar sat on the council in these runs. One did in the next.
+
+## Trials of the hold
+
+A second reader found the changed tests of R1208 as strict as the old ones. The test that had been expected to fail keeps its faults and its bound. `…is_known_of` no longer asks that a tick beyond the entry's be ignored, which `counted_from` still does, and no test asks.
+Reading found no hold by a header of a retired roster or another world, which is not verified, or of a given-up schedule, which counts only as far as `reached`. A receipt or a drop clears the entry's header.
+
+These ran on real processes, at five times real time and with a hold of 1,000 ticks.
+
+| run | result |
+| --- | --- |
+| The only recorder is cut off from one group. One of its servers has a seat on the council, and omits, misdates, usurps, abstains and dissembles in turn. Later half of the group is killed for 25 s. | The liar acted in all five ways, 49 times. The world was held at 2,073, stayed there, and went on when the link was back. The halt held nothing. No gap in 10,171 ticks. `omit` leaves in `Agenda::unrecorded`, so only the protocol's tests try that. |
+| It is cut off until the world is held. Half of the group is killed, the link is mended, the group returns, and the clock is paused and resumed. | The two that were left gave it the ticks, and the world went on. No gap in 5,442 ticks. |
+| The same, but the whole group is killed. | The world stayed held until the group returned, as the limits above say. The manual had said that a halted region holds nothing, and now adds "once the recorder has its ticks". |
+| It is cut off from two groups, and one link is mended. | [R1391](bugs/R1391-each-receipt-lifts-the-hold-of-other-regions.md). No gap in 7,217 ticks. |
+| One of two recorders is cut off from one group for three holds. | [R1390](bugs/R1390-a-cut-off-recorder-lost-its-place-unannounced.md). |

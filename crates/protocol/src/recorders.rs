@@ -227,13 +227,25 @@ impl Recorders {
     /// Whether operators should be warned of this recorder.
     pub fn is_at_risk(&self, world: &World, it: &ListedRecorder, reached: Tick) -> bool {
         let mut regions = it.terms.regions.iter();
-        it.named_at.is_some() && regions.any(|at| self.is_at_risk_in(world, it, at, reached))
+        it.named_at.is_some()
+            && (regions.any(|at| self.is_at_risk_in(world, it, at, reached))
+                || self.outrun_in(it, it.terms.hold_ticks(world) / WARNED_AT_ONE_IN).is_some())
     }
 
-    /// The region that this recorder calls halted, though it is proven to have played on.
-    pub fn missed_by(&self, it: &ListedRecorder) -> Option<RegionId> {
+    /// A region that this recorder calls halted, though another has signed for over so many more of its
+    /// ticks. No header shows that, since the world need not wait. It is the other's word, so it only warns.
+    pub fn outrun_in(&self, it: &ListedRecorder, ticks: u32) -> Option<RegionId> {
+        it.progress.as_ref()?.halted.keys().copied().find(|region| {
+            let mut receipts = self.of(*region).filter_map(|other| other.progress.as_ref());
+            receipts.any(|other| other.of(*region).since(it.tick_in(*region)) > ticks)
+        })
+    }
+
+    /// The region that this recorder calls halted, though it is known to have played on.
+    pub fn missed_by(&self, world: &World, it: &ListedRecorder) -> Option<RegionId> {
         let (region, played) = self.unrecorded;
-        (it.tick_in(region) < played.min(it.tick())).then_some(region)
+        let proven = (it.tick_in(region) < played.min(it.tick())).then_some(region);
+        proven.or_else(|| self.outrun_in(it, it.terms.hold_ticks(world) / WARNED_AT_ONE_IN))
     }
 
     fn is_at_risk_in(

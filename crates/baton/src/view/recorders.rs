@@ -25,7 +25,7 @@ pub struct RecorderView {
     /// The last tick that it has signed for, in all its regions that have not halted.
     tick: Option<Tick>,
     halted_regions: Vec<RegionId>,
-    /// One of those that is proven to have played on.
+    /// One of those that is known to have played on.
     missed_region: Option<RegionId>,
     at_risk: bool,
     /// Whether the servers need no longer keep its next tick, since another recorder has that.
@@ -41,6 +41,7 @@ impl RecorderView {
             let kept_after = entry.annex.recorders.kept_after(world, region, entry.reached);
             kept_after > Some(it.tick())
         };
+        let outrun_in = entry.annex.recorders.outrun_in(it, it.terms.hold_ticks(world));
         Self {
             owner: it.terms.agency,
             agency: name(&it.terms.agency),
@@ -57,8 +58,8 @@ impl RecorderView {
             tick: it.progress.as_ref().map(|it| it.tick).or(it.named_at),
             halted_regions: it.progress.iter().flat_map(|it| it.halted.keys().copied()).collect(),
             at_risk: entry.annex.recorders.is_at_risk(world, it, entry.reached),
-            missed_region: entry.annex.recorders.missed_by(it),
-            lost: named && it.terms.regions.iter().any(is_lost),
+            missed_region: entry.annex.recorders.missed_by(world, it),
+            lost: named && (it.terms.regions.iter().any(is_lost) || outrun_in.is_some()),
         }
     }
 
@@ -78,9 +79,13 @@ impl RecorderView {
     fn warning(&self) -> String {
         let (Self { agency, name, .. }, tick) = (self, self.tick.unwrap_or_default());
         if let Some(region) = self.missed_region {
+            let (state, kept) = match self.lost {
+                true => ("LOST", "Another recording has those that the servers may have dropped"),
+                false => ("AT RISK", "The servers keep them for now"),
+            };
             return format!(
-                "RECORDING AT RISK: {agency}'s does not get the ticks of region {region}. The servers keep them \
-                 for now.\n  Check that it runs, and can reach that region's servers. Or name another recorder, \
+                "RECORDING {state}: {agency}'s does not get the ticks of region {region}. \
+                 {kept}.\n  Check that it runs, and can reach that region's servers. Or name another recorder, \
                  and run `baton recorders drop {agency}/{name}`."
             );
         }

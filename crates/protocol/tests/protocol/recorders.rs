@@ -282,10 +282,52 @@ fn a_region_that_plays_on_while_all_its_recorders_call_it_halted_is_known_of() {
     assert_eq!(log.held_at(), Some(70 + HOUR));
     let recorders = &log.entry.annex.recorders;
     assert!(recorders.is_at_risk(&log.fixture.world, &recorders.listed()[0], log.entry.reached));
-    assert_eq!(recorders.missed_by(&recorders.listed()[0]), Some(EAST));
+    assert_eq!(recorders.missed_by(&log.fixture.world, &recorders.listed()[0]), Some(EAST));
     let other = log.name(1, &[EAST]);
     log.play(HOUR / 2, &[&other]);
     assert_eq!(log.held_at(), None);
+}
+
+#[test]
+fn a_recorder_that_calls_a_region_halted_is_warned_of_if_another_gets_its_ticks() {
+    let mut log = Log::new();
+    let (terms, other) = (log.name(0, &[WEST, EAST]), log.name(1, &[WEST, EAST]));
+    let warned = |log: &Log| {
+        let (world, recorders) = (&log.fixture.world, &log.entry.annex.recorders);
+        let it = &recorders.listed()[0];
+        (recorders.is_at_risk(world, it, log.entry.reached), recorders.missed_by(world, it))
+    };
+    for tick in (0..=HOUR).step_by(1_000) {
+        log.excuse(tick, &terms, 70, None);
+        log.excuse(tick, &other, 90, None);
+    }
+    assert_eq!(warned(&log), (false, None), "the region has halted");
+    log.excuse(HOUR, &other, HOUR / 2, None);
+    assert_eq!((warned(&log), log.held_at()), ((true, Some(EAST)), None));
+    log.excuse(HOUR, &terms, HOUR / 2, None);
+    assert_eq!(warned(&log), (false, None));
+}
+
+#[test]
+#[should_panic(expected = "known issue R1391")]
+fn a_receipt_for_one_region_does_not_lift_the_hold_of_another() {
+    let mut log = Log::new();
+    let id = log.name(0, &[WEST, EAST]).id();
+    let mut enter = |tick, halted: &[RegionId]| {
+        let halted = halted.iter().map(|it| (*it, Tick(0))).collect();
+        let progress = RecorderProgress { tick: Tick(tick), halted };
+        let is_news = log.entry.parts_unrecorded(&log.fixture.world, (EAST, Tick(tick))) > 0;
+        // The west's header is the first to hold the world.
+        let is_brought = is_news && log.entry.reached >= Tick(HOUR);
+        let unrecorded = is_brought.then(|| log.header(EAST, Tick(tick)));
+        let filings = vec![log.fixture.filed(Filing::Receipt(id, progress), &[0])];
+        log.enter_agenda(tick, Agenda { filings, unrecorded, ..Agenda::default() });
+        log.entry.leased.0
+    };
+    let held = (0..=HOUR).step_by(1_000).map(|tick| enter(tick, &[WEST, EAST])).last();
+    assert_eq!((held, enter(HOUR, &[WEST, EAST])), (Some(HOUR), HOUR));
+    let released = [enter(HOUR, &[EAST]), enter(HOUR, &[EAST])];
+    assert_eq!(released, [HOUR; 2], "known issue R1391: the east's servers keep a lease more");
 }
 
 #[test]
