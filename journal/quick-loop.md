@@ -51,3 +51,17 @@ The longest single test is the outsider's, at 204 s.
 - **No link-time optimisation in `release`.** The last step takes 86 s of each program's 140 to 185 with four jobs, though thin optimisation spreads over all cores.
   The published figures are of thin builds, and `cargo install` uses this profile, so it stays.
 - **A job for each part on GitHub.** Each would build everything again on a small runner.
+
+## Five files of Python tests at once
+
+At `e46d6d56`, `.ci/run` took 25 minutes, and `test-clients` 17 of them, with two files at once. Those tests mostly wait for a world's clock, so a machine of 32 cores now runs five.
+
+| run, once each | other work on the machine | `test-clients` | the whole | outcome |
+| --- | --- | --- | --- | --- |
+| `66a12daa`, with the libraries built | eight builds and their tests, with a load of up to 440 | 749 s | 26 min | seven tests failed |
+| `75312d4e`, in a fresh clone | two builds, and three scripts with real servers at a time | 580 s | 18 min 49 s | all passed |
+
+Four of the seven failed because `baton record --until` exited with 3 for a checkpoint that a busy server had not written, which was a fault of the recorder. Two had expectations that other commits had outdated.
+In the last, the world was interrupted by an outage while the load was highest, which is the kind of failure that [K92](bugs/K92-tests-that-need-an-idle-machine.md) describes. It was not traced further.
+
+`test-processes` is now the longest part, at 650 s. Its programs still take turns, since their servers share a disk. K92 and R905 are not mended, and the witness and the outsider still have a runner of faults each.

@@ -17,7 +17,7 @@ A forged one needs a leaver among them. Until it has heard of the amendment, the
 
 [K32](K32-a-true-conviction-lapses.md) has since ended that cost.
 
-**Tests.** `a_conviction_that_rests_on_a_leavers_word_lapses_and_no_other_does`.
+**Tests.** `a_conviction_stands_unless_its_proof_needs_a_leavers_word_and_came_after_the_amendment`.
 
 **Attacked.** By reading, and by planting the bug. Every accuser's seal is checked and no seat counts twice, so a forged proof cannot be padded, and a new key is a new server.
 Convictions decide only whom a replica waits for, so replicas need not drop one at the same moment. A liar is rid of a true one only by an amendment, and not of one for equivocation.

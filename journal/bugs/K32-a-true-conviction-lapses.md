@@ -13,7 +13,7 @@
 **Cost.** A new record in the log. A server whose clock is behind by more than it has been away can keep a forged conviction. That decides only whom it passes over as a leader.
 A server or reader that first meets the proof after the change still refuses it, since it cannot know when it was made.
 
-**Test.** `a_conviction_that_rests_on_a_leavers_word_lapses_and_no_other_does`. Its late accusation used to come before the amendment, and stand for one that came after. Now both orders are played.
+**Test.** `a_conviction_stands_unless_its_proof_needs_a_leavers_word_and_came_after_the_amendment`. Its late accusation used to come before the amendment, and stand for one that came after. Now both orders are played.
 `a_server_whose_clock_is_behind_drops_a_conviction_that_a_retired_key_forged` is expected to fail.
 
 **In format 11.** The council's log orders proofs and amendments, so no clock dates a proof ([convictions](../convictions.md)).
