@@ -1,6 +1,6 @@
 # G955. `Işık` does not match `IŞIK`
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the clients.
 
@@ -10,6 +10,9 @@
 
 **Tried, and withdrawn.** `06e4264b` folded all four to `i`. A tester found that `retire Kir` then retired `Kır`, and that `Sıla` could not be found beside `Sila`.
 
-**To try.** Let only a capital match both. That is no equivalence, so it cannot be a folding.
+**Fix.** Texts are compared letter by letter, and only a capital matches both: `I` is `i` or `ı`, and `İ` is `i`. So `Kir` and `Kır` stay apart, and `retire KIR` is refused if both exist, as for any namesakes.
+That holds wherever a text chooses: filters, searches, names in commands, and choosing shapes. Comparing under two foldings, the default and the Turkish, would have missed `İTFAİYE FIRE`.
 
-**Tests.** `a_turkish_name_matches_its_capitals` is expected to fail.
+**Left.** The relation is no equivalence, so it cannot make keys. Where a name is a key, `Işık` and `IŞIK` are two: in drawing or erasing a shape, in the rows of an event list, which is refused with the name that it lacks, and in the groups of a count.
+
+**Tests.** `a_turkish_name_matches_its_capitals_and_no_other_name`, whose first case was the expected failure.

@@ -19,7 +19,6 @@ open at format 10.
 - [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly
 - [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff
 - [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32
-- [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK`
 - [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
 - [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a closed border keeps refusing
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
@@ -462,6 +461,7 @@ open at format 10.
 - [G952](G952-the-judge-missed-a-cut-in-quotas.md): The simulator's judge missed an amendment that cut a budget after the healing
 - [G953](G953-null-refuses-a-table.md): One `null` among the names refuses a whole JSON table
 - [G954](G954-python-drops-an-index-and-a-mask.md): Python's `report` ignores an index of ticks, and NumPy's masks
+- [G955](G955-turkish-capitals.md): `Işık` does not match `IŞIK`
 - [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
 - [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
 - [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good

@@ -1,9 +1,9 @@
 //! All that can be typed after `baton send`, and in an event list: an order, or a revision of shapes.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail};
-use baton_client::folded;
+use baton_client::is_same_text;
 use baton_protocol::{AgencyId, Name, World};
 use baton_setup::FileError;
 use baton_shapes::{Naming, Revision, check_right};
@@ -99,12 +99,14 @@ impl Draw {
     ) -> Result<Revision> {
         let Self { file, name, options, only, properties, of: _ } = self;
         let all = files.read(&file, Naming { name, ..options.naming() })?;
-        let there = BTreeSet::from_iter(all.iter().map(|shape| folded(&shape.name)));
-        if let Some(name) = only.iter().find(|name| !there.contains(&folded(name))) {
+        if let Some(name) =
+            only.iter().find(|name| !all.iter().any(|it| is_same_text(&it.name, name)))
+        {
             bail!(FileError::new(&file, format!("no feature is named {:?}", &**name)));
         }
-        let only = BTreeSet::from_iter(only.iter().map(|name| folded(name)));
-        let taken = all.iter().filter(|it| only.is_empty() || only.contains(&folded(&it.name)));
+        let taken = all
+            .iter()
+            .filter(|it| only.is_empty() || only.iter().any(|name| is_same_text(&it.name, name)));
         let mut taken = Vec::from_iter(taken.cloned());
         for shape in &mut taken {
             shape

@@ -1,10 +1,10 @@
 //! Choosing entities by their labels. Gateways, snapshots and exports all choose by this.
 
 use baton_protocol::{Entity, Name, Priority, Term};
-use unicase::UniCase;
-use unicode_normalization::UnicodeNormalization;
 
-/// An entity must pass each part that is not empty. Text is compared [`folded`].
+use crate::spelling::{has_part, is_same_text};
+
+/// An entity must pass each part that is not empty. Text is compared as by [`is_same_text`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LabelFilter {
     /// Its [name](Entity::name) is one of these.
@@ -25,7 +25,7 @@ impl LabelFilter {
 
     pub fn admits(&self, entity: &Entity) -> bool {
         let label = || &entity.extras.label;
-        let is_among = |terms: &[Term], term: &Term| terms.iter().any(|it| is_same(it, term));
+        let is_among = |terms: &[Term], term: &Term| terms.iter().any(|it| is_same_text(it, term));
         self.min_priority.is_none_or(|least| label().priority >= least)
             && (self.types.is_empty() || label().r#type.iter().any(|it| is_among(&self.types, it)))
             && self.tags.iter().all(|tag| is_among(&label().tags, tag))
@@ -37,40 +37,10 @@ impl LabelFilter {
             return true;
         }
         entity.name().is_some_and(|name| {
-            (self.names.is_empty() || self.names.iter().any(|it| is_same(it, &name)))
+            (self.names.is_empty() || self.names.iter().any(|it| is_same_text(it, &name)))
                 && self.search.as_ref().is_none_or(|part| has_part(&name, part))
         })
     }
-}
-
-/// The same for texts that differ only in letter case, in how an accent is encoded, or in whether an
-/// apostrophe is curly.
-pub fn folded(text: &str) -> String {
-    let plain = String::from_iter(text.nfd()).replace(['‘', '’'], "'");
-    UniCase::new(plain).to_folded_case().nfc().collect()
-}
-
-fn is_same(one: &str, other: &str) -> bool {
-    match (one.is_ascii(), other.is_ascii()) {
-        (true, true) => one.eq_ignore_ascii_case(other),
-        // A search reads every name in the world, and most differ before their first accent.
-        _ => !differ_in_ascii(one, other) && folded(one) == folded(other),
-    }
-}
-
-fn differ_in_ascii(one: &str, other: &str) -> bool {
-    let mut pairs =
-        one.bytes().zip(other.bytes()).take_while(|(a, b)| a.is_ascii() && b.is_ascii());
-    pairs.any(|(a, b)| !a.eq_ignore_ascii_case(&b))
-}
-
-fn has_part(name: &Name, part: &Name) -> bool {
-    // Most names need no folded copy.
-    if name.is_ascii() && part.is_ascii() {
-        let mut windows = name.as_bytes().windows(part.len());
-        return windows.any(|window| window.eq_ignore_ascii_case(part.as_bytes()));
-    }
-    folded(name).contains(&folded(part))
 }
 
 #[cfg(test)]
@@ -99,11 +69,30 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue G955")]
-    fn a_turkish_name_matches_its_capitals() {
-        let still = Entity::still(Kind::Person, AgencyId(0), Point::default());
-        let medic = Entity { attributes: "Işık".as_bytes().into(), ..still };
-        assert!(admits(&medic, |f| f.names = vec!["IŞIK".parse().unwrap()]), "known issue G955");
+    fn a_turkish_name_matches_its_capitals_and_no_other_name() {
+        for (one, other, due) in [
+            ("Işık", "IŞIK", true),
+            ("ışık", "Işık", true),
+            ("itfaiye", "İTFAİYE", true),
+            ("itfaiye fire", "I\u{307}TFAİYE FIRE", true),
+            ("İzmir", "i\u{307}zmir", true),
+            ("kır", "KIR", true),
+            ("Kır", "Kir", false),
+            ("Sıla", "Sila", false),
+            ("kır", "KİR", false),
+            ("KIR", "KİR", false),
+            ("Ísak", "ısak", false),
+        ] {
+            for (given, asked) in [(one, other), (other, one)] {
+                let still = Entity::still(Kind::Person, AgencyId(0), Point::default());
+                let named =
+                    |name: &str| Entity { attributes: name.as_bytes().into(), ..still.clone() };
+                let is_named = admits(&named(given), |f| f.names = vec![asked.parse().unwrap()]);
+                let has =
+                    admits(&named(&format!("Ekip {given} 7")), |f| f.search = asked.parse().ok());
+                assert_eq!([is_named, has], [due; 2], "{asked} for {given}");
+            }
+        }
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Which shapes a request means.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
-use baton_client::folded;
+use baton_client::is_same_text;
 use baton_protocol::{RegionId, World};
 use baton_shapes::{Atlas, Choice, Drawn};
 
@@ -29,19 +29,16 @@ pub fn chosen(
     missing: &[RegionId],
 ) -> Result<Vec<Arc<Drawn>>> {
     let shapes = atlas.choose(choice);
-    let mut bearers = BTreeMap::<_, Vec<_>>::new();
-    for drawn in shapes.iter().filter(|_| !choice.names.is_empty()) {
-        let owner = outgoing::agency_name(world, drawn.agency);
-        bearers.entry(folded(&drawn.shape.name)).or_default().push(owner);
-    }
     for name in choice.names.iter().map(|name| &**name) {
-        let owners = bearers.get(&folded(name)).map_or(&[][..], Vec::as_slice);
+        let bearers = shapes.iter().filter(|drawn| is_same_text(&drawn.shape.name, name));
+        let owners = BTreeSet::from_iter(bearers.map(|drawn| drawn.agency));
         if owners.is_empty() && !missing.is_empty() {
             return Err(baton_client::Error::TimedOut(missing.into()).into());
         } else if owners.is_empty() {
             return Err(Code::NotFound.because(format!("shape: none of these is named {name:?}")));
         } else if owners.len() > 1 && choice.agencies.is_empty() {
-            let owners = owners.join(" and ");
+            let owners = owners.into_iter().map(|it| outgoing::agency_name(world, it));
+            let owners = Vec::from_iter(owners).join(" and ");
             let problem = format!("shape: {owners} each have one named {name:?}: say whose");
             return Err(Error::invalid(problem));
         }

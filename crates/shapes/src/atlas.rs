@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_client::folded;
+use baton_client::{folded, is_same_text};
 use baton_protocol::{
     AgencyId, Layer, Name, Rect, RegionId, ShapeKey, ShapeRecord, Shapes, Term, Tick, World,
 };
@@ -114,12 +114,12 @@ impl Atlas {
 
     /// In order of agency and name.
     pub fn choose(&self, choice: &Choice) -> Vec<Arc<Drawn>> {
-        let names = BTreeSet::from_iter(choice.names.iter().map(|it| folded(it)));
-        let classes = BTreeSet::from_iter(choice.classes.iter().map(|it| folded(it)));
+        let Choice { names, classes, .. } = choice;
         let is_chosen = |drawn: &&Arc<Drawn>| {
             let class = drawn.shape.class.as_ref();
-            (names.is_empty() || names.contains(&drawn.folded_name))
-                && (classes.is_empty() || class.is_some_and(|it| classes.contains(&folded(it))))
+            (names.is_empty() || names.iter().any(|it| is_same_text(it, &drawn.shape.name)))
+                && (classes.is_empty()
+                    || class.is_some_and(|class| classes.iter().any(|it| is_same_text(it, class))))
         };
         let layers = self.0.iter().filter(|(agency, _)| choice.takes(**agency));
         let all = layers.flat_map(|(_, layer)| layer.by_key.values().flatten());
