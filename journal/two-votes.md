@@ -52,8 +52,15 @@ All ten cases went on and took a command. Three of them came back from an outage
 | two votes, three rounds | 1.2 million | sound |
 | lone locks, two or three rounds | up to 3.7 million | sound |
 | lone locks, a spoilt disk | up to 3.8 million | no fork. It halts in 5 or 6 steps if the leader lies, which is K41 |
+| lone locks, a restart that loses the leader's proposal, or a trusted disk | | sound |
 
-Each of 13 flaws gives a counter-example. All of it takes 12 s on four cores. It has one height and no clock, and its progress is a lap of calm rounds without timers.
+As first written it was weaker than the model that it replaced, which only a later reading showed. It lacked a lying follower over three rounds, the unsynced proposal, a trusted disk and proposing ahead. Those are back, each with the old model's flaw.
+The old model's retired key did nothing unless its flaw was set, so that case is a script instead, with a planted bug. So is dissent that is heard after a leap to round 41. A pause's levelling is not modelled, since a lone lock is no longer a frontier.
+
+**Bets.** In an edition of format 11 the model's leader may propose a batch that has no certificate. That is sound with every mishap. It takes in an unproven batch if the edition is older, or if two prevotes vouch, and halts if later rounds bet.
+`lab/spec/src/notices.rs` asks the other question, whether the neighbour's liar can make a bet lose. It cannot, and each of eight conditions has a counter-example of 7 to 15 steps. Time is only an order there: it assumes that honest messages beat the timeouts once the bet is made.
+
+Each flaw gives a counter-example. It has one height and no clock, and its progress is a lap of calm rounds without timers.
 
 ## Tests that were changed or removed
 

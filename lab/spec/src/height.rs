@@ -2,7 +2,10 @@
 //!
 //! One block consumes a neighbour's batch, which may be certified at any moment, or never. The liar signs
 //! everything, so it has no state. Any timeout may run out at any moment. Once in a run, an honest seat may
-//! be wiped, or come back doubtful with any prefix of its log.
+//! suffer a [`Mishap`].
+//!
+//! In an edition of format 11 the leader may *bet*: it proposes the batch in round 0 before it is certified.
+//! Notices are no part of this model, since all of them may be lies. [`crate::notices`] asks when a bet wins.
 //!
 //! A height may have begun under format 10, whose seats could take *lone locks* in round 0. Those seats may
 //! then follow that format's rules or today's at every step, which covers an upgrade at any moment. Only
@@ -18,6 +21,8 @@ pub const AGREEMENT: &str = "at most one block has a certificate";
 pub const PROVEN: &str = "no block with a certificate consumes a batch that has none";
 pub const GOES_ON: &str = "calm rounds would end the height, even if the batch's proof is lost";
 pub const CONSUMED: &str = "the block that consumes the batch is certified";
+pub const BET_LOST: &str =
+    "the leader has bet on a batch that has no certificate, and another block has one";
 pub const OUTVOTED: &str = "a block is certified against a lock";
 
 const SEATS: usize = 4;
@@ -37,7 +42,7 @@ pub enum Value {
 #[derive(Clone, Copy, Debug)]
 pub struct Height {
     pub rounds: usize,
-    pub liar: usize,
+    pub liar: Option<usize>,
     pub mishap: Option<Mishap>,
     pub began_in_format10: bool,
     pub flaw: Option<Flaw>,
@@ -45,8 +50,13 @@ pub struct Height {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
+    /// It loses only what is not synced, which is the leader's proposal.
+    Restart,
+    /// It comes back doubtful, with any prefix of its log.
     Doubtful,
     Wiped,
+    /// It and the last seat lose their disks, and its operator has it vote all the same.
+    Trusted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +74,14 @@ pub enum Flaw {
     DoubtfulLeaderProposes,
     OnePrecommitVouches,
     TwoSeatsDoNotVouch,
+    ProposesAfterRestart,
+    TrustedLeaderProposes,
+    /// A wiped leader allows for the height that was open, and not for one that it had proposed ahead.
+    OverlooksProposingAhead,
+    BetsInAnOldEdition,
+    LaterRoundsBet,
+    /// The leader prevotes its bet, and f+1 prevotes stand for a proof.
+    TwoPrevotesVouchForABet,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -134,7 +152,7 @@ impl Height {
     }
 
     fn honest(&self) -> impl Iterator<Item = usize> {
-        (0..SEATS).filter(|seat| *seat != self.liar)
+        (0..SEATS).filter(|seat| Some(*seat) != self.liar)
     }
 
     /// The searches with a doubtful disk are the largest, and do with two.
@@ -149,8 +167,10 @@ impl Height {
 
     fn has_quorum(&self, state: &State, round: usize, step: usize, value: Value) -> bool {
         let votes = state.votes[round][step];
-        let sure = self.honest().filter(|seat| votes[*seat].has_surely(value)).count();
-        self.is_quorum(sure + 1, self.honest().filter(|seat| votes[*seat].has(value)).count() + 1)
+        let count = |has: fn(Signed, Value) -> bool| {
+            (0..SEATS).filter(|seat| Some(*seat) == self.liar || has(votes[*seat], value)).count()
+        };
+        self.is_quorum(count(Signed::has_surely), count(Signed::has))
     }
 
     fn is_certified(&self, state: &State, value: Value) -> bool {
@@ -162,7 +182,7 @@ impl Height {
     }
 
     fn is_proposed(&self, state: &State, round: usize, value: Value) -> bool {
-        round == self.liar || state.proposals[round].has(value)
+        Some(round) == self.liar || state.proposals[round].has(value)
     }
 
     /// The liar is one of the two seats that L2 asks for, and that format 10 did.
@@ -178,6 +198,11 @@ impl Height {
             || state.is_batch_certified
             || self.has(Flaw::InputsAreNotChecked)
             || self.is_vouched_for(state, round, value)
+            || (self.has(Flaw::TwoPrevotesVouchForABet) && state.proposals[0].has(value))
+    }
+
+    fn may_bet(&self, round: usize) -> bool {
+        round == 0 && (!self.began_in_format10 || self.has(Flaw::BetsInAnOldEdition))
     }
 
     /// L3, or format 10's rule, which went by the prevotes of round 0.
@@ -189,7 +214,8 @@ impl Height {
         };
         let dissents_in = |seat: usize, round: usize| {
             let prevotes = state.votes[round][PREVOTE][seat];
-            seat == self.liar || rivals().chain([Value::NoBlock]).any(|it| counts(prevotes, it))
+            Some(seat) == self.liar
+                || rivals().chain([Value::NoBlock]).any(|it| counts(prevotes, it))
         };
         let all_dissent_in = |rounds: Range<usize>| {
             let mut others = (1..SEATS).filter(|seat| *seat != holder);
@@ -240,6 +266,34 @@ impl Height {
             && !self.has(Flaw::DoubtfulLeaderProposes);
         seat < self.rounds && it.place() <= 2 * seat && !it.has_proposed && !is_banned
     }
+
+    fn spoil(&self, state: &mut State, seat: usize, steps_kept: usize) -> Option<()> {
+        let has_begun = state.votes != State::default().votes;
+        let is_overlooked = self.has(Flaw::OverlooksProposingAhead) && !has_begun;
+        let it = &mut state.seats[seat];
+        it.log.as_flattened_mut()[steps_kept..].fill(None);
+        it.is_lone &= steps_kept >= 2;
+        // Only the proposal of round 0 is sent before it is synced. A leader assumes that it has made one.
+        match self.mishap? {
+            Mishap::Restart if seat == LEADER => {
+                it.has_proposed = !self.has(Flaw::ProposesAfterRestart)
+            }
+            Mishap::Restart => {}
+            Mishap::Doubtful => {
+                it.has_proposed &= steps_kept > 2 * seat;
+                it.is_doubtful = true;
+            }
+            Mishap::Wiped => (it.is_wiped, it.has_proposed) = (!is_overlooked, false),
+            Mishap::Trusted if seat == SEATS - 1 => return None,
+            Mishap::Trusted => {
+                it.has_proposed =
+                    seat == LEADER && !is_overlooked && !self.has(Flaw::TrustedLeaderProposes);
+                state.seats[SEATS - 1] = Seat { is_wiped: true, ..Seat::default() };
+            }
+        }
+        state.is_spoilt = true;
+        Some(())
+    }
 }
 
 impl Model for Height {
@@ -254,7 +308,9 @@ impl Model for Height {
         steps.extend((!state.is_batch_certified).then_some(Step::CertifyBatch));
         for seat in self.honest().filter(|seat| !state.seats[*seat].is_wiped) {
             if self.may_propose(state, seat) {
-                let values = self.blocks().filter(|value| self.has_inputs(state, seat, *value));
+                let values = self
+                    .blocks()
+                    .filter(|value| self.may_bet(seat) || self.has_inputs(state, seat, *value));
                 steps.extend(values.map(|value| Step::Propose { seat, value }));
             }
             let reached = state.seats[seat].place();
@@ -265,8 +321,12 @@ impl Model for Height {
                 steps.extend(values.map(|value| Step::Vote { seat, round, step, value }));
             }
             if let Some(mishap) = self.mishap.filter(|_| !state.is_spoilt) {
-                let most = if mishap == Mishap::Wiped { 0 } else { reached };
-                steps.extend((0..=most).map(|steps_kept| Step::Spoil { seat, steps_kept }));
+                let kept = match mishap {
+                    Mishap::Restart => reached..=reached,
+                    Mishap::Doubtful => 0..=reached,
+                    Mishap::Wiped | Mishap::Trusted => 0..=0,
+                };
+                steps.extend(kept.map(|steps_kept| Step::Spoil { seat, steps_kept }));
             }
         }
     }
@@ -287,14 +347,7 @@ impl Model for Height {
                     && it.log[0][PREVOTE] == Some(value);
                 next.votes[round][step][seat].add(value, it.is_doubtful);
             }
-            Step::Spoil { seat, steps_kept } => {
-                let it = &mut next.seats[seat];
-                it.log.as_flattened_mut()[steps_kept..].fill(None);
-                it.is_lone &= steps_kept >= 2;
-                it.has_proposed &= steps_kept > 2 * seat;
-                it.is_doubtful = self.mishap == Some(Mishap::Doubtful);
-                (it.is_wiped, next.is_spoilt) = (!it.is_doubtful, true);
-            }
+            Step::Spoil { seat, steps_kept } => self.spoil(&mut next, seat, steps_kept)?,
         }
         Some(next)
     }
@@ -310,6 +363,11 @@ impl Model for Height {
             Property::<Self>::always(GOES_ON, calm::ends_the_height),
             Property::<Self>::sometimes(CONSUMED, |model, state| {
                 model.is_certified(state, Value::Consuming)
+            }),
+            Property::<Self>::sometimes(BET_LOST, |model, state| {
+                state.proposals[LEADER].has(Value::Consuming)
+                    && !state.is_batch_certified
+                    && model.is_certified(state, Value::Plain)
             }),
             Property::<Self>::sometimes(OUTVOTED, |model, state| {
                 let first_locks = state.seats.iter().filter_map(|seat| seat.log[0][PRECOMMIT]);

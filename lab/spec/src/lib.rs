@@ -13,6 +13,7 @@ pub mod final_pause;
 pub mod handoff;
 pub mod height;
 pub mod late_init;
+pub mod notices;
 pub mod old_disk;
 pub mod recorders;
 pub mod rejoin;

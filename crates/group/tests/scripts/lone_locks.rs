@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_protocol::testing::Fixture;
+use baton_protocol::{Format, testing::Fixture};
 
 use crate::harness::*;
 
@@ -124,6 +124,40 @@ fn neither_the_leaders_prevote_nor_its_block_of_another_height_shows_that_it_has
     story.cast(&[A], prevote(2, &other));
     story.cast(&[B, C], prevote(1, &rival));
     assert!(!accepts(&mut story, proposal(5, &other), &other));
+}
+
+#[test]
+fn a_proposal_from_the_leaders_seat_in_another_edition_does_not_show_that_it_has_lied() {
+    for (edition, ends) in [(EditionId::FIRST, true), (EditionId(1), false)] {
+        let mut fixture = fixture_of(Format(10), 1);
+        let amendment = fixture.replacement(A, 50);
+        let enacted = fixture.enact(fixture.bill(amendment, &[0, 1, 2]));
+        let mut story = Story::new(Box::leak(Box::new(fixture)));
+        let (block, other) = (story.first_block(A), story.first_block(B));
+        let rival = story.branch(HOME).draft(A, idle_for(2));
+        lock_alone(&mut story, D, &block);
+        story.restart(D);
+        story[D].verifier.learn(enacted).unwrap();
+        let framing = story.sign(A, Vote { edition, ..proposal(0, &rival) });
+        story[D].verifier.vote(&framing).expect("it is well signed");
+        story.say(B, Message::Vote(framing)).unwrap();
+        story.cast(&[B, C], prevote(1, &rival));
+        leap(&mut story, 5, &other);
+        assert_eq!(accepts(&mut story, proposal(5, &other), &other), ends);
+    }
+}
+
+#[test]
+fn dissent_ends_a_lone_lock_also_when_it_is_heard_after_its_round_was_forgotten() {
+    for (dissenters, ends) in [(&[B, C][..], true), (&[B], false)] {
+        for round in [1, 40] {
+            let (mut story, [_, rival, other]) = locked_alone();
+            leap(&mut story, 41, &other);
+            story.cast(&[A], proposal(0, &rival));
+            story.cast(dissenters, prevote(round, &rival));
+            assert_eq!(accepts(&mut story, proposal(41, &other), &other), ends, "{round}");
+        }
+    }
 }
 
 #[test]

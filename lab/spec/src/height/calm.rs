@@ -1,7 +1,7 @@
 //! Whether a height would end if all messages were timely from now on. The neighbour is silent for good,
 //! and its batch's proof is lost. The liar is silent too, or, if a disk was spoilt, it has been mended.
 
-use super::{Flaw, Height, LEADER, SEATS, State, Value};
+use super::{Flaw, Height, LEADER, Mishap, SEATS, State, Value};
 
 /// A seat that takes part.
 #[derive(Clone, Copy)]
@@ -14,8 +14,9 @@ struct Voter {
 }
 
 pub(super) fn ends_the_height(model: &Height, state: &State) -> bool {
+    let is_mended = state.is_spoilt && model.mishap != Some(Mishap::Restart);
     let takes_part =
-        |seat: &usize| !state.seats[*seat].is_wiped && (*seat != model.liar || state.is_spoilt);
+        |seat: &usize| !state.seats[*seat].is_wiped && (Some(*seat) != model.liar || is_mended);
     let seats = || (0..SEATS).filter(takes_part).map(|seat| (seat, state.seats[seat]));
     let mut voters = Vec::from_iter(seats().map(|(seat, it)| Voter {
         seat,
@@ -51,8 +52,10 @@ fn binding(model: &Height, voters: &[Voter], holder: &Voter) -> Option<Value> {
 /// Returns whether the round has a polka.
 fn play_round(model: &Height, voters: &mut [Voter], proposer: usize) -> bool {
     let own = binding(model, voters, &voters[proposer]);
-    let value = own.filter(|_| !model.has(Flaw::LoneLockIsNotProposed)).unwrap_or(Value::NoBlock);
-    let is_unproven = value == Value::Consuming && model.has(Flaw::TwoSeatsDoNotVouch);
+    let bets = model.has(Flaw::LaterRoundsBet);
+    let fresh = if bets { Value::Consuming } else { Value::NoBlock };
+    let value = own.filter(|_| !model.has(Flaw::LoneLockIsNotProposed)).unwrap_or(fresh);
+    let is_unproven = value == Value::Consuming && (bets || model.has(Flaw::TwoSeatsDoNotVouch));
     let accepts = |it: &Voter| binding(model, voters, it).map_or(!is_unproven, |it| it == value);
     let accepting = Vec::from_iter((0..voters.len()).filter(|index| accepts(&voters[*index])));
     accepting.iter().for_each(|index| voters[*index].prevoted[value as usize] = true);

@@ -40,7 +40,7 @@ pub fn fixture(f: u8) -> Fixture {
     fixture_of(FORMAT, f)
 }
 
-fn fixture_of(format: Format, f: u8) -> Fixture {
+pub fn fixture_of(format: Format, f: u8) -> Fixture {
     let size = 3 * u16::from(f) + 1;
     let keys = Vec::from_iter((0..3 * size).map(|n| SecretKey::from_seed([n as u8; 32])));
     let populate = |region, bounds: Rect| {
