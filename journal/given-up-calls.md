@@ -9,8 +9,8 @@ Two locks, a turnstile for each connection and a line for the whole gateway, ord
 ## The rule
 
 1. A call is given up when its caller hangs up, or makes a call with the same id and a higher generation.
-2. From then on it starts no write, and each write that it has started takes effect before any later write that it could undo, or never.
-3. No write takes effect after its call's last tick.
+2. From then on it starts no write, and each write that it has started takes effect before any later write through the same run of a gateway that it could undo, or never.
+3. A write takes effect only from its call's first tick to its last, so a call through any other is safe if its first tick follows that last one.
 
 Each call has one lock, under which it either starts a write or is given up. Calls do not wait for each other.
 
@@ -37,6 +37,23 @@ So a connection's writes are polled by its own task, in the order in which its f
 **The last tick** caps `valid_until` of a command, and of each bulletin that has one of the call's rows. So the regions enforce it, whatever the gateway's clock says.
 
 **A wrong guess.** A row that was given up used to be sent all the same while an older row of its key still had a caller, since it was the newest. So a removal could still undo a later command. Such a row is now dropped, and the older one is sent.
+
+## Another gateway, or a restarted one
+
+The order was kept by one gateway in memory, so it did not hold through another ([G1234](bugs/G1234-a-restarted-gateway-forgets-given-up-calls.md)). Only regions outlive a gateway, and they already enforce a write's ticks. These options were reasoned, and the last was built.
+
+- *Regions refuse a write that is older than the entity's newest.* No caller would wait, or need a header. But every entity would carry a date across borders, and of two live callers the more distant would be refused again and again.
+- *Wait for the last tick as it was.* That is five minutes in which a feed sends nothing, after each restart of its gateway.
+- *A successor waits for its predecessor's lists,* which live 100 ticks. But nobody can tell a dead gateway from a frozen one, which signs again when it wakes. That is the case that the first test stages.
+- *The last tick follows a timeout.* A load may rightly wait its turn for minutes, so no timeout is both short and long enough.
+- *A lease.* Chosen. The last tick is 15 s off, and the caller prolongs it every second with a header of its own, since callers may share one id among calls with different last ticks. A copy that expires after its command was prolonged is sent again.
+
+Python remembers the greatest last tick in doubt for each run, and gives a call through any other run a first tick after that. Each call names the run that greeted it, or a restart between the two would leave the doubt under the wrong name.
+`baton send` has no successor to tell, so before it exits with 3 it stops signing and waits until its last list has expired, which is at most five seconds.
+
+**What it costs.** Python's `unknown` commands stay in force for 15 s and no longer five minutes, and a call expires if its program or gateway is frozen for that long. A proxy that spreads one caller's calls over several gateways is refused. Each call starts a thread.
+
+**What is left** is in [the limits](../docs/limits.md#calls-that-are-given-up): a caller that is killed tells nobody its last tick. `a_session_has_signed_nothing_until_a_server_may_have_its_command` now asks `signed_until`, and is otherwise unchanged.
 
 ## One queue for an entity
 

@@ -24,7 +24,6 @@ open at format 10.
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
-- [G1234](G1234-a-restarted-gateway-forgets-given-up-calls.md): A write that was given up can undo one that goes through a restarted gateway
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
@@ -485,6 +484,7 @@ open at format 10.
 - [G1231](G1231-a-new-connection-forgot-what-was-given-up.md): A new Python connection forgot the calls that were given up
 - [G1232](G1232-one-callers-last-tick-held-up-the-rest.md): One caller's last tick held up the other callers' rows
 - [G1233](G1233-a-given-up-retirement-undid-a-boarding.md): A retirement that was given up undid a later boarding
+- [G1234](G1234-a-restarted-gateway-forgets-given-up-calls.md): A write that was given up can undo one that goes through a restarted gateway
 - [G1320](G1320-rings-that-cross-themselves-gave-wrong-counts.md): Rings that cross or touch themselves gave wrong counts
 - [G1321](G1321-a-long-file-held-up-other-commands.md): A long file held up its gateway's other commands
 - [G1322](G1322-a-crs-in-a-geometry-was-ignored.md): A coordinate system in a shape's geometry was ignored

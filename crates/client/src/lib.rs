@@ -64,7 +64,7 @@ mod tuning;
 mod update;
 mod verdicts;
 
-pub use client::{Blocks, Client, Fate, Found, Handoff, Patience, Reply, Write, fetch_admission};
+pub use client::{Blocks, Client, Fate, Found, Handoff, Patience, Reply, fetch_admission};
 pub use clock::{ClockError, Time};
 pub use error::{Error, Failure};
 pub use fetch::VerifiedCheckpoint;
@@ -79,6 +79,6 @@ pub use reporting::{KeyHolder, KeyRow, RowFailure, Statement, Tally, Terms};
 pub use session::{KeyFinder, Session};
 pub use spelling::{folded, is_same_text};
 pub use status::{Alarms, GroupReport, GroupStall, Progress};
-pub use ticket::Ticket;
+pub use ticket::{Ticket, Write};
 pub use update::{Answer, Issued, News, Receipt, Unwritten, Update, VerifiedBlock};
 pub use verdicts::Verdicts;

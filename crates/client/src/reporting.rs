@@ -219,6 +219,11 @@ impl Reporter {
         self.batches.cut_short(batch);
     }
 
+    /// Bulletins that have been made keep their last ticks, and are made anew if they expire.
+    pub fn prolong(&mut self, batch: Ticket, last: Tick) {
+        self.batches.prolong(batch, last);
+    }
+
     /// The caller has issued a command to retire this entity.
     pub fn on_retirement(&mut self, command: CommandId, id: EntityId, now: Tick) {
         self.retirements.add(command, id, now);

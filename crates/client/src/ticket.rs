@@ -14,3 +14,10 @@ pub(crate) struct Part {
     pub region: RegionId,
     pub verdicts_for: Option<RegionId>,
 }
+
+/// A command, or a batch of rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Write {
+    Command(baton_protocol::CommandId),
+    Rows(Ticket),
+}

@@ -1,16 +1,19 @@
 //! Whether to begin a request that has passed the guard. One that is refused here has no effect.
 
+use std::time::Duration;
+
 use axum::{
     extract::{Request, State},
+    http::HeaderMap,
     middleware::Next,
     response::Response,
 };
 use baton_client::Time;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{sync::OwnedSemaphorePermit, time::sleep};
 
 use crate::{
     Gateway, Role,
-    calls::CALLER_HEADER,
+    calls::{CALLER_HEADER, LAST_TICK_HEADER, first_tick_in},
     error::{Code, Error, Result},
     gateway::Shared,
     guard::refusal,
@@ -19,23 +22,53 @@ use crate::{
 
 /// A caller may name the world that it means. A branch's gateway has the same tokens as its parent's.
 pub const WORLD_HEADER: &str = "baton-world";
-/// A caller that names itself is told the tick that is due, from which to count its next last tick.
+/// A caller that names itself is told the tick that is due.
 const TICK_HEADER: &str = "baton-tick";
+/// It is also offered a last tick that is this far off. A call through another gateway may have to wait
+/// as long, and a call expires if its caller cannot prolong it for as long.
+const LEASE: Duration = Duration::from_secs(15);
+/// How soon a call that waits for its first tick notices that it has come.
+const GLANCE: Duration = Duration::from_millis(20);
 
 pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Response {
     let Some(role) = request.extensions().get().copied() else { return next.run(request).await };
-    match check(&gateway, role, &request) {
+    let admitted = match check(&gateway, role, &request) {
+        Ok(in_hand) => await_first_tick(&gateway, request.headers()).await.map(|()| in_hand),
+        Err(error) => Err(error),
+    };
+    match admitted {
         Ok(_in_hand) if request.headers().contains_key(CALLER_HEADER) => {
-            with_tick(&gateway, next.run(request).await)
+            with_ticks(&gateway, next.run(request).await)
         }
         Ok(_in_hand) => next.run(request).await,
         Err(error) => refusal(&request, error),
     }
 }
 
-fn with_tick(gateway: &Gateway, mut response: Response) -> Response {
-    if let Some(time) = gateway.client().ok().map(|it| it.time()).filter(Time::is_confirmed) {
+/// Returns once that tick is the next, or the clock stands still, for which writes are refused anyway.
+async fn await_first_tick(gateway: &Gateway, headers: &HeaderMap) -> Result<()> {
+    let Some(first) = first_tick_in(headers)? else { return Ok(()) };
+    loop {
+        let mut time = gateway.client()?.time();
+        if !time.is_confirmed() {
+            time = gateway.confirmed_time(&Vec::from_iter(gateway.world().region_ids())).await?;
+        }
+        if first <= time.tick.next() || time.check_running().is_err() {
+            return Ok(());
+        }
+        gateway.stopping.run_until_cancelled(sleep(GLANCE)).await.ok_or_else(Error::stopping)?;
+    }
+}
+
+fn with_ticks(gateway: &Gateway, mut response: Response) -> Response {
+    let Ok(client) = gateway.client() else { return response };
+    if let Some(time) = Some(client.time()).filter(Time::is_confirmed) {
+        // Counted in ticks, so that a pause takes none of it away.
+        let speed = client.schedule().speed_at(time.tick.next()).as_f64();
+        let lease = LEASE.as_secs_f64() * speed * f64::from(gateway.world().tick_hz());
+        let last = time.tick.next().plus(lease.ceil() as u32);
         response.headers_mut().insert(TICK_HEADER, time.tick.0.into());
+        response.headers_mut().insert(LAST_TICK_HEADER, last.0.into());
     }
     response
 }
@@ -52,12 +85,15 @@ fn check(gateway: &Gateway, role: Role, request: &Request) -> Result<OwnedSemaph
     if let Some(Access::Needs(Role::Command | Role::Control)) = request.extensions().get() {
         gateway.client()?;
     }
+    if role.require(Role::Command).is_ok() {
+        gateway.calls.prolong(request.headers())?;
+    }
     gateway.requests[role as usize].take_now()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{iter, time::Duration};
+    use std::iter;
 
     use super::*;
     use crate::commands::tests::client;

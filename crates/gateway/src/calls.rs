@@ -3,31 +3,34 @@
 //! 1. A call is *given up* when its caller hangs up, or makes a call with the same id and a higher
 //!    generation.
 //! 2. From then on it starts no write, and each write that it has started takes effect before any later
-//!    write that it could undo, or never.
-//! 3. No write takes effect after its call's last tick.
+//!    write through the same run of a gateway that it could undo, or never.
+//! 3. A write takes effect only from its call's first tick to its last, so a call through any other is
+//!    safe if its first tick follows that last one.
 //!
-//! This module sees to the first rule, and tells the client, which keeps the order.
+//! This module sees to the first rule, and tells the client, which keeps the order. Regions keep the third.
 
-mod generations;
+mod maxima;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    ops::Deref,
+    ops::{Deref, RangeInclusive},
     str::FromStr,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use axum::http::HeaderMap;
-use baton_client::{Client, Write};
+use baton_client::{Client, Terms, Write};
 use baton_protocol::Tick;
-use generations::Generations;
+use maxima::Maxima;
 
 use crate::error::{Code, Error, Result};
 
 pub const CALLER_HEADER: &str = "baton-caller";
 const GENERATION_HEADER: &str = "baton-generation";
-const LAST_TICK_HEADER: &str = "baton-last-tick";
+const FIRST_TICK_HEADER: &str = "baton-first-tick";
+pub const LAST_TICK_HEADER: &str = "baton-last-tick";
+const PROLONG_HEADER: &str = "baton-prolong";
 const CALLER_BYTES_MAX: usize = 64;
 
 /// The calls that name their callers.
@@ -36,7 +39,9 @@ pub struct Calls(Mutex<Named>);
 
 #[derive(Default)]
 struct Named {
-    generations: Generations,
+    generations: Maxima,
+    /// Last ticks, for requests that a prolongation has overtaken.
+    prolonged: Maxima,
     open: BTreeMap<Name, Arc<Call>>,
     begun: u64,
 }
@@ -47,9 +52,31 @@ type Name = (Arc<str>, u64, u64);
 /// One request that writes, or one stream of them.
 pub struct Call {
     client: Arc<Client>,
-    pub last_tick: Tick,
-    /// Those that have yet to end. It is `None` once the call has been given up.
-    writes: Mutex<Option<BTreeSet<Write>>>,
+    /// It is `None` once the call has been given up.
+    live: Mutex<Option<Live>>,
+}
+
+struct Live {
+    ticks: Ticks,
+    /// Those that have yet to end.
+    writes: BTreeSet<Write>,
+}
+
+/// The ticks in which a call's writes may take effect.
+#[derive(Clone, Copy)]
+pub struct Ticks {
+    first: Tick,
+    last: Tick,
+}
+
+impl Ticks {
+    pub fn range(self) -> RangeInclusive<Tick> {
+        self.first..=self.last
+    }
+
+    pub fn bound(self, terms: Terms) -> Terms {
+        Terms { first_tick: self.first, last_tick: self.last, ..terms }
+    }
 }
 
 /// A call whose caller waits for it. A hang-up drops this, and that gives the call up.
@@ -61,8 +88,10 @@ pub struct OpenCall {
 impl Calls {
     /// Returns once the caller's calls of lower generations have been given up.
     pub fn begin(self: &Arc<Self>, client: Arc<Client>, headers: &HeaderMap) -> Result<OpenCall> {
-        let last_tick = header(headers, LAST_TICK_HEADER, "a tick")?.map_or(Tick::NEVER, Tick);
-        let call = Arc::new(Call { client, last_tick, writes: Mutex::new(Some(BTreeSet::new())) });
+        let first = first_tick_in(headers)?.unwrap_or_default();
+        let last = tick_in(headers, LAST_TICK_HEADER)?.unwrap_or(Tick::NEVER);
+        let live = Live { ticks: Ticks { first, last }, writes: BTreeSet::new() };
+        let call = Arc::new(Call { client, live: Mutex::new(Some(live)) });
         let Some((caller, generation)) = caller_in(headers)? else {
             return Ok(OpenCall { call, named: None });
         };
@@ -74,10 +103,23 @@ impl Calls {
         }
         let older = (caller.clone(), 0, 0)..(caller.clone(), generation, 0);
         named.open.extract_if(older, |_, _| true).for_each(|(_, call)| call.give_up());
+        call.prolong(Tick(named.prolonged.raise(&caller, 0) as u32));
         named.begun += 1;
         let name = (caller, generation, named.begun);
         named.open.insert(name.clone(), call.clone());
         Ok(OpenCall { call, named: Some((self.clone(), name)) })
+    }
+
+    /// Gives a caller's calls the later last tick that these headers ask for, if they do.
+    pub fn prolong(&self, headers: &HeaderMap) -> Result<()> {
+        let Some(last) = tick_in(headers, PROLONG_HEADER)? else { return Ok(()) };
+        let nameless = || Error::invalid(format!("{PROLONG_HEADER}: give {CALLER_HEADER} too"));
+        let (caller, _) = caller_in(headers)?.ok_or_else(nameless)?;
+        let mut named = lock(&self.0);
+        named.prolonged.raise(&caller, last.0.into());
+        let its = (caller.clone(), 0, 0)..=(caller, u64::MAX, u64::MAX);
+        named.open.range(its).for_each(|(_, call)| call.prolong(last));
+        Ok(())
     }
 }
 
@@ -86,24 +128,31 @@ impl Call {
     /// meanwhile, so the client hears of the write before it hears of any from a later call.
     pub fn start<T>(
         &self,
-        start: impl FnOnce(&Client) -> Result<(Write, T), baton_client::Error>,
+        start: impl FnOnce(&Client, Ticks) -> Result<(Write, T), baton_client::Error>,
     ) -> Result<(Write, T)> {
-        let mut writes = lock(&self.writes);
-        let writes =
-            writes.as_mut().ok_or_else(|| Code::Expired.because("its caller has given it up"))?;
-        Ok(start(&self.client).inspect(|(write, _)| _ = writes.insert(*write))?)
+        let mut live = lock(&self.live);
+        let Live { ticks, writes } =
+            live.as_mut().ok_or_else(|| Code::Expired.because("its caller has given it up"))?;
+        Ok(start(&self.client, *ticks).inspect(|(write, _)| _ = writes.insert(*write))?)
     }
 
     /// A stream may go on for a week, so it keeps no write that has ended.
     pub fn on_ended(&self, write: Write) {
-        lock(&self.writes).iter_mut().for_each(|writes| _ = writes.remove(&write));
+        lock(&self.live).iter_mut().for_each(|live| _ = live.writes.remove(&write));
+    }
+
+    fn prolong(&self, last: Tick) {
+        if let Some(live) = lock(&self.live).as_mut().filter(|it| it.ticks.last < last) {
+            live.ticks.last = last;
+            self.client.prolong(live.writes.iter().copied(), last);
+        }
     }
 
     fn give_up(&self) {
         // The lock is held, so that one who finds the call given up knows that the client has been told.
-        let mut writes = lock(&self.writes);
-        if let Some(open) = mem::take(&mut *writes).filter(|it| !it.is_empty()) {
-            self.client.give_up(open);
+        let mut live = lock(&self.live);
+        if let Some(open) = mem::take(&mut *live).filter(|it| !it.writes.is_empty()) {
+            self.client.give_up(open.writes);
         }
     }
 }
@@ -123,6 +172,14 @@ impl Drop for OpenCall {
             lock(&calls.0).open.remove(name);
         }
     }
+}
+
+pub fn first_tick_in(headers: &HeaderMap) -> Result<Option<Tick>> {
+    tick_in(headers, FIRST_TICK_HEADER)
+}
+
+fn tick_in(headers: &HeaderMap, name: &str) -> Result<Option<Tick>> {
+    Ok(header(headers, name, "a tick")?.map(Tick))
 }
 
 fn caller_in(headers: &HeaderMap) -> Result<Option<(Arc<str>, u64)>> {

@@ -34,7 +34,7 @@ impl Gateway {
         drop(share);
         let (reply, places, mut failures) = blocking(move || {
             let Rows { rows, tolerance_mm } = table.rows(gateway.world(), terms.called)?;
-            let terms = Terms { tolerance_mm, last_tick: call.last_tick, ..terms };
+            let terms = Terms { tolerance_mm, ..terms };
             let (mut good, mut places, mut failures) =
                 (Vec::with_capacity(rows.len()), Vec::new(), Failures::default());
             for (place, row) in (0..).zip(rows) {
@@ -46,8 +46,10 @@ impl Gateway {
                     Err(why) => failures.add(place, why),
                 }
             }
-            let (write, reply) = call.start(|client| {
-                client.report_on(good, terms).map(|(batch, reply)| (Write::Rows(batch), reply))
+            let (write, reply) = call.start(|client, ticks| {
+                client
+                    .report_on(good, ticks.bound(terms))
+                    .map(|(batch, reply)| (Write::Rows(batch), reply))
             })?;
             // The rows keep their memory until they end, even if their caller hangs up.
             let reply = tokio::spawn(async move {

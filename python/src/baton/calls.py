@@ -1,68 +1,123 @@
 """What a call that writes tells the gateway, so that it undoes no later one once it is given up.
 
 Each call is a caller of its own, with a random id and generation 0. So threads and forks share no
-counter, and one thread's Ctrl-C gives up no other's call. A call that ends without its answer is
-fenced: before the next write leaves, an empty call with that id and generation 1 must be answered.
-That holds for all of a process's connections to one address, since a program that has given a call
-up often connects again.
+counter, and one thread's Ctrl-C gives up no other's call. A greeting tells it which run of a
+gateway it goes through, and offers a last tick some seconds off, which it prolongs while it waits.
+
+A call that leaves a write in doubt is remembered for all of the process's connections to that
+agency's gateways. Before the next write through the same run, it is fenced: an empty call with its
+id and generation 1 must be answered. A write through any other run waits for its last tick to pass.
 """
 
 import secrets
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .errors import Metadata
 
-TICK_HEADER = "baton-tick"
-# How long a gateway keeps a command in force.
-LIFE_TICKS = 6_000
-# A long call gets another life for each so many commands or rows, since they wait their turn.
-WRITES_PER_LIFE = 10_000
-TICK_MAX = (1 << 32) - 1
+RUN_HEADER = "baton-run"
+FIRST_TICK_HEADER = "baton-first-tick"
+LAST_TICK_HEADER = "baton-last-tick"
+PROLONG_EVERY_S = 1
 
 Greeting = Callable[[Metadata], Metadata]
 """Makes a call that writes nothing with these headers, and returns the headers of its answer."""
 
 
-@dataclass
 class Call:
-    headers: Metadata
-    is_answered: bool = False
-    """Set it once the gateway has answered all of the call. Otherwise it counts as given up."""
+    def __init__(self, headers: Metadata, last_tick: int) -> None:
+        self._headers, self._last_tick = headers, last_tick
+        self._lock, self._has_ended = threading.Lock(), threading.Event()
+        self.is_answered = False
+        """Set it once the gateway has answered all of the call. Otherwise it counts as given up."""
+        self.has_unknown = False
+        """Set it if one of those answers is `unknown`."""
+
+    @property
+    def headers(self) -> Metadata:
+        return (*self._headers, *_given(LAST_TICK_HEADER, self._last_tick))
+
+    def keep_alive(self, ping: Greeting) -> None:
+        """Prolongs it until it ends. `ping` gives no headers if it fails."""
+        offered = self._last_tick
+        while not self._has_ended.wait(PROLONG_EVERY_S):
+            with self._lock:
+                if self._has_ended.is_set():
+                    return
+                self._last_tick = max(self._last_tick, offered)
+            answer = dict(ping((*self._headers, ("baton-prolong", str(self._last_tick)))))
+            offered = int(answer.get(LAST_TICK_HEADER, 0))
+
+    def end(self) -> int:
+        """Returns its last tick, which then stays as it is."""
+        with self._lock:
+            self._has_ended.set()
+            return self._last_tick
+
+
+@dataclass
+class _Doubts:
+    """What may yet take effect through one run of a gateway."""
+
+    # Only the greatest counts. Threads share this with no lock, which a fork could copy while held.
+    last_ticks: set[int] = field(default_factory=set)
+    # It is emptied before each call, so it never has more than were under way at once.
+    unfenced: set[str] = field(default_factory=set)
+
+    def note(self, last_tick: int) -> None:
+        self.last_ticks.add(last_tick)
+        self.last_ticks.difference_update(sorted(self.last_ticks.copy())[:-1])
 
 
 class Calls:
     def __init__(self) -> None:
-        # It is emptied before each call, so it never has more than were under way at once.
-        self._unfenced: set[str] = set()
+        self._by_run: dict[str, _Doubts] = {}
 
     @contextmanager
-    def begin(self, greet: Greeting, writes: int) -> Iterator[Call]:
+    def begin(self, greet: Greeting, ping: Greeting) -> Iterator[Call]:
         """If a greeting fails, this raises its error, and the call has not begun."""
-        for old in self._unfenced.copy():
-            greet(_naming(old, 1))
-            # Not before, or another thread's write could pass the fence.
-            self._unfenced.discard(old)
         caller = secrets.token_hex(16)
-        call = Call(_naming(caller, 0))
-        # A gateway that does not know the time yet tells no tick.
-        if tick := dict(greet(call.headers)).get(TICK_HEADER):
-            last = int(tick) + LIFE_TICKS * (1 + writes // WRITES_PER_LIFE)
-            call.headers += (("baton-last-tick", str(min(last, TICK_MAX))),)
+        told = dict(greet((*_naming(caller, 0), (FIRST_TICK_HEADER, "0"))))
+        run = told.get(RUN_HEADER, "")
+        doubts, to_run = self._by_run.setdefault(run, _Doubts()), _given(RUN_HEADER, run)
+        for old in doubts.unfenced.copy():
+            greet(_naming(old, 1) + to_run)
+            # Not before, or another thread's write could pass the fence.
+            doubts.unfenced.discard(old)
+        first_tick = self._first_tick(run)
+        headers = (*_naming(caller, 0), *to_run, (FIRST_TICK_HEADER, str(first_tick)))
+        if first_tick > int(told.get("baton-tick", first_tick)):
+            # The gateway answers when that tick has come.
+            told = dict(greet(headers))
+        call = Call(headers, int(told.get(LAST_TICK_HEADER, 0)))
         try:
+            if LAST_TICK_HEADER in told:
+                threading.Thread(target=call.keep_alive, args=[ping], daemon=True).start()
             yield call
         finally:
             if not call.is_answered:
-                self._unfenced.add(caller)
+                doubts.unfenced.add(caller)
+            last_tick = call.end()
+            if call.has_unknown or not call.is_answered:
+                doubts.note(last_tick)
+
+    def _first_tick(self, run: str) -> int:
+        others = (doubts for its, doubts in self._by_run.copy().items() if its != run)
+        return max((last + 1 for it in others for last in it.last_ticks.copy()), default=0)
 
 
-_by_address: dict[str, Calls] = {}
+_by_agency: dict[tuple[str, str | None], Calls] = {}
 
 
-def calls_to(address: str) -> Calls:
-    return _by_address.setdefault(address, Calls())
+def calls_of(world: str, agency: str | None) -> Calls:
+    return _by_agency.setdefault((world, agency), Calls())
 
 
 def _naming(caller: str, generation: int) -> Metadata:
     return (("baton-caller", caller), ("baton-generation", str(generation)))
+
+
+def _given(name: str, value: str | int) -> Metadata:
+    return ((name, str(value)),) if value else ()

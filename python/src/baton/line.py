@@ -3,19 +3,22 @@
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from typing import Any
+from contextlib import AbstractContextManager
+from typing import Any, cast
 
 import grpc
 
-from .calls import calls_to
+from .calls import Call, Calls, Greeting, calls_of
 from .errors import Metadata
 from .v1.command_pb2 import Commands
+from .v1.gateway_pb2 import GetTimeRequest
 from .v1.gateway_pb2_grpc import GatewayStub
 
 WORLD_HEADER = "baton-world"
 # gRPC waits up to a second between tries to connect, and meanwhile fails every call at once.
 RECONNECT_S = 2
 RETRY_S = 0.1
+PING_TIMEOUT_S = 5
 
 
 class Line:
@@ -23,16 +26,30 @@ class Line:
         self._channel, self.stub, self.address = channel, GatewayStub(channel), address
         self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self.metadata: Metadata = self.auth
-        self.calls = calls_to(address)
+        self._calls = Calls()
 
     def close(self) -> None:
         self._channel.close()
 
-    def keep_to(self, world: str) -> None:
+    def keep_to(self, world: str, agency: str | None) -> None:
         """Has a gateway of any other world refuse `metadata`. A branch's has the same tokens."""
         self.metadata = (*self.auth, (WORLD_HEADER, world))
+        self._calls = calls_of(world, agency)
 
-    def greet(self, headers: Metadata) -> Metadata:
+    def begin_call(self, greet: Greeting | None = None) -> AbstractContextManager[Call]:
+        return self._calls.begin(greet or self._greet, self._ping)
+
+    def _ping(self, headers: Metadata) -> Metadata:
+        try:
+            _, call = self.stub.GetTime.with_call(
+                GetTimeRequest(), timeout=PING_TIMEOUT_S, metadata=self.metadata + headers
+            )
+        # A channel that has been closed raises the second.
+        except (grpc.RpcError, ValueError):
+            return ()
+        return cast(Metadata, tuple(call.initial_metadata() or ()))
+
+    def _greet(self, headers: Metadata) -> Metadata:
         """Sends no commands, and returns the headers of the answer."""
         call = self.send_many([], headers)
         try:

@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Set, ValuesView
-from functools import partial
 from typing import Any
 
 import grpc
@@ -11,6 +10,7 @@ from numpy.typing import NDArray
 
 from .entities import encode_kind
 from .errors import (
+    BatonError,
     InvalidError,
     Metadata,
     OutcomeUnknownError,
@@ -76,9 +76,17 @@ def send(line: Line, method: Any, blank: Callable[[], Message], given: Mapping[s
 
     # Parts race, and a key's first row makes its entity.
     is_ordered = any(len(columns.get(name, ())) > 1 for name in OF_A_NEW_ENTITY)
-    with line.calls.begin(greet, len(keys)) as call:
-        send_part = partial(method.future, metadata=line.metadata + call.headers)
-        tally = _send_parts(send_part, parts, keys, is_ordered, line.address)
+    with line.begin_call(greet) as call:
+
+        def send_part(part: Message) -> Any:
+            return method.future(part, metadata=line.metadata + call.headers)
+
+        try:
+            tally = _send_parts(send_part, parts, keys, is_ordered, line.address)
+        except BatonError as error:
+            call.is_answered = not isinstance(error, OutcomeUnknownError)
+            raise
+        call.has_unknown = any(isinstance(it.error, OutcomeUnknownError) for it in tally.failures)
         call.is_answered = True
     return tally
 

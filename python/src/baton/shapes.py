@@ -7,7 +7,7 @@ from typing import Any
 
 import grpc
 
-from .errors import OutcomeUnknownError, encoding, is_gateways_word, plainly
+from .errors import OutcomeUnknownError, encoding, is_gateways_word, plainly, said_with
 from .labels import as_list
 from .line import Line
 from .places import Inside, encode_choice
@@ -87,11 +87,12 @@ class Shapes:
 
     def _revise(self, send: Any, request: wire.DrawRequest | wire.EraseRequest) -> Revision:
         line = self._line
-        with plainly(line.address), line.calls.begin(line.greet, 1) as call:
+        with plainly(line.address), line.begin_call() as call:
             try:
                 answer = send(request, metadata=line.metadata + call.headers)
             except grpc.RpcError as error:
                 if is_gateways_word(error):
+                    call.is_answered = said_with(error, "baton-code") != "unknown"
                     raise
                 raise OutcomeUnknownError(
                     f"the gateway at {line.address} gave no answer, "

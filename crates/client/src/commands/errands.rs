@@ -76,6 +76,13 @@ impl Errands {
         self.news.extend(command.map(|command| News::Redated(Issued { id, command })));
     }
 
+    /// See [`Queue::prolong`].
+    pub fn prolong(&mut self, id: CommandId, last: Tick) {
+        if let Some(errand) = self.queued.get(&id).and_then(|key| self.errands.get_mut(key)) {
+            errand.queue.prolong(id.number, last);
+        }
+    }
+
     pub fn place_of(&self, target: Target, world: &World) -> Place {
         match target {
             Target::Entity(id) => {
@@ -239,7 +246,9 @@ impl Errands {
         let (region, send) = (block.region(), self.agenda.send);
         let Some(&key) = self.queued.get(&id) else { return };
         let Errand { queue, pursuit, .. } = self.stir(key).expect("a command has its queue");
-        let result = match outcome {
+        let is_outlived = outcome == Outcome::Rejected(Rejection::Expired)
+            && queue.has_outlived_copy(id.number, tick);
+        let result = match if is_outlived { Outcome::TryAgain(Obstacle::Busy) } else { outcome } {
             Outcome::TryAgain(Obstacle::Awaited) => {
                 queue.on_awaited(id.number).inspect(|pin| pursuit.on_awaited(*pin, tick));
                 return;

@@ -55,12 +55,13 @@ pub(super) struct Outbox {
     aim: Tick,
     /// The caller has yet to write those lists down. See [`Options::writes_ahead`](crate::Options).
     pub is_held: bool,
-    pub has_signed: bool,
+    /// The last tick that may hold a list which has been signed.
+    pub signed_until: Option<Tick>,
 }
 
 impl Outbox {
     pub fn new(keys: BTreeMap<AgencyId, SecretKey>) -> Self {
-        Self { keys, lists: Vec::new(), aim: Tick(0), is_held: false, has_signed: false }
+        Self { keys, lists: Vec::new(), aim: Tick(0), is_held: false, signed_until: None }
     }
 
     /// The copies for which the lists are held. The end of a wait is no copy.
@@ -127,7 +128,7 @@ impl Outbox {
         for ((agency, _), all) in trees {
             let leaves = Vec::from_iter(all.iter().map(Hashed::hash));
             let seals = Seal::all(&self.keys[&agency], world.id(), self.aim.0.into(), &leaves);
-            self.has_signed = true;
+            self.signed_until = self.signed_until.max(all.iter().map(|it| it.last_tick()).max());
             let pairs = all.into_iter().zip(seals);
             sealed.extend(pairs.map(|(commands, seal)| SignedCommands { commands, seal }));
         }

@@ -36,6 +36,7 @@ struct Batch {
     timeout: Duration,
     came: Moment,
     deadline: Moment,
+    first_tick: Tick,
     last_tick: Tick,
 }
 
@@ -50,7 +51,7 @@ pub(super) struct Batches {
 
 impl Batches {
     pub fn open(&mut self, ticket: Ticket, rows: usize, came: Moment, terms: &Terms) {
-        let Terms { timeout, last_tick, .. } = *terms;
+        let Terms { timeout, first_tick, last_tick, .. } = *terms;
         let (is_open, deadline) = (vec![true; rows], came + timeout);
         let batch = Batch {
             tally: Tally::default(),
@@ -59,6 +60,7 @@ impl Batches {
             timeout,
             came,
             deadline,
+            first_tick,
             last_tick,
         };
         self.last_ticks.insert((last_tick, ticket));
@@ -77,6 +79,21 @@ impl Batches {
 
     pub fn oldest(&self) -> Option<Ticket> {
         self.batches.keys().next().copied()
+    }
+
+    /// The first tick in which the row may take effect.
+    pub fn first_tick(&self, row: RowId) -> Tick {
+        self.batches.get(&row.batch).map_or(Tick(0), |it| it.first_tick)
+    }
+
+    /// Gives a batch a later last tick, unless it has expired.
+    pub fn prolong(&mut self, ticket: Ticket, last: Tick) {
+        if let Some(batch) = self.batches.get_mut(&ticket)
+            && self.last_ticks.remove(&(batch.last_tick, ticket))
+        {
+            batch.last_tick = batch.last_tick.max(last);
+            self.last_ticks.insert((batch.last_tick, ticket));
+        }
     }
 
     /// The last tick in which the row may take effect.

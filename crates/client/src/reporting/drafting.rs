@@ -68,6 +68,7 @@ pub(super) fn take_rows(
             track.wishes.prune(now, batches, world);
         }
         let clear = track.deed().map_or(Tick(0), |deed| out.commander.make_way(deed));
+        let clear = track.wishes.rows().map(|row| batches.first_tick(row)).fold(clear, Tick::max);
         // While the clock stands still, its bulletin is refused.
         let must_wait = out.is_running && clear > now.next();
         if track.destination(world) != Some(lane.1) || must_wait {

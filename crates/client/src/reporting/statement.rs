@@ -40,15 +40,24 @@ pub struct Terms {
     pub are_undated: bool,
     /// The one that `called` goes by. After an outage the same ticks come round again.
     pub schedule: Arc<Schedule>,
-    /// No row takes effect after this tick.
+    /// No row takes effect before the one tick, or after the other.
+    pub first_tick: Tick,
     pub last_tick: Tick,
 }
 
 impl Terms {
-    /// For rows that have ticks of their own, with no tolerance and no last tick.
+    /// For rows that have ticks of their own, with no tolerance and no first or last tick.
     pub fn new(called: Tick, schedule: Arc<Schedule>, timeout: Duration) -> Self {
-        let last_tick = Tick::NEVER;
-        Self { tolerance_mm: 0, timeout, called, are_undated: false, schedule, last_tick }
+        let (first_tick, last_tick) = (Tick(0), Tick::NEVER);
+        Self {
+            tolerance_mm: 0,
+            timeout,
+            called,
+            are_undated: false,
+            schedule,
+            first_tick,
+            last_tick,
+        }
     }
 }
 

@@ -60,9 +60,9 @@ fn a_session_has_signed_nothing_until_a_server_may_have_its_command() {
     let has_sent =
         |bench: &Bench| bench.count_requests(|it| matches!(it, Request::Commands(_))) > 0;
     bench.run_ticks(40);
-    assert!(!has_sent(&bench) && !bench.ask(|session, _| session.has_signed()));
+    assert!(!has_sent(&bench) && bench.ask(|session, _| session.signed_until()).is_none());
 
     bench.set(ServerId(1), Conduct::Honest);
     bench.run_until(has_sent);
-    assert!(bench.ask(|session, _| session.has_signed()));
+    assert!(bench.ask(|session, _| session.signed_until()).is_some());
 }

@@ -10,15 +10,19 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Call {
     pub fn open_writes(&self) -> usize {
-        lock(&self.writes).as_ref().map_or(0, BTreeSet::len)
+        lock(&self.live).as_ref().map_or(0, |live| live.writes.len())
     }
 }
 
-fn begin(gateway: &Gateway, headers: &[(&'static str, &str)]) -> Result<OpenCall> {
+fn headers(given: &[(&'static str, &str)]) -> HeaderMap {
     let header = |&(name, value): &(_, &str)| {
         (axum::http::HeaderName::from_static(name), value.parse().unwrap())
     };
-    gateway.begin_call(&headers.iter().map(header).collect())
+    given.iter().map(header).collect()
+}
+
+fn begin(gateway: &Gateway, given: &[(&'static str, &str)]) -> Result<OpenCall> {
+    gateway.begin_call(&headers(given))
 }
 
 fn named(gateway: &Gateway, caller: &str, generation: u64) -> Result<OpenCall> {
@@ -29,7 +33,7 @@ fn named(gateway: &Gateway, caller: &str, generation: u64) -> Result<OpenCall> {
 fn write(call: &Call) -> Result<Reply<Tally, Failure>> {
     let spawn = Spawn::unlabelled(Kind::Person, Point { x: 5, y: 5 }, 0, Plan::Stop, [][..].into());
     let row = KeyRow { key: "a".parse().unwrap(), statement: Statement::Spawn(spawn.into()) };
-    let started = call.start(|client| {
+    let started = call.start(|client, _| {
         let terms = Terms::new(Tick(0), client.schedule(), 100 * PATIENCE);
         client.report_on(vec![row], terms).map(|(batch, reply)| (Write::Rows(batch), reply))
     });
@@ -65,6 +69,16 @@ async fn a_higher_generation_gives_up_the_lower_ones_of_its_own_caller_alone() {
 }
 
 #[tokio::test]
+async fn a_prolongation_reaches_its_callers_open_and_delayed_calls_and_no_others() {
+    let gateway = Gateway::new(client(), PATIENCE);
+    let short = |caller| begin(&gateway, &[(CALLER_HEADER, caller), (LAST_TICK_HEADER, "10")]);
+    let (open, other) = (short("a"), short("b"));
+    gateway.calls.prolong(&headers(&[(CALLER_HEADER, "a"), (PROLONG_HEADER, "20")])).unwrap();
+    let last = |call: Result<OpenCall>| lock(&call.unwrap().live).as_ref().unwrap().ticks.last.0;
+    assert_eq!([open, short("a"), other].map(last), [20, 20, 10]);
+}
+
+#[tokio::test]
 async fn a_bad_header_is_refused_by_name() {
     let gateway = Gateway::new(client(), PATIENCE);
     for (header, blamed) in [
@@ -73,6 +87,7 @@ async fn a_bad_header_is_refused_by_name() {
         ((GENERATION_HEADER, "1"), CALLER_HEADER),
         ((GENERATION_HEADER, "-1"), GENERATION_HEADER),
         ((LAST_TICK_HEADER, "soon"), LAST_TICK_HEADER),
+        ((FIRST_TICK_HEADER, "-1"), FIRST_TICK_HEADER),
     ] {
         let error = begin(&gateway, &[header]).err().unwrap();
         assert!(error.code == Code::Invalid && error.message.starts_with(blamed), "{error}");

@@ -1,7 +1,7 @@
 //! Drawing and erasing our agency's shapes.
 
 use baton_client::Write;
-use baton_protocol::{AgencyId, Name, Term, Tick};
+use baton_protocol::{AgencyId, Name, Term};
 use baton_shapes::{BadShape, Naming, Revision, Writer, check_right, read_geojson};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -74,8 +74,8 @@ impl Gateway {
         let (uploaded, writer, turn) =
             blocking(move || (writer.upload(&revision), writer, turn)).await;
         uploaded??;
-        let (_, sent) = call.start(|client| {
-            let sent = client.send_within(order, Tick(0)..=call.last_tick)?;
+        let (_, sent) = call.start(|client, ticks| {
+            let sent = client.send_within(order, ticks.range())?;
             Ok((Write::Command(sent.0.id), sent))
         })?;
         let (outcome, _turn) = blocking(move || (writer.outcome(sent), turn)).await;

@@ -94,6 +94,40 @@ fn no_write_takes_effect_after_its_last_tick() {
 }
 
 #[test]
+fn a_write_that_is_prolonged_outlives_the_copy_that_has_left() {
+    for is_row in [false, true] {
+        let mut bench = bench();
+        bench.report([spawn("a", 10)]);
+        bench.group(WEST).holds_lists_ms = 900;
+        let (now, last_tick) = (bench.tick(), bench.tick().plus(12));
+        let terms = Terms { last_tick, ..bench.undated(now, TIMEOUT) };
+        let write = if is_row {
+            Write::Rows(bench.begin_on(terms, parked("a", 20, now)))
+        } else {
+            let sent = bench.ask(|it, at| it.send_within(at, US, drive(), now..=last_tick));
+            Write::Command(sent.unwrap().id)
+        };
+        bench.run_ticks(6);
+        bench.ask(|session, _| session.prolong(write, now.plus(150)));
+        bench.run_ticks(200);
+        assert_eq!(deeds(&bench), [if is_row { "reported" } else { "driven" }]);
+    }
+}
+
+#[test]
+fn no_row_takes_effect_before_its_first_tick() {
+    let mut bench = bench();
+    bench.report([spawn("a", 10)]);
+    let now = bench.tick();
+    let terms = Terms { first_tick: now.plus(20), ..bench.undated(now, TIMEOUT) };
+    bench.begin_on(terms, parked("a", 20, now));
+    bench.run_ticks(18);
+    assert_eq!(deeds(&bench), [""; 0]);
+    bench.run_ticks(20);
+    assert_eq!(deeds(&bench), ["reported"]);
+}
+
+#[test]
 fn a_write_that_comes_after_its_last_tick_is_refused_even_before_the_time_is_known() {
     let mut bench = bench();
     bench.report([spawn("a", 10)]);

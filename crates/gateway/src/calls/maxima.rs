@@ -1,30 +1,30 @@
-//! The newest generation of each caller that has given a call up.
+//! The highest number that each caller has sent in some header.
 
 use std::{collections::HashMap, mem, sync::Arc};
 
-/// A caller is remembered until this many others have called since, all with a generation above 0.
+/// A caller is remembered until this many others have called since, all with a number above 0.
 /// Twice as many take about 20 MB.
 pub const REMEMBERED: usize = 1 << 16;
 
 #[derive(Default)]
-pub struct Generations {
+pub struct Maxima {
     recent: HashMap<Arc<str>, u64>,
     /// Those that were recent until that was full.
     older: HashMap<Arc<str>, u64>,
 }
 
-impl Generations {
-    /// Notes a call, and returns its caller's newest generation.
-    pub fn raise(&mut self, caller: &Arc<str>, generation: u64) -> u64 {
+impl Maxima {
+    /// Notes a call, and returns its caller's highest number.
+    pub fn raise(&mut self, caller: &Arc<str>, number: u64) -> u64 {
         let known = self.recent.get(caller).or_else(|| self.older.get(caller));
-        let newest = known.map_or(generation, |known| generation.max(*known));
-        if newest > 0 {
-            self.recent.insert(caller.clone(), newest);
+        let highest = known.map_or(number, |known| number.max(*known));
+        if highest > 0 {
+            self.recent.insert(caller.clone(), highest);
         }
         if self.recent.len() == REMEMBERED {
             self.older = mem::take(&mut self.recent);
         }
-        newest
+        highest
     }
 }
 
@@ -34,7 +34,7 @@ mod tests {
 
     #[test]
     fn only_callers_that_have_given_up_take_memory_and_the_longest_silent_are_forgotten() {
-        let (mut all, [silent, busy]) = (Generations::default(), ["silent", "busy"].map(Arc::from));
+        let (mut all, [silent, busy]) = (Maxima::default(), ["silent", "busy"].map(Arc::from));
         all.raise(&silent, 7);
         all.raise(&busy, 7);
         (0..3 * REMEMBERED).for_each(|n| _ = all.raise(&n.to_string().into(), 0));

@@ -1,0 +1,107 @@
+"""A write that was given up undoes no later one, whichever of the agency's gateways takes that."""
+
+import contextlib
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from urllib.error import HTTPError
+
+import baton
+import grpc
+import pytest
+from baton import Metres, Set
+
+from conftest import eventually, free_ports
+
+# A gateway signs nothing for a region that has been silent for five seconds.
+SILENCE_S = 6
+LEASE_S = 15
+
+
+def ended(connection, ticket):
+    with contextlib.suppress(baton.ImpossibleError):
+        try:
+            connection.look_up(ticket)
+        except baton.OutcomeUnknownError:
+            return False
+    return True
+
+
+def test_an_unknown_command_does_not_undo_one_through_another_gateway(make_world):
+    world = make_world()
+    first = world.gateway("--timeout", 1)
+    with baton.connect(first.address) as old, baton.connect(world.gateway().address) as new:
+        truck = new.spawn("vehicle", Metres(10, 10))
+        old.tick_due()
+        for server in (0, 1):
+            world.servers[server].pause()
+        time.sleep(SILENCE_S)
+        with pytest.raises(baton.OutcomeUnknownError) as unknown:
+            old.send(Set(truck, "given up"))
+        first.pause()
+        for server in (0, 1):
+            world.servers[server].resume()
+        new.send(Set(truck, "later"))
+        first.resume()
+        eventually(lambda: ended(old, unknown.value.ticket), "the old command's end")
+        assert new.find(truck).attributes == b"later"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_delayed_removal_does_not_undo_a_command_through_another_run(
+    make_world, monkeypatch, restarts
+):
+    world, listen = make_world(), ("--listen", f"127.0.0.1:{free_ports()}")
+    first = world.gateway(*listen)
+    with baton.connect(first.address) as old:
+        truck = old.spawn("vehicle", Metres(5, 5), key="truck")
+        remove, delayed = old._line.stub.Remove, []
+
+        def interrupted(table, metadata):
+            if not table.key:
+                return remove.future(table, metadata=metadata)
+            delayed.append((table, metadata))
+            raise KeyboardInterrupt
+
+        monkeypatch.setattr(old._line.stub, "Remove", SimpleNamespace(future=interrupted))
+        with pytest.raises(KeyboardInterrupt):
+            old.remove("truck")
+        [(table, metadata)] = delayed
+        if restarts:
+            first.kill()
+        second = world.gateway(*listen) if restarts else world.gateway()
+        with baton.connect(second.address) as new:
+            tick = new.send(Set(truck, "later")).tick
+            with contextlib.suppress(grpc.RpcError):
+                remove(table, metadata=metadata, timeout=60, wait_for_ready=True)
+            assert new.find(truck).attributes == b"later"
+            assert tick > int(dict(metadata)["baton-last-tick"])
+
+
+def test_a_call_that_is_still_waited_for_outlasts_its_first_last_tick(make_world):
+    world = make_world()
+    gateway = world.gateway()
+    with baton.connect(gateway.address) as ours, ThreadPoolExecutor() as pool:
+        truck = ours.spawn("vehicle", Metres(10, 10))
+        for server in (0, 1):
+            world.servers[server].pause()
+        time.sleep(SILENCE_S)
+        command = pool.submit(ours.send, Set(truck, "patient"))
+        table = pool.submit(ours.report, key="bus", x_m=5, y_m=5)
+        time.sleep(LEASE_S + 2)
+        for server in (0, 1):
+            world.servers[server].resume()
+        assert (command.result().id, table.result().applied) == (truck, 1)
+
+
+def test_a_call_waits_for_its_first_tick_and_keeps_to_the_run_that_it_names(gateway):
+    truck = gateway.spawn("vehicle", 5, 5)
+    stop = {"drive": {"id": truck, "speed_mps": 0, "plan": {"stop": {}}}}
+    with gateway.open("/v1/command", stop, **{"baton-caller": "a"}) as answer:
+        first, run = int(answer.headers["baton-tick"]) + 30, answer.headers["baton-run"]
+    headers = {"baton-first-tick": str(first), "baton-run": run}
+    with gateway.open("/v1/command", stop, **headers) as answer:
+        assert json.load(answer)["tick"] >= first
+    with pytest.raises(HTTPError, match="503"):
+        gateway.open("/v1/command", stop, **{"baton-run": run + "0"})
