@@ -49,7 +49,7 @@ The order was kept by one gateway in memory, so it did not hold through another 
 - *A lease.* Chosen. The last tick is 15 s off, and the caller prolongs it every second with a header of its own, since callers may share one id among calls with different last ticks. A copy that expires after its command was prolonged is sent again.
 
 Python remembers the greatest last tick in doubt for each run, and gives a call through any other run a first tick after that. Each call names the run that greeted it, or a restart between the two would leave the doubt under the wrong name.
-`baton send` has no successor to tell, so before it exits with 3 it stops signing and waits until its last list has expired, which is at most five seconds.
+`baton send` has no successor to tell, so before it exits with 3 it stops signing and waits until its last copy has expired. It first waited for the list's 100 ticks, which are minutes in a slow world. So its copies now last five seconds of wall time.
 
 **What it costs.** Python's `unknown` commands stay in force for 15 s and no longer five minutes, and a call expires if its program or gateway is frozen for that long. A proxy that spreads one caller's calls over several gateways is refused. Each call starts a thread.
 

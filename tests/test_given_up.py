@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -105,3 +106,15 @@ def test_a_call_waits_for_its_first_tick_and_keeps_to_the_run_that_it_names(gate
         assert json.load(answer)["tick"] >= first
     with pytest.raises(HTTPError, match="503"):
         gateway.open("/v1/command", stop, **{"baton-run": run + "0"})
+
+
+def test_baton_send_gives_up_only_when_what_it_has_signed_has_expired(make_world):
+    # Its ticks are so long that regions still seem alive when the command leaves.
+    world = make_world("--grid", "1x1", "--tick-hz", 1, "--population", 1)
+    world.run("clock", "speed", 0.4)
+    signed_after = json.loads(world.run("send", "set", 0, "old", "--json"))["certificate"]["tick"]
+    for server in (0, 1):
+        world.servers[server].kill()
+    with pytest.raises(subprocess.CalledProcessError, match="status 3"):
+        world.run("send", "set", 0, "given up", "--timeout", 3)
+    assert json.loads(world.run("clock", "--json"))["tick"] > signed_after + 5

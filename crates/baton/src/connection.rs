@@ -13,6 +13,9 @@ use crate::{output::listed, parse, world_path::WorldPath};
 const ADMISSION_PATIENCE: Duration = Duration::from_secs(5);
 const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long a command can outlast the program that sent it.
+const COPY_LIFE: Duration = Duration::from_secs(5);
+
 /// A world, and the agency to act as in it.
 #[derive(clap::Args)]
 pub struct Identity {
@@ -44,8 +47,8 @@ impl Connection {
 
     /// A client whose answers come with their whole blocks.
     pub fn open_for_proofs(&self) -> Result<Client> {
-        self.identity
-            .connect(Options { whole_receipts: true, ..Options::new(ClientId(rand::random())) })
+        let (usual, copy_life) = (Options::new(ClientId(rand::random())), Some(COPY_LIFE));
+        self.identity.connect(Options { whole_receipts: true, copy_life, ..usual })
     }
 
     /// The agency with this name, which an amendment that the folder lacks may have admitted.

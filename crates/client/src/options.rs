@@ -1,5 +1,7 @@
 //! What a caller may set. The defaults, and what it may not set, are in `tuning.rs`.
 
+use std::time::Duration;
+
 use baton_protocol::*;
 
 use crate::tuning::{
@@ -18,6 +20,9 @@ pub struct Options {
     pub validity_s: u32,
     /// The most ticks for which it does. At most [`COMMAND_LIFETIME_TICKS_MAX`].
     pub validity_ticks: u32,
+    /// The wall time after which each signed copy of a command expires, and is signed anew. With none, a
+    /// copy lasts as long as its list. It bounds the wait of [`Client::close`](crate::Client::close) in a slow world.
+    pub copy_life: Option<Duration>,
     /// With this many commands unanswered, or answers untaken,
     /// [`Session::send`](crate::Session::send) pushes back.
     pub unresolved_max: usize,
@@ -58,6 +63,7 @@ impl Options {
             first_number: 1,
             validity_s: DEFAULT_VALIDITY_SECONDS,
             validity_ticks: DEFAULT_VALIDITY_TICKS,
+            copy_life: None,
             unresolved_max: DEFAULT_UNRESOLVED_MAX,
             untaken_bytes_max: DEFAULT_UNTAKEN_BYTES_MAX,
             places_max: DEFAULT_PLACES_MAX,

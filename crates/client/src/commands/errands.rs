@@ -429,7 +429,7 @@ impl Errands {
     /// Makes this send's lists, as long as their windows allow.
     pub fn load(
         &mut self,
-        (now, present, aim): (Now, Present, Tick),
+        (now, present, ticks): (Now, Present, (Tick, Tick)),
         servers: &mut Servers,
         feeds: &mut Feeds,
         locator: &mut Locator,
@@ -440,7 +440,7 @@ impl Errands {
             servers.want_group(now, region);
             self.watches.keep(region, Tick(0), present, feeds);
             self.note_stall(next, self.watches.is_stalled(region, present));
-            let dates = self.watches.dates(region, aim, present);
+            let dates = self.watches.dates(region, ticks, present);
             let Some(dates) = dates.filter(|_| servers.reaches_group(now, region)) else {
                 continue;
             };

@@ -55,7 +55,7 @@ pub(super) struct Outbox {
     aim: Tick,
     /// The caller has yet to write those lists down. See [`Options::writes_ahead`](crate::Options).
     pub is_held: bool,
-    /// The last tick that may hold a list which has been signed.
+    /// The last tick in which a copy which has been signed may take effect.
     pub signed_until: Option<Tick>,
 }
 
@@ -128,12 +128,16 @@ impl Outbox {
         for ((agency, _), all) in trees {
             let leaves = Vec::from_iter(all.iter().map(Hashed::hash));
             let seals = Seal::all(&self.keys[&agency], world.id(), self.aim.0.into(), &leaves);
-            self.signed_until = self.signed_until.max(all.iter().map(|it| it.last_tick()).max());
+            self.signed_until = self.signed_until.max(all.iter().filter_map(acts_until).max());
             let pairs = all.into_iter().zip(seals);
             sealed.extend(pairs.map(|(commands, seal)| SignedCommands { commands, seal }));
         }
         sealed
     }
+}
+
+fn acts_until(commands: &Hashed<Commands>) -> Option<Tick> {
+    commands.list.iter().map(|copy| copy.valid_until.min(commands.last_tick())).max()
 }
 
 /// The lists that each server is about to be sent, and their size.

@@ -11,7 +11,8 @@ use super::{queue::Dates, window::Window};
 use crate::{
     feed::{Feeds, Owner},
     tuning::{
-        LOOK_BACK_TICKS, POSTDATE_TICKS_LEAST, POSTDATE_TICKS_MAX, SIGN_OF_LIFE_TICKS, STALL,
+        LOOK_BACK_TICKS, POSTDATE_TICKS_LEAST, POSTDATE_TICKS_MAX, SIGN_OF_LIFE_TICKS,
+        SILENCE_TICKS, STALL,
     },
 };
 
@@ -99,13 +100,20 @@ impl RegionWatches {
         self.0[region.index()].is_current(present)
     }
 
-    /// The dates of a list that is meant for tick `aim`, unless the region shows no sign of life.
-    pub fn dates(&self, region: RegionId, aim: Tick, present: Present) -> Option<Dates> {
+    /// The dates of a list that is meant for tick `aim`, and to be valid until `last`, unless the region
+    /// shows no sign of life.
+    pub fn dates(
+        &self,
+        region: RegionId,
+        (aim, last): (Tick, Tick),
+        present: Present,
+    ) -> Option<Dates> {
         let watch = &self.0[region.index()];
         let (played, leeway) = (watch.newest(), watch.leeway);
         let list = aim.clamp(played.next(), played.plus(POSTDATE_TICKS_LEAST + leeway));
+        let last = last.max(list.plus(SILENCE_TICKS));
         // An answer before the first tick that is read would be missed.
-        (watch.is_current(present) && played >= watch.read).then_some(Dates { played, list })
+        (watch.is_current(present) && played >= watch.read).then_some(Dates { played, list, last })
     }
 
     /// Subscribes to the region for another list's life. If it is not being read, that starts after
