@@ -35,6 +35,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [old-disks](old-disks.md): a counter off the volume exposes a snapshot, and without it a vote counts only among 2f+2.
 - [editions](editions.md): a world is split into what never changes, an edition and a schedule, with one format number.
 - [clock](clock.md): pauses and speeds are signed schedules that servers gossip; how an outage of everything is told from one's own.
+- [unlock](unlock.md): a quorum of the council says that it holds no lock, so an overdue change is kept only if it may have been certified.
 - [amendments](amendments.md): seats change hands by signed amendments, which one region orders and each adopts once its newcomer is ready.
 
 ## Limits on one agency

@@ -7,7 +7,7 @@ The last column says how the answer was checked. "Read" means the code and its t
 | --- | --- | --- | --- |
 | [K18](bugs/K18-a-rolled-back-council-loses-a-pause.md) | Setting off the stop with f liars or ordinary faults. An entry alters its count of motions and its decision only together, so two entries that undo each other are of two logs | **Stands.** It takes more than f. The row now says that a change of the council's members hides it too. A hash chain of motions would show more, and is not built | On real processes: status exited with 1, named the holders, and asked for two changes, which ended it |
 | [K68](bugs/K68-a-doubtful-disk-votes.md) | Refusing a proof that has a doubtful vote | **Stands.** A liar would then mark all its votes so. Honest mates make no such proof, but a liar can show one, and a pardon is the answer | On real processes: no old disk was convicted, and a pardon took effect in a pause |
-| [M713](bugs/M713-a-late-change-of-speed-leaps.md) | A polka on which nobody has locked | **Stands only where a certificate may exist.** A quorum's precommits for nothing show that none does, so that case is back among the known issues | Read. Both cases are said to be late |
+| [M713](bugs/M713-a-late-change-of-speed-leaps.md) | A polka on which nobody has locked | **Stands only where a certificate may exist.** A quorum's precommits for nothing show that none does, so that case went back among the known issues, and [has been fixed](unlock.md) | Read. Both cases are said to be late |
 | [A21](bugs/A21-an-id-that-two-entities-have.md), [K1](bugs/K1-one-command-for-two-entities.md) | Making two entities with one id by f faults | **Stand.** An arrival needs a certified release, so it takes more than f. A21's two remaining ways could be closed by a change of protocol, as its file says | Read |
 | [K15](bugs/K15-a-watcher-cannot-tell-a-replay.md) | Recording the commands' seals | **Stands for a dropped command.** A replayed one looks like a reused id only because blocks keep no seal, and the row now says that. Both take more than f | Read |
 | [M36](bugs/M36-reader-without-amendments.md), [K34](bugs/K34-retired-keys-mislead-an-empty-disk.md) | Leases, and waiting for an honest server | **Stand.** The world that was never amended must go on with only that quorum, and retired keys can play it | On real processes, an empty disk rejoined with `--edition` after two replacements. Its refusals were read |

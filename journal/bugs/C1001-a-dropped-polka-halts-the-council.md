@@ -15,3 +15,5 @@ So it was locked and held no polka. It refused every fresh entry, and nobody cou
 
 **Test.** `a_seat_that_is_locked_on_one_entry_and_has_the_polka_of_another_does_not_halt_the_council`, which was seen to fail without the fix.
 The tester's case was run again on real processes. With the fix the three changed the clock 5 s after the links healed, in 3 runs of 3, as they did in the control. Without it they decided nothing for the 75 s that were waited.
+
+**Since.** A later polka of another entry [ends a lock](../unlock.md) at once, so this state no longer arises.

@@ -54,7 +54,6 @@ open at format 10.
 - [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
-- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
@@ -69,7 +68,6 @@ open at format 10.
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [R1263](R1263-no-heir-for-an-expelled-agency.md): A second branch asks an expelled agency to name its heir
 - [R1391](R1391-each-receipt-lifts-the-hold-of-other-regions.md): A receipt for one region lifts the hold of the others
-- [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
 
 ## Limits
@@ -675,6 +673,7 @@ open at format 10.
 - [M710](M710-an-outage-undoes-a-speed.md): An outage undoes a change of speed
 - [M711](M711-a-planned-resume-undoes-a-speed.md): A planned resume undoes a later change of speed
 - [M712](M712-a-split-council-passes-status.md): The council has no quorum, and `baton status` exits with 0
+- [M713](M713-a-late-change-of-speed-leaps.md): A change of speed that the council finishes late takes effect in the past
 - [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
 - [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final
 - [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
@@ -878,6 +877,7 @@ open at format 10.
 - [S900](S900-a-lying-newcomer-silences-itself.md): The lab's liar took another's votes for its own, and so stopped voting
 - [S1000](S1000-a-removal-of-nothing-left-a-row-in-doubt.md): A removal that found its entity gone left an older report in doubt
 - [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
+- [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
 - [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar
 - [T1](T1-map-names-the-wrong-liar.md): The map names an innocent agency as the liar
 - [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended

@@ -1,6 +1,6 @@
 # S1002. After a storm, a council that needs a locked seat takes up to half a minute to decide
 
-**State:** open
+**State:** fixed
 
 **Found by.** A sweep of the simulator.
 
@@ -30,4 +30,6 @@ With one seat locked, one dead and the rest restarted, in made-up time, for four
 
 Neither was built.
 
-**Tests.** `a_council_that_needs_its_locked_seat_decides_within_15_s_of_the_end_of_a_storm` is expected to fail. It also demands a decision within a minute.
+**Fix.** Seats wait for [an unlock](../unlock.md), for two rounds and 2 s, and no longer for up to eleven rounds.
+
+**Tests.** `a_council_that_needs_its_locked_seat_decides_within_15_s_of_the_end_of_a_storm` failed before.

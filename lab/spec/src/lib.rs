@@ -21,5 +21,6 @@ pub mod reseat;
 pub mod rot;
 pub mod trust;
 pub mod trust_rounds;
+pub mod unlock;
 mod vote;
 pub mod waiting;

@@ -4,10 +4,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::{
-    Agenda, Certificate, ClockEntry, Council, Hash, Hashed, Round, Seat, SignedVote, Vote, VoteKind,
+    Agenda, Certificate, ClockEntry, Council, Hash, Hashed, Round, Seal, Seat, SignedVote, Vote,
+    VoteKind,
 };
 
-use super::Polka;
+use super::{Polka, UNLOCKED, Unlock};
 
 /// A step of a round. Proposals, prevotes and precommits come in that order.
 type Step = (Round, VoteKind);
@@ -21,6 +22,8 @@ pub(super) struct Ballots {
     /// The entries of the proposals that we have accepted.
     entries: Vec<(Round, Hashed<ClockEntry>)>,
     pub polkas: BTreeMap<Round, Polka>,
+    /// The latest.
+    pub unlock: Option<Unlock>,
 }
 
 impl Ballots {
@@ -63,11 +66,39 @@ impl Ballots {
         self.votes.iter().filter(move |(held, _)| held.seat == seat)
     }
 
-    /// What each seat that we have heard has prevoted in this round.
-    pub fn prevotes(&self, round: Round) -> BTreeMap<Seat, Option<Hash>> {
+    /// Whether we hold a quorum's precommits from this round, whatever they are for.
+    pub fn has_precommits(&self, council: &Council, round: Round) -> bool {
         let held = self.votes.iter().map(|(held, _)| held);
-        let cast = held.filter(|it| (it.vote.round, it.vote.kind) == (round, VoteKind::Prevote));
-        cast.map(|it| (it.seat, it.vote.value)).collect()
+        let cast = held.filter(|it| (it.vote.round, it.vote.kind) == (round, VoteKind::Precommit));
+        council.count(cast.map(|it| it.seal.is_doubtful())).is_met()
+    }
+
+    /// No entry was certified in this round or before.
+    pub fn unlocked_to(&self) -> Option<Round> {
+        self.unlock.as_ref().map(|it| it.vote.round)
+    }
+
+    /// The polkas that no unlock has ended, by round.
+    pub fn standing_polkas(&self) -> impl Iterator<Item = &Polka> {
+        self.polkas.values().filter(|it| Some(it.certificate.round) > self.unlocked_to())
+    }
+
+    /// Whether an unlock, or a later polka of another entry, shows that no certificate rests on this lock.
+    pub fn ends_lock(&self, Polka { entry, certificate }: &Polka) -> bool {
+        Some(certificate.round) <= self.unlocked_to()
+            || self.polkas.range(certificate.round.next()..).any(|(_, it)| it.entry != *entry)
+    }
+
+    /// Keeps the polkas and the unlock that our votes make.
+    pub fn gather(&mut self, council: &Council) {
+        for polka in self.quorums(council, VoteKind::Prevote) {
+            self.polkas.entry(polka.certificate.round).or_insert(polka);
+        }
+        for (vote, seals) in self.alike(council, VoteKind::Precommit) {
+            if vote.value == Some(UNLOCKED) && Some(vote.round) > self.unlocked_to() {
+                self.unlock = Some(Unlock { vote, seals });
+            }
+        }
     }
 
     pub fn keep_entry(&mut self, round: Round, entry: Hashed<ClockEntry>) {
@@ -81,21 +112,27 @@ impl Ballots {
 
     /// The entries that we have, and for which a quorum has cast this kind of vote in one round.
     pub fn quorums(&self, council: &Council, kind: VoteKind) -> Vec<Polka> {
-        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        let whole = |(vote, seals): (Vote, _)| {
+            let entry = self.entry(vote.value?)?.clone();
+            Some(Polka { entry, certificate: Certificate::new(vote.round, seals) })
+        };
+        self.alike(council, kind).into_iter().filter_map(whole).collect()
+    }
+
+    /// The votes of this kind that a quorum has cast, by round, with their seals in order.
+    fn alike(&self, council: &Council, kind: VoteKind) -> Vec<(Vote, Vec<(Seat, Seal)>)> {
+        let mut alike = BTreeMap::new();
         for (SignedVote { vote, seat, seal }, _) in &self.votes {
-            if let Some(value) = vote.value.filter(|_| vote.kind == kind) {
-                alike.entry((vote.round, value)).or_default().push((*seat, seal.clone()));
+            if vote.kind == kind {
+                let (_, seals) = alike.entry((vote.round, vote.value)).or_insert((*vote, vec![]));
+                seals.push((*seat, seal.clone()));
+                seals.sort();
             }
         }
-        alike.retain(|_, seals| council.count(seals.iter().map(|it| it.1.is_doubtful())).is_met());
-        let whole = |((round, value), mut seals): ((Round, Hash), Vec<_>)| {
-            seals.sort();
-            Some(Polka {
-                entry: self.entry(value)?.clone(),
-                certificate: Certificate::new(round, seals),
-            })
+        let is_quorum = |(_, seals): &(Vote, Vec<(Seat, Seal)>)| {
+            council.count(seals.iter().map(|(_, seal)| seal.is_doubtful())).is_met()
         };
-        alike.into_iter().filter_map(whole).collect()
+        alike.into_values().filter(is_quorum).collect()
     }
 
     pub fn has_taken(&self, seat: Seat, step: Step) -> bool {
@@ -111,17 +148,20 @@ impl Ballots {
 
     /// Whether so many seats have voted for nothing in this step that no entry can win it.
     pub fn is_hopeless(&self, council: &Council, (round, kind): Step) -> bool {
-        let is_nil = |vote: Vote| (vote.round, vote.kind, vote.value) == (round, kind, None);
+        let is_nil = |vote: Vote| {
+            (vote.round, vote.kind) == (round, kind) && vote.value.is_none_or(|it| it == UNLOCKED)
+        };
         let nils = self.votes.iter().filter(|(held, _)| is_nil(held.vote)).count();
         // Liars alone must not cut short the wait for a late polka.
         nils >= council.quorum()
     }
 
-    /// The highest round that some honest seat is known to have reached.
+    /// The highest round that some honest seat is known to have reached, or that follows an unlock.
     pub fn round_reached(&self, council: &Council) -> Round {
         let mut rounds = Vec::from_iter(self.progress.values().map(|((round, _), _)| *round));
         rounds.sort();
         let voted = rounds.into_iter().nth_back(council.faults());
-        voted.max(self.polkas.keys().last().copied()).unwrap_or_default()
+        let proven = self.polkas.keys().last().copied().max(self.unlocked_to().map(Round::next));
+        voted.max(proven).unwrap_or_default()
     }
 }

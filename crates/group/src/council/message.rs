@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_protocol::{
     Agenda, Bill, Certificate, CertifiedEntry, ClockEntry, EditionId, Frontier, Hash, Hashed,
-    Height, Sightings, SignedMotion, SignedVote, Tick,
+    Height, Seal, Seat, Sightings, SignedMotion, SignedVote, Tick, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -49,6 +49,7 @@ pub enum CouncilMessage {
     Ready,
     /// Answers a `Rejoin`, if the sender has kept its own votes.
     Remembers,
+    Unlock(Unlock),
 }
 
 /// An entry that a quorum has prevoted.
@@ -56,4 +57,16 @@ pub enum CouncilMessage {
 pub struct Polka {
     pub entry: Hashed<ClockEntry>,
     pub certificate: Certificate,
+}
+
+/// What a seat that holds no lock precommits in place of nothing. No entry has this hash.
+pub const UNLOCKED: Hash = Hash([0xff; 32]);
+
+/// A quorum's precommits for [`UNLOCKED`]. An entry that is certified leaves an honest seat of every quorum
+/// locked. So none was in this round or before, or ever can be, and those rounds' locks bind no longer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Unlock {
+    pub vote: Vote,
+    /// In the order of their seats.
+    pub seals: Vec<(Seat, Seal)>,
 }

@@ -26,7 +26,7 @@ use baton_protocol::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
-pub use message::{ClockNews, CouncilMessage, Polka};
+pub use message::{ClockNews, CouncilMessage, Polka, UNLOCKED, Unlock};
 use sitting::Sitting;
 
 use crate::{
@@ -245,9 +245,15 @@ impl Councillor {
                 return sitting.on_vote(chamber, signed, agenda);
             }
             (CouncilMessage::Polka(polka), Some(sitting)) => {
-                return sitting.on_polka(chamber, seat, polka);
+                return sitting.on_polka(chamber, polka);
             }
-            (CouncilMessage::Vote(..) | CouncilMessage::Polka(_), _) => {}
+            (CouncilMessage::Unlock(unlock), Some(sitting)) => {
+                return sitting.on_unlock(chamber, unlock);
+            }
+            (
+                CouncilMessage::Vote(..) | CouncilMessage::Polka(_) | CouncilMessage::Unlock(_),
+                _,
+            ) => {}
             (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),
             (CouncilMessage::Bill(part), _) => self.on_bill(chamber, Party::Server(from), part)?,
             (CouncilMessage::Rejoin(nonce), _) => {

@@ -1,52 +1,52 @@
-//! For how long a seat overlooks the polkas of an entry whose change would take effect in the past.
+//! When a seat sets aside an entry whose change would take effect in the past.
 //!
-//! If a quorum does, a fresh entry wins. But some seat may have committed the old one, and then those that
-//! are locked on it leave no such quorum. So a seat gives way once a fresh entry has failed a fair try.
-//! To Tendermint a polka that is overlooked is a lost message, so nothing here bears on safety.
+//! It votes for such an entry only if it is locked on it, or some seat may have committed it. An
+//! [`Unlock`](super::Unlock) shows that none has. So a seat gives way only when the council has gone on
+//! for a while and made no unlock. It then does so for good, or a liar could fail every round by showing
+//! an unlock to one seat at the last moment. A vote for nothing is always safe.
 
-use std::collections::BTreeSet;
-
-use baton_protocol::{ClockEntry, Council, Round, Seat};
+use baton_protocol::{ClockEntry, Hash, Hashed, Moment, Round};
 
 use super::{Chamber, ballots::Ballots};
-use crate::tuning::council::{OVERDUE_US, UNFAIR_ROUNDS_MAX};
+use crate::tuning::council::{OVERDUE_US, UNLOCK_AWAITED};
 
-#[derive(Default)]
-pub(super) struct Overdue {
-    /// The round in which we first overlooked one.
-    since: Option<Round>,
-    /// The seats that have sent us a polka, and so may be locked.
-    holders: BTreeSet<Seat>,
-    has_fresh_entry_failed: bool,
+/// Our wait for an unlock that ends an overdue entry.
+struct Wait {
+    entry: Hash,
+    /// The first round that has yet to be counted as a try.
+    next_try: Round,
+    first_try: Option<Moment>,
+    has_given_way: bool,
 }
 
+#[derive(Default)]
+pub(super) struct Overdue(Option<Wait>);
+
 impl Overdue {
-    pub fn note_holder(&mut self, seat: Seat) {
-        self.holders.insert(seat);
+    /// Whether to vote for nothing in place of this entry, if we are not locked on it.
+    pub fn sets_aside(&self, chamber: &Chamber, entry: &Hashed<ClockEntry>) -> bool {
+        let has_given_way = |wait: &Wait| wait.entry == entry.hash() && wait.has_given_way;
+        is_overdue(chamber, entry) && !self.0.as_ref().is_some_and(has_given_way)
     }
 
-    /// Whether to act in this round as if the entry's polka had been lost.
-    pub fn overlooks(&mut self, chamber: &Chamber, entry: &ClockEntry, round: Round) -> bool {
-        let council = chamber.council();
-        // By then a quorum that overlooks it must have had a proposer.
-        let least = (council.servers().len() - council.quorum()) as u32 + 2;
-        let rounds = if self.has_fresh_entry_failed { least } else { least + UNFAIR_ROUNDS_MAX };
-        let begins_us = entry.schedule.first_new_run_us(&chamber.entry.schedule);
-        begins_us.is_some_and(|at_us| at_us < chamber.unix_us - OVERDUE_US)
-            && round < self.since.get_or_insert(round).plus(rounds)
-    }
-
-    /// Looks at a round that has failed. It shows nothing unless we prevoted an entry, and nobody refused
-    /// that but holders and as many as may lie. Otherwise it was short of time, or of a proposer.
-    pub fn review(&mut self, council: &Council, ballots: &Ballots, (ours, round): (Seat, Round)) {
-        if self.since.is_none_or(|since| round <= since) {
-            return;
+    /// Counts the round before this one as a try, if we have a quorum's precommits from it. Time alone
+    /// shows nothing, since the council may have stood still.
+    pub fn review(&mut self, chamber: &Chamber, ballots: &Ballots, round: Round) {
+        let last = ballots.standing_polkas().last();
+        let Some(polka) = last.filter(|it| is_overdue(chamber, &it.entry)) else { return };
+        let (entry, next_try) = (polka.entry.hash(), round.max(polka.certificate.round));
+        self.0.take_if(|wait| wait.entry != entry);
+        let wait =
+            self.0.get_or_insert(Wait { entry, next_try, first_try: None, has_given_way: false });
+        if round > wait.next_try && ballots.has_precommits(chamber.council(), round.minus(1)) {
+            wait.next_try = round;
+            let first_try = *wait.first_try.get_or_insert(chamber.now);
+            wait.has_given_way |= chamber.now - first_try >= UNLOCK_AWAITED;
         }
-        let prevotes = ballots.prevotes(round);
-        let Some(entry) = prevotes.get(&ours).filter(|it| it.is_some()) else { return };
-        let refusers =
-            prevotes.iter().filter(|(seat, it)| *it != entry && !self.holders.contains(seat));
-        self.has_fresh_entry_failed |=
-            prevotes.len() >= council.quorum() && refusers.count() <= council.faults();
     }
+}
+
+fn is_overdue(chamber: &Chamber, entry: &ClockEntry) -> bool {
+    let begins_us = entry.schedule.first_new_run_us(&chamber.entry.schedule);
+    begins_us.is_some_and(|at_us| at_us < chamber.unix_us - OVERDUE_US)
 }

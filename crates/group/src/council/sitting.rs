@@ -11,8 +11,8 @@ use baton_protocol::{
 };
 
 use super::{
-    Chamber, CouncilEffect, CouncilMessage, CouncilVotes, Polka, ballots::Ballots, docket::Docket,
-    overdue::Overdue,
+    Chamber, CouncilEffect, CouncilMessage, CouncilVotes, Polka, UNLOCKED, Unlock,
+    ballots::Ballots, docket::Docket, overdue::Overdue,
 };
 use crate::{
     agreement::{Driver, Guidance, Poll, is_proposal},
@@ -36,7 +36,9 @@ impl NextEntry {
             now: chamber.now,
             last: chamber.entry.clone(),
             seats: chamber.council().servers().len(),
-            polkas: ballots.polkas.iter().map(|(round, it)| (*round, it.entry.hash())).collect(),
+            polkas: Vec::from_iter(
+                ballots.standing_polkas().map(|it| (it.certificate.round, it.entry.hash())),
+            ),
         }
     }
 }
@@ -63,8 +65,10 @@ impl Poll for NextEntry {
 pub(super) struct Sitting {
     seat: Seat,
     driver: Driver,
-    /// The round in which the driver was made. It forgets nothing, so a long height gets a new one.
-    driver_since: Round,
+    /// The round in which the driver was made, and the unlock that we had then.
+    driver_since: (Round, Option<Round>),
+    /// The rounds whose polkas it has been shown.
+    shown: BTreeSet<Round>,
     ballots: Ballots,
     /// That of our own proposal, until it is sealed.
     agenda: Option<Arc<Agenda>>,
@@ -85,7 +89,8 @@ impl Sitting {
         chamber.effects.extend(logged.votes.iter().copied().map(CouncilEffect::Sign));
         Self {
             seat,
-            driver_since: driver.round,
+            driver_since: (driver.round, None),
+            shown: BTreeSet::new(),
             driver,
             ballots,
             agenda: None,
@@ -126,23 +131,34 @@ impl Sitting {
         Ok(())
     }
 
-    pub fn on_polka(
-        &mut self,
-        chamber: &mut Chamber,
-        from: Option<Seat>,
-        polka: Polka,
-    ) -> Result<(), ProofError> {
+    pub fn on_polka(&mut self, chamber: &mut Chamber, polka: Polka) -> Result<(), ProofError> {
         let (round, next) = (polka.certificate.round, chamber.next_rank());
-        if let Some(seat) = from.filter(|_| polka.entry.rank() == next) {
-            self.overdue.note_holder(seat);
-        }
         if polka.entry.rank() == next
             && round <= ROUND_MAX
             && !self.ballots.polkas.contains_key(&round)
         {
             chamber.verifier.council_quorum(&polka.entry, VoteKind::Prevote, &polka.certificate)?;
-            self.keep_polka(chamber, polka);
+            self.ballots.polkas.insert(round, polka);
         }
+        Ok(())
+    }
+
+    pub fn on_unlock(&mut self, chamber: &mut Chamber, unlock: Unlock) -> Result<(), ProofError> {
+        let Unlock { vote, ref seals } = unlock;
+        if vote != chamber.entry.vote_on_next(vote.round, VoteKind::Precommit, Some(UNLOCKED))
+            || vote.round >= ROUND_MAX
+            || Some(vote.round) <= self.ballots.unlocked_to()
+        {
+            return Ok(());
+        }
+        let quorum = chamber.council().count(seals.iter().map(|(_, seal)| seal.is_doubtful()));
+        if !quorum.is_met() || !seals.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(ProofError::WrongContent);
+        }
+        for (seat, seal) in seals.iter().cloned() {
+            chamber.verifier.council_vote(&SignedVote { vote, seat, seal })?;
+        }
+        self.ballots.unlock = Some(unlock);
         Ok(())
     }
 
@@ -151,7 +167,7 @@ impl Sitting {
         let agenda = self.agenda.take_if(|_| is_proposal(&signed.vote));
         // The agenda of a proposal from before a restart is gone, so that is no proposal.
         self.on_vote(chamber, signed.clone(), agenda.clone()).ok();
-        self.send_last_polka(chamber);
+        self.send_last_quorum(chamber);
         chamber.tell_council(CouncilMessage::Vote(signed, agenda));
         self.next_repeat = chamber.now + REPEAT_EVERY;
     }
@@ -175,48 +191,50 @@ impl Sitting {
         }
         let deadline = loop {
             let round = self.driver.round;
-            self.overdue.review(chamber.council(), &self.ballots, (self.seat, round.minus(1)));
+            self.ballots.gather(chamber.council());
+            self.renew_driver(chamber, logged);
             self.follow_others(chamber);
+            self.overdue.review(chamber, &self.ballots, self.driver.round);
+            self.show_polkas(chamber, logged);
             self.propose(chamber, docket);
             if guides.is_none_or(|guides| self.is_prevoted_by(chamber, guides)) {
-                self.examine(chamber, docket);
+                self.examine(chamber, docket, logged);
             }
             let deadline = self.run_timeouts(chamber);
             if let Some(guides) = guides {
                 self.driver.follow_guides(|ours| guidance(chamber, &self.ballots, guides, ours));
             }
-            if !self.log_votes(chamber, logged) && self.driver.round == round {
+            if !self.log_votes(chamber, logged, guides.is_none()) && self.driver.round == round {
                 break deadline;
             }
         };
-        self.forget_old_rounds(chamber, logged);
+        self.ballots.forget_before(self.driver.round);
         deadline.min(self.repeat(chamber)).min(self.opened.map_or(due, |_| Moment::NEVER))
     }
 
+    /// We vote in the round that we leave, since an unlock may need that precommit.
     fn follow_others(&mut self, chamber: &Chamber) {
-        for polka in self.ballots.quorums(chamber.council(), VoteKind::Prevote) {
-            if !self.ballots.polkas.contains_key(&polka.certificate.round) {
-                self.keep_polka(chamber, polka);
+        let reached = self.ballots.round_reached(chamber.council());
+        if reached > self.driver.round {
+            let poll = NextEntry::of(chamber, &self.ballots);
+            self.driver.give_up_on_proposal(&poll);
+            self.driver.give_up_on_polka(&poll);
+            self.driver.skip_to(&poll, reached);
+        }
+    }
+
+    fn sets_aside(&self, chamber: &Chamber, logged: &CouncilVotes, polka: &Polka) -> bool {
+        logged.lock.as_ref().is_none_or(|lock| lock.entry != polka.entry)
+            && self.overdue.sets_aside(chamber, &polka.entry)
+    }
+
+    fn show_polkas(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
+        let poll = NextEntry::of(chamber, &self.ballots);
+        for (round, polka) in &self.ballots.polkas {
+            if !self.sets_aside(chamber, logged, polka) && self.shown.insert(*round) {
+                self.driver.show_polka(&poll, polka.entry.hash(), &polka.certificate);
             }
         }
-        let reached = self.ballots.round_reached(chamber.council());
-        self.driver.skip_to(&NextEntry::of(chamber, &self.ballots), reached);
-    }
-
-    /// A polka that we hold is kept. It may be the only one left that can end our lock.
-    fn overlooks(&mut self, chamber: &Chamber, Polka { entry, certificate }: &Polka) -> bool {
-        self.ballots.polkas.values().all(|held| held.entry != *entry)
-            && self.overdue.overlooks(chamber, entry, self.driver.round.max(certificate.round))
-    }
-
-    fn keep_polka(&mut self, chamber: &Chamber, polka: Polka) {
-        if self.overlooks(chamber, &polka) {
-            return;
-        }
-        self.ballots.polkas.insert(polka.certificate.round, polka.clone());
-        let poll = NextEntry::of(chamber, &self.ballots);
-        self.driver.skip_to(&poll, polka.certificate.round);
-        self.driver.show_polka(&poll, polka.entry.hash(), &polka.certificate);
     }
 
     fn propose(&mut self, chamber: &Chamber, docket: &Docket) {
@@ -242,17 +260,19 @@ impl Sitting {
     }
 
     /// Tells the driver whether this round's proposal is valid, once we can say.
-    fn examine(&mut self, chamber: &mut Chamber, docket: &Docket) {
+    fn examine(&mut self, chamber: &mut Chamber, docket: &Docket, logged: &CouncilVotes) {
         let round = self.driver.round;
         let Some((vote, agenda)) = self.ballots.proposal(round).filter(|_| !self.driver.judged)
         else {
             return;
         };
-        // Honest seats have checked an entry that has a polka, when its time was right.
-        let is_vouched_for =
-            self.ballots.polkas.values().any(|it| Some(it.entry.hash()) == vote.value);
+        let polka = self.ballots.polkas.values().find(|it| Some(it.entry.hash()) == vote.value);
+        if polka.is_some_and(|it| self.sets_aside(chamber, logged, it)) {
+            return self.driver.give_up_on_proposal(&NextEntry::of(chamber, &self.ballots));
+        }
         let is_valid = match (vote.kind, agenda) {
-            _ if is_vouched_for => true,
+            // Honest seats have checked an entry that has a polka, when its time was right.
+            _ if polka.is_some() => true,
             (VoteKind::Proposal { polka: None }, Some(agenda)) => {
                 let entry = docket.accept(chamber, &agenda, round).map(Hashed::new);
                 let entry = entry.filter(|entry| Some(entry.hash()) == vote.value);
@@ -297,10 +317,20 @@ impl Sitting {
     }
 
     /// Logs what the driver wants signed, and asks for the signatures. Returns whether there was any.
-    fn log_votes(&mut self, chamber: &mut Chamber, logged: &mut CouncilVotes) -> bool {
-        let asked = std::mem::take(&mut self.driver.asked);
-        for vote in &asked {
-            let is_lock = vote.kind == VoteKind::Precommit && vote.value.is_some();
+    /// A seat can say that it is unlocked only if it `remembers` all its votes.
+    fn log_votes(
+        &mut self,
+        chamber: &mut Chamber,
+        logged: &mut CouncilVotes,
+        remembers: bool,
+    ) -> bool {
+        let mut asked = std::mem::take(&mut self.driver.asked);
+        for vote in &mut asked {
+            let is_precommit = vote.kind == VoteKind::Precommit;
+            let is_lock = is_precommit && vote.value.is_some();
+            if is_precommit && !is_lock && remembers && logged.lock.is_none() {
+                vote.value = Some(UNLOCKED);
+            }
             let polka = || self.ballots.polkas[&vote.round].clone();
             logged.add(*vote, is_lock.then(polka));
         }
@@ -311,21 +341,20 @@ impl Sitting {
         !asked.is_empty()
     }
 
-    fn forget_old_rounds(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
-        let round = self.driver.round;
-        if round.since(self.driver_since) >= ROUNDS_PER_DRIVER {
-            self.renew_driver(chamber, logged);
-        }
-        self.ballots.forget_before(round);
-    }
-
-    /// Brings a new driver to our lock, round and step, as after a restart. Every vote must be logged.
-    fn renew_driver(&mut self, chamber: &Chamber, logged: &CouncilVotes) {
-        let (poll, round) = (NextEntry::of(chamber, &self.ballots), self.driver.round);
-        (self.driver, self.driver_since) = (Self::driver(&poll, self.seat, logged), round);
-        self.driver.skip_to(&poll, round);
-        for Polka { entry, certificate } in self.ballots.polkas.values() {
-            self.driver.show_polka(&poll, entry.hash(), certificate);
+    /// The driver forgets nothing. So a new one is brought to our lock, round and step, as after a restart,
+    /// when the lock ends, an unlock comes or many rounds have passed. Every vote must be logged.
+    fn renew_driver(&mut self, chamber: &Chamber, logged: &mut CouncilVotes) {
+        let (round, unlocked_to) = (self.driver.round, self.ballots.unlocked_to());
+        let has_lock_ended = logged.lock.take_if(|lock| self.ballots.ends_lock(lock)).is_some();
+        if has_lock_ended
+            || unlocked_to != self.driver_since.1
+            || round.since(self.driver_since.0) >= ROUNDS_PER_DRIVER
+        {
+            let (poll, began) = (NextEntry::of(chamber, &self.ballots), self.driver.round_began);
+            self.driver = Self::driver(&poll, self.seat, logged);
+            self.driver.skip_to(&poll, round);
+            (self.driver.round_began, self.driver_since) = (began, (round, unlocked_to));
+            self.shown.clear();
         }
     }
 
@@ -336,7 +365,7 @@ impl Sitting {
         }
         if chamber.now >= self.next_repeat {
             self.next_repeat = chamber.now + REPEAT_EVERY;
-            self.send_last_polka(chamber);
+            self.send_last_quorum(chamber);
             for (signed, agenda) in self.ballots.cast_by(self.seat) {
                 chamber.tell_council(CouncilMessage::Vote(signed.clone(), agenda.clone()));
             }
@@ -344,11 +373,12 @@ impl Sitting {
         self.next_repeat
     }
 
-    /// After a failed round a liar could otherwise keep a polka from each next proposer.
-    fn send_last_polka(&self, chamber: &mut Chamber) {
-        let last = self.ballots.polkas.values().last();
-        if let Some(polka) = last.filter(|_| self.driver.round > Round(0)) {
-            chamber.tell_council(CouncilMessage::Polka(polka.clone()));
+    /// After a failed round a liar could otherwise keep a polka or an unlock from each next proposer.
+    fn send_last_quorum(&self, chamber: &mut Chamber) {
+        let polka = self.ballots.standing_polkas().last().cloned().map(CouncilMessage::Polka);
+        let last = polka.or_else(|| self.ballots.unlock.clone().map(CouncilMessage::Unlock));
+        if let Some(message) = last.filter(|_| self.driver.round > Round(0)) {
+            chamber.tell_council(message);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The council halts while it votes on a change, and goes on after the change's time.
 
-use baton_group::CouncilMessage;
+use baton_group::{CouncilMessage, UNLOCKED, Unlock};
 
 use crate::{cluster::*, crews::*};
 
@@ -8,6 +8,11 @@ const FASTER: ClockChange = ClockChange::Speed(Speed::FASTEST);
 
 fn is_vote(message: &Message, kind: VoteKind) -> bool {
     matches!(message, Message::Council(CouncilMessage::Vote(it, _)) if it.vote.kind == kind)
+}
+
+fn is_proposal(message: &Message) -> bool {
+    let Message::Council(CouncilMessage::Vote(signed, _)) = message else { return false };
+    matches!(signed.vote.kind, VoteKind::Proposal { .. })
 }
 
 /// Every seat prevotes the change, but only these hear of that, and lock on it.
@@ -79,7 +84,7 @@ fn a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it() {
 
 /// Each seat hears too few prevotes for the change, and precommits nothing. The last comes just afterwards.
 #[test]
-fn an_overdue_change_whose_polka_came_in_time_is_said_to_be_late() {
+fn an_overdue_change_whose_polka_came_in_time_is_dated_afresh_if_nobody_locked_on_it() {
     let mut crews = Crews::new();
     let late = (crews.entry(0).height.0 as u16 + 2) % 4;
     crews.submit(&Request::Motion(crews.agreed(FASTER, 1_000_000)));
@@ -92,7 +97,68 @@ fn an_overdue_change_whose_polka_came_in_time_is_said_to_be_late() {
     });
     kept_back.into_iter().for_each(|(from, to, vote)| crews.tell(from, to, HOME, vote));
     crews.run_screening(3_000, |_, _, it| !is_vote(it, VoteKind::Precommit));
-    assert_leap_is_reported(&mut crews);
+    assert!(!changes_the_past(&mut crews));
+}
+
+/// The fourth seat says that it is unlocked, and dies. The quorum then needs the seat that had locked.
+#[test]
+fn a_lock_that_a_quorum_has_shown_to_be_alone_does_not_keep_an_overdue_change() {
+    for (locked, dead) in [(0, 1), (1, 3), (2, 1), (3, 0)] {
+        let mut crews = Crews::new();
+        halt_with_locks(&mut crews, FASTER, &[locked], 3_000);
+        crews.run_screening(600, |_, _, it| !is_proposal(it));
+        crews.switch_off(dead);
+        assert!(!changes_the_past(&mut crews), "{locked} was locked, and {dead} died");
+    }
+}
+
+/// Rounds fail for a minute, though every seat answers.
+#[test]
+fn no_number_of_failed_rounds_keeps_an_overdue_change_that_nobody_can_have_committed() {
+    let mut crews = Crews::new();
+    halt_with_locks(&mut crews, FASTER, &[0], 3_000);
+    crews.run_screening(60_000, |_, _, it| !is_proposal(it));
+    crews.run_ms(10_000);
+    assert_eq!(crews.entry(4).decision.unwrap().refusal, Some(ScheduleError::RewritesPast));
+}
+
+#[test]
+fn a_locked_seat_never_says_that_it_is_unlocked() {
+    let mut crews = Crews::new();
+    halt_with_locks(&mut crews, FASTER, &[0, 1], 3_000);
+    let mut unlocked = std::collections::BTreeSet::new();
+    crews.run_screening(5_000, |from, _, it| {
+        if let Message::Council(CouncilMessage::Vote(signed, _)) = it {
+            unlocked.extend((signed.vote.value == Some(UNLOCKED)).then_some(from));
+        }
+        !is_proposal(it)
+    });
+    assert_eq!(Vec::from_iter(unlocked), [2, 3]);
+}
+
+/// Seat 0 alone has the certificate. It then lies that the rest are unlocked, with its own seal.
+#[test]
+fn a_liar_cannot_unlock_the_seats_from_a_change_that_is_in_force() {
+    let mut crews = Crews::new();
+    let vote = crews.entry(0).vote_on_next(Round(0), VoteKind::Precommit, Some(UNLOCKED));
+    let key = &crews.fixture.server_keys[0];
+    let seal = Seal::all(key, crews.fixture.world.id(), 1, &[vote.hash()]).remove(0);
+    crews.change(FASTER);
+    crews.run_screening(3_000, |from, to, it| match it {
+        Message::Clock(_) => from != 0,
+        _ => to == 0 || !is_vote(it, VoteKind::Precommit),
+    });
+    let confirmed = crews.entry(0).schedule.clone();
+    crews.switch_off(0);
+    for seats in [&[0][..], &[0, 0, 0], &[0, 1, 2]] {
+        let seals = Vec::from_iter(seats.iter().map(|it| (Seat(*it), seal.clone())));
+        for to in 1..4 {
+            let unlock = CouncilMessage::Unlock(Unlock { vote, seals: seals.clone() });
+            crews.tell(0, to, HOME, Message::Council(unlock));
+        }
+    }
+    crews.run_ms(10_000);
+    assert_eq!((confirmed.number(), &crews.entry(4).schedule), (1, &confirmed));
 }
 
 /// No proposal gets through for the first rounds after the halt, though every seat answers.
@@ -140,9 +206,8 @@ fn an_overdue_change_that_cannot_be_replaced_does_not_halt_the_council() {
     }
 }
 
-/// Half a minute of failed rounds has made each one long, and a restart begins the overlooking anew.
+/// Half a minute of failed rounds has made each one long, and a restart begins the wait for an unlock anew.
 #[test]
-#[should_panic(expected = "known issue S1002")]
 fn a_council_that_needs_its_locked_seat_decides_within_15_s_of_the_end_of_a_storm() {
     let mut crews = Crews::new();
     halt_with_locks(&mut crews, FASTER, &[0], 3_000);
@@ -159,7 +224,7 @@ fn a_council_that_needs_its_locked_seat_decides_within_15_s_of_the_end_of_a_stor
         crews.entry(4).motions == 1
     });
     let seconds = seconds.expect("the council has halted");
-    assert!(seconds <= 15, "known issue S1002: it takes {seconds} s");
+    assert!(seconds <= 15, "it takes {seconds} s");
 }
 
 /// Seat 0 alone gets the precommits, and nothing more is heard of it. The rest hear just what they do in
@@ -198,13 +263,15 @@ fn a_seat_that_is_locked_on_one_entry_and_has_the_polka_of_another_does_not_halt
     let (mut kept_back, mut is_past) = (Vec::new(), false);
     for _ in 0..1_000 {
         crews.run_screening(10, |from, to, message| match message {
-            Message::Council(CouncilMessage::Polka(_)) => false,
+            Message::Council(CouncilMessage::Polka(_) | CouncilMessage::Unlock(_)) => false,
             Message::Council(CouncilMessage::Vote(it, _)) => {
                 let Vote { round, kind, .. } = it.vote;
                 is_past |= from == locked && round > Round(2);
                 match (round.0, kind) {
                     (0, VoteKind::Proposal { .. }) => to != dead,
                     (0, VoteKind::Prevote) => from != locked,
+                    // They would unlock that seat.
+                    (..3, VoteKind::Precommit) => from != dead,
                     (1, VoteKind::Proposal { .. }) | (3.., _) => false,
                     (2, VoteKind::Prevote) if from != locked => {
                         let is_kept = from == if to == dead { first } else { dead };

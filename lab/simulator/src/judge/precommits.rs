@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_group::CrewOutline;
+use baton_group::{CrewOutline, UNLOCKED};
 use baton_protocol::{Hash, Height, RegionId, Round, ServerId, SignedVote, Tick, Vote, VoteKind};
 use rustc_hash::FxHashMap;
 
@@ -59,8 +59,9 @@ impl Precommits {
 
     /// A vote of this group that an honest server has sent, which may be another's.
     pub fn on_vote(&mut self, group: &[ServerId], signed: &SignedVote) -> Result<(), Failure> {
+        let value = signed.vote.value.filter(|it| *it != UNLOCKED);
         let (vote @ Vote { region, height, .. }, signer) =
-            (signed.vote, group[signed.seat.index()]);
+            (Vote { value, ..signed.vote }, group[signed.seat.index()]);
         if vote.kind != VoteKind::Precommit || self.liars.contains(&signer) {
             return Ok(());
         }

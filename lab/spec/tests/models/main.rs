@@ -15,4 +15,5 @@ mod recorders;
 mod rejoin;
 mod reseat;
 mod search;
+mod unlock;
 mod waiting;
