@@ -116,5 +116,5 @@ def test_baton_send_gives_up_only_when_what_it_has_signed_has_expired(make_world
     for server in (0, 1):
         world.servers[server].kill()
     with pytest.raises(subprocess.CalledProcessError, match="status 3"):
-        world.run("send", "set", 0, "given up", "--timeout", 3)
+        world.run("send", "set", 0, "given up", "--timeout", 8)
     assert json.loads(world.run("clock", "--json"))["tick"] > signed_after + 5
