@@ -170,3 +170,4 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
 - [shapes](shapes.md): zones and perimeters are records of their agency, in one of at most eight regions, and a gateway counts who is inside.
 - [strangers-and-liars](strangers-and-liars.md): a firewall from the cards keeps strangers from servers, and a budget keeps liars from a client's core.
+- [large-worlds-for-operators](large-worlds-for-operators.md): status shows only what is wrong, and regions are loaded on every core.

@@ -15,6 +15,7 @@ use baton_shapes::{Naming, drawings};
 
 use crate::{
     output::remark,
+    progress::for_each_of,
     shape_files::{in_file, read_shapes},
 };
 
@@ -23,11 +24,16 @@ use crate::{
 pub struct Loads(BTreeMap<AgencyId, SignedLoad>);
 
 /// A world with its loads in it. Nothing has been written yet.
-pub struct Loaded {
+pub struct Loaded<'a> {
     pub world: Arc<World>,
     genesis: Vec<Checkpoint>,
-    /// Each agency's ids, in the order of its load.
-    ids: BTreeMap<AgencyId, Vec<EntityId>>,
+    placed: Vec<Placed<'a>>,
+}
+
+/// A load, with the rows that start in each region.
+struct Placed<'a> {
+    load: &'a SignedLoad,
+    rows: Vec<Vec<usize>>,
 }
 
 /// Reads tables of entities, says which columns it used, and files of shapes. Signs all that they hold.
@@ -56,8 +62,9 @@ pub fn import(
 impl Loads {
     pub fn in_folder(world: &World, folder: &WorldFolder) -> Result<Self> {
         let mut loads = Self::default();
-        for path in folder.load_files()? {
-            let load = SignedLoad::read(&path, world)?;
+        let files = folder.load_files()?;
+        let read = for_each_of("reading loads", &files, |path| SignedLoad::read(path, world))?;
+        for (path, load) in files.iter().zip(read) {
             let proper = folder.load_file(&world.edition().agency(load.agency()).name);
             let is_proper = proper.file_name() == path.file_name();
             ensure!(is_proper, "{} should be called {}", path.display(), proper.display());
@@ -95,42 +102,12 @@ impl Loads {
 
     /// The world with these entities and no others. It is the same for everyone who has the same
     /// loads. A signer need not have used [`import`], so its checks are not relied on.
-    pub fn make_genesis(&self, world: &World) -> Result<Loaded> {
-        let mut entities = vec![Vec::new(); world.regions().len()];
-        let mut ids = BTreeMap::<_, Vec<_>>::new();
-        for (&agency, load) in &self.0 {
-            let Agency { name, quotas, .. } = world.first_edition().agency(agency);
-            let mut holdings = vec![Holding::default(); entities.len()];
-            for Entrant { spawn, departs } in load.entrants() {
-                let region =
-                    world.region_at(spawn.at).filter(|_| baton_region::can_spawn(world, spawn));
-                let region =
-                    region.with_context(|| format!("{name}'s load has a value out of range"))?;
-                let (here, holding) =
-                    (&mut entities[region.index()], &mut holdings[region.index()]);
-                let Spawn { kind, at, speed, plan, attributes, label: _ } = spawn.clone();
-                let extras = spawn.extras();
-                let id = EntityId::new(region, here.len() as u32);
-                let entity = Entity {
-                    id,
-                    speed,
-                    plan,
-                    attributes,
-                    extras,
-                    ..Entity::still(kind, agency, at)
-                };
-                *holding = holding.plus(Holding::of(&entity));
-                ensure!(
-                    quotas.admits(*holding),
-                    "{name}'s load is over its quota in region {region}"
-                );
-                here.push(StandardRules::set_off(entity, *departs, world.tick_hz()));
-                ids.entry(agency).or_default().push(id);
-            }
-        }
-        let states = world.region_ids().zip(entities);
+    pub fn make_genesis(&self, world: &World) -> Result<Loaded<'_>> {
+        let loads = Vec::from_iter(self.iter());
+        let placed = for_each_of("placing loads", &loads, |load| Placed::new(world, load))?;
+        let regions = Vec::from_iter(world.region_ids());
         let mut genesis =
-            Vec::from_iter(states.map(|(region, all)| Checkpoint::genesis(region, all)));
+            for_each_of("building regions", &regions, |it| populate(world, *it, &placed))?;
         for (&agency, load) in self.0.iter().filter(|(_, load)| !load.shapes().is_empty()) {
             ensure!(
                 world.first_edition().plays_format11(),
@@ -140,22 +117,76 @@ impl Loads {
             shapes.apply(agency, &ShapeChange::Drawn(load.shapes().clone()), Tick(0));
         }
         let world = with_genesis(without_entities(world).to_charter(), &genesis)?;
-        Ok(Loaded { world, genesis, ids })
+        Ok(Loaded { world, genesis, placed })
     }
 
     /// Puts the loads, and the world that they have made, in place of the folder's own.
     pub fn install(&self, loaded: Loaded, folder: &WorldFolder) -> Result<Arc<World>> {
-        let Loaded { world, genesis, ids } = loaded;
+        let Loaded { world, genesis, placed } = loaded;
         let name = |agency| &world.edition().agency(agency).name;
-        self.iter().try_for_each(|load| load.write(&folder.load_file(name(load.agency()))))?;
+        for_each_of("writing loads", &placed, |it| {
+            it.load.write(&folder.load_file(name(it.load.agency())))
+        })?;
         for load in folder.home_agencies(&world)?.into_iter().filter_map(|agency| self.of(agency)) {
             folder.mark_load(&world, load)?;
-            let ids = ids.get(&load.agency()).map_or(&[][..], Vec::as_slice);
-            write_ids(&folder.ids_file(name(load.agency())), load, ids)?;
+            write_ids(&folder.ids_file(name(load.agency())), load, &ids_of(&world, load, &placed))?;
         }
         folder.replace_world(&world, &genesis)?;
         Ok(world)
     }
+}
+
+impl<'a> Placed<'a> {
+    fn new(world: &World, load: &'a SignedLoad) -> Result<Self> {
+        let name = &world.first_edition().agency(load.agency()).name;
+        let mut rows = vec![Vec::new(); world.regions().len()];
+        for (row, Entrant { spawn, .. }) in load.entrants().iter().enumerate() {
+            let region =
+                world.region_at(spawn.at).filter(|_| baton_region::can_spawn(world, spawn));
+            let region =
+                region.with_context(|| format!("{name}'s load has a value out of range"))?;
+            rows[region.index()].push(row);
+        }
+        Ok(Self { load, rows })
+    }
+}
+
+/// Who starts in a region, each as its id, its load and its row.
+fn starters<'a>(
+    region: RegionId,
+    placed: &'a [Placed],
+) -> impl Iterator<Item = (EntityId, &'a SignedLoad, usize)> {
+    let rows =
+        placed.iter().flat_map(move |it| it.rows[region.index()].iter().map(|row| (it.load, *row)));
+    rows.zip(0..).map(move |((load, row), serial)| (EntityId::new(region, serial), load, row))
+}
+
+fn populate(world: &World, region: RegionId, placed: &[Placed]) -> Result<Checkpoint> {
+    let mut holdings = vec![Holding::default(); world.first_edition().agencies().len()];
+    let mut entities =
+        Vec::with_capacity(placed.iter().map(|it| it.rows[region.index()].len()).sum());
+    for (id, load, row) in starters(region, placed) {
+        let (agency, Entrant { spawn, departs }) = (load.agency(), &load.entrants()[row]);
+        let Spawn { kind, at, speed, plan, attributes, label: _ } = spawn.clone();
+        let extras = spawn.extras();
+        let entity =
+            Entity { id, speed, plan, attributes, extras, ..Entity::still(kind, agency, at) };
+        let Agency { name, quotas, .. } = world.first_edition().agency(agency);
+        let holding = &mut holdings[agency.index()];
+        *holding = holding.plus(Holding::of(&entity));
+        ensure!(quotas.admits(*holding), "{name}'s load is over its quota in region {region}");
+        entities.push(StandardRules::set_off(entity, *departs, world.tick_hz()));
+    }
+    Ok(Checkpoint::genesis(region, entities))
+}
+
+/// In the order of the load's rows.
+fn ids_of(world: &World, load: &SignedLoad, placed: &[Placed]) -> Vec<EntityId> {
+    let all = world.region_ids().flat_map(|region| starters(region, placed));
+    let ours = all.filter(|(_, it, _)| it.agency() == load.agency());
+    let mut ids = Vec::from_iter(ours.map(|(id, _, row)| (row, id)));
+    ids.sort_unstable();
+    ids.into_iter().map(|(_, id)| id).collect()
 }
 
 fn write_ids(path: &Path, load: &SignedLoad, ids: &[EntityId]) -> Result<()> {
@@ -174,13 +205,16 @@ fn write_ids(path: &Path, load: &SignedLoad, ids: &[EntityId]) -> Result<()> {
 /// The charter's world with this genesis, if servers could start from it.
 pub fn with_genesis(mut charter: Charter, genesis: &[Checkpoint]) -> Result<Arc<World>> {
     let tick = charter.first_tick();
-    for (plan, state) in charter.regions.iter_mut().zip(genesis) {
-        plan.genesis = CheckpointId::of(Height(0), tick, &encode(state));
+    let name = |state: &Checkpoint| anyhow::Ok(CheckpointId::of(Height(0), tick, &encode(state)));
+    for (plan, id) in charter.regions.iter_mut().zip(for_each_of("hashing regions", genesis, name)?)
+    {
+        plan.genesis = id;
     }
     let world = Arc::new(World::new(charter).context("that does not make a world")?);
-    for state in genesis {
+    for_each_of("checking regions", genesis, |state| {
         Region::restore(world.clone(), Arc::new(StandardRules), state.region, &encode(state))
-            .with_context(|| format!("region {} is not sound at tick {tick}", state.region))?;
-    }
+            .map(drop)
+            .with_context(|| format!("region {} is not sound at tick {tick}", state.region))
+    })?;
     Ok(world)
 }

@@ -2,6 +2,8 @@
 
 use baton_protocol::*;
 
+use crate::ranges::in_few_ranges;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("that key is not the key of any agency in this world")]
@@ -125,6 +127,9 @@ fn hindrance(why: Option<ScheduleError>) -> String {
     }
 }
 
+/// gRPC puts an error's words in a header, of which clients take only 8 KiB.
+const RANGES_NAMED_MAX: usize = 32;
+
 fn numbers(of: &[impl ToString]) -> String {
     Vec::from_iter(of.iter().map(ToString::to_string)).join(", ")
 }
@@ -134,7 +139,11 @@ fn waiting_for(regions: &[RegionId]) -> String {
 }
 
 fn named(regions: &[RegionId]) -> String {
-    format!("region{} {}", if regions.len() == 1 { "" } else { "s" }, numbers(regions))
+    format!(
+        "region{} {}",
+        if regions.len() == 1 { "" } else { "s" },
+        in_few_ranges(regions, RANGES_NAMED_MAX)
+    )
 }
 
 pub(crate) fn check_region(world: &World, region: RegionId) -> Result<(), Error> {

@@ -111,7 +111,7 @@ impl fmt::Display for RecorderView {
             None => write!(f, "is not named yet. {}", self.how_to_approve())?,
         }
         if !self.halted_regions.is_empty() {
-            write!(f, " It waits for regions {}.", listed(&self.halted_regions))?;
+            write!(f, " It waits for regions {}.", baton_client::in_ranges(&self.halted_regions))?;
         }
         if !self.would_drop.is_empty() {
             write!(f, " It would be dropped by {}.", listed(&self.would_drop))?;

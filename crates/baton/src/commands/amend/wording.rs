@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use anyhow::Result;
 use baton_amend::{Reviewed, review};
+use baton_client::in_ranges;
 use baton_protocol::*;
 use baton_setup::Draft;
 use serde::Serialize;
@@ -109,7 +110,12 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
             .for_each(|it| seats.entry(it).or_default().push(region));
     }
     lines.extend(seats.into_iter().map(|((old, new), regions)| {
-        format!("gives {} the place of {} in regions {}", name(*new), name(*old), listed(regions))
+        format!(
+            "gives {} the place of {} in regions {}",
+            name(*new),
+            name(*old),
+            in_ranges(&regions)
+        )
     }));
     let mut stewards = BTreeMap::<_, Vec<_>>::new();
     for region in world.region_ids().filter(|it| before.steward(*it) != after.steward(*it)) {
@@ -117,7 +123,10 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
     }
     lines.extend(stewards.into_iter().map(|(agencies, regions)| {
         let [old, new] = agencies.map(|agency| &after.agency(agency).name);
-        format!("makes {new} the administrator of regions {}, in place of {old}", listed(regions))
+        format!(
+            "makes {new} the administrator of regions {}, in place of {old}",
+            in_ranges(&regions)
+        )
     }));
     lines.extend(after.server_ids().filter(|it| after.pardons(*it, before.id())).map(|server| {
         format!("pardons {} for everything that it has signed so far", name(server))

@@ -30,7 +30,7 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
     let reports = Vec::from_iter(fixture.world.edition().server_ids().zip(reports));
     let survey = Survey::new(&fixture.world, fixture.world.first_entry(), Tick(100), &reports);
     assert!(!survey.ok);
-    assert_eq!(survey.regions[0].progress.as_ref().unwrap().lag_ticks, 40);
+    assert_eq!(survey.regions.rows[0].progress.as_ref().unwrap().lag_ticks, 40);
     let text = survey.to_string();
     for expected in [
         "NO QUORUM; 3 held at the border with 1; server 1 (agency-1) is rejoining",
@@ -150,7 +150,7 @@ fn a_late_change_is_shown_on_the_word_of_more_seats_than_may_lie() {
 fn row(reports: [Option<Report>; 4]) -> String {
     let world = Fixture::grid(2, 1, 1).world;
     let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
-    Survey::new(&world, world.first_entry(), Tick(100), &reports).regions[0].to_string()
+    Survey::new(&world, world.first_entry(), Tick(100), &reports).regions.rows[0].to_string()
 }
 
 #[test]
@@ -251,7 +251,7 @@ fn a_reason_that_only_liars_might_give_is_not_the_regions() {
     let reasons = [StallReason::NoProposal, StallReason::TooFewVotes, StallReason::MissingInputs];
     let honest = reasons.map(|reason| stalled(5, reason));
     let survey = survey(1, &honest, &stalled(5, StallReason::Diverged), 0);
-    assert!(!survey.ok && survey.regions[0].to_string().ends_with("\tSTALLED"), "{survey}");
+    assert!(!survey.ok && survey.regions.rows[0].to_string().ends_with("\tSTALLED"), "{survey}");
 }
 
 #[test]
@@ -338,11 +338,11 @@ fn while_replacing(editions: [Option<u16>; 5]) -> Survey {
 fn a_leaver_votes_and_leads_until_its_region_has_adopted_the_amendment() {
     let survey = while_replacing([Some(0), None, Some(0), Some(0), None]);
     let row = "server 0 (agency-0)\t0\t3/4\tserver 0 (agency-0) has yet to hand over";
-    assert!(survey.regions[0].to_string().ends_with(row), "{survey}");
+    assert!(survey.regions.rows[0].to_string().ends_with(row), "{survey}");
     assert_eq!((survey.ok, survey.is_whole), (true, false));
 
     let survey = while_replacing([None, None, Some(0), Some(0), Some(0)]);
-    assert!(survey.regions[0].to_string().contains("2/4\tNO QUORUM; server 0 "), "{survey}");
+    assert!(survey.regions.rows[0].to_string().contains("2/4\tNO QUORUM; server 0 "), "{survey}");
     let boasting_newcomer = while_replacing([None, Some(0), Some(0), Some(0), Some(1)]);
     assert!(!boasting_newcomer.is_whole);
 }
@@ -350,9 +350,56 @@ fn a_leaver_votes_and_leads_until_its_region_has_adopted_the_amendment() {
 #[test]
 fn a_leavers_key_and_a_liar_do_not_bring_back_a_roster_that_is_over() {
     let survey = while_replacing([Some(0), None, Some(0), Some(1), None]);
-    assert!(survey.regions[0].to_string().ends_with("2/4\tNO QUORUM"), "{survey}");
+    assert!(survey.regions.rows[0].to_string().ends_with("2/4\tNO QUORUM"), "{survey}");
     // Nor does a mate that lags help them, if more than f have made the change.
     let survey = while_replacing([Some(0), Some(1), Some(0), Some(0), Some(1)]);
-    assert!(survey.regions[0].to_string().ends_with("server 4 (agency-0)\t0\t4/4\t"), "{survey}");
+    assert!(
+        survey.regions.rows[0].to_string().ends_with("server 4 (agency-0)\t0\t4/4\t"),
+        "{survey}"
+    );
     assert!(while_replacing([None, Some(1), Some(1), Some(1), Some(1)]).is_whole);
+}
+
+#[test]
+fn a_large_world_shows_only_what_is_wrong_in_ranges() {
+    let world = Fixture::grid(10, 10, 1).world;
+    let survey = |spoil: &dyn Fn(ServerId, &mut ReplicaStatus)| {
+        let says = |server| {
+            let replica = |region| {
+                let mut said = ReplicaStatus { region, ..replica_status(100, 0) };
+                spoil(server, &mut said);
+                said
+            };
+            let replicas = world.region_ids().map(replica).collect();
+            (server, Some(Report { replicas, ..committing().unwrap() }))
+        };
+        let reports = Vec::from_iter(world.edition().server_ids().map(says));
+        Survey::new(&world, world.first_entry(), Tick(100), &reports)
+    };
+    let mut calm = survey(&|_, _| {});
+    let text = calm.regions.to_string();
+    assert!(text.starts_with("100 of 100 regions answer, with 500 entities"), "{text}");
+    assert_eq!(text.lines().count(), 2, "{text}");
+    calm.regions.is_summed_up = false;
+    assert_eq!(calm.regions.to_string().lines().count(), 101);
+
+    let unwell = survey(&|server, said| match said.region.0 {
+        0..20 if server == ServerId(3) => said.standing = Standing::Rejoining,
+        30..40 => {
+            said.stall = stalled(12, StallReason::NoProposal).unwrap().replicas.remove(0).stall
+        }
+        77 => said.tick = Tick(50),
+        _ => {}
+    });
+    let text = unwell.to_string();
+    for expected in [
+        "69 have nothing to report",
+        "\n0\t3/4\t0 to 19: server 3 (agency-3) is rejoining\n",
+        "\t30 to 39: STALLED (no proposal)\n",
+        "\n50\t4/4\t77: LATE\n",
+        "STALLED: regions 30 to 39 have committed nothing for 12 s",
+    ] {
+        assert_eq!(text.matches(expected).count(), 1, "{expected} in {text}");
+    }
+    assert_eq!(serde_json::to_value(&unwell).unwrap()["regions"].as_array().unwrap().len(), 100);
 }
