@@ -11,6 +11,7 @@
 //!
 //! A region's summaries are read in place of its blocks, for as long as no reader needs more.
 
+mod alarms;
 mod cuts;
 mod doubts;
 mod hedge_budget;
@@ -26,9 +27,11 @@ mod trace;
 
 use std::collections::BTreeMap;
 
+use alarms::Alarms;
 use baton_protocol::*;
 pub(crate) use position::Owner;
 use region::Feed;
+pub(crate) use region::is_recent;
 
 use crate::{Options, present::RollCall, servers::Servers};
 
@@ -36,6 +39,7 @@ pub(crate) struct Feeds {
     whole_receipts: bool,
     tries_every_server: bool,
     feeds: BTreeMap<RegionId, Feed>,
+    alarms: Alarms,
     /// What has come of the long block that each server is sending.
     partial: BTreeMap<ServerId, PartialBlock>,
     /// [`Servers::changes`] at the last step.
@@ -44,8 +48,8 @@ pub(crate) struct Feeds {
 
 impl Feeds {
     pub fn new(&Options { whole_receipts, tries_every_server, .. }: &Options) -> Self {
-        let (feeds, partial) = Default::default();
-        Self { whole_receipts, tries_every_server, feeds, partial, peer_changes: 0 }
+        let (feeds, alarms, partial) = Default::default();
+        Self { whole_receipts, tries_every_server, feeds, alarms, partial, peer_changes: 0 }
     }
 
     pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
@@ -56,6 +60,7 @@ impl Feeds {
         };
         let new = || Feed::new(region, self.tries_every_server);
         self.feeds.entry(region).or_insert_with(new).add(owner, needs_whole, from);
+        self.alarms.touch(region);
     }
 
     pub fn remove(&mut self, region: RegionId, owner: Owner) {
@@ -76,7 +81,7 @@ impl Feeds {
 
     /// `None` if nobody has ever read the region.
     pub fn of(&mut self, region: RegionId) -> Option<&mut Feed> {
-        self.feeds.get_mut(&region)
+        self.feeds.get_mut(&region).inspect(|_| self.alarms.touch(region))
     }
 
     /// Returns a long block once it is whole.
@@ -88,7 +93,7 @@ impl Feeds {
         servers: &mut Servers,
     ) -> Option<CertifiedBlock> {
         let region = piece.commit.header.region;
-        if !self.feeds.get_mut(&region)?.may_hold(now, server, piece, servers) {
+        if !self.of(region)?.may_hold(now, server, piece, servers) {
             return None;
         }
         let added = self.partial.entry(server).or_default().add(piece, servers.verifier());
@@ -100,9 +105,11 @@ impl Feeds {
         self.peer_changes = servers.changes();
         if peers_changed {
             self.partial.retain(|server, _| servers.connection(*server).is_some());
+            self.feeds.keys().for_each(|region| self.alarms.touch(*region));
         }
-        let wakes =
-            self.feeds.values_mut().map(|feed| feed.step(now, peers_changed, roll_call, servers));
-        wakes.fold(Moment::NEVER, Moment::min)
+        self.alarms.ring(now.steady, |region| {
+            let feed = self.feeds.get_mut(&region).expect("a feed is never removed");
+            feed.step(now, peers_changed, roll_call, servers)
+        })
     }
 }

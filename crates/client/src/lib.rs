@@ -49,6 +49,7 @@ mod mirror;
 mod options;
 mod petitions;
 mod present;
+mod previews;
 mod ranges;
 mod reckoning;
 mod report;

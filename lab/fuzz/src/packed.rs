@@ -54,7 +54,7 @@ impl Ends {
             return;
         }
         let frame = write_block(&mut self.0, &delivery);
-        assert_eq!(self.1.responses(&TOWN.world, &frame).unwrap(), [response]);
+        assert_eq!(self.1.responses(&TOWN.world, &frame).unwrap(), [delivery.into()]);
     }
 }
 

@@ -62,7 +62,9 @@ impl Default for Account {
 impl Account {
     pub fn ask(&mut self, ask: Ask) {
         match ask {
-            Ask::Answer(question) => *self.unanswered.entry(question).or_default() += 1,
+            Ask::Answers(question, count) => {
+                *self.unanswered.entry(question).or_default() += u64::from(count)
+            }
             Ask::Stream(stream, from) => self.streams.entry(stream).or_default().open(from),
         }
     }
@@ -78,6 +80,7 @@ impl Account {
                         return;
                     }
                 }
+                Claim::Preview => return self.ask(Ask::Answers(Question::Certificate, 1)),
                 Claim::Part { stream, place, next } => {
                     if let Some(open) = self.streams.get_mut(&stream)
                         && open.advance(place, next)

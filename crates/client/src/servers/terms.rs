@@ -5,6 +5,8 @@
 
 use baton_protocol::*;
 
+use crate::tuning::MESSAGE_BYTES_MIN;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Question {
     /// A subscription may end in one refusal.
@@ -18,6 +20,9 @@ pub(super) enum Question {
     Petitions,
     Amendment,
     Reach,
+    Precommit,
+    /// Each preview may be followed by one.
+    Certificate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +38,8 @@ pub(super) struct Place(pub u64, pub u64);
 
 #[derive(Clone, Copy)]
 pub(super) enum Ask {
-    Answer(Question),
+    /// So many answers.
+    Answers(Question, u32),
     Stream(Stream, Place),
 }
 
@@ -43,6 +49,8 @@ pub(super) enum Claim {
     Answer { question: Question, bytes_max: usize },
     /// The stream's next message is at `next` or later.
     Part { stream: Stream, place: Place, next: Place },
+    /// It is booked as a block once it is certified, and is charged if it never is.
+    Preview,
 }
 
 impl Claim {
@@ -52,10 +60,10 @@ impl Claim {
 }
 
 pub(super) fn asks(request: &Request) -> impl Iterator<Item = Ask> + use<> {
-    let one = |question| [Some(Ask::Answer(question)), None];
+    let one = |question| [Some(Ask::Answers(question, 1)), None];
     let blocks = |region, from: Tick| {
         let stream = Ask::Stream(Stream::Blocks(region), Place(from.0.into(), 0));
-        [Some(stream), Some(Ask::Answer(Question::Subscription))]
+        [Some(stream), Some(Ask::Answers(Question::Subscription, 1))]
     };
     let asks = match *request {
         Request::Subscribe { region, from } | Request::SubscribeToSummaries { region, from } => {
@@ -71,6 +79,9 @@ pub(super) fn asks(request: &Request) -> impl Iterator<Item = Ask> + use<> {
         Request::Petitions => one(Question::Petitions),
         Request::Editions(Editions::Want(_)) => one(Question::Amendment),
         Request::Reach { .. } => one(Question::Reach),
+        Request::Precommits { .. } => {
+            [Some(Ask::Answers(Question::Precommit, PRECOMMITS_ASKED)), None]
+        }
         Request::Editions(Editions::Have(_) | Editions::Here(_))
         | Request::Unsubscribe { .. }
         | Request::Window { .. }
@@ -100,6 +111,11 @@ pub(super) fn claims(response: &Response, world: &World) -> impl Iterator<Item =
             let at = |offset| Place(commit.header.last_tick.0.into(), offset);
             let stream = Stream::Blocks(commit.header.region);
             [part(stream, at(*offset), at(offset.saturating_add(1))), None]
+        }
+        Response::Preview(_) => [Some(Claim::Preview), None],
+        Response::Precommit(_) => one(Question::Precommit, MESSAGE_BYTES_MIN),
+        Response::Certificate { .. } => {
+            one(Question::Certificate, world.group_size() * MESSAGE_BYTES_MIN)
         }
         Response::Clock(state) => {
             let newer = state.certified.as_ref().map(|it| it.entry.height.0.into());

@@ -4,6 +4,7 @@
 mod answers;
 mod blocks;
 mod checkpoints;
+mod previews;
 mod reports;
 mod sightings;
 mod states;

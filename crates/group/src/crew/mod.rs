@@ -12,15 +12,17 @@ use baton_protocol::{
     Reach, RegionId, ReplicaStatus, Schedule, Seal, ServerId, SignedCommands, SignedVote, Standing,
     Tick, Vote, VoteKind,
 };
+use baton_region::Staged;
 use state::{Session, State};
 
 use crate::{
+    crew_block::CrewHeader,
     member::{Builder, Member},
     message::{Envelope, Message},
     patch::Patch,
     peers::{Peers, TimingEstimate},
     replica::Replica,
-    tuning::{CLOCK_READING_LASTS, CURRENT_WITHIN},
+    tuning::{CLOCK_READING_LASTS, CURRENT_WITHIN, DISTANT},
     turn::{Context, Timeouts, Turn},
 };
 
@@ -104,6 +106,16 @@ impl Crew {
     /// Its regions' newest blocks, committed or locked, that go beyond this tick.
     pub fn frontiers_beyond(&self, tick: Tick) -> impl Iterator<Item = Frontier> {
         self.replicas().flat_map(move |replica| replica.frontiers_beyond(tick))
+    }
+
+    /// Whether its mates are so far away that it pays to save a hop between them.
+    pub fn is_distant(&self) -> bool {
+        self.timing.round_trip >= DISTANT
+    }
+
+    /// The parts of the uncommitted block that has this hash, if it is executed.
+    pub fn executed(&self, value: Hash) -> Option<(CrewHeader, Vec<Staged>)> {
+        self.state.patch.executed(value)
     }
 
     /// Takes the newest measurements of the group's clocks and distances.

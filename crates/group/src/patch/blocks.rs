@@ -3,14 +3,14 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use baton_protocol::{
-    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Moment, Seat, Tick,
+    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Hash, Moment, Seat, Tick,
 };
-use baton_region::InvalidBlock;
+use baton_region::{InvalidBlock, Staged};
 
 use super::Patch;
 use crate::{
     chain::Chain,
-    crew_block::CrewBlock,
+    crew_block::{CrewBlock, CrewHeader},
     member::{Member, Recipients},
     mempool::{Fairness, Uncommitted},
     probes::Probes,
@@ -126,6 +126,16 @@ impl Patch {
     /// How much work this block was, if it is the one that is staged.
     pub fn weight_if_staged(&self, block: &CrewBlock) -> Option<Weight> {
         self.with_parts(block).map(|(it, part)| it.chain.weight_if_staged(part)).sum()
+    }
+
+    /// The parts of the uncommitted block that has this hash, if it is executed.
+    pub fn executed(&self, value: Hash) -> Option<(CrewHeader, Vec<Staged>)> {
+        (0..2).find_map(|depth| {
+            let parts = self.running().map(|it| it.chain.executed()[depth].cloned());
+            let parts = parts.collect::<Option<Vec<_>>>()?;
+            let header = CrewHeader::of(parts.iter().map(|part| &part.header));
+            (header.hash() == value).then_some((header, parts))
+        })
     }
 
     /// Makes this block the base for the next, if it is staged and every region can.

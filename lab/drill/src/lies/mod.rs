@@ -25,6 +25,7 @@ mod interpreter;
 mod junk;
 mod memory;
 mod mislead;
+mod previews;
 mod replay;
 mod ring;
 mod scatter;

@@ -43,6 +43,7 @@ pub(super) fn packed(world: &World, response: &Response) -> Option<Vec<u8>> {
     let delivery = match response.clone() {
         Response::Block(block) => Delivery::Block(block),
         Response::Summary(summary) => Delivery::Summary(summary),
+        Response::Preview(preview) => preview,
         _ => return None,
     };
     let frame = PackedBlock::of(world, &delivery).frame(world);

@@ -104,6 +104,8 @@ impl Wire {
                 Response::Block(block) => self.on_commit(&block.commit),
                 Response::Piece(piece) => self.on_commit(&piece.commit),
                 Response::Summary(summary) => self.on_commit(&summary.commit),
+                Response::Precommit(signed) => self.on_vote(from, signed, repute),
+                Response::Certificate { precommit, seals } => self.on_seals(precommit, seals),
                 _ => Ok(()),
             });
         }
@@ -185,10 +187,14 @@ impl Wire {
             );
             doomed.into_iter().for_each(|(_, forked)| *forked = true);
         }
-        let (vote, group) = (commit.vote(), group_for(&self.world, &commit.vote()));
+        self.on_seals(&commit.vote(), &commit.certificate.seals)
+    }
+
+    fn on_seals(&self, &vote: &Vote, seals: &[(Seat, Seal)]) -> Result<(), Failure> {
+        let (Vote { region, height, .. }, group) = (vote, group_for(&self.world, &vote));
         let has_voted = |(signer, seat): &(&ServerId, u8)| {
             let said = self.said.get(&slot(**signer, &vote)) == Some(&vote);
-            commit.certificate.seals.iter().any(|(sealed, _)| sealed.0 == *seat)
+            seals.iter().any(|(sealed, _)| sealed.0 == *seat)
                 && (said || self.unwatched.contains(*signer))
         };
         let votes = group.iter().zip(0..).filter(has_voted).count();

@@ -59,7 +59,7 @@ fn a_block_is_asked_for_once_and_only_from_where_its_stream_began() {
 fn a_question_pays_for_one_answer_up_to_its_size() {
     let mut account = Account::default();
     let answer = [Claim::Answer { question: Question::Status, bytes_max: 100 }];
-    (0..2).for_each(|_| account.ask(Ask::Answer(Question::Status)));
+    (0..2).for_each(|_| account.ask(Ask::Answers(Question::Status, 1)));
     let debts = [100, 130, 50].map(|bytes| {
         account.book(NOW, answer, bytes);
         account.debt

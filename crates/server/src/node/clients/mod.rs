@@ -64,6 +64,8 @@ impl ClientService {
             }
             Request::Await { region, tick } => subscribe(region, Some(tick), Owed::One),
             Request::Unsubscribe { region } => self.subscribers.unsubscribe(link, region),
+            Request::Precommits { anchor } if crews.of(anchor).is_none() => {}
+            Request::Precommits { anchor } => self.subscribers.follow(link, anchor),
             Request::Window { region, blocks } => {
                 self.subscribers.set_window(now, (link, region), blocks, &mut services.shares);
             }

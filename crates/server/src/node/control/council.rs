@@ -61,7 +61,7 @@ pub(super) fn carry_out(
             let others = to.into_iter().filter(|server| server != me);
             sender.add(others, Envelope::for_server(Message::Council(message)));
         }
-        CouncilEffect::LogFence(fence) => _ = store.append(COUNCIL, &LogRecord::Fence(fence)),
+        CouncilEffect::LogFence(fence) => store.append(COUNCIL, &LogRecord::Fence(fence)),
         CouncilEffect::LogVotes(votes) => store.votes.keep_council_votes(&mut store.log, votes),
         CouncilEffect::Sign(vote) => signer.sign_when_durable(vote),
         CouncilEffect::Commit(certified) => return Some(certified),

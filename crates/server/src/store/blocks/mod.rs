@@ -94,24 +94,22 @@ impl Blocks {
         self.chains.entry(region).and_modify(|chain| chain.raise_floor(floor));
     }
 
-    /// Logs a block that we have executed, and returns its packed events. `lock` is where it is logged already.
+    /// Logs a block that we have executed, with its packed events. `lock` is where it is logged already.
     pub fn append(
         &mut self,
         log: &mut Log,
         checkpoints: &mut Checkpoints,
-        (decided, changes): (&Decided, &[u8]),
+        (decided, events): (&Decided, &Bytes),
         lock: Option<Extent>,
-    ) -> Bytes {
+    ) {
         let header = &decided.commit.header;
         let body = lock
             .and_then(|lock| Body::locked(header.region, lock, log.end().segment))
             .unwrap_or_else(|| Body::packed(&self.world, header, &decided.inputs));
-        let events = pack_events(&self.world, header, changes);
         let is_replayed =
             checkpoints.of(header.region).is_some_and(|it| it.would_replay(header.height));
-        let held = self.events.hold(log, &events, is_replayed);
+        let held = self.events.hold(log, events, is_replayed);
         self.append_commit(log, checkpoints, &decided.commit, body, held);
-        events
     }
 
     /// Takes a block from a mate. If we lacked only its events, it keeps the inputs that we have.

@@ -5,6 +5,7 @@ mod level;
 mod long_batches;
 mod merging;
 mod pauses;
+mod previews;
 mod splitting;
 mod storms;
 mod town;

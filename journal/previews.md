@@ -1,0 +1,52 @@
+# Previews: a block's bytes go ahead of its certificate
+
+## The problem
+
+A tick's lag was two hops: a precommit went to a mate, which committed and then sent the block to its subscribers. With a round trip of 30 ms that is 39 ms at the median.
+A heavy block was also packed, sent and unpacked only after the commit.
+
+## The design
+
+- A client that has verified a new block asks each seat of its chain for the next 128 precommits, and asks again after 64. So nothing needs to be cancelled, and a lost request mends itself.
+- As a server's prevote leaves, its subscribers that have asked get the block with no seals. It is the ordinary packed frame, one for a client and a chain. The events that are packed for it are the ones that the commit stores.
+- As its precommit leaves for its mates, it goes to those clients too. The server watches the effects of its crews for this, so there is no second path on which a precommit could leave early.
+- At the commit, one certificate stands in the stream for all the parts that had previews. A part that had none, or whose preview lost, is sent whole.
+- The client's `previews.rs` only puts these together. What comes out is booked and verified as a block that the preview's sender has just sent. The feeds, their races and their checks did not change.
+- A server whose mates are under 16 ms away sends none of this, since there is no hop to save.
+
+## What could go wrong
+
+| question | answer |
+| --- | --- |
+| Does a preview disclose anything? | A tick's events, at most the time of a prevote before it is due: 8 ms and one hop. Every agency with a seat had them sooner, and agencies have no secrets from each other. It is sent with the prevote and not on execution, since a lying leader can have a block executed 40 ticks ahead. |
+| Does it promise anything? | It has no seal. It may lose, or wait out a pause, and the library never hands it on. |
+| Is a certificate durable before any commit? | It rests on a quorum's logged locks, as it did. A lying mate could always have shown it to a client. |
+| Can "now" miss an answer? | `Replica::reach` counts a precommit from when it is released, which is before it goes to a client. The simulator's judge already held reads of "now" against all that liars *could* certify. |
+| Snapshots and commands? | They wait for blocks, which any replica gives when it has committed. A subscription from beyond a replica's tip was always allowed. |
+| Races between replicas? | A racer's copy counts when its own preview is complete, so it must still send the bytes. |
+| Retired keys? | A changed roster's block needs f+1 replicas' word that it is committed, and a preview is no such word. So only its sender's certificate completes it. |
+| Order? | A preview that is certified before its parent waits. Otherwise the feed would drop it, and the source would later send only the certificate. A certificate does not overtake a heavy preview. |
+| Memory? | Two previews for each server and region, 16 MiB for each server, and three precommits for each server and chain. A preview that is never certified comes out of its sender's budget. |
+| A source that sends false previews, or none? | It costs the hop, which is less than the feed's margin for lateness. So the client counts blocks that come whole after it had their quorum, and after eight looks for another replica. |
+
+## Options that were not built
+
+- **Send the block with the precommit,** as the first trial did. That leaves a heavy block's bytes on the path.
+- **Ask only 2f+1 seats.** It saves a frame in six, but the lag is then that of the slowest of three, and not of the third of four.
+- **Send the certificate only on request.** A liar could then add a round trip to every block.
+- **Keep previews in each subscription.** Those of a lost race would have been charged to an honest server, since they come after the subscription has ended.
+
+## Figures
+
+Three of `field`'s ten groups with their full load, on twelve servers and twelve cores, for 15 s. Times are p50/p99 in ms. Each run passed its audit.
+
+| | handoff | transfer | tick's lag | command | servers' cores | clients' cores | MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 40/97 | 90/147 | 39/55 | 143/186 | 1.66 | 0.50 | 6.6 |
+| previews | 21/74 | 71/124 | 20/36 | 123/176 | 1.71 | 0.59 | 7.1 |
+
+## Tests that changed
+
+- The session's test bench counts requests for precommits apart, as it does questions about the time. `a_stall_causes_no_storm_and_its_end_is_heard_at_once` keeps its bound, and now also requires that only the first four were sent.
+- The fuzzer's round trip expects a block with no seals to come back as a preview.
+- Liars that forge, steal or replay whole blocks withhold their previews and precommits, so that they have whole blocks to lie about at any distance. A misleader does so in every other second, and falsifies them in the rest.
