@@ -46,6 +46,8 @@ impl Tls {
             ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
             ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ];
+        // The provider would choose P-384, which takes several times as long as the rest of a handshake.
+        provider.kx_groups = vec![ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, key.seed()].concat());
         let public = CertificateDer::from([PUBLIC_PREFIX, &key.public().0].concat());
