@@ -19,6 +19,11 @@ pub(crate) fn is_due(limits: &Limits, header: &Header) -> bool {
     periods(header.last_tick) > periods(header.first_tick.minus(1))
 }
 
+/// Whether a block that ends at `last_tick` must vouch for the checkpoint of tick `taken`.
+pub(crate) fn must_vouch(limits: &Limits, taken: Tick, last_tick: Tick) -> bool {
+    last_tick.since(taken) >= limits.checkpoint_delay_ticks
+}
+
 /// An immutable copy of a region's state after one block. Drop it once it is written: until then
 /// the region keeps a second copy of each entity that changes.
 pub struct Capture {
@@ -31,9 +36,13 @@ pub struct Capture {
     id: OnceLock<CheckpointId>,
 }
 
-impl Capture {
-    /// Captures a state that has just been committed.
-    pub(crate) fn of(state: &mut State, header: &Hashed<Header>) -> Self {
+/// All of a capture that the next block's execution would change. Taking it changes no result, so the
+/// block may yet be undone.
+pub(crate) struct Snapshot(Capture);
+
+impl Snapshot {
+    /// Of a state whose last commit, final or not, was this block's.
+    pub fn of(state: &mut State, header: &Hashed<Header>) -> Self {
         let tick = header.last_tick;
         let without_residents = Checkpoint {
             region: header.region,
@@ -42,33 +51,37 @@ impl Capture {
             closed: state.registry.closed,
             accounts: state.accounts.committed().to_vec(),
             claims: state.accounts.lending.committed(),
-            borders: state.borders.iter().map(|border| border.state().clone()).collect(),
-            answered: state.answered.sweep(tick),
-            retired: state.retired.sweep(tick),
+            borders: Vec::new(),
+            answered: state.answered.unexpired(tick),
+            retired: state.retired.unexpired(tick),
             set_aside: state.set_aside.iter().cloned().collect(),
-            included: state.included.unexpired(tick).collect(),
+            included: Vec::new(),
             live_since: Vec::new(),
             residents: Vec::new(),
             appendix: Appendix::default(),
         };
-        state.population.drop_expired_dedup_counters(tick);
-        let pages = state.population.share();
         let appendix = Appendix {
             waiting: state.registry.waiting.listed(),
-            keys: state.keys.sweep(tick),
+            keys: state.keys.unexpired(tick),
             shapes: state.registry.shapes.clone(),
-            uploads: state.registry.sweep_uploads(tick),
+            uploads: state.registry.unexpired_uploads(tick),
         };
-        Self {
-            height: header.height,
-            tick,
-            without_residents,
-            pages,
-            appendix,
-            id: OnceLock::new(),
-        }
+        let (height, pages, id) = (header.height, state.population.share(), OnceLock::new());
+        Self(Capture { height, tick, without_residents, pages, appendix, id })
     }
 
+    /// Adds what only the block's final commit has changed.
+    pub fn complete(self, state: &State) -> Capture {
+        let Self(mut capture) = self;
+        let Capture { tick, without_residents: Checkpoint { borders, included, .. }, .. } =
+            &mut capture;
+        *borders = state.borders.iter().map(|border| border.state().clone()).collect();
+        *included = state.included.unexpired(*tick).collect();
+        capture
+    }
+}
+
+impl Capture {
     pub fn region(&self) -> RegionId {
         self.without_residents.region
     }
@@ -131,7 +144,7 @@ pub(crate) enum Unvouched {
 impl Unvouched {
     /// Its id, if a block that ends at `last_tick` must name it.
     pub fn due_by(&self, limits: &Limits, last_tick: Tick) -> Option<CheckpointId> {
-        let due = |taken: Tick| last_tick.since(taken) >= limits.checkpoint_delay_ticks;
+        let due = |taken: Tick| must_vouch(limits, taken, last_tick);
         match self {
             Self::Captured(capture) => due(capture.tick).then(|| capture.id()),
             Self::Known(id) => due(id.tick).then_some(*id),

@@ -71,12 +71,16 @@ impl Keys {
         !self.vacancies.is_empty() && edition.agency_ids().any(has_it)
     }
 
-    /// Frees what has expired, which nothing can see, and lists the rest.
-    pub fn sweep(&mut self, now: Tick) -> KeyRecords {
+    pub fn unexpired(&self, now: Tick) -> KeyRecords {
         KeyRecords {
-            bindings: self.bindings.keep(|it| binding_lasts(it, now)),
-            vacancies: self.vacancies.keep(|it| vacancy_lasts(it, now)),
+            bindings: self.bindings.list(|it| binding_lasts(it, now)),
+            vacancies: self.vacancies.list(|it| vacancy_lasts(it, now)),
         }
+    }
+
+    pub fn free_expired(&mut self, now: Tick) {
+        self.bindings.keep(|it| binding_lasts(it, now));
+        self.vacancies.keep(|it| vacancy_lasts(it, now));
     }
 
     pub fn commit(&mut self) {

@@ -83,10 +83,14 @@ impl<K: Copy, V, M: Entries<K, V>> Ledger<K, V, M> {
 }
 
 impl<K: Ord + Copy, V: Copy> Ledger<K, V> {
-    /// Frees the entries that no longer last, which cannot be undone, and lists the rest.
-    pub fn keep(&mut self, lasts: impl Fn(&V) -> bool) -> Vec<(K, V)> {
+    /// Frees the entries that no longer last, which cannot be undone.
+    pub fn keep(&mut self, lasts: impl Fn(&V) -> bool) {
         self.entries.retain(|_, value| lasts(value));
-        self.entries.iter().map(|(key, value)| (*key, *value)).collect()
+    }
+
+    pub fn list(&self, lasts: impl Fn(&V) -> bool) -> Vec<(K, V)> {
+        let all = self.entries.iter().map(|(key, value)| (*key, *value));
+        all.filter(|(_, value)| lasts(value)).collect()
     }
 }
 
@@ -111,17 +115,16 @@ impl<K: Ord + Hash + Copy> Remembered<K> {
     }
 
     /// A walk takes as long as the table is large, so that follows what is left.
-    fn free_expired(&mut self, now: Tick) {
+    pub fn free_expired(&mut self, now: Tick) {
         self.entries.retain(|_, expires| now <= *expires);
         self.pruned_to = self.entries.len();
         self.entries.shrink_to(2 * self.pruned_to);
     }
 
-    /// Frees the expired keys and lists the rest in order. `remembers` already ignores expired keys, so this
-    /// changes no result.
-    pub fn sweep(&mut self, now: Tick) -> Vec<(K, Tick)> {
-        self.free_expired(now);
-        let mut rest = Vec::from_iter(self.entries.iter().map(|(key, expires)| (*key, *expires)));
+    /// In order of key.
+    pub fn unexpired(&self, now: Tick) -> Vec<(K, Tick)> {
+        let all = self.entries.iter().map(|(key, expires)| (*key, *expires));
+        let mut rest = Vec::from_iter(all.filter(|(_, expires)| now <= *expires));
         rest.sort_unstable();
         rest
     }
@@ -132,11 +135,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sweep_lists_the_same_keys_in_order_whatever_the_salt() {
+    fn the_same_keys_are_listed_in_order_whatever_the_salt() {
         for salt in 0..4 {
             let mut ledger = Remembered::from_iter((0..99).map(|key| (key, Tick(key))));
             ledger.salt(salt);
-            assert!(ledger.sweep(Tick(40)).into_iter().eq((40..99).map(|key| (key, Tick(key)))));
+            assert!(
+                ledger.unexpired(Tick(40)).into_iter().eq((40..99).map(|key| (key, Tick(key))))
+            );
         }
     }
 

@@ -93,6 +93,27 @@ fn a_border_that_the_pinned_block_severs_is_closed_only_to_the_block_on_top() {
 }
 
 #[test]
+fn a_block_that_must_vouch_for_the_pinned_blocks_checkpoint_waits_for_its_commit() {
+    for (delay, bears_any_block) in [(3, false), (BLOCK_TICKS_MAX, false), (41, true)] {
+        let Land { mut regions, .. } = Land::with(&[], |Charter { limits, .. }| {
+            (limits.checkpoint_ticks, limits.checkpoint_delay_ticks) = (50, delay);
+        });
+        let region = &mut regions[A.index()];
+        region.stage(Seat(0), &idle(40)).unwrap();
+        region.commit();
+        let Staged { header, .. } = region.stage(Seat(0), &idle(10)).unwrap();
+        assert_eq!((region.bears_any_block(&header), region.pin()), (bears_any_block, true));
+        let ticks = delay.min(BLOCK_TICKS_MAX) as usize;
+        assert!(region.stage(Seat(0), &idle(ticks - 1)).is_ok());
+        let refusal = region.stage(Seat(0), &idle(ticks)).err();
+        assert_eq!(refusal, (!bears_any_block).then_some(InvalidBlock::VouchesTooSoon));
+        let id = region.commit().checkpoint.unwrap().id();
+        let next = region.stage(Seat(0), &idle(ticks)).unwrap();
+        assert_eq!(next.header.checkpoint == id, !bears_any_block);
+    }
+}
+
+#[test]
 fn a_staged_block_does_not_show_in_what_is_sent() {
     let Land { mut regions, .. } = Land::new(&[eastbound(Person, 1)]);
     let region = &mut regions[0];

@@ -1,7 +1,7 @@
 //! However a history is reached, it is the same history.
 
 use baton_protocol::*;
-use baton_region::{Committed, Region};
+use baton_region::{Committed, InvalidBlock, Region};
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use crate::land::*;
@@ -150,21 +150,15 @@ proptest! {
             let [mut region, mut plain] = [(); 2].map(|()| restore(&fixture, id, &fixture.genesis[id.index()]));
             stage_step(&mut region, &steps[0]);
             for (step, next) in steps.iter().zip(&steps[1..]) {
-                let is_pinned = region.pin();
-                prop_assert_eq!(is_pinned, step.checkpoint.is_none());
-                if is_pinned {
-                    stage_step(&mut region, next);
-                    prop_assert!(!region.pin(), "only the block after the tip is pinned");
-                }
+                prop_assert!(region.pin());
+                stage_step(&mut region, next);
+                prop_assert!(!region.pin(), "only the block after the tip is pinned");
                 prop_assert_eq!(as_committed(&region, &fixture.world), as_committed(&plain, &fixture.world));
                 prop_assert_eq!(region.check(Seat(0), &block([step.inputs.clone()])), Ok(()));
                 stage_step(&mut plain, step);
                 let Committed { sent, checkpoint } = region.commit();
                 prop_assert_eq!(sent, plain.commit().sent);
                 prop_assert_eq!(&checkpoint.map(|capture| capture.encode().1), &step.checkpoint);
-                if !is_pinned {
-                    stage_step(&mut region, next);
-                }
             }
         }
     }
@@ -180,11 +174,13 @@ proptest! {
                 let mut future = steps[n..].iter().map(|step| step.inputs.clone());
                 let first = block(future.by_ref().take(if is_true { 1 } else { ahead }));
                 region.stage(Seat(0), &first).unwrap();
-                if region.pin() {
-                    let second = block(future.take(ahead).chain([TickInputs::default()]));
-                    region.stage(Seat(0), &second).unwrap();
-                    region.unpin();
+                prop_assert!(region.pin());
+                let mut second = block(future.take(ahead).chain([TickInputs::default()]));
+                if region.stage(Seat(0), &second) == Err(InvalidBlock::VouchesTooSoon) {
+                    second.ticks.truncate(fixture.world.limits().checkpoint_delay_ticks as usize - 1);
                 }
+                region.stage(Seat(0), &second).unwrap();
+                region.unpin();
                 if !is_true {
                     stage_step(&mut region, step);
                 }

@@ -28,7 +28,7 @@ fn is_deposed(checkpoint_ticks: u32, late_ms: u64) -> bool {
     net.took(1, Path::LeaderChanged) > 0
 }
 
-/// No block is proposed ahead of one that takes a checkpoint, so the leader cannot make up for a lateness.
+/// No block is proposed ahead of one whose checkpoint it must vouch for, so the leader cannot make up for a lateness.
 #[test]
 fn no_honest_leader_is_deposed_for_being_a_little_late_with_every_block() {
     for late_ms in 10..=15 {
