@@ -8,9 +8,10 @@ use std::{ops::Bound, sync::Arc};
 
 use baton_group::{Decided, History};
 use baton_protocol::*;
+use bytes::Bytes;
 
 use super::{
-    blocks::{Blocks, Logged},
+    blocks::Blocks,
     checkpoints::{Checkpoints, region::Vouched},
     log::Log,
     records::clock::StoredClock,
@@ -43,7 +44,7 @@ impl<'a> HistoryReader<'a> {
     }
 
     pub fn block(self, region: RegionId, height: Height) -> Option<CertifiedBlock> {
-        self.blocks.block(self.log, region, height)
+        self.blocks.block(self.log, region, height).map(|(block, _)| block)
     }
 
     /// The newest checkpoint at or before a tick.
@@ -58,12 +59,17 @@ impl<'a> HistoryReader<'a> {
         found.ok_or_else(|| self.excuse(region, at_most, oldest()))
     }
 
-    /// The block that holds a tick which the replica has passed.
-    pub fn block_at(self, region: RegionId, tick: Tick) -> Result<CertifiedBlock, Unavailable> {
+    /// The block that holds a tick which the replica has passed, and its packed events.
+    pub fn block_at(
+        self,
+        region: RegionId,
+        tick: Tick,
+    ) -> Result<(CertifiedBlock, Bytes), Unavailable> {
         let stored = self.holdings(region).ok_or(Unavailable::NotHosted)?;
         let height =
             stored.chain.height_at(tick).map_err(|oldest| self.excuse(region, tick, oldest))?;
-        self.block(region, height)
+        self.blocks
+            .block(self.log, region, height)
             .ok_or_else(|| self.excuse(region, tick, stored.chain.after_block_at(tick)))
     }
 
@@ -144,8 +150,8 @@ impl<'a> HistoryReader<'a> {
 
 impl History for HistoryReader<'_> {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided> {
-        let (Logged { commit, inputs }, _) = self.blocks.logged(self.log, region, height)?;
-        Some(Decided { commit, inputs: inputs? })
+        let (logged, _) = self.blocks.logged(self.log, region, height)?;
+        Some(Decided { commit: logged.commit.clone(), inputs: self.blocks.inputs_of(logged)? })
     }
 
     fn on_replayed(&self, header: &Header, changes: &[u8]) {

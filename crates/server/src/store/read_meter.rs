@@ -13,6 +13,11 @@ impl ReadMeter {
         self.0.update(|total| total + bytes + READ_OVERHEAD_BYTES);
     }
 
+    /// For further work on what has been read and counted.
+    pub fn count_more(&self, bytes: usize) {
+        self.0.update(|total| total + bytes);
+    }
+
     pub fn total(&self) -> usize {
         self.0.get()
     }

@@ -85,10 +85,13 @@ impl Replay {
     ) -> Option<()> {
         match entry {
             Entry::Replica(region, record) => self.votes.note(segments, region, &record, extent),
-            Entry::Lock { block, polka } => {
-                let block: Arc<Block> = unpack_alone(&self.world, &block)?;
-                let (region, polka) = (block.header.region, certificates.get(polka)?);
-                self.votes.note(segments, region, &LogRecord::Lock { block, polka }, extent);
+            Entry::Lock { header, inputs, polka } => {
+                let inputs = unpack_inputs(&self.world, &header, &inputs)?;
+                self.lock(segments, extent, Block { header, inputs }, certificates.get(polka)?);
+            }
+            Entry::PackedLock { block, polka } => {
+                let block = unpack_alone(&self.world, &block)?;
+                self.lock(segments, extent, block, certificates.get(polka)?);
             }
             Entry::CouncilVotes(votes) => self.votes.recall_council_votes(votes),
             Entry::Vouched => self.votes.recall_vouched(),
@@ -115,6 +118,11 @@ impl Replay {
             Entry::Pledged(_) | Entry::Moved(_) => {}
         }
         Some(())
+    }
+
+    fn lock(&mut self, segments: &mut Segments, extent: Extent, block: Block, polka: Certificate) {
+        let (region, block) = (block.header.region, Arc::new(block));
+        self.votes.note(segments, region, &LogRecord::Lock { block, polka }, extent);
     }
 
     fn commit(

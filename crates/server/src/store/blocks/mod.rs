@@ -38,8 +38,15 @@ const UNPACKING_FACTOR: usize = 2;
 /// A committed block as it comes back from the log.
 pub(crate) struct Logged {
     pub commit: Arc<Commit>,
-    /// `None` for a block that this server never executed.
-    pub inputs: Option<Inputs>,
+    inputs: LoggedInputs,
+}
+
+/// Only replicas need them, so they are not unpacked for a client.
+enum LoggedInputs {
+    /// This server never executed the block.
+    Unknown,
+    Packed(Bytes),
+    Whole(Inputs),
 }
 
 /// Events that a commit in the log says are beside it.
@@ -237,10 +244,11 @@ impl Blocks {
         log: &mut Log,
         checkpoints: &mut Checkpoints,
         from: u64,
-        Logged { commit, inputs }: Logged,
+        logged: Logged,
         events: Events,
     ) {
-        let body = match inputs {
+        let commit = logged.commit.clone();
+        let body = match self.inputs_of(logged) {
             Some(inputs) => Body::packed(&self.world, &commit.header, &inputs),
             None => Body::Past(commit.header.clone()),
         };
@@ -248,17 +256,32 @@ impl Blocks {
         log.note_copy(from);
     }
 
-    pub fn block(&self, log: &Log, region: RegionId, height: Height) -> Option<CertifiedBlock> {
+    pub fn inputs_of(&self, Logged { commit, inputs }: Logged) -> Option<Inputs> {
+        match inputs {
+            LoggedInputs::Unknown => None,
+            LoggedInputs::Whole(inputs) => Some(inputs),
+            LoggedInputs::Packed(packed) => unpack_inputs(&self.world, &commit.header, &packed)
+                .inspect(|inputs| self.meter.count_more(UNPACKING_FACTOR * encoded_len(inputs))),
+        }
+    }
+
+    /// A block, with its events as they are packed for subscribers.
+    pub fn block(
+        &self,
+        log: &Log,
+        region: RegionId,
+        height: Height,
+    ) -> Option<(CertifiedBlock, Bytes)> {
         let (Logged { commit, .. }, events) = self.logged(log, region, height)?;
         let segment = self.extent_of(region, height)?.place.segment;
         let events = self.jobs.or_stop(self.events.read(segment, events, &self.meter))?;
-        let Some(changes) = events.and_then(|it| unpack_events(&self.world, &commit.header, &it))
-        else {
+        let changes = events.as_ref().and_then(|it| unpack_events(&self.world, &commit.header, it));
+        let Some((changes, events)) = changes.zip(events) else {
             self.warn_of_lost_events(&commit.header);
             return None;
         };
         self.meter.count(UNPACKING_FACTOR * changes.len());
-        Some(CertifiedBlock { commit, changes })
+        Some((CertifiedBlock { commit, changes }, events))
     }
 
     /// Reads a block, and has the backfill fetch it again if it has rotted.
@@ -290,20 +313,24 @@ impl Blocks {
         log: &Log,
         body: Body,
         segment: u64,
-    ) -> io::Result<Option<(Hashed<Header>, Option<Inputs>)>> {
+    ) -> io::Result<Option<(Hashed<Header>, LoggedInputs)>> {
         let packed = match body {
-            Body::Past(header) => return Ok(Some((header, None))),
+            Body::Past(header) => return Ok(Some((header, LoggedInputs::Unknown))),
             Body::Packed(block) => block,
             Body::Locked { offset, len, .. } => {
                 match log.read(Place { segment, offset: offset.into() }, len)? {
-                    Some(Entry::Lock { block, .. }) => block,
+                    Some(Entry::Lock { header, inputs, .. }) => {
+                        self.meter.count(inputs.len());
+                        return Ok(Some((header, LoggedInputs::Packed(inputs))));
+                    }
+                    Some(Entry::PackedLock { block, .. }) => block,
                     _ => return Ok(None),
                 }
             }
         };
         let block = unpack_alone::<Block>(&self.world, &packed);
         self.meter.count(UNPACKING_FACTOR * block.as_ref().map_or(packed.len(), encoded_len));
-        Ok(block.map(|Block { header, inputs }| (header, Some(inputs))))
+        Ok(block.map(|Block { header, inputs }| (header, LoggedInputs::Whole(inputs))))
     }
 
     /// Has the backfill fetch events that a read has found to be lost.

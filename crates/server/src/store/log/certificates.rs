@@ -1,8 +1,8 @@
-//! The certificates of one flush, packed together.
+//! The certificates of one flush, kept together.
 //!
-//! A mate seals its votes for all our regions with one signature, so the certificates that are
-//! logged together share their signatures and nearly all of their Merkle paths. Stored as one
-//! multiproof they take a tenth of the room.
+//! Siblings' certificates have the same seals, and their paths are in one tree, so each seal and each
+//! node is stored once. Regions with chains of their own still share signatures, since a mate seals all
+//! its votes at once. Stored as one multiproof, those take a tenth of the room.
 
 use std::collections::VecDeque;
 
@@ -20,39 +20,129 @@ pub(crate) enum Held {
     /// Its place among the flush's [`Certificates`].
     Shared(u8),
     Whole(Certificate),
+    /// The place of its [`Tree`], and those of its path's nodes in that.
+    Sibling {
+        tree: u8,
+        path: [u8; CrewPath::NODES_MAX],
+    },
 }
 
+/// Fills a path that is shorter than the longest.
+const NO_NODE: u8 = u8::MAX;
+/// Begins a trailer that has trees. Packed bytes begin with the number of their bytes of flags, which
+/// is never zero here.
+const HAS_TREES: u8 = 0;
+
 #[derive(Default)]
-pub(crate) struct Certificates(Vec<Certified>);
+pub(crate) struct Certificates {
+    trees: Vec<Tree>,
+    shared: Vec<Certified>,
+}
+
+/// What siblings' certificates have in common.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Tree {
+    anchor: RegionId,
+    height: Height,
+    round: Round,
+    seals: Vec<(Seat, Seal)>,
+    nodes: Vec<Hash>,
+}
+
+impl Tree {
+    fn has_room_for(&self, certificate: &Certificate, crew: &CrewPath) -> bool {
+        (self.anchor, self.height, self.round) == (crew.anchor, crew.height, certificate.round)
+            && self.seals == certificate.seals
+            && self.nodes.len() + CrewPath::NODES_MAX < NO_NODE.into()
+    }
+
+    fn place_of(&mut self, node: &Hash) -> u8 {
+        let place = self.nodes.iter().rposition(|it| it == node).unwrap_or_else(|| {
+            self.nodes.push(*node);
+            self.nodes.len() - 1
+        });
+        place as u8
+    }
+
+    fn certificate(&self, places: &[u8]) -> Option<Certificate> {
+        let Self { anchor, height, round, .. } = *self;
+        let places = places.iter().take_while(|place| **place != NO_NODE);
+        let path = places.map(|it| self.nodes.get(usize::from(*it)).copied());
+        let crew = Some(CrewPath { anchor, height, path: path.collect::<Option<_>>()? });
+        Some(Certificate { round, seals: self.seals.clone(), crew })
+    }
+}
 
 /// A certificate with its region's own vote, from which the paths are worked out again.
 struct Certified(Vote, Certificate);
 
 impl Certificates {
     pub fn hold(&mut self, vote: Vote, certificate: &Certificate) -> Held {
-        if self.0.len() == SHARED_MAX {
-            return Held::Whole(certificate.clone());
+        let held = match &certificate.crew {
+            Some(crew) => self.hold_siblings(certificate, crew),
+            None => (self.shared.len() < SHARED_MAX).then(|| {
+                self.shared.push(Certified(vote, certificate.clone()));
+                Held::Shared(self.shared.len() as u8 - 1)
+            }),
+        };
+        held.unwrap_or_else(|| Held::Whole(certificate.clone()))
+    }
+
+    fn hold_siblings(&mut self, certificate: &Certificate, crew: &CrewPath) -> Option<Held> {
+        let mut path = [NO_NODE; CrewPath::NODES_MAX];
+        let places = path.get_mut(..crew.path.len())?;
+        let tree = match self.trees.iter().rposition(|it| it.has_room_for(certificate, crew)) {
+            Some(tree) => tree,
+            None if self.trees.len() == SHARED_MAX => return None,
+            None => {
+                let (CrewPath { anchor, height, .. }, round) = (crew, certificate.round);
+                let (seals, nodes) =
+                    (certificate.seals.clone(), Vec::with_capacity(2 * SIBLINGS_MAX));
+                self.trees.push(Tree { anchor: *anchor, height: *height, round, seals, nodes });
+                self.trees.len() - 1
+            }
+        };
+        for (place, node) in places.iter_mut().zip(&crew.path) {
+            *place = self.trees[tree].place_of(node);
         }
-        self.0.push(Certified(vote, certificate.clone()));
-        Held::Shared(self.0.len() as u8 - 1)
+        Some(Held::Sibling { tree: tree as u8, path })
     }
 
     pub fn get(&self, held: Held) -> Option<Certificate> {
         match held {
-            Held::Shared(place) => Some(self.0.get(usize::from(place))?.1.clone()),
+            Held::Shared(place) => Some(self.shared.get(usize::from(place))?.1.clone()),
             Held::Whole(certificate) => Some(certificate),
+            Held::Sibling { tree, path } => self.trees.get(usize::from(tree))?.certificate(&path),
         }
+    }
+
+    /// If so, unpacking them took no hashing.
+    pub fn are_all_siblings(&self) -> bool {
+        self.shared.is_empty()
     }
 
     /// Packs them, and leaves none.
     pub fn take_packed(&mut self, world: &World) -> Vec<u8> {
-        let bytes = pack_alone(world, &self.0);
-        self.0.clear();
+        let mut bytes = Vec::new();
+        if !self.trees.is_empty() || self.shared.is_empty() {
+            bytes.reserve_exact(encoded_len(&self.trees) + 1);
+            encode_into(&(HAS_TREES, &self.trees), &mut bytes);
+        }
+        if !self.shared.is_empty() {
+            pack(world, &mut Memory::for_one_use(), &self.shared, &mut bytes);
+        }
+        self.trees.clear();
+        self.shared.clear();
         bytes
     }
 
     pub fn unpack(world: &World, bytes: &[u8]) -> Option<Self> {
-        unpack_alone(world, bytes).map(Self)
+        let (trees, rest) = match bytes.split_first()? {
+            (&HAS_TREES, mut rest) => (Vec::deserialize(&mut rest).ok()?, rest),
+            _ => (Vec::new(), bytes),
+        };
+        let shared = if rest.is_empty() { Vec::new() } else { unpack_alone(world, rest)? };
+        Some(Self { trees, shared })
     }
 }
 
@@ -69,7 +159,8 @@ impl RecentlyRead {
     }
 
     pub fn keep(&mut self, flush: Place, certificates: Certificates) {
-        if certificates.0.iter().any(|Certified(_, it)| it.crew.is_some()) {
+        let Certificates { trees, shared } = &certificates;
+        if !trees.is_empty() || shared.iter().any(|Certified(_, it)| it.crew.is_some()) {
             self.0.truncate(Self::FLUSHES_MAX - 1);
             self.0.push_front((flush, certificates));
         }

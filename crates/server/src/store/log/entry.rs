@@ -21,7 +21,8 @@ pub(crate) enum Entry {
     /// The damage before this place has been dealt with: every replica forgot its votes because of
     /// it.
     DamageSeen(Place),
-    Lock {
+    /// Only formats 8 to 10 wrote this. The header cannot be read without the inputs.
+    PackedLock {
         block: Bytes,
         polka: Held,
     },
@@ -58,6 +59,11 @@ pub(crate) enum Entry {
     DatedEvidence(Evidence, Vec<ServerId>, i64),
     /// The last tick that was played before the server heard of a change that put it off.
     Overrun(Tick),
+    Lock {
+        header: Hashed<Header>,
+        inputs: Bytes,
+        polka: Held,
+    },
 }
 
 // What format 8 kept of its agreement on the clock. It is read past, and means nothing now.

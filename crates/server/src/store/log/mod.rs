@@ -169,10 +169,14 @@ impl Log {
             return Ok(certificates.get(held));
         }
         let trailer = self.files.read_trailer(extent)?;
-        meter.count(CERTIFICATES_FACTOR * trailer.as_ref().map_or(0, Vec::len));
-        let Some(all) = trailer.and_then(|it| Certificates::unpack(&self.world, &it)) else {
-            return Ok(None);
+        let all = trailer.as_ref().and_then(|it| Certificates::unpack(&self.world, it));
+        let factor = if all.as_ref().is_some_and(Certificates::are_all_siblings) {
+            1
+        } else {
+            CERTIFICATES_FACTOR
         };
+        meter.count(factor * trailer.map_or(0, |it| it.len()));
+        let Some(all) = all else { return Ok(None) };
         let certificate = all.get(held);
         recent.keep(extent.flush(), all);
         Ok(certificate)

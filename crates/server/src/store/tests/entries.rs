@@ -122,6 +122,55 @@ fn a_block_is_not_served_if_any_byte_that_leads_to_its_certificate_has_rotted() 
 }
 
 #[test]
+fn a_flush_keeps_any_number_of_siblings_certificates_beside_lone_ones() {
+    // Each has a tree of its own, or all share their seals and have more nodes than fit in one.
+    for has_own_tree in [true, false] {
+        let mut rig = rig();
+        let seals = decided(&rig, 1, 1).commit.certificate.seals.clone();
+        let sibling = |n: u32| {
+            let Decided { commit, inputs } = decided(&rig, n, 1);
+            let path =
+                (0..n % 6).map(|level| Hash::of(Domain::Vote, &(level, n >> level))).collect();
+            let height = Height(if has_own_tree { n } else { 7 });
+            let crew = (!n.is_multiple_of(7)).then_some(CrewPath { anchor: EAST, height, path });
+            let certificate = Certificate { round: Round(n % 2), seals: seals.clone(), crew };
+            Decided { commit: Arc::new(Commit { certificate, ..Commit::clone(&commit) }), inputs }
+        };
+        let blocks = Vec::from_iter((1..=600).map(sibling));
+        for block in &blocks {
+            rig.lock_on(block);
+            rig.log_commit(block);
+        }
+        blocks.iter().for_each(|block| rig.assert_holds(block));
+        rig.flush();
+        let restarted = rig.after_power_loss();
+        blocks.iter().for_each(|block| restarted.assert_holds(block));
+        let polka = restarted.logged_votes[&WEST].records().find_map(|record| match record {
+            LogRecord::Lock { polka, .. } => Some(polka),
+            _ => None,
+        });
+        assert_eq!(polka.as_ref(), Some(&blocks[599].commit.certificate));
+    }
+}
+
+#[test]
+fn a_lock_of_format_10_still_binds_and_its_commit_finds_the_block_in_it() {
+    use crate::store::log::certificates::{Held, pack_alone};
+    let mut rig = rig();
+    let decided @ Decided { commit, inputs } = &decided(&rig, 1, 1);
+    let block = Block { header: commit.header.clone(), inputs: inputs.clone() };
+    let block = pack_alone(&rig.fixture.world, &block).into();
+    rig.store
+        .log
+        .append(&Entry::PackedLock { block, polka: Held::Whole(commit.certificate.clone()) });
+    rig.flush();
+    let mut rig = rig.after_power_loss();
+    assert_eq!(rig.logged_votes[&WEST].height(), Height(1));
+    assert!(rig.log_commit(decided) < BLOCK_BYTES / 10);
+    rig.assert_keeps(decided);
+}
+
+#[test]
 fn a_flush_keeps_any_number_of_certificates() {
     let mut rig = rig();
     let blocks = Vec::from_iter((1..=300).map(|height| decided(&rig, height, 1)));

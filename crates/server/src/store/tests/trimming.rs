@@ -126,7 +126,8 @@ fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
 fn a_tick_is_said_to_be_gone_only_if_no_mate_owes_it() {
     let mut rig = Rig::new();
     (35..=40).for_each(|height| rig.add_past(height));
-    let why = |tick| rig.store.history().block_at(WEST, tick).map(|block| block.header().height.0);
+    let why =
+        |tick| rig.store.history().block_at(WEST, tick).map(|(block, _)| block.header().height.0);
     assert_eq!([tick_of(34).next(), tick_of(35), tick_of(40)].map(why), [Ok(35), Ok(35), Ok(40)]);
     assert_eq!([tick_of(28).next(), tick_of(34)].map(why), [Err(Unavailable::CatchingUp); 2]);
     assert_eq!(why(tick_of(28)), Err(Unavailable::Trimmed { oldest: tick_of(28).next() }));

@@ -14,7 +14,6 @@ use baton_protocol::*;
 
 use super::log::{
     Log,
-    certificates::pack_alone,
     entry::Entry,
     segment_files::{Extent, Flush, Place},
     segments::Segments,
@@ -122,7 +121,8 @@ impl VoteLog {
         let entry = match record {
             LogRecord::Lock { block, polka } => {
                 let polka = log.hold(block.header.vote(polka.round, VoteKind::Prevote), polka);
-                Entry::Lock { block: pack_alone(&self.world, &**block).into(), polka }
+                let inputs = pack_inputs(&self.world, block).into();
+                Entry::Lock { header: block.header.clone(), inputs, polka }
             }
             other => Entry::Replica(group, other.clone()),
         };
