@@ -2,7 +2,12 @@
 //!
 //! A disk that was put back from a snapshot looks whole, but its log ends before the counter. Nothing
 //! is signed until the counter has the number of the flush that holds it.
+//!
+//! So the counter takes a number only once the log has that flush, or a power cut could leave it ahead
+//! of a whole disk. A second store need not wait, since it keeps a copy of the flush, from which a start
+//! completes the log.
 
+mod cell;
 mod files;
 #[cfg(test)]
 mod tests;
@@ -10,7 +15,10 @@ mod tests;
 use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 pub use files::{CounterFolders, FileCounter};
+
+pub type SyncLog<'a> = &'a dyn Fn() -> io::Result<()>;
 
 pub trait Counter: Send + Sync {
     /// What the counter, as the last run left it, says of a log that ends so.
@@ -21,6 +29,22 @@ pub trait Counter: Send + Sync {
 
     /// Takes a new flush, which is durable.
     fn advance(&self, sequence: u64) -> io::Result<()>;
+
+    /// The longest flush of which it keeps a copy.
+    fn copy_bytes_max(&self) -> usize {
+        0
+    }
+
+    /// Takes a new flush and a copy of it, while `sync_log` makes the flush durable in the log.
+    fn advance_beside(&self, sequence: u64, _copy: &Bytes, sync_log: SyncLog) -> io::Result<()> {
+        sync_log()?;
+        self.advance(sequence)
+    }
+
+    /// The last run's newest copy. It is empty if there is none.
+    fn copy(&self) -> Bytes {
+        Bytes::new()
+    }
 
     /// Whether [`Counter::advance`] waits for a device.
     fn is_slow(&self) -> bool {

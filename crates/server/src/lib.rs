@@ -18,7 +18,7 @@ pub mod testing;
 mod traffic;
 mod tuning;
 
-pub use counter::{Counter, CounterFolders, FileCounter, LogEnd, Reading, Verdict};
+pub use counter::{Counter, CounterFolders, FileCounter, LogEnd, Reading, SyncLog, Verdict};
 pub use disk::{Disk, Folder};
 pub use error::ServerError;
 pub use node::{Config, Node};

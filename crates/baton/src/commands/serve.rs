@@ -63,9 +63,8 @@ pub struct Serve {
     #[arg(long, env = "BATON_RUN_FOLDER", value_name = "FOLDER")]
     run_folder: Option<PathBuf>,
     // With this a power cut leaves no doubt, so a group goes on by itself though a mate stays dead.
-    // It is off because it takes a second device, and a second sync in each flush: with syncs of 2 ms a
-    // group's top speed fell from 155 to 90 blocks a second. Turn it on where power cuts are likely
-    // and operators are far. See journal/old-disks.md.
+    // It is off because it takes a second device, which only an operator can name. Turn it on wherever
+    // there is one. See journal/second-store.md.
     /// Sync the counter at each flush, so that it outlasts a power cut. Its folder must be on another
     /// volume than the data
     #[arg(long, env = "BATON_SECOND_STORE")]

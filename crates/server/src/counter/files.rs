@@ -3,24 +3,30 @@
 //! The *volatile* one is in memory, and is written at each flush. It outlasts the process and not the
 //! machine. The *lasting* one is synced when a run first flushes, and again when the server stops. So a
 //! flush costs no sync, and only a power cut leaves the disk in doubt. So does any reboot if the lasting
-//! file is on the data's own volume. A *second store* is a lasting file that is read and synced at each flush.
+//! file is on the data's own volume. A *second store* is a lasting file that is read and synced at each flush,
+//! on a thread of its own and while the log is synced.
 
 use std::{
     fs::{self, DirBuilder, File},
     io,
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
-    path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::PathBuf,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        mpsc::{self, Receiver, SyncSender},
+    },
+    thread,
 };
 
-use baton_protocol::{ServerId, World, decode, encode};
+use baton_protocol::{ServerId, World};
 use baton_setup::{Readers, make_folder};
-use rustix::{
-    fs::{Advice, fadvise},
-    process::geteuid,
-};
+use bytes::Bytes;
+use rustix::process::geteuid;
 
-use super::{Counter, LogEnd, Reading, Verdict};
+use super::{
+    Counter, LogEnd, Reading, SyncLog, Verdict,
+    cell::{Cell, SLOT_BYTES, naming},
+};
 
 /// Where a server's counter is kept.
 #[derive(Clone, Debug)]
@@ -42,7 +48,7 @@ impl CounterFolders {
 
 pub struct FileCounter {
     volatile: Option<Cell>,
-    lasting: Option<Cell>,
+    lasting: Option<Arc<Cell>>,
     is_second_store: bool,
     at_start: Reading,
     run: Mutex<Run>,
@@ -52,6 +58,46 @@ pub struct FileCounter {
 struct Run {
     counted: Option<u64>,
     has_flushed: bool,
+    copier: Option<Copier>,
+}
+
+/// The thread that saves copies in a second store. It ends when this is dropped.
+struct Copier {
+    orders: SyncSender<Order>,
+    results: Receiver<io::Result<()>>,
+}
+
+struct Order {
+    counted: Option<u64>,
+    sequence: u64,
+    copy: Bytes,
+}
+
+impl Copier {
+    fn start(store: Arc<Cell>) -> io::Result<Self> {
+        store.make_slots().map_err(|error| naming(&store.path, error))?;
+        let ((orders, queue), (done, results)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
+        thread::Builder::new().name("second store".into()).spawn(move || {
+            let mut slot = store.slot;
+            for Order { counted, sequence, copy } in queue {
+                slot = 1 - slot;
+                let checked = check_not_rolled_back(&store, counted);
+                _ = done.send(checked.and_then(|()| store.save_copy(slot, sequence, &copy)));
+            }
+        })?;
+        Ok(Self { orders, results })
+    }
+}
+
+/// A machine that is put back with its memory runs on with no start, and only the store can tell.
+fn check_not_rolled_back(store: &Cell, counted: Option<u64>) -> io::Result<()> {
+    let stored = store.read_from_device()?;
+    if counted.is_some_and(|counted| counted < stored) {
+        let problem = "it is ahead of this process, as when a machine is put back from a \
+                       snapshot: start the server again, and it will rejoin its groups";
+        return Err(naming(&store.path, io::Error::other(problem)));
+    }
+    Ok(())
 }
 
 impl FileCounter {
@@ -68,27 +114,18 @@ impl FileCounter {
                 tracing::warn!(%error, "with no `--counter` folder, after a reboot the disk counts as possibly rolled back");
             }),
         };
-        let (volatile, lasting) = (volatile.ok(), lasting.ok());
-        let at_start = volatile.iter().chain(&lasting).map(|cell| cell.at_start).max();
+        let (volatile, lasting) = (volatile.ok(), lasting.ok().map(Arc::new));
+        let at_start = volatile.iter().chain(lasting.as_deref()).map(|cell| cell.at_start).max();
         let (at_start, is_second_store) = (at_start.unwrap_or_default(), folders.is_second_store);
-        Ok(Self { volatile, lasting, is_second_store, at_start, run: Mutex::default() })
+        let copier = lasting.clone().filter(|_| is_second_store).map(Copier::start).transpose()?;
+        let run = Mutex::new(Run { copier, ..Run::default() });
+        Ok(Self { volatile, lasting, is_second_store, at_start, run })
     }
 
     /// Makes the counter outlast a reboot. Call it only once the server can sign nothing more.
     pub fn close(&self) -> io::Result<()> {
         let Some(sequence) = self.run().counted else { return Ok(()) };
         self.lasting.iter().try_for_each(|cell| cell.save(Reading { sequence, is_last: true }))
-    }
-
-    /// A machine that is put back with its memory runs on with no start, and only the store can tell.
-    fn check_not_rolled_back(&self, store: &Cell) -> io::Result<()> {
-        let stored = store.read_from_device()?.sequence;
-        if self.run().counted.is_some_and(|counted| counted < stored) {
-            let problem = "it is ahead of this process, as when a machine is put back from a \
-                           snapshot: start the server again, and it will rejoin its groups";
-            return Err(naming(&store.path, io::Error::other(problem)));
-        }
-        Ok(())
     }
 
     fn run(&self) -> MutexGuard<'_, Run> {
@@ -113,7 +150,8 @@ impl Counter for FileCounter {
 
     fn advance(&self, sequence: u64) -> io::Result<()> {
         if self.is_second_store {
-            self.lasting.iter().try_for_each(|cell| self.check_not_rolled_back(cell))?;
+            let counted = self.run().counted;
+            self.lasting.iter().try_for_each(|cell| check_not_rolled_back(cell, counted))?;
         }
         self.catch_up(sequence)?;
         // This takes back what the last stop said, before anything is signed that would belie it.
@@ -123,6 +161,24 @@ impl Counter for FileCounter {
             self.run().has_flushed = true;
         }
         Ok(())
+    }
+
+    fn copy_bytes_max(&self) -> usize {
+        if self.is_second_store { SLOT_BYTES } else { 0 }
+    }
+
+    fn advance_beside(&self, sequence: u64, copy: &Bytes, sync_log: SyncLog) -> io::Result<()> {
+        const RUNS: &str = "the thread runs for as long as it can be given orders";
+        let Run { counted, copier, .. } = &mut *self.run();
+        let copier = copier.as_ref().expect("only a second store takes copies");
+        copier.orders.send(Order { counted: *counted, sequence, copy: copy.clone() }).expect(RUNS);
+        sync_log().and(copier.results.recv().expect(RUNS))?;
+        *counted = Some(sequence);
+        Ok(())
+    }
+
+    fn copy(&self) -> Bytes {
+        self.lasting.as_ref().map(|cell| cell.copy.clone()).unwrap_or_default()
     }
 
     fn is_slow(&self) -> bool {
@@ -167,53 +223,4 @@ fn open_lasting(folders: &CounterFolders, name: &str) -> io::Result<Cell> {
         File::open(folder)?.sync_all().map(|()| cell)
     };
     open().map_err(|error| naming(folder, error))
-}
-
-fn naming(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
-}
-
-/// A file that holds one reading and its CRC. A damaged one says nothing.
-struct Cell {
-    path: PathBuf,
-    file: File,
-    at_start: Reading,
-}
-
-impl Cell {
-    fn open(path: PathBuf) -> io::Result<Self> {
-        let mut options = File::options();
-        let file =
-            options.read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
-        let at_start = Self::read(&file)?;
-        let cell = Self { path, file, at_start };
-        // This takes the file's room now, when a full volume can still be done without.
-        cell.file.write_all_at(&Self::bytes_of(at_start), 0).map(|()| cell)
-    }
-
-    fn read(file: &File) -> io::Result<Reading> {
-        let mut bytes = Self::bytes_of(Reading::default());
-        let length = file.read_at(&mut bytes, 0)?;
-        let read = decode::<(Reading, u32)>(&bytes[..length]).ok().map(|(reading, _)| reading);
-        Ok(read.filter(|it| Self::bytes_of(*it) == bytes).unwrap_or_default())
-    }
-
-    /// Goes past the kernel's cache, which is part of a snapshot of the memory.
-    fn read_from_device(&self) -> io::Result<Reading> {
-        let dropped = fadvise(&self.file, 0, None, Advice::DontNeed).map_err(io::Error::from);
-        dropped.and_then(|()| Self::read(&self.file)).map_err(|error| naming(&self.path, error))
-    }
-
-    fn bytes_of(reading: Reading) -> Vec<u8> {
-        encode(&(reading, crc32fast::hash(&encode(&reading))))
-    }
-
-    fn write(&self, reading: Reading) -> io::Result<()> {
-        self.file.write_all_at(&Self::bytes_of(reading), 0).map_err(|it| naming(&self.path, it))
-    }
-
-    fn save(&self, reading: Reading) -> io::Result<()> {
-        self.write(reading)?;
-        self.file.sync_data().map_err(|error| naming(&self.path, error))
-    }
 }

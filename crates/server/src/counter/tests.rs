@@ -1,12 +1,17 @@
 use std::{
     fs::{self, Permissions},
     os::unix::fs::{PermissionsExt, symlink},
+    path::PathBuf,
+    thread,
+    time::Duration,
 };
 
 use baton_protocol::{ServerId, testing::Fixture};
+use baton_transport::now;
+use bytes::Bytes;
 use tempfile::{TempDir, tempdir, tempdir_in};
 
-use super::{Counter, CounterFolders, FileCounter, LogEnd, Verdict};
+use super::{Counter, CounterFolders, FileCounter, LogEnd, Verdict, cell::offset_of};
 
 struct Machine {
     fixture: Fixture,
@@ -33,6 +38,18 @@ impl Machine {
         counter
     }
 
+    fn run_with_copies(&self, flushes: &[u64]) -> FileCounter {
+        let counter = self.open();
+        for sequence in flushes {
+            counter.advance_beside(*sequence, &copy_of(*sequence), &|| Ok(())).unwrap();
+        }
+        counter
+    }
+
+    fn lasting_file(&self) -> PathBuf {
+        fs::read_dir(&self.folders.lasting).unwrap().next().unwrap().unwrap().path()
+    }
+
     fn reboot(&self) {
         fs::remove_dir_all(self.root.path().join("run")).unwrap();
     }
@@ -40,6 +57,67 @@ impl Machine {
     fn judge(&self, last: u64) -> Verdict {
         self.open().judge(LogEnd { previous: last - 1, last, skipped: &[] })
     }
+}
+
+fn copy_of(sequence: u64) -> Bytes {
+    vec![sequence as u8; 8_192].into()
+}
+
+fn with_second_store() -> Machine {
+    let mut machine = Machine::new();
+    machine.folders.is_second_store = true;
+    machine
+}
+
+#[test]
+fn a_second_store_is_written_while_the_log_is_synced() {
+    let machine = with_second_store();
+    let deadline = now().steady + Duration::from_secs(60);
+    let sync_log = || {
+        while fs::read(machine.lasting_file())?[offset_of(1) as usize] != 0xee {
+            assert!(now().steady < deadline, "the store waits for the log");
+            thread::sleep(Duration::from_millis(5));
+        }
+        Err(std::io::Error::other("the power is cut"))
+    };
+    assert!(machine.open().advance_beside(0xee, &copy_of(0xee), &sync_log).is_err());
+    assert_eq!(machine.open().copy(), copy_of(0xee));
+}
+
+#[test]
+fn a_torn_copy_leaves_the_flush_before_it_in_whichever_run_that_was() {
+    for runs in [&[&[5, 6, 7][..]][..], &[&[6, 7]], &[&[6], &[7]], &[&[5, 6], &[7]]] {
+        let machine = with_second_store();
+        runs.iter().for_each(|flushes| drop(machine.run_with_copies(flushes)));
+        let mut bytes = fs::read(machine.lasting_file()).unwrap();
+        let mut ends = (0..2).map(|slot| offset_of(slot) as usize + 8_191);
+        let torn = ends.find(|end| bytes[*end] == 7).unwrap();
+        bytes[torn] = 5;
+        fs::write(machine.lasting_file(), bytes).unwrap();
+        machine.reboot();
+        let verdicts = [5, 6, 7].map(|last| machine.judge(last));
+        assert_eq!(verdicts, [Verdict::Old(6), Verdict::Whole, Verdict::Whole]);
+        let counter = machine.open();
+        assert_eq!(counter.copy(), copy_of(6));
+        counter.catch_up(6).unwrap();
+        counter.advance_beside(20, &copy_of(20), &|| Ok(())).unwrap();
+    }
+}
+
+#[test]
+fn copies_count_like_other_flushes_against_a_snapshot_of_memory_and_in_a_run_without_them() {
+    let mut machine = with_second_store();
+    let snapshot = machine.run_with_copies(&[5, 6]);
+    machine.run_with_copies(&[7]);
+    for refusal in [snapshot.advance(7), snapshot.advance_beside(7, &copy_of(7), &|| Ok(()))] {
+        assert!(refusal.unwrap_err().to_string().contains("ahead of this process"));
+    }
+    machine.folders.is_second_store = false;
+    machine.reboot();
+    assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Whole]);
+    machine.run(&[20, 21]);
+    machine.reboot();
+    assert_eq!([7, 21].map(|last| machine.judge(last)), [Verdict::Old(20), Verdict::Unknown]);
 }
 
 #[test]
@@ -104,7 +182,7 @@ fn a_damaged_counter_says_nothing() {
     let machine = Machine::new();
     machine.run(&[6]).close().unwrap();
     machine.reboot();
-    let file = fs::read_dir(&machine.folders.lasting).unwrap().next().unwrap().unwrap().path();
+    let file = machine.lasting_file();
     let mut bytes = fs::read(&file).unwrap();
     bytes[0] = 7;
     fs::write(&file, bytes).unwrap();

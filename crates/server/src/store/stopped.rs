@@ -29,7 +29,8 @@ impl StoppedStore {
         let note_format = |disk: &dyn Disk, world: &World, me| {
             disk_format(disk, world, me).map(|found| format = found)
         };
-        let (store, _) = Store::open_if(world.clone(), key, disk, SEGMENT_BYTES, note_format)?;
+        let (store, _) =
+            Store::open_if(world.clone(), key, (disk, &[]), SEGMENT_BYTES, note_format)?;
         Ok(Self { store, me: server_with(world, key)?, format })
     }
 

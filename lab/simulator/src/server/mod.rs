@@ -126,12 +126,14 @@ impl Server {
             baton_server::init(&world_file, &stage.server_keys[id.index()], disk.clone(), genesis)
                 .expect("a new disk takes its genesis");
         }
+        // Some flushes are longer than this, and are counted only after their syncs.
+        let copy_bytes_max = if stage.has_defaults { 0 } else { 8 << 10 };
         Self {
             id,
             world: world_file.clone(),
             world_file,
             disk,
-            counter: Arc::default(),
+            counter: Arc::new(MemoryCounter::with_copies_up_to(copy_bytes_max)),
             clock: Clock::new(dice.roll(-3_000..3_000)),
             role: Role::Honest,
             repute: Repute::default(),

@@ -71,13 +71,15 @@ impl Log {
         key: &SecretKey,
         (disk, jobs): (Arc<dyn Disk>, Jobs),
         (numbers, segment_bytes): (&BTreeSet<u64>, u64),
+        copy: &[u8],
         mut visit: impl FnMut(&mut Segments, Flush) -> Result<(), ServerError>,
     ) -> Result<(Self, Vec<Place>), ServerError> {
         let secret =
             blake3::derive_key("baton log checks, version 1", &encode(&(key.seed(), world.id())));
         let mut segments = Segments::default();
-        let (files, damage) =
-            SegmentFiles::open(disk.clone(), secret, numbers, |flush| visit(&mut segments, flush))?;
+        let (files, damage) = SegmentFiles::open(disk.clone(), secret, (numbers, copy), |flush| {
+            visit(&mut segments, flush)
+        })?;
         numbers.range(..=files.end.segment).for_each(|segment| _ = segments.entry(*segment));
         // The segments past the log's end were prepared and never used, or are wholly damaged.
         numbers.range(files.end.segment + 1..).for_each(|it| jobs.remove_file(segment_name(*it)));
@@ -192,9 +194,11 @@ impl Log {
     pub fn begin_flush(&mut self, sequence: u64, is_blank: bool) -> io::Result<u64> {
         assert!(self.flushing.is_none(), "a flush is written only after the last is synced");
         let (previous, segment) = (self.files.sequence, self.end().segment);
-        self.files.write(sequence, &self.certificates.take_packed(&self.world))?;
         let counter = self.counter.clone().filter(|_| !is_blank);
-        let sync = Arc::new(LogSync::new(segment, sequence, counter));
+        let copy_max = counter.as_ref().map_or(0, |counter| counter.copy_bytes_max());
+        let trailer = self.certificates.take_packed(&self.world);
+        let copy = self.files.write(sequence, &trailer, copy_max)?;
+        let sync = Arc::new(LogSync::new(segment, sequence, counter, copy));
         self.flushing =
             Some(Flushing { sync, is_taken: false, previous, older_tasks: self.jobs.waiting() });
         self.segments.entry(segment);

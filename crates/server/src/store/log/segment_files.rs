@@ -13,6 +13,7 @@ use std::{collections::BTreeSet, io, ops::Range, sync::Arc};
 
 use baton_protocol::{decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use super::tail;
 use crate::{Disk, ServerError, disk::PAGE, store::files};
@@ -118,10 +119,11 @@ pub(crate) struct SegmentFiles {
 
 impl SegmentFiles {
     /// Gives `visit` every sound flush in order. Also returns the flushes that come after damage.
+    /// If `copy` is the flush after the last, which a second store has kept, it is put in its place.
     pub fn open(
         disk: Arc<dyn Disk>,
         secret: [u8; 32],
-        segments: &BTreeSet<u64>,
+        (segments, copy): (&BTreeSet<u64>, &[u8]),
         mut visit: impl FnMut(Flush) -> Result<(), ServerError>,
     ) -> Result<(Self, Vec<Place>), ServerError> {
         let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
@@ -142,21 +144,40 @@ impl SegmentFiles {
                 if head.previous != log.sequence && place != first {
                     damage.push(place);
                 }
-                let (entries, trailer) = body.split_at(body.len() - head.trailer_len as usize);
-                let (trailer, FlushHead { previous, sequence, .. }) =
-                    (&trailer[ENTRY_HEAD_BYTES..], &head);
-                visit(Flush { place, entries, trailer, previous: *previous, sequence: *sequence })?;
+                log.take_up(place, (head, body), &mut visit)?;
                 newest = Some((place, offset..offset + HEAD_BYTES + body.len()));
-                offset += (HEAD_BYTES + body.len()).next_multiple_of(PAGE);
-                (log.sequence, log.end) = (head.sequence, Place { segment, offset: offset as u64 });
+                offset = log.end.offset as usize;
             }
             last = newest.map(|(place, range)| (place, bytes[range].to_vec())).or(last);
+        }
+        for segment in segments.range(log.end.segment..) {
+            if let Some((head, body)) = log.parse_flush(*segment, copy)
+                && head.previous == log.sequence
+            {
+                let place = log.end.max(Place { segment: *segment, offset: 0 });
+                log.take_up(place, (head, body), &mut visit)?;
+                last = Some((place, copy.to_vec()));
+            }
         }
         if let Some((place, mut flush)) = last {
             flush.resize(flush.len().next_multiple_of(PAGE), 0);
             tail::write_again(&*log.disk, place, &flush)?;
         }
         Ok((log, damage))
+    }
+
+    /// Makes a sound flush the last of the log.
+    fn take_up(
+        &mut self,
+        place: Place,
+        (FlushHead { previous, sequence, trailer_len, .. }, body): (FlushHead, &[u8]),
+        visit: &mut impl FnMut(Flush) -> Result<(), ServerError>,
+    ) -> Result<(), ServerError> {
+        let (entries, trailer) = body.split_at(body.len() - trailer_len as usize);
+        visit(Flush { place, entries, trailer: &trailer[ENTRY_HEAD_BYTES..], previous, sequence })?;
+        let offset = place.offset + (HEAD_BYTES + body.len()).next_multiple_of(PAGE) as u64;
+        (self.sequence, self.end) = (sequence, Place { offset, ..place });
+        Ok(())
     }
 
     fn check(&self, bytes: &[u8]) -> [u8; CHECK_BYTES] {
@@ -187,8 +208,13 @@ impl SegmentFiles {
     }
 
     /// Writes all that was appended, under a sequence number higher than any before. The caller
-    /// must sync it before it writes again.
-    pub fn write(&mut self, sequence: u64, trailer: &[u8]) -> io::Result<()> {
+    /// must sync it before it writes again. Returns a copy of the flush, unless it is longer than `copy_max`.
+    pub fn write(
+        &mut self,
+        sequence: u64,
+        trailer: &[u8],
+        copy_max: usize,
+    ) -> io::Result<Option<Bytes>> {
         assert!(sequence > self.sequence, "sequence numbers must rise");
         let trailer_len = self.append(&Raw(trailer)).len;
         let head = FlushHead {
@@ -206,9 +232,10 @@ impl SegmentFiles {
         self.disk.write_at(&name, self.end.offset, &self.pending)?;
         self.end.offset += self.pending.len() as u64;
         self.sequence = sequence;
+        let copy = (self.pending.len() <= copy_max).then(|| Bytes::copy_from_slice(&self.pending));
         self.pending.truncate(HEAD_BYTES);
         self.pending.shrink_to(2 << 20);
-        Ok(())
+        Ok(copy)
     }
 
     pub fn start_segment(&mut self, segment: u64) {
@@ -289,7 +316,7 @@ mod tests {
         let segments =
             disk.list().unwrap().iter().filter_map(|name| segment_number(name)).collect();
         let mut entries = Vec::new();
-        let (log, damage) = SegmentFiles::open(disk.clone(), [7; 32], &segments, |flush| {
+        let (log, damage) = SegmentFiles::open(disk.clone(), [7; 32], (&segments, &[]), |flush| {
             assert_eq!(flush.trailer, b"trailer");
             entries.extend(flush.entries().map(|(_, entry)| decode::<u32>(entry).unwrap()));
             Ok(())
@@ -306,7 +333,7 @@ mod tests {
         for n in 1..=3u32 {
             let extent = log.append(&n);
             assert_eq!(log.read(extent.place, extent.len).unwrap(), Some(n));
-            log.write(n.into(), b"trailer").unwrap();
+            log.write(n.into(), b"trailer", 0).unwrap();
             assert_eq!(log.read(extent.place, extent.len).unwrap(), Some(n));
         }
         disk.write_at(
@@ -325,7 +352,7 @@ mod tests {
         let disk: Arc<dyn Disk> = Arc::new(Folder::open(folder.path()).unwrap());
         let (mut log, ..) = reopen(&disk);
         log.append(&1u32);
-        log.write(1, b"trailer").unwrap();
+        log.write(1, b"trailer", 0).unwrap();
         disk.write_at("log-7", 0, b"notes").unwrap();
         let (_, entries, damage) = reopen(&disk);
         assert_eq!((entries, damage), (vec![1], 0));

@@ -23,6 +23,41 @@ fn numbers_that_a_start_left_out_stay_suspect_until_every_replica_has_forgotten(
     }
 }
 
+/// Each flush has a vote at the next height, and the log moves through several segments.
+#[test]
+fn a_second_stores_copy_completes_a_log_that_lacks_its_last_flush_and_no_older_one() {
+    let (mut rig, counter) = (Rig::new(), Arc::new(MemoryCounter::with_copies_up_to(PAGE * 2)));
+    rig.store.judge(counter.clone()).unwrap();
+    let start = |rig: &Rig, disk: &CachedDisk| {
+        let (Fixture { world, server_keys, .. }, disk) = (&*rig.fixture, disk.after_power_loss());
+        let stores = (disk.clone() as Arc<dyn Disk>, &counter.copy()[..]);
+        let (mut store, _) =
+            Store::open_with(world.clone(), &server_keys[0], stores, SEGMENT).unwrap();
+        let is_old = store.judge(counter.clone()).unwrap().is_old;
+        // The log itself must have it now.
+        (
+            is_old,
+            store.votes.fence(WEST),
+            rig.on(disk.after_power_loss()).logged_votes[&WEST].height(),
+        )
+    };
+    let mut two_behind = None;
+    for height in 1..30 {
+        let one_behind = rig.disk.after_power_loss();
+        rig.store.append(WEST, &LogRecord::Vote(vote(WEST, height, 0, VoteKind::Prevote)));
+        rig.disk.take_crashes();
+        rig.store.flush(rig.store.log.sequence() + 1).unwrap();
+        for disk in rig.disk.take_crashes().iter().chain([&one_behind]) {
+            assert_eq!(start(&rig, disk), (false, Fence::Above(Height(0)), Height(height)));
+        }
+        if let Some(disk) = two_behind.replace(one_behind) {
+            assert_eq!(start(&rig, &disk), (true, Fence::Forgotten, Height(height - 2)));
+        }
+        rig.store.finish_jobs().unwrap();
+    }
+    assert!(rig.store.log.end().segment > 2);
+}
+
 fn copy(from: &Path, to: &Path) {
     // Times of birth are only as fine as the kernel's tick.
     thread::sleep(Duration::from_millis(20));
