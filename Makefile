@@ -142,9 +142,12 @@ bench: build
 	done; exit $$status
 
 # A gateway's watches, finds and snapshots, beside Redis and Arrow Flight. It needs `redis-server`.
+# Then one gateway on a world of 10 million entities, and on a quarter of that.
 bench-readers: build .venv/installed
 	.venv/bin/pip install --quiet --requirement lab/readers/requirements.txt
 	.venv/bin/python -m lab.readers --programs target/$(PROFILE)
+	.venv/bin/python -m lab.readers.whole --programs target/$(PROFILE) --share 0.25
+	.venv/bin/python -m lab.readers.whole --programs target/$(PROFILE)
 
 # Tests the tests: each bug in lab/planted/*.toml must be caught. `make planted BUG="part of its name"`
 # tries one, and `AREA=protocol` those of one file. See lab/planted/plant.py. Needs Python 3.11.

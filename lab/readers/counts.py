@@ -54,8 +54,7 @@ def measure(gateway: stage.Gateway, seed: int) -> Figures:
         {"properties": {"name": f"{n:03}"}, "geometry": it.__geo_interface__}
         for n, it in enumerate(drawn)
     ]
-    token = gateway.certificate.with_name("command.token").read_text()
-    with baton.connect(f"localhost:{gateway.port}", token=token, ca_file=gateway.certificate) as it:
+    with gateway.python("command") as it:
         draw_s, _ = timed_s(lambda: it.shapes.draw({"features": features}))
     get, times, refused = gateway.caller(), list[float](), 30
     began, cpu_s = time.perf_counter(), gateway.cpu_s()

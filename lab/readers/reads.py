@@ -1,6 +1,5 @@
 """Finds and snapshots through a gateway."""
 
-import http.client
 import json
 import subprocess
 from contextlib import suppress
@@ -15,8 +14,7 @@ from .stage import Gateway
 
 def whole_frame(gateway: Gateway, tick: int | None = None) -> pd.DataFrame:
     """A snapshot that times out is asked for again, which counts in its time."""
-    address = f"localhost:{gateway.port}"
-    with baton.connect(address, token=gateway.token, ca_file=gateway.certificate) as python:
+    with gateway.python() as python:
         for _ in range(5):
             with suppress(baton.UnavailableError):
                 return python.snapshot(tick=tick)
@@ -24,10 +22,8 @@ def whole_frame(gateway: Gateway, tick: int | None = None) -> pd.DataFrame:
 
 
 def first_bytes(gateway: Gateway) -> None:
-    line = http.client.HTTPSConnection("localhost", gateway.port, context=gateway.trust())
-    line.request("GET", "/v1/snapshot", headers={"Authorization": f"Bearer {gateway.token}"})
-    check(b'"entities"' in line.getresponse().read(100), "a snapshot does not begin")
-    line.close()
+    with gateway.opener()("/v1/snapshot") as answer:
+        check(b'"entities"' in answer.read(100), "a snapshot does not begin")
 
 
 def check_against_command_line(frame: pd.DataFrame, program: Path, world: Path) -> None:

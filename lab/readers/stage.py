@@ -16,6 +16,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import baton
+
 PATIENCE_S = 300
 
 
@@ -82,32 +84,57 @@ class RefusedError(OSError):
     pass
 
 
+def cpu_s(task: Path) -> float:
+    """`task` is the folder of a process or a thread in `/proc`."""
+    fields = (task / "stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def unless_refused(text: bytes) -> Any:
+    answer = json.loads(text)
+    if "error" in answer:
+        raise RefusedError(answer["error"]["message"])
+    return answer
+
+
 @dataclass(frozen=True)
 class Gateway:
     port: int
     pid: int
-    token: str
-    certificate: Path
+    tokens: Path
+
+    def token(self, role: str = "view") -> str:
+        return (self.tokens / f"{role}.token").read_text().strip()
 
     def trust(self) -> ssl.SSLContext:
-        return ssl.create_default_context(cafile=self.certificate)
+        return ssl.create_default_context(cafile=self.tokens / "certificate.pem")
 
-    def caller(self) -> Callable[[str], Any]:
-        """Gets paths as JSON, over one connection."""
-        line = http.client.HTTPSConnection("localhost", self.port, context=self.trust())
+    def python(self, role: str = "view") -> baton.Gateway:
+        certificate = self.tokens / "certificate.pem"
+        return baton.connect(f"localhost:{self.port}", token=self.token(role), ca_file=certificate)
 
-        def get(path: str) -> Any:
-            line.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
-            answer = json.load(line.getresponse())
-            if "error" in answer:
-                raise RefusedError(answer["error"]["message"])
-            return answer
+    def opener(self, role: str = "view") -> Callable[..., http.client.HTTPResponse]:
+        """Gets paths, or posts JSON to them, over one connection."""
+        line = http.client.HTTPSConnection(
+            "localhost", self.port, context=self.trust(), timeout=PATIENCE_S
+        )
+        head = {"Authorization": f"Bearer {self.token(role)}", "Content-Type": "application/json"}
 
-        return get
+        def ask(path: str, body: object = None) -> http.client.HTTPResponse:
+            line.request("POST" if body else "GET", path, json.dumps(body) if body else None, head)
+            return line.getresponse()
+
+        return ask
+
+    def caller(self, role: str = "view") -> Callable[..., Any]:
+        ask = self.opener(role)
+        return lambda *request: unless_refused(ask(*request).read())
+
+    def lines(self, path: str) -> Iterator[Any]:
+        return map(unless_refused, self.opener()(path))
 
     def cpu_s(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return cpu_s(Path(f"/proc/{self.pid}"))
 
     def memory_mb(self, key: str) -> int:
         status = Path(f"/proc/{self.pid}/status").read_text()
@@ -120,5 +147,4 @@ def gateway(programs: Path, world: Path, cores: list[int]) -> Iterator[Gateway]:
     serve = ["gateway", "--world", world, "--tokens", tokens, "--listen", f"127.0.0.1:{port}"]
     with running(cores, world.with_name("gateway.log"), programs / "baton", *serve) as process:
         wait_until(lambda: listens(port), process)
-        token = (tokens / "view.token").read_text().strip()
-        yield Gateway(port, process.pid, token, tokens / "certificate.pem")
+        yield Gateway(port, process.pid, tokens)

@@ -99,7 +99,7 @@ async def follow(gateway: Gateway, trust: ssl.SSLContext, span: Span, it: Watche
     reader, writer = await asyncio.open_connection(
         "127.0.0.1", gateway.port, ssl=trust, server_hostname="localhost"
     )
-    head = f"Host: localhost\r\nAuthorization: Bearer {gateway.token}\r\n"
+    head = f"Host: localhost\r\nAuthorization: Bearer {gateway.token()}\r\n"
     writer.write(f"GET /v1/watch?{query} HTTP/1.1\r\n{head}\r\n".encode())
     is_open = b" 200 " in await reader.readuntil(b"\r\n\r\n")
     outcome.counts["served" if is_open else "refused"] += 1
