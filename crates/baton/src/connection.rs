@@ -12,6 +12,8 @@ use crate::{output::listed, parse, world_path::WorldPath};
 /// Servers that do not know a key refuse it at once, so only one that hangs takes so long.
 const ADMISSION_PATIENCE: Duration = Duration::from_secs(5);
 const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
+/// Each takes one of its agency's links at a server. So many have room for 40 million moving entities.
+const LANES_MAX: usize = 4;
 
 /// How long a command can outlast the program that sent it.
 const COPY_LIFE: Duration = Duration::from_secs(5);
@@ -43,6 +45,13 @@ pub struct Connection {
 impl Connection {
     pub fn open(&self) -> Result<Client> {
         self.identity.connect(Options::new(ClientId(rand::random())))
+    }
+
+    /// A client that reads on half of the machine's cores.
+    pub fn open_with_lanes(&self) -> Result<Client> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let lanes = cores.div_ceil(2).min(LANES_MAX);
+        self.identity.connect(Options { lanes, ..Options::new(ClientId(rand::random())) })
     }
 
     /// A client whose answers come with their whole blocks.

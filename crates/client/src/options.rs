@@ -54,6 +54,12 @@ pub struct Options {
     // cannot be done without, as by a recorder. See journal/bugs/K4-a-recorder-outlasts-the-history.md.
     /// Whether a stream goes on though a quorum has dropped its ticks, for as long as it catches up.
     pub tries_every_server: bool,
+    // Reading then takes more than one core, and delays no command. There are none by default because
+    // each is a thread, and one more link to every server that it reads from. Ask for some if the client
+    // reads hundreds of regions, as a gateway does. See journal/lanes.md.
+    /// The most threads on which a [`Client`](crate::Client) reads streams and checkpoints, apart from
+    /// the one that does all else. A small world gets fewer.
+    pub lanes: usize,
 }
 
 impl Options {
@@ -71,6 +77,7 @@ impl Options {
             whole_receipts: false,
             writes_ahead: false,
             tries_every_server: false,
+            lanes: 0,
         }
     }
 

@@ -144,7 +144,7 @@ impl Gateway {
             match self.replay.open(&self.connection)? {
                 Some(replay) => replay,
                 None => {
-                    let client = match self.connection.open() {
+                    let client = match self.connection.open_with_lanes() {
                         Err(error) if self.until_key_retired && is_for_its_key(&error) => {
                             tracing::error!("the gateway cannot start yet: {error:#}");
                             return Ok(ExitCode::FAILURE);
