@@ -82,6 +82,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [window](window.md): one window in the client, sized by how long its lists wait, and repeats that cost no budget.
 - [gateway](gateway.md): the gateway shows its regions at one tick, and waits half a second for one that stops.
 - [mirror](mirror.md): the gateway keeps one copy of each region, with a page for each of its last ticks, and every reader picks its own tick.
+- [lanes](lanes.md): a gateway reads its regions in further sessions, on their own threads and links, and writes in one.
 - [tokens](tokens.md): the gateway always needs a token, with separate ones to view, command and control.
 - [gateway-tls](gateway-tls.md): the gateway takes a lasting token only over TLS, with a certificate of its own, and its map is built in.
 - [countersigning](countersigning.md): drafts of the clock wait on the servers for other agencies' gateways, which sign only what a button could ask.
@@ -90,6 +91,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [tables](tables.md): one reader for loads, populations and event lists, in any format.
 - [injects-and-loads](injects-and-loads.md): signed loads go into genesis, and an inject is written down before it is sent.
 - [map](map.md): the live map polls for what is on the screen, and shows density when that is too much.
+- [tiles](tiles.md): a map holds entities' legs and is sent their changes, which are made once for all pages from the mirror's last ticks.
 
 ## Testing
 

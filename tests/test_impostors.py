@@ -334,7 +334,8 @@ def test_what_a_map_sends_an_impostor_does_not_help_it_to_be_believed(world, pag
     expect(page.locator(".headline")).to_have_text("All regions live")
     with page.expect_response("**/v1/world") as overheard:
         pass
-    run, lies = run_of(gateway), {it: gateway.json(it) for it in ["/v1/world", "/v1/status"]}
+    paths = ["/v1/world", "/v1/status", "/v1/status/changes"]
+    run, lies = run_of(gateway), {it: gateway.json(it) for it in paths}
     gateway.kill()
     lies["/v1/world"] |= {"name": "Forged", "role": "control"}
     old_proof, asked = overheard.value.headers.get("baton-proof", ""), []
@@ -348,7 +349,7 @@ def test_what_a_map_sends_an_impostor_does_not_help_it_to_be_believed(world, pag
             self.send_header("Baton-Proof", forged if asked.count("/v1/world") < 3 else old_proof)
             self.end_headers()
             nothing = {"type": "FeatureCollection", "features": []}
-            self.wfile.write(json.dumps(lies.get(self.path, nothing)).encode())
+            self.wfile.write(json.dumps(lies.get(urlsplit(self.path).path, nothing)).encode())
 
     with ThreadingHTTPServer(("127.0.0.1", urlsplit(link).port), Impostor) as impostor:
         threading.Thread(target=impostor.serve_forever).start()

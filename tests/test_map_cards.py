@@ -17,12 +17,15 @@ def test_an_entity_of_a_dead_group_has_its_name_and_is_called_stale(make_world, 
     page.goto(gateway.map_link)
     expect(page.locator(".log li", has_text="closed").locator("time")).to_have_text("already")
     expect(page.locator("footer output")).to_have_text("1 in view")
-    for seat in gateway.json("/v1/world")["regions"][1]["group"][:3]:
+    *dead, survivor = gateway.json("/v1/world")["regions"][1]["group"]
+    for seat in dead:
         world.servers[seat["server"]].kill()
     card = open_card(page, "Engine")
     expect(card).to_contain_text("Stale: as it was at")
     expect(card.locator("h3")).to_have_text("Engine 7")
 
+    # After two seconds, a new gateway would load the region from it.
+    world.servers[survivor["server"]].kill()
     page.goto(world.gateway("--web", MAP).map_link)
     expect(page.locator("footer output")).to_have_text("0 in view · 1 region unreachable")
 

@@ -13,7 +13,7 @@ from playwright.sync_api import expect
 
 from conftest import BATON, MAP, PATIENCE_S, eventually, free_ports
 from operating import scrape
-from test_map import status_of
+from test_map import doctored, status_of
 
 
 def close_region_0(world, gateway):
@@ -268,12 +268,9 @@ def test_a_search_that_the_gateway_refuses_is_not_taken_for_silence(world, page)
 
 def test_a_region_that_is_not_loaded_is_not_called_live(world, page):
     def with_region_1_loading(route):
-        view = route.fetch().body()
-        # The header of a view with no entities, with its counts of stale and of loading regions.
-        counts = (0).to_bytes(4, "little") + (1).to_bytes(4, "little")
-        route.fulfill(body=view[:24] + counts + view[32:40] + (1).to_bytes(2, "little"))
+        route.fulfill(body=doctored(route, stale=[], loading=[1]))
 
-    page.route("**/v1/view*", with_region_1_loading)
+    page.route("**/v1/view/changes?*", with_region_1_loading)
     page.goto(world.gateway("--web", MAP).map_link)
     expect(page.locator(".headline")).to_have_text("Loading 1 region")
     expect(page.locator('.region.stale[data-region="1"]')).to_contain_text("not loaded yet")

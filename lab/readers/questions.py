@@ -29,6 +29,9 @@ class Box:
     def __str__(self) -> str:
         return f"bbox_m={self.west},{self.south},{self.east},{self.north}"
 
+    def sides(self) -> list[tuple[int, int]]:
+        return [(self.west, self.east), (self.south, self.north)]
+
     def cut(self, frame: pd.DataFrame) -> pd.DataFrame:
         x, y = frame.x_m.to_numpy(), frame.y_m.to_numpy()
         return frame.loc[(self.west <= x) & (x < self.east) & (self.south <= y) & (y < self.north)]

@@ -1,63 +1,66 @@
-//! How many entities are where, over an area too large to subscribe to.
+//! How many entities are where, over an area too large to show them one by one.
 //!
-//! Subscribing to a region costs every event in it. Counting it from its certified checkpoints
-//! costs one download a minute, and six bytes for each entity.
+//! A grid is made from each region's [`Count`], which all readers share. A running world's come from its
+//! [`Census`], and a recording's from a survey.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
-    time::{Duration, Instant},
-};
+mod census;
+mod count;
 
-use baton_client::{Client, Error, Mirror};
+use std::{collections::BTreeMap, sync::Arc};
+
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
+pub use census::Census;
+pub use count::Count;
 use serde::Serialize;
-use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{
-    filter::Filter,
-    mirror::{CHECKPOINT_TIME, Picture},
-    seen::Seen,
-    work::blocking,
-};
+use crate::filter::Filter;
 
-const IDLE: Duration = Duration::from_secs(60);
-const RETRY: Duration = Duration::from_secs(5);
-/// So many regions are played on to a pause at once. All of a large world's would put the gateway behind.
-static PLAYERS: Semaphore = Semaphore::const_new(8);
-/// A region that keeps a player waiting for this long gives up its turn.
-const PLAY_PATIENCE: Duration = Duration::from_secs(30);
+/// A region that is lacking is being counted.
+pub type Counts = BTreeMap<RegionId, Arc<Count>>;
 
-/// Where everything was at each wanted region's newest checkpoint, or at the tick at which the clock is paused.
-#[derive(Default)]
-pub struct Census(Mutex<BTreeMap<RegionId, Entry>>);
-
-struct Entry {
-    wanted: Instant,
-    count: Option<Arc<Count>>,
+/// An area, cut into equal cells.
+#[derive(Clone, Copy)]
+pub struct Grid {
+    pub area: Rect,
+    pub columns: u32,
+    pub rows: u32,
 }
 
-pub struct Count {
-    pub tick: Tick,
-    pub live: usize,
-    pub closed: Kinds,
-    /// Each entity's kind and place, in 65,536ths of the region's sides.
-    pub dots: Vec<(Kind, [u16; 2])>,
-}
+impl Grid {
+    /// The least that covers the area with squares of this side, counted from the world's corner.
+    pub fn of_squares(Rect { min, max }: Rect, side: i32) -> Self {
+        let first = Point { x: min.x / side, y: min.y / side };
+        let cells = |first: i32, end: i32| ((end - 1) / side + 1 - first).max(1);
+        let (columns, rows) = (cells(first.x, max.x), cells(first.y, max.y));
+        let at = |x: i32, y: i32| Point { x: x.saturating_mul(side), y: y.saturating_mul(side) };
+        let area = Rect { min: at(first.x, first.y), max: at(first.x + columns, first.y + rows) };
+        Self { area, columns: columns as u32, rows: rows as u32 }
+    }
 
-/// Some regions at one tick, and others at their last checkpoints. One that is in neither is being counted.
-pub struct Survey {
-    pub picture: Picture,
-    pub counts: BTreeMap<RegionId, Arc<Count>>,
+    /// The side of its cells, if they are such squares.
+    fn square_side(&self) -> Option<i32> {
+        let Rect { min, max } = self.area;
+        let side = Some((max.x - min.x) / self.columns as i32).filter(|side| *side > 0)?;
+        let like = Self::of_squares(self.area, side);
+        ((like.area, like.columns, like.rows) == (self.area, self.columns, self.rows))
+            .then_some(side)
+    }
+
+    fn cell_at(&self, point: Point) -> Option<usize> {
+        let Rect { min, max } = self.area;
+        let cell = |at: i32, min: i32, max: i32, cells: u32| {
+            (at - min) as usize * cells as usize / (max - min) as usize
+        };
+        self.area.contains(point).then(|| {
+            cell(point.y, min.y, max.y, self.rows) * self.columns as usize
+                + cell(point.x, min.x, max.x, self.columns)
+        })
+    }
 }
 
 #[derive(Serialize)]
 pub struct Density {
-    #[serde(skip)]
-    area: Rect,
-    #[serde(skip)]
-    kinds: Kinds,
     bbox_m: [f64; 4],
     bbox: [f64; 4],
     columns: u32,
@@ -75,164 +78,28 @@ struct Source {
     live: bool,
 }
 
-impl Census {
-    /// Keeps counting these regions for a while, or starts to. Returns the counts that it has.
-    pub fn want(
-        self: &Arc<Self>,
-        client: &Arc<Client>,
-        regions: impl Iterator<Item = RegionId>,
-    ) -> BTreeMap<RegionId, Arc<Count>> {
-        let (mut entries, wanted, mut counts) = (self.entries(), Instant::now(), BTreeMap::new());
-        for region in regions {
-            let start = || {
-                tokio::spawn(self.clone().keep_counting(client.clone(), region));
-                Entry { wanted, count: None }
-            };
-            let entry = entries.entry(region).or_insert_with(start);
-            entry.wanted = wanted;
-            counts.extend(entry.count.clone().map(|count| (region, count)));
-        }
-        counts
-    }
-
-    async fn keep_counting(self: Arc<Self>, client: Arc<Client>, region: RegionId) {
-        let world = client.world();
-        let Limits { checkpoint_ticks, checkpoint_delay_ticks, .. } = *world.limits();
-        let mut next = Tick(0);
-        let mut counted = None;
-        while !self.forget_if_idle(region) {
-            let time = client.time();
-            let is_paused = time.is_confirmed() && matches!(time.phase, Phase::Paused { .. });
-            if is_paused && counted.is_some_and(|tick| tick < time.tick) {
-                if let Ok(count) = count_at(&client, region, time.tick).await {
-                    counted = Some(self.keep(region, count));
-                }
-            } else if time.tick >= next
-                && let Ok(checkpoint) =
-                    client.checkpoint(region, Tick::NEVER, CHECKPOINT_TIME).await
-            {
-                let world = world.clone();
-                let count = blocking(move || Count::new(&Mirror::new(&world, checkpoint))).await;
-                next = count.tick.plus(checkpoint_ticks).plus(checkpoint_delay_ticks);
-                if counted.is_none_or(|tick| tick < count.tick) {
-                    counted = Some(self.keep(region, count));
-                }
-            }
-            tokio::time::sleep(RETRY).await;
-        }
-    }
-
-    fn keep(&self, region: RegionId, count: Count) -> Tick {
-        let tick = count.tick;
-        self.entries().entry(region).and_modify(|entry| entry.count = Some(count.into()));
-        tick
-    }
-
-    fn forget_if_idle(&self, region: RegionId) -> bool {
-        let is_idle = |_: &RegionId, entry: &mut Entry| entry.wanted.elapsed() > IDLE;
-        self.entries().extract_if(region..=region, is_idle).count() > 0
-    }
-
-    fn entries(&self) -> MutexGuard<'_, BTreeMap<RegionId, Entry>> {
-        self.0.lock().expect("counting does not panic")
-    }
-}
-
-/// No checkpoint comes in a pause, so the region is played on from its last one.
-async fn count_at(client: &Client, region: RegionId, tick: Tick) -> Result<Count, Error> {
-    let _turn = PLAYERS.acquire().await;
-    let (world, checkpoint) =
-        (client.world().clone(), client.checkpoint(region, tick, PLAY_PATIENCE).await?);
-    let mut mirror = blocking(move || Mirror::new(&world, checkpoint)).await;
-    let blocks = client.subscribe(region, Some(mirror.tick().next()))?;
-    while mirror.tick() < tick {
-        let block = timeout(PLAY_PATIENCE, blocks.next_async()).await;
-        let block = block.map_err(|_| Error::TimedOut(vec![region]))??;
-        mirror.apply_until(&block, tick)?;
-    }
-    Ok(blocking(move || Count::new(&mirror)).await)
-}
-
-impl Count {
-    /// All that the region holds by its own account: live, set aside, or released with no verdict yet.
-    pub fn new(mirror: &Mirror) -> Self {
-        let Rect { min, max } = mirror.reckoning().bounds;
-        let share = |at: i32, min: i32, max: i32| {
-            ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)) as u16
-        };
-        let here = mirror.entities().chain(mirror.set_aside());
-        let here = here.map(|entity| (entity.kind, mirror.position(entity)));
-        let crossing = mirror.frozen().flat_map(|frozen| {
-            frozen.members().map(|entity| (entity.kind, mirror.frozen_position(frozen)))
-        });
-        let dot = |(kind, Point { x, y })| (kind, [share(x, min.x, max.x), share(y, min.y, max.y)]);
-        let (tick, live, closed) = (mirror.tick(), mirror.entities().len(), mirror.closed());
-        Self { tick, live, closed, dots: here.chain(crossing).map(dot).collect() }
-    }
-}
-
 impl Density {
-    pub fn new(world: &World, filter: &Filter, columns: u32, rows: u32) -> Self {
-        let Rect { min, max } = filter.area;
+    /// Of the filter's regions and kinds.
+    pub fn new(world: &World, filter: &Filter, grid: Grid, all: &Counts) -> Self {
+        let Grid { area: Rect { min, max }, columns, rows } = grid;
         let [[west, south], [east, north]] =
             [min, max].map(|corner| Projection::new(world.origin()).lon_lat(corner));
-        let cells = vec![0; (columns * rows) as usize];
-        Self {
-            area: filter.area,
-            kinds: filter.kinds,
-            bbox_m: [min.x, min.y, max.x, max.y].map(metres),
-            bbox: [west, south, east, north],
-            columns,
-            rows,
-            counts: cells.clone(),
-            fire: cells,
-            regions: Vec::new(),
-            loading: Vec::new(),
-        }
-    }
-
-    /// Counts those of the filter's regions that are live anyway, and returns the others.
-    pub fn add_live(&mut self, picture: &Picture, filter: &Filter) -> Vec<RegionId> {
-        let mut add = |seen: Seen| self.add(seen.entity.kind, seen.position);
-        picture.visit(filter, &mut add);
-        picture.set_aside(filter).into_iter().for_each(add);
-        let mut others = Vec::new();
+        let cells = || vec![0; (columns * rows) as usize];
+        let (mut counts, mut fire, mut regions, mut loading) = (cells(), cells(), vec![], vec![]);
+        let side = grid.square_side();
         for region in filter.regions.iter().copied() {
-            let Some(view) = picture.view(region) else {
-                others.push(region);
+            let Some(count) = all.get(&region) else {
+                loading.push(region);
                 continue;
             };
-            let live = view.tick() == picture.tick();
-            self.regions.push(Source { region, tick: view.tick(), live });
+            count.visit(side, |kind, point, entities| {
+                if let Some(cell) = grid.cell_at(point).filter(|_| filter.kinds.contains(kind)) {
+                    (if kind == Kind::Fire { &mut fire } else { &mut counts })[cell] += entities;
+                }
+            });
+            regions.push(Source { region, tick: count.tick, live: count.is_current });
         }
-        others
-    }
-
-    pub fn add_counted(&mut self, world: &World, region: RegionId, count: Option<Arc<Count>>) {
-        let Some(count) = count else {
-            return self.loading.push(region);
-        };
-        let Rect { min, max } = world.region(region).bounds;
-        let at = |share: u16, min: i32, max: i32| {
-            min + ((i64::from(share) * i64::from(max - min)) >> 16) as i32
-        };
-        for (kind, [x, y]) in count.dots.iter().copied() {
-            self.add(kind, Point { x: at(x, min.x, max.x), y: at(y, min.y, max.y) });
-        }
-        self.regions.push(Source { region, tick: count.tick, live: false });
-    }
-
-    fn add(&mut self, kind: Kind, point: Point) {
-        if !self.kinds.contains(kind) || !self.area.contains(point) {
-            return;
-        }
-        let Rect { min, max } = self.area;
-        let cell = |at: i32, min: i32, max: i32, cells: u32| {
-            (at - min) as usize * cells as usize / (max - min) as usize
-        };
-        let column = cell(point.x, min.x, max.x, self.columns);
-        let row = cell(point.y, min.y, max.y, self.rows);
-        let grid = if kind == Kind::Fire { &mut self.fire } else { &mut self.counts };
-        grid[row * self.columns as usize + column] += 1;
+        let (bbox_m, bbox) = ([min.x, min.y, max.x, max.y].map(metres), [west, south, east, north]);
+        Self { bbox_m, bbox, columns, rows, counts, fire, regions, loading }
     }
 }

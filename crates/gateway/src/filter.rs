@@ -89,7 +89,7 @@ impl Filter {
         Self { regions: regions.into(), kinds: Kinds::default(), ..Self::all(world) }
     }
 
-    fn all(world: &World) -> Self {
+    pub fn all(world: &World) -> Self {
         let (regions, kinds) = (world.region_ids().collect(), Kinds::from_iter(Kind::ALL));
         let (agencies, id, label, hidden_keys, vicinity) = Default::default();
         Self { area: world.bounds(), regions, kinds, agencies, id, label, hidden_keys, vicinity }

@@ -4,19 +4,34 @@ use std::{sync::Arc, time::Duration};
 
 use baton_client::{Alarms, Client};
 
-use crate::{api, density::Census, error::Result, status::Surveyor, watch::Timekeeper};
+use crate::{
+    api,
+    density::Census,
+    error::Result,
+    roll_call::RollCall,
+    status::{Survey, Surveyor},
+    watch::Timekeeper,
+};
+
+/// All maps are brought up to date together, this often, so that they need the same changes.
+const FRAME: Duration = Duration::from_millis(250);
+/// How long a map waits for the servers to say what is now. It shows what is late as stale.
+pub const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Live {
     pub client: Arc<Client>,
     pub census: Arc<Census>,
     pub timekeeper: Arc<Timekeeper>,
+    pub frames: Arc<RollCall>,
     surveyor: Surveyor,
 }
 
 impl Live {
     pub fn new(client: Arc<Client>, timeout: Duration) -> Arc<Self> {
         let timekeeper = Timekeeper::new(client.clone(), timeout);
-        Arc::new(Self { client, timekeeper, census: Arc::default(), surveyor: Surveyor::default() })
+        let frames = RollCall::new(client.clone(), FRAME, VIEW_PATIENCE);
+        let (census, surveyor) = Default::default();
+        Arc::new(Self { client, timekeeper, frames, census, surveyor })
     }
 
     /// Starts the tasks that a gateway needs while it is served.
@@ -28,6 +43,10 @@ impl Live {
     }
 
     pub async fn status(&self) -> Result<Arc<api::Status>> {
+        Ok(self.survey().await?.status.clone())
+    }
+
+    pub async fn survey(&self) -> Result<Arc<Survey>> {
         self.surveyor.status(&self.client).await
     }
 

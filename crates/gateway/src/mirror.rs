@@ -21,6 +21,7 @@ mod sheet;
 mod source;
 #[cfg(test)]
 mod tests;
+mod thinning;
 mod touches;
 mod view;
 
@@ -33,11 +34,13 @@ use std::{
 use baton_protocol::{EntityId, RegionId, Tick, World};
 pub use feed::Feed;
 pub use gather::{At, PATIENCE, nearly, preload};
+pub use index::Row;
 pub use listing::Listing;
 pub use pages::Change;
 pub use picture::Picture;
 pub use retention::Retention;
 pub use source::{Blocks, CHECKPOINT_TIME, Source};
+pub use thinning::Thinning;
 use tokio::time::{Instant, sleep};
 pub use view::View;
 

@@ -40,8 +40,18 @@ impl Seen {
 
     /// The entity's state, and the region beyond the border that it is at, if any.
     pub fn state(&self) -> (api::State, Option<RegionId>) {
-        match (self.entity.status, self.crossing_to) {
-            _ if self.is_set_aside => (api::State::SetAside, None),
+        match self.is_set_aside {
+            true => (api::State::SetAside, None),
+            false => Self::state_of(&self.entity, self.crossing_to),
+        }
+    }
+
+    /// The same, for one that is not set aside.
+    pub(crate) fn state_of(
+        entity: &Entity,
+        crossing_to: Option<RegionId>,
+    ) -> (api::State, Option<RegionId>) {
+        match (entity.status, crossing_to) {
             (Status::Aboard(_), to) => (api::State::Aboard, to),
             (_, Some(to)) => (api::State::Crossing, Some(to)),
             (Status::Free, None) => (api::State::Free, None),

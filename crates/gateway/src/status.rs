@@ -1,6 +1,8 @@
 //! How the world is doing. The servers are asked when someone wants to know, and every few seconds
 //! for the log.
 
+mod survey;
+
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -8,6 +10,7 @@ use std::{
 
 use baton_client::{Alarms, Client, ClockError, Conviction, GroupReport, Report};
 use baton_protocol::*;
+pub use survey::Survey;
 use tokio::sync::Mutex;
 
 use crate::{
@@ -27,13 +30,13 @@ pub struct Surveyor(Mutex<Memory>);
 
 #[derive(Default)]
 struct Memory {
-    last: Option<(Instant, Arc<api::Status>)>,
+    last: Option<(Instant, Arc<Survey>)>,
     offences: Offences,
     alarms: Alarms,
 }
 
 impl Surveyor {
-    pub async fn status(&self, client: &Client) -> Result<Arc<api::Status>> {
+    pub async fn status(&self, client: &Client) -> Result<Arc<Survey>> {
         let wanted = Instant::now();
         let mut memory = self.0.lock().await;
         if let Some((_, status)) = memory.last.as_ref().filter(|(at, _)| wanted < *at + FRESH) {
@@ -61,7 +64,8 @@ impl Surveyor {
 
         let news = memory.alarms.update(world, &reports, &unread);
         news.iter().for_each(|news| tracing::warn!("{news}"));
-        let was_behind = memory.last.as_ref().is_some_and(|(_, it)| !it.behind_with.is_empty());
+        let was_behind =
+            memory.last.as_ref().is_some_and(|(_, it)| !it.status.behind_with.is_empty());
         match (was_behind, !unread.is_empty()) {
             (false, true) => tracing::warn!("this gateway is behind with what the servers send"),
             (true, false) => tracing::warn!("this gateway has caught up"),
@@ -69,7 +73,7 @@ impl Surveyor {
         }
 
         let silent = reports.iter().filter(|(it, report)| report.is_none() && !unread.contains(it));
-        let status = Arc::new(api::Status {
+        let status = api::Status {
             tick_due: due.0,
             unix_ms: (time.unix_us / 1_000) as u64,
             clock_error_s: time.clock_error.map(ClockError::seconds),
@@ -79,9 +83,10 @@ impl Surveyor {
             behind_with: outgoing::servers(world, &unread),
             unreachable: silent.map(|(server, _)| outgoing::server(world, *server)).collect(),
             evidence: memory.offences.shown(world),
-        });
-        memory.last = Some((asked, status.clone()));
-        Ok(status)
+        };
+        let survey = Arc::new(Survey::new(status, memory.last.as_ref().map(|(_, it)| &**it)));
+        memory.last = Some((asked, survey.clone()));
+        Ok(survey)
     }
 }
 
@@ -182,7 +187,7 @@ mod tests {
             Instant::now()
         };
         let (status, thawed) = tokio::join!(biased; surveyor.status(&client), freeze);
-        assert_eq!(status.unwrap().unreachable.len(), 4);
+        assert_eq!(status.unwrap().status.unreachable.len(), 4);
         assert!(surveyor.0.lock().await.last.as_ref().unwrap().0 >= thawed);
     }
 

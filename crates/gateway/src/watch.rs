@@ -100,8 +100,8 @@ impl Watches {
 impl Watch {
     /// The updates after the tick `resume`, or else a snapshot and those after it.
     pub async fn follow(self, time: &Arc<Timekeeper>, resume: Option<Tick>) -> Result<Stream> {
-        let present = time.client.confirm_present(&self.filter.regions, self.all.timeout).await?;
-        let (time, world) = (time.clone(), time.client.world().clone());
+        let present = time.clock.present(&self.filter.regions, self.all.timeout).await?;
+        let (time, world) = (time.clone(), self.all.mirror.world().clone());
         Ok(produced(async move |reader| {
             self.serve((&time, &Updates::new(world, reader)), present, resume).await
         }))
@@ -129,9 +129,9 @@ impl Watch {
                 Err(End::Refused(error)) => return Err(error),
                 Err(End::Broken) => sleep(RESTART).await,
             }
-            let (client, regions) = (&time.client, &self.filter.regions);
-            let unheard = |_| Present { tick: client.time().tick, unheard: regions.clone() };
-            now = client.confirm_present(regions, self.all.timeout).await.unwrap_or_else(unheard);
+            let (clock, regions) = (&time.clock, &self.filter.regions);
+            let unheard = |_| Present { tick: clock.beat().time.tick, unheard: regions.clone() };
+            now = clock.present(regions, self.all.timeout).await.unwrap_or_else(unheard);
         }
     }
 }

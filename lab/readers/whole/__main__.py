@@ -1,7 +1,8 @@
 """Times one gateway on a world of 1,024 regions and 10 million moving entities, or a share of it.
 
-Each part has a new gateway, and single commands are timed beside it. It prints a line of JSON for
-each, and fails if an answer is wrong. The whole world needs 32 cores, 40 GB and 10 GB of disk.
+Each part has a new gateway. Meanwhile single commands are timed through it, and through an idle
+one, which shows how much of their time is the servers'. It prints a line of JSON for each part,
+and fails if an answer is wrong. The whole world needs 32 cores, 40 GB and 10 GB of disk.
 """
 
 import argparse
@@ -12,11 +13,12 @@ import resource
 import tempfile
 import time
 from collections.abc import Callable
+from itertools import product
 from pathlib import Path
 
 from .. import stage
 from ..questions import Figures
-from . import reads, world, writes
+from . import pages, reads, world, writes
 
 
 def idle(_: stage.Gateway, __: world.World, seconds: int) -> Figures:
@@ -30,6 +32,7 @@ PARTS: dict[str, Callable[[stage.Gateway, world.World, int], Figures]] = {
     "snapshot": reads.snapshot,
     "name": reads.name,
     "watch": reads.watch,
+    "pages": pages.pages,
     # It adds entities, so it comes last.
     "feed": writes.feed,
 }
@@ -59,16 +62,21 @@ def main() -> None:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         folder = (given.keep or Path(scratch)).absolute()
         folder.mkdir(exist_ok=True)
-        with world.played(program, given.share, folder, given.seed, given.port) as it:
-            for part in given.parts:
-                for programs in given.gateways or [given.programs]:
-                    figures: Figures = {"share": given.share, "gateway": programs.name}
-                    with (
-                        stage.gateway(programs, it.folder, cores) as gateway,
-                        writes.one_by_one(gateway, it, figures),
-                    ):
-                        figures |= PARTS[part](gateway, it, given.seconds)
-                    print(json.dumps({part: figures}, separators=(",", ":")), flush=True)
+        with (
+            world.played(program, given.share, folder, given.seed, given.port) as it,
+            stage.gateway(given.programs, it.folder, sorted(os.sched_getaffinity(0))) as other,
+        ):
+            # People seldom cross a border.
+            people = [entity for n, entity in enumerate(it.ids()) if n % 100 == 50][-8:]
+            for part, programs in product(given.parts, given.gateways or [given.programs]):
+                figures: Figures = {"share": given.share, "gateway": programs.name}
+                with (
+                    stage.gateway(programs, it.folder, cores) as gateway,
+                    writes.one_by_one(gateway, people[:4], figures, "command_ms"),
+                    writes.one_by_one(other, people[4:], figures, "idle_gateways_command_ms"),
+                ):
+                    figures |= PARTS[part](gateway, it, given.seconds)
+                print(json.dumps({part: figures}, separators=(",", ":")), flush=True)
 
 
 if __name__ == "__main__":

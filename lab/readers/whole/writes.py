@@ -110,17 +110,16 @@ def steer_until(gateway: Gateway, ids: list[int], stop: Event, ready: Event) -> 
 
 
 @contextmanager
-def one_by_one(gateway: Gateway, world: World, figures: Figures) -> Iterator[None]:
+def one_by_one(gateway: Gateway, ids: list[int], figures: Figures, name: str) -> Iterator[None]:
     """Times single commands over HTTP for as long as something else is done."""
     spawn = multiprocessing.get_context("spawn")
     with spawn.Manager() as manager, ProcessPoolExecutor(1, spawn) as pool:
         stop, ready = manager.Event(), manager.Event()
-        # They are people, who seldom cross a border.
-        times = pool.submit(steer_until, gateway, world.ids()[-60:-56], stop, ready)
+        times = pool.submit(steer_until, gateway, ids, stop, ready)
         while not ready.wait(0.1) and not times.done():
             pass
         try:
             yield
         finally:
             stop.set()
-        figures["command_ms"] = spread(times.result())
+        figures[name] = spread(times.result())

@@ -11,6 +11,8 @@ const TIMEOUT_MS = 15_000;
  */
 const WITHOUT_TLS: RequestInit = { credentials: "omit", cache: "no-store", redirect: "error" };
 
+export const UNCHANGED = 304;
+
 type Init = RequestInit & { headers?: Record<string, string> };
 
 /** The gateway's own word that it has not done what was asked, unless the code is `unknown`. */
@@ -41,9 +43,6 @@ export function meanWorld(id: string) {
   meant = { "baton-world": id };
 }
 
-/** For finding out which world the gateway serves. */
-export const ANY_WORLD: Init = { headers: {} };
-
 export async function request(path: string, init: Init = { headers: meant }): Promise<Response> {
   // A page that was opened as `user:token@host` may not name the credentials again.
   const url = new URL(path, location.origin + location.pathname);
@@ -56,7 +55,7 @@ export async function request(path: string, init: Init = { headers: meant }): Pr
       throw new Error("the gateway does not answer");
     });
     const isProven = shown.isProven(response);
-    if (response.ok && isProven) return response;
+    if ((response.ok || response.status === UNCHANGED) && isProven) return response;
     const body = await response.json().catch(() => null);
     if (isFirstTry && typeof body?.run === "string" && meetRun(body.run)) continue;
     // This one cannot have a proof. Its words are not shown, since they may be an impostor's.
@@ -69,6 +68,11 @@ export async function request(path: string, init: Init = { headers: meant }): Pr
 
 export async function getJson<T>(path: string, init?: Init): Promise<T> {
   return (await request(path, init)).json();
+}
+
+/** For what many pages ask again and again. The answer may be one that has just been made for another. */
+export function getShared<T>(path: string): Promise<T> {
+  return getJson(path, { headers: { ...meant, "cache-control": "max-age=1" } });
 }
 
 export function post(path: string, body: object = {}): Promise<Response> {

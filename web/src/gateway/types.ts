@@ -127,6 +127,21 @@ export interface Status {
   behind_with: Server[];
   evidence: Evidence[];
   clock_warning?: string | null;
+  /** Present if only some regions' counts and lags are new. */
+  totals?: Totals;
+}
+
+export interface Totals {
+  entities: number;
+  worst_lag_ms: number | null;
+}
+
+/** A status that has only the regions which were named, or have news. */
+export interface StatusChanges {
+  known: number;
+  totals: Totals;
+  status: Status;
+  regions: RegionStatus[];
 }
 
 export const PRIORITIES = ["low", "normal", "high", "critical"] as const;

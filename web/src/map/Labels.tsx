@@ -4,15 +4,15 @@ import type { FeatureCollection } from "geojson";
 import type { MapLibreMap } from "maplibre-gl";
 import type { Region } from "../gateway/types";
 import { CONDITION_WORDS, isAtRisk } from "../model/condition";
+import { SHORT_LABEL_PX } from "../model/detail";
 import { type Box, boxOf, degreesOf, overlap, unwrapped } from "../model/geometry";
 import type { Picture } from "../model/picture";
 import { closure, figure, lag } from "../model/words";
 import { ServerTag } from "../panels/ServerTag";
 import { borderOf } from "./borders";
 
-/** The least width of a region on the screen for its whole label, and for its number and lag. */
+/** The least width of a region on the screen for its whole label. */
 const FULL_LABEL_PX = 210;
-const SHORT_LABEL_PX = 64;
 /** A held border has its count on it if it is this long. */
 const HOLD_LABEL_PX = 110;
 

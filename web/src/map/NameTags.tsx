@@ -3,6 +3,7 @@
 import type { MapLibreMap } from "maplibre-gl";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { type Box, overlap } from "../model/geometry";
+import type { Named } from "../model/names";
 import type { Picture } from "../model/picture";
 import { nameOf } from "../model/words";
 import { everyFrame } from "./frames";
@@ -23,7 +24,7 @@ function otherLabels(map: MapLibreMap): Box[] {
 
 export function NameTags({ picture, map }: { picture: Picture; map: MapLibreMap }) {
   const { names, selection } = picture;
-  const askedFor = [names.hovered.value ?? [], selection.found.value?.entity ?? []].flat();
+  const askedFor: Named[] = [names.hovered.value ?? [], selection.found.value?.entity ?? []].flat();
   const wanted = askedFor.concat(
     names.areWanted.value ? names.notable.value.slice(0, TAGS_MAX) : [],
   );

@@ -1,6 +1,13 @@
 /** What a controller is told about the regions and borders. Nothing is called live on old word. */
 
-import type { RegionStatus, Status, Throttle, World } from "../gateway/types";
+import type {
+  RegionStatus,
+  Status,
+  StatusChanges,
+  Throttle,
+  Totals,
+  World,
+} from "../gateway/types";
 
 /** `silent`: the gateway itself is not answering. `behind`: it answers, but without this region. */
 export type Condition = RegionStatus["health"] | "behind" | "loading" | "silent";
@@ -51,6 +58,24 @@ export interface Hold {
   between: [number, number];
   waiting: number;
   severed: boolean;
+}
+
+/** The regions that it leaves out are as they were, but for their lags, which are not known. */
+export function changed(before: Status, told: StatusChanges): Status {
+  const regions = before.regions.map((it) => (it.lag_ms === null ? it : { ...it, lag_ms: null }));
+  for (const region of told.regions) regions[region.region] = region;
+  return { ...told.status, totals: told.totals, regions };
+}
+
+/** Regions count at their own ticks, and leave out those frozen at a border, so the sum is rough. */
+export function totals({ totals, regions }: Status): Totals {
+  if (totals) return totals;
+  const counts = regions.flatMap(({ entities, held_borders }) => [
+    entities ?? 0,
+    ...held_borders.map(({ open }) => open),
+  ]);
+  const entities = counts.reduce((sum, n) => sum + n, 0);
+  return { entities, worst_lag_ms: Math.max(...regions.map(({ lag_ms }) => lag_ms ?? 0)) };
 }
 
 /** A status, with what was last heard of the closures of which it says nothing. */

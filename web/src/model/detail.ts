@@ -1,4 +1,4 @@
-/** Whether a box is shown as entities or as density. */
+/** How much is shown of what is on the screen. */
 
 import type { Status, World } from "../gateway/types";
 import { type Box, boxOf, overlap } from "./geometry";
@@ -9,6 +9,20 @@ const REGIONS_MAX = 64;
 const MIRRORED_MAX = 250_000;
 /** Zooming in must lead to entities in the end, even on a corner of four crowded regions. */
 const REGIONS_ALWAYS = 4;
+
+/** The least width of a region on the screen for its number and lag. */
+export const SHORT_LABEL_PX = 64;
+
+/** The regions whose lags are written on the screen, or whose counts decide what it shows. */
+export function regionsInDetail(world: World, box: Box, metresPerPixel: number): number[] {
+  const touched = world.regions.filter(({ bounds }) => overlap(boxOf(bounds), box));
+  // The scale is that of the screen's middle, and a region's may be larger.
+  const mayHaveLabel = ([west, , east]: Box) =>
+    (east - west) / metresPerPixel > SHORT_LABEL_PX * 0.8;
+  return touched
+    .filter(({ bounds }) => touched.length <= REGIONS_MAX || mayHaveLabel(boxOf(bounds)))
+    .map(({ region }) => region);
+}
 
 export function fitsAsEntities(world: World, status: Status, box: Box): boolean {
   const touched = world.regions.filter(({ bounds }) => overlap(boxOf(bounds), box));

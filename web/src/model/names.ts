@@ -1,34 +1,32 @@
-/** The names that are written beside entities. A view has none, so they are asked for apart. */
+/** The names that are written beside entities. */
 
 import { effect, signal } from "@preact/signals";
 import { getJson, poll } from "../gateway/http";
-import { type Entity, type EntityFeatures, type Found, PRIORITIES } from "../gateway/types";
+import { type Entity, type Found, KINDS, PRIORITIES } from "../gateway/types";
+import { State } from "../gateway/view";
 import { atShown, type Playhead } from "./playhead";
+import type { Held } from "./tiles";
 
-const EVERY_MS = 2000;
-/** The gateway's sample gives each agency's entities of each kind an equal share of this. */
-const SAMPLE = 600;
+const EVERY_MS = 1000;
 /** So many of one agency and kind are a crowd, whose names would say nothing. */
 const CROWD = 40;
 /** How long the pointer rests on an entity before its name is asked for. */
 const DWELL_MS = 200;
 
+export type Named = Pick<Entity, "id" | "kind" | "name" | "priority">;
+
 export class Names {
   readonly areWanted = signal(true);
   /** Those in view that deserve a name, the most important first. */
-  readonly notable = signal<Entity[]>([]);
+  readonly notable = signal<Named[]>([]);
   readonly pointedAt = signal<number | null>(null);
   readonly hovered = signal<Entity | null>(null);
 
-  /** `filter` gives the query for the entities that are drawn, if any are. */
-  follow(filter: () => string | null, playhead: Playhead | null): () => void {
-    const ask = async () => {
-      const query = this.areWanted.peek() && filter();
-      const path = `v1/entities.geojson?${query}&limit=${SAMPLE}${atShown(playhead)}`;
-      return query ? (await getJson<EntityFeatures>(path)).features : [];
-    };
-    const take = (features: EntityFeatures["features"]) => {
-      this.notable.value = notable(features.map(({ properties }) => properties));
+  /** `drawn` gives the entities that are drawn. */
+  follow(drawn: () => Held[], playhead: Playhead | null): () => void {
+    const ask = async () => (this.areWanted.peek() ? notable(drawn()) : []);
+    const take = (named: Named[]) => {
+      this.notable.value = named;
     };
     const stopPolling = poll({ everyMs: EVERY_MS, ask, take });
     const stopHovering = effect(() => this.lookUp(this.pointedAt.value, playhead));
@@ -51,16 +49,22 @@ export class Names {
 }
 
 /** Those with a name that have a raised priority, or are not one of a crowd. */
-export function notable(sample: Entity[]): Entity[] {
-  const named = sample.filter(
-    ({ name, state }) => name && !["aboard", "set_aside"].includes(state),
+export function notable(all: Held[]): Named[] {
+  const named = all.filter(
+    ({ name, state }) => name && state !== State.aboard && state !== State.setAside,
   );
-  const classOf = ({ agency, kind }: Entity) => `${kind} ${agency}`;
-  const heads = new Map<string, number>();
+  const classOf = ({ agency, kind }: Held) => agency * (KINDS.length + 1) + kind;
+  const heads = new Map<number, number>();
   for (const entity of named) heads.set(classOf(entity), (heads.get(classOf(entity)) ?? 0) + 1);
-  const peers = (entity: Entity) => heads.get(classOf(entity)) ?? 0;
-  const raised = ({ priority = "normal" }: Entity) => PRIORITIES.indexOf(priority) - 1;
+  const peers = (entity: Held) => heads.get(classOf(entity)) ?? 0;
+  const raised = ({ priority }: Held) => priority - PRIORITIES.indexOf("normal");
   return named
     .filter((entity) => raised(entity) > 0 || (raised(entity) === 0 && peers(entity) < CROWD))
-    .sort((a, b) => raised(b) - raised(a) || peers(a) - peers(b) || a.id - b.id);
+    .sort((a, b) => raised(b) - raised(a) || peers(a) - peers(b) || a.id - b.id)
+    .map(({ id, kind, name, priority }) => ({
+      id,
+      kind: KINDS[kind - 1],
+      name,
+      priority: PRIORITIES[priority],
+    }));
 }

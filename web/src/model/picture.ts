@@ -1,11 +1,19 @@
 /** All that the page knows and has been asked to show, kept up to date from the gateway. */
 
 import { computed, effect, signal } from "@preact/signals";
-import { getJson, poll, Refusal, request } from "../gateway/http";
-import { type Density, KINDS, type Kind, type Status, type World } from "../gateway/types";
-import { decodeView, type View } from "../gateway/view";
-import { conditions, holds, liars, withLastWord } from "./condition";
-import { fitsAsEntities } from "./detail";
+import { type Changes, decodeChanges } from "../gateway/changes";
+import { getJson, getShared, poll, Refusal, request } from "../gateway/http";
+import {
+  type Density,
+  KINDS,
+  type Kind,
+  type Status,
+  type StatusChanges,
+  type World,
+} from "../gateway/types";
+import type { View } from "../gateway/view";
+import { changed, conditions, holds, liars, withLastWord } from "./condition";
+import { fitsAsEntities, regionsInDetail } from "./detail";
 import { Freshness } from "./freshness";
 import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
 import { contact, type Incident, incidents } from "./incidents";
@@ -16,14 +24,18 @@ import { Search } from "./search";
 import { Selection } from "./selection";
 import { Shapes } from "./shapes";
 import { Tallies } from "./tallies";
+import { Tiles } from "./tiles";
 import { extended, type Trail } from "./trails";
 
 const STATUS_EVERY_MS = 500;
 const VIEW_EVERY_MS = 250;
 const DENSITY_EVERY_MS = 1000;
 const VIEW_LIMIT = 40_000;
-const DENSITY_CELL_PX = 7;
-const DENSITY_CELLS_MAX = 512;
+/** A cell is 1 m wide, or 2, or 4 and so on, since the gateway keeps its sums by those. */
+const DENSITY_CELL_PX_MIN = 6;
+/** The gateway takes two more, for the cells at the edges. */
+const DENSITY_CELLS_MAX = 510;
+const DENSITY_CELL_M_MAX = 32_768;
 const LOG_LINES = 100;
 
 export interface Camera {
@@ -46,10 +58,9 @@ export class Picture {
 
   readonly camera = signal<Camera | null>(null);
   readonly kinds = signal<readonly Kind[]>(KINDS);
-  // Density asks less of the gateway: 125 KB a second for a world of two million, where a view of
-  // 8,800 entities took 264 KB four times a second. It is off because it hides the entities, and a
-  // screen with too many shows it anyway. Turn it on, in the legend, to see where the crowds are.
-  // See journal/map.md.
+  // Density spares the gateway from following the regions on the screen. It is off because it hides
+  // the entities, and a screen with too many shows it anyway. Turn it on, in the legend, to see where
+  // the crowds are. See journal/map.md.
   readonly wantsDensity = signal(false);
   readonly wantsTrails = signal(true);
   readonly selection: Selection;
@@ -101,6 +112,7 @@ export class Picture {
     return !box || (!this.wantsDensity.value && fitsAsEntities(this.world, this.status.value, box));
   });
 
+  private readonly tiles: Tiles;
   private readonly stops: (() => void)[];
 
   /** `earlier` is a picture of the same world with other servers, whose log goes on. */
@@ -114,6 +126,7 @@ export class Picture {
     this.status = signal(status);
     this.selection = new Selection(this);
     this.shapes = new Shapes(world);
+    this.tiles = new Tiles(world.tick_hz);
     const news = incidents(earlier?.status.peek() ?? null, status);
     this.log.value = [...news, ...(earlier?.log.peek() ?? [])].slice(0, LOG_LINES);
     this.stops = [
@@ -124,10 +137,7 @@ export class Picture {
       this.shapes.follow(this.playhead),
       this.tallies.follow(this.shapes, this.playhead, world.tick_hz),
       this.selection.follow(),
-      this.names.follow(
-        () => this.reckoning.peek() && (this.screen()?.filter ?? null),
-        this.playhead,
-      ),
+      this.names.follow(() => (this.reckoning.peek() ? this.tiles.shown : []), this.playhead),
     ];
   }
 
@@ -157,21 +167,32 @@ export class Picture {
       this.statusAge.renew();
       this.tell(incidents(before, status, isAfterGap));
     };
+    let known = 0;
+    const askForChanges = async () => {
+      const camera = this.camera.peek();
+      const seen = camera ? regionsInDetail(this.world, camera.box, camera.metresPerPixel) : [];
+      const wanted = seen.concat(this.chosenRegion.peek() ?? []);
+      const query = `known=${known}${wanted.length > 0 ? `&region=${wanted}` : ""}`;
+      const told = await getJson<StatusChanges>(`v1/status/changes?${query}`);
+      known = told.known;
+      return changed(this.status.peek(), told);
+    };
     const ask = async (): Promise<[number, Status]> => [
       this.playhead?.shown.peek().take ?? 0,
-      await getJson<Status>(`v1/status${atShown(this.playhead, "?")}`),
+      await (this.playhead
+        ? getJson<Status>(`v1/status${atShown(this.playhead, "?")}`)
+        : askForChanges()),
     ];
     return poll({ everyMs: STATUS_EVERY_MS, ask, take });
   }
 
   private followEntities() {
-    const ask = async (filter: string) =>
-      decodeView(
-        await (
-          await request(`v1/view?${filter}&limit=${VIEW_LIMIT}&by_commander=true`)
-        ).arrayBuffer(),
-      );
-    return this.followScreen(VIEW_EVERY_MS, ask, (answer, isContinued) => {
+    const ask = async (camera: Camera, filter: string) => {
+      const query = `bbox_m=${camera.box}&${filter}&limit=${VIEW_LIMIT}&known=${this.tiles.known}`;
+      return decodeChanges(await (await request(`v1/view/changes?${query}`)).arrayBuffer());
+    };
+    return this.followScreen(VIEW_EVERY_MS, ask, (changes: Changes | null, isContinued) => {
+      const answer = changes && this.tiles.apply(changes);
       const view = answer && this.playhead ? this.played(answer, this.playhead) : answer;
       const before = (isContinued && this.reckoning.peek()) || undefined;
       this.reckoning.value =
@@ -197,11 +218,13 @@ export class Picture {
   }
 
   private followDensity() {
-    const ask = (filter: string, { box, metresPerPixel }: Camera) => {
-      const cells = (metres: number) =>
-        Math.min(Math.ceil(metres / metresPerPixel / DENSITY_CELL_PX), DENSITY_CELLS_MAX);
-      const [columns, rows] = [cells(box[2] - box[0]), cells(box[3] - box[1])];
-      return getJson<Density>(`v1/density?${filter}&columns=${columns}&rows=${rows}`);
+    const ask = ({ box, metresPerPixel }: Camera, filter: string) => {
+      const longest = Math.max(box[2] - box[0], box[3] - box[1]);
+      const least = Math.max(metresPerPixel * DENSITY_CELL_PX_MIN, longest / DENSITY_CELLS_MAX, 1);
+      const cellM = Math.min(2 ** Math.ceil(Math.log2(least)), DENSITY_CELL_M_MAX);
+      // In whole cells, so that pages which show the same ask the same.
+      const cells = box.map((side, n) => (n < 2 ? Math.floor : Math.ceil)(side / cellM) * cellM);
+      return getShared<Density>(`v1/density?bbox_m=${cells}&${filter}&cell_m=${cellM}`);
     };
     return this.followScreen(DENSITY_EVERY_MS, ask, (density) => {
       this.density.value = density;
@@ -210,19 +233,19 @@ export class Picture {
     });
   }
 
-  /** The part of the world that is on the screen, if any is, and the query for what is drawn there. */
+  /** The part of the world that is on the screen, if any is, and the rest of the query for what is drawn. */
   private screen(): { camera: Camera; filter: string } | null {
     const [camera, kinds] = [this.camera.peek(), this.kinds.peek()];
     const box = camera && overlap(camera.box, boxOf(this.world.bounds));
     if (!box || box[0] === box[2] || box[1] === box[3] || kinds.length === 0) return null;
-    const parts = [`bbox_m=${box}`, `kind=${kinds}`, this.search.viewQuery.peek()];
+    const parts = [`kind=${kinds}`, this.search.viewQuery.peek()];
     return { camera: { ...camera, box }, filter: parts.filter(Boolean).join("&") };
   }
 
   /** Keeps asking for the part of the world that is on the screen. `take` gets null if none is. */
   private followScreen<T>(
     everyMs: number,
-    ask: (filter: string, camera: Camera) => Promise<T>,
+    ask: (camera: Camera, filter: string) => Promise<T>,
     take: (answer: T | null, isContinued: boolean) => void,
   ) {
     let cue: Cue | undefined;
@@ -236,7 +259,7 @@ export class Picture {
       ask: async () => {
         cue = this.playhead?.cue(performance.now());
         const screen = this.screen();
-        return screen && ask(screen.filter + (cue ? `&at=${cue.tick}` : ""), screen.camera);
+        return screen && ask(screen.camera, screen.filter + (cue ? `&at=${cue.tick}` : ""));
       },
       take: show,
       fail: (error) => {

@@ -1,7 +1,7 @@
 /** What the user is looking for, and the entities that match it anywhere in the world. */
 
 import { computed, effect, signal } from "@preact/signals";
-import { getJson, poll } from "../gateway/http";
+import { getShared, poll } from "../gateway/http";
 import type { EntityFeatures } from "../gateway/types";
 import { atShown, type Playhead } from "./playhead";
 
@@ -49,7 +49,7 @@ export class Search {
     return poll({
       everyMs: EVERY_MS,
       ask: () =>
-        getJson<EntityFeatures>(
+        getShared<EntityFeatures>(
           `v1/entities.geojson?${query}&limit=${MATCHES_SHOWN}${atShown(playhead)}`,
         ),
       take: (matches) => {

@@ -3,7 +3,7 @@
 import { effect, signal } from "@preact/signals";
 import type { Position } from "geojson";
 import polylabel from "polylabel";
-import { getJson, poll } from "../gateway/http";
+import { getShared, poll } from "../gateway/http";
 import type { ShapeFeatures, ShapeGeometry, World } from "../gateway/types";
 import { type Box, type Pair, unwrapped } from "./geometry";
 import { atShown, type Playhead } from "./playhead";
@@ -68,7 +68,7 @@ export class Shapes {
   /** The gateway leaves out the geometry of all that is no newer than the newest that we hold. */
   private async read(held: Shape[], at: string): Promise<Listed> {
     const known = held.reduce((next, { tick }) => Math.max(next, tick + 1), 0);
-    const { features, stale } = await getJson<ShapeFeatures>(
+    const { features, stale } = await getShared<ShapeFeatures>(
       `v1/shapes.geojson?known=${known}${at}`,
     );
     const byKey = new Map(held.map((shape) => [shape.key, shape]));

@@ -1,7 +1,7 @@
 /** How many of one kind are in each shape, and how that has changed while the page has watched. */
 
 import { computed, effect, signal } from "@preact/signals";
-import { getJson, poll } from "../gateway/http";
+import { getShared, poll } from "../gateway/http";
 import type { Counts, Kind } from "../gateway/types";
 import { Freshness } from "./freshness";
 import { atShown, type Playhead } from "./playhead";
@@ -60,7 +60,7 @@ export class Tallies {
         const isNarrowed = leftOut.length > 0 && counted.length > 0;
         const whose = isNarrowed ? `&shape_agency=${encodeURIComponent(counted.join())}` : "";
         const query = `by=shape&kind=${kind}&allow_stale=true${whose}${atShown(playhead)}`;
-        return { counts: await getJson<Counts>(`v1/counts?${query}`), leftOut };
+        return { counts: await getShared<Counts>(`v1/counts?${query}`), leftOut };
       };
       return poll({ everyMs: EVERY_MS, ask, take, fail });
     });

@@ -56,7 +56,7 @@ export function capitalised(text: string): string {
   return text[0].toUpperCase() + text.slice(1);
 }
 
-export function nameOf({ name, kind, id }: Entity): string {
+export function nameOf({ name, kind, id }: Pick<Entity, "name" | "kind" | "id">): string {
   return name ?? `${capitalised(kind)} ${id}`;
 }
 

@@ -1,7 +1,7 @@
 /** The line across the top: how the world is, in words and figures that read from across a room. */
 
 import icon from "../icon.svg";
-import { isAtRisk, throttles } from "../model/condition";
+import { isAtRisk, throttles, totals } from "../model/condition";
 import type { Picture } from "../model/picture";
 import type { Playhead } from "../model/playhead";
 import {
@@ -22,13 +22,7 @@ export function Header({ picture }: { picture: Picture }) {
   const tick = picture.playhead?.shown.value.tick ?? tick_due;
   const live = picture.conditions.value.filter((condition) => condition === "ok").length;
   const held = picture.holds.value.length;
-  const lags = regions.flatMap(({ lag_ms }) => lag_ms ?? []);
-  // Regions count at their own ticks, and leave out those frozen at a border, so the sum is rough.
-  const counts = regions.flatMap(({ entities, held_borders }) => [
-    entities ?? 0,
-    ...held_borders.map(({ open }) => open),
-  ]);
-  const entities = counts.reduce((sum, n) => sum + n, 0);
+  const { entities, worst_lag_ms } = totals(picture.status.value);
   const allHeard = regions.every(({ entities }) => entities !== null);
   const isRough =
     picture.playhead &&
@@ -72,7 +66,7 @@ export function Header({ picture }: { picture: Picture }) {
             {stat("borders held", figure(held), held > 0 && "held")}
             {stat(
               "worst lag",
-              allHeard ? lag(Math.max(...lags)) : "?",
+              allHeard ? lag(worst_lag_ms ?? 0) : "?",
               !isUnsure && live < regions.length && "bad",
             )}
           </>

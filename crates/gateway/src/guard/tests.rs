@@ -19,7 +19,7 @@ use crate::{Gateway, Role::*, api, server::built_in_routes};
 
 /// Written out apart from the routers, so that a new route fails these tests until it is listed.
 const PUBLIC: [&str; 3] = ["/", "/{*file}", "/healthz"];
-const PROTECTED: [(&str, Role); 45] = [
+const PROTECTED: [(&str, Role); 47] = [
     ("/metrics", View),
     ("/metrics/all", View),
     ("/v1/world", View),
@@ -37,6 +37,8 @@ const PROTECTED: [(&str, Role); 45] = [
     ("/v1/shapes", Command),
     ("/v1/counts", View),
     ("/v1/view", View),
+    ("/v1/view/changes", View),
+    ("/v1/status/changes", View),
     ("/v1/density", View),
     ("/v1/{*other}", View),
     ("/v1/command", Command),

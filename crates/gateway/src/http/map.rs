@@ -3,35 +3,36 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
     body::Bytes,
     extract::State,
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
     routing::{MethodRouter, get},
 };
-use baton_client::Client;
-use baton_protocol::{Phase, RegionId, Tick, Velocity};
-use futures_util::future::join_all;
+use baton_client::Present;
+use baton_protocol::{Phase, Rect, RegionId, Tick, Velocity};
 use serde_json::{Value, json};
-use tokio::time::timeout;
 
+use super::{JSON, response::to_json};
 use crate::{
     Gateway,
     api::{
         self,
         columns::{column, single},
     },
-    density::{Density, Survey},
+    density::{Count, Density, Grid},
     error::{Error, Result},
     filter::Filter,
     gateway::{Origin, Shared},
-    mirror::{PATIENCE, Picture, nearly},
+    live::VIEW_PATIENCE,
+    mirror::Picture,
     params::Params,
     question::Question,
+    screens::{Changes, Known},
     seen::Seen,
     vantage::Vantage,
     work::blocking,
+    world_clock::{Beat, WorldClock},
 };
 
 const VIEW_REGIONS_MAX: usize = 64;
@@ -39,16 +40,90 @@ const VIEW_LIMIT_DEFAULT: u32 = 50_000;
 const VIEW_LIMIT_MAX: u32 = 500_000;
 const CELLS_DEFAULT: u32 = 128;
 const CELLS_MAX: u32 = 512;
-/// How long a view waits for the servers to say what is now. It shows what is late as stale.
-const VIEW_PATIENCE: Duration = Duration::from_secs(1);
+const CELL_M_MAX: u32 = 32_768;
 /// The bit that is added to an entity's state when its region is stale.
 const STALE: u8 = 128;
+const BINARY: &str = "application/octet-stream";
 
 /// Serves the map's backdrop, or an empty collection if none was given.
 pub fn backdrop<S: Clone + Send + Sync + 'static>(given: Option<Value>) -> MethodRouter<S> {
     let features = given.unwrap_or_else(|| json!({"type": "FeatureCollection", "features": []}));
     let bytes = Bytes::from(features.to_string());
     get(async move || ([(CONTENT_TYPE, "application/geo+json")], bytes))
+}
+
+/// A picture, and what a map must know in order to move on from it.
+struct Sight {
+    picture: Picture,
+    stale: Vec<RegionId>,
+    loading: Vec<RegionId>,
+    as_of_us: i64,
+    speed: f64,
+    /// The seconds of the exercise until its next pause.
+    left_s: f32,
+}
+
+impl Sight {
+    /// `present` is the servers' word on what is now, if they have given one.
+    async fn live(
+        gateway: &Gateway,
+        filter: &Filter,
+        present: Option<&Present>,
+        now: &Beat,
+    ) -> Self {
+        let (picture, unheard) = match present {
+            Some(Present { tick, unheard }) => {
+                let at = (*tick, &*now.schedule);
+                (gateway.latest(&filter.regions, at, Duration::ZERO).await, unheard)
+            }
+            None => (gateway.as_it_stands(filter, now).await, &filter.regions),
+        };
+        let (stale, loading) = picture
+            .stale(&filter.regions, unheard)
+            .into_iter()
+            .partition(|region| region.tick.is_some());
+        Self::new(gateway, picture, [stale, loading], now, now.time.unix_us)
+    }
+
+    async fn of(gateway: &Gateway, filter: &Filter, vantage: &Vantage) -> Result<Self> {
+        Ok(match vantage {
+            Vantage::Now(client) => {
+                let present = client.confirm_present(&filter.regions, VIEW_PATIENCE).await.ok();
+                Self::live(gateway, filter, present.as_ref(), &client.beat()).await
+            }
+            Vantage::Replayed(playhead) => {
+                let picture = gateway.replayed(playhead, &filter.regions).await?;
+                let now = Beat { time: vantage.time(), schedule: vantage.schedule() };
+                let due_us = vantage.due_times()(picture.tick()).unwrap_or_default();
+                let stale = picture.stale(&filter.regions, &[]);
+                Self::new(gateway, picture, [stale, Vec::new()], &now, due_us)
+            }
+        })
+    }
+
+    /// `standing_us` is its time if the clock stands still.
+    fn new(
+        gateway: &Gateway,
+        picture: Picture,
+        lists: [Vec<api::Stale>; 2],
+        Beat { time, schedule }: &Beat,
+        standing_us: i64,
+    ) -> Self {
+        let tick = picture.tick();
+        // The picture's own tick may be the last before a pause.
+        let pause = schedule.next_pause(tick.minus(1)).or(schedule.last_tick());
+        let (as_of_us, speed, ticks_left) = match time.phase {
+            Phase::Running { speed } => {
+                let ticks_left = pause.unwrap_or(Tick::NEVER).since(tick);
+                (schedule.due_us(tick).min(time.unix_us), speed.as_f64(), ticks_left)
+            }
+            _ => (standing_us, 0.0, 0),
+        };
+        let left_s = ticks_left as f32 / gateway.world().tick_hz() as f32;
+        let [stale, loading] =
+            lists.map(|it| it.iter().map(|it| RegionId(it.region as u16)).collect());
+        Self { picture, stale, loading, as_of_us, speed, left_s }
+    }
 }
 
 pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response> {
@@ -66,74 +141,38 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
         false => question.filter,
     };
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
-    let regions = &filter.regions;
-    let (picture, unheard) = match &vantage {
-        Vantage::Now(client) => match client.confirm_present(regions, VIEW_PATIENCE).await {
-            Ok(now) => {
-                let at = (now.tick, &*client.schedule());
-                (gateway.latest(regions, at, Duration::ZERO).await, now.unheard)
-            }
-            Err(_) => (as_it_stands(&gateway, client, &filter).await, regions.clone()),
-        },
-        Vantage::Replayed(playhead) => (gateway.replayed(playhead, regions).await?, Vec::new()),
-    };
+    let sight = Sight::of(&gateway, &filter, &vantage).await?;
+    draw(&gateway, BINARY, move || packed(&sight, &filter, limit, by_commander)).await
+}
+
+async fn draw(
+    gateway: &Gateway,
+    content_type: &'static str,
+    work: impl FnOnce() -> Vec<u8> + Send + 'static,
+) -> Result<Response> {
     let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let bytes = blocking(move || {
         let _turn = turn;
-        packed(&vantage, (&picture, &unheard), &filter, (limit, by_commander))
+        work()
     });
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
-}
-
-/// Those of the filter's regions that the mirror has anyway. It asks no server, and keeps no region loaded.
-async fn as_it_stands(gateway: &Gateway, client: &Client, filter: &Filter) -> Picture {
-    let mut feeds = gateway.mirror.followed();
-    feeds.retain(|feed| filter.reads(feed.region()));
-    let (time, schedule) = (client.time(), client.schedule());
-    let newest = feeds.iter().filter_map(|feed| feed.tick()).max();
-    let tick = if time.is_confirmed() { Some(time.tick) } else { newest };
-    let tick = tick.unwrap_or(gateway.world().first_tick());
-    let near = feeds.iter().filter(|feed| feed.tick() >= Some(nearly(&schedule, tick)));
-    _ = timeout(PATIENCE, join_all(near.map(|feed| feed.reach(tick)))).await;
-    Picture::new(tick, tick, feeds.iter().filter_map(|feed| feed.view(tick)))
+    Ok(([(CONTENT_TYPE, content_type)], bytes.await).into_response())
 }
 
 /// Encodes the entities in view as binary columns. The widest come first, so that each is aligned.
-fn packed(
-    vantage: &Vantage,
-    (picture, unheard): (&Picture, &[RegionId]),
-    filter: &Filter,
-    (limit, by_commander): (usize, bool),
-) -> Vec<u8> {
-    let (mut rows, total) = picture.all(filter, limit);
-    let (tick, is_replayed) = (picture.tick(), matches!(vantage, Vantage::Replayed(_)));
-    let (time, schedule) = (vantage.time(), vantage.schedule());
-    // The picture's own tick may be the last before a pause.
-    let pause = schedule.next_pause(tick.minus(1)).or(schedule.last_tick());
-    let (as_of_us, speed, ticks_left) = match time.phase {
-        Phase::Running { speed } => {
-            let ticks_left = pause.unwrap_or(Tick::NEVER).since(tick);
-            (schedule.due_us(tick).min(time.unix_us), speed.as_f64(), ticks_left)
-        }
-        _ if is_replayed => (vantage.due_times()(tick).unwrap_or_default(), 0.0, 0),
-        _ => (time.unix_us, 0.0, 0),
-    };
-    let left_s = ticks_left as f32 / vantage.world().tick_hz() as f32;
-    let stale = picture.stale(&filter.regions, unheard);
-    let is_named = |region: RegionId| stale.iter().any(|it| it.region == u32::from(region.0));
-    let is_stale = |row: &Seen| row.tick < tick || is_named(row.region);
+fn packed(sight: &Sight, filter: &Filter, limit: usize, by_commander: bool) -> Vec<u8> {
+    let Sight { picture, stale, loading, as_of_us, speed, left_s } = sight;
+    let ((mut rows, total), tick) = (picture.all(filter, limit), picture.tick());
+    let is_stale = |row: &Seen| row.tick < tick || stale.contains(&row.region);
     rows.iter_mut().filter(|row| is_stale(row)).for_each(|row| row.velocity = Velocity::default());
-    let (stale, loading): (Vec<_>, Vec<_>) =
-        stale.iter().cloned().partition(|region| region.tick.is_some() || is_replayed);
     let agency = |row: &Seen| if by_commander { row.entity.keeper() } else { row.entity.agency };
     let counts = |counts: &[usize]| column(counts, |count| (*count as u32).to_le_bytes());
-    let regions = |list: &[api::Stale]| column(list, |it| (it.region as u16).to_le_bytes());
+    let regions = |list: &[RegionId]| column(list, |region| region.0.to_le_bytes());
     [
         b"BTV2".to_vec(),
         counts(&[tick.0 as usize, rows.len(), total]),
-        (as_of_us as f64 / 1e3).to_le_bytes().to_vec(),
+        (*as_of_us as f64 / 1e3).to_le_bytes().to_vec(),
         counts(&[stale.len(), loading.len()]),
-        column(&[speed as f32, left_s], |number| number.to_le_bytes()),
+        column(&[*speed as f32, *left_s], |number| number.to_le_bytes()),
         column(&rows, |row| (row.entity.id.0 as f64).to_le_bytes()),
         column(&rows, |row| single(row.position.x)),
         column(&rows, |row| single(row.position.y)),
@@ -141,45 +180,99 @@ fn packed(
         column(&rows, |row| single(row.velocity.y)),
         column(&rows, |row| agency(row).0.to_le_bytes()),
         column(&rows, |row| row.region.0.to_le_bytes()),
-        regions(&stale),
-        regions(&loading),
+        regions(stale),
+        regions(loading),
         column(&rows, |row| [api::Kind::from(row.entity.kind) as u8]),
         column(&rows, |row| [row.state().0 as u8 + if is_stale(row) { STALE } else { 0 }]),
     ]
     .concat()
 }
 
-pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Json<Density>> {
+/// The map's own way of getting the same: a line of JSON, and then the parts that `screens` makes.
+pub async fn view_changes(State(gateway): Shared, mut params: Params) -> Result<Response> {
     let given = params.filter()?;
-    if given.as_ref().is_some_and(|filter| !filter.agencies.is_empty()) {
+    let filter = Filter::new(gateway.world(), given.clone())?;
+    let limit = params.count("limit", VIEW_LIMIT_MAX)?.unwrap_or(VIEW_LIMIT_DEFAULT) as usize;
+    let vantage = gateway.vantage(params.at(gateway.world())?, None)?;
+    let known = Known::parse(&params.text("known")?);
+    params.finish()?;
+    filter.spans_at_most(VIEW_REGIONS_MAX)?;
+    let sight = match &gateway.origin {
+        Origin::Live(live) => {
+            let (present, now) = &*live.frames.join(&filter.regions).await;
+            Sight::live(&gateway, &filter, present.as_ref().ok(), now).await
+        }
+        Origin::Replay(_) => Sight::of(&gateway, &filter, &vantage).await?,
+    };
+    let (screen, owner) = (gateway.screens.screen(given, filter, limit), gateway.clone());
+    let work = move || {
+        let Changes { known, passed, parts } =
+            owner.screens.changes(&sight.picture, &screen, known);
+        let Rect { min, max } = screen.filter.area;
+        let head = json!({
+            "tick": sight.picture.tick(),
+            "due_unix_ms": sight.as_of_us as f64 / 1e3,
+            "speed": sight.speed,
+            "left_s": sight.left_s,
+            "box_mm": [min.x, min.y, max.x, max.y],
+            "sample_of": passed,
+            "stale": sight.stale,
+            "loading": sight.loading,
+            "known": known.text(),
+        });
+        [format!("{head}\n").into_bytes(), parts].concat()
+    };
+    draw(&gateway, BINARY, work).await
+}
+
+pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Response> {
+    let given = params.filter()?.unwrap_or_default();
+    if !given.agencies.is_empty() {
         return Err(Error::invalid("agency: density is of all agencies together: leave it out"));
     }
-    let filter = Filter::new(gateway.world(), given)?;
+    let mut filter = Filter::new(gateway.world(), Some(given.clone()))?;
     if filter.tests_labels() {
         return Err(Error::invalid("density takes no name, search, type, tag or min_priority"));
     }
-    let columns = params.count("columns", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
-    let rows = params.count("rows", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
-    let tick = gateway.vantage(params.at(gateway.world())?, None)?.time().tick;
+    let grid = grid(&mut params, filter.area)?;
+    if grid.area != filter.area && !filter.area.is_empty() {
+        // Squares reach beyond the box, and are counted whole.
+        filter = Filter::new(gateway.world(), Some(api::Filter { area: None, ..given }))?;
+        filter.regions.retain(|it| gateway.world().region(*it).bounds.overlaps(&grid.area));
+    }
+    let at = params.at(gateway.world())?;
+    let vantage = gateway.vantage(at, None)?;
     params.finish()?;
-    let Survey { picture, mut counts } = match &gateway.origin {
+    let (mut counts, picture) = match &gateway.origin {
         Origin::Live(live) => {
-            let picture = as_it_stands(&gateway, &live.client, &filter).await;
-            let others = filter.regions.iter().filter(|it| picture.view(**it).is_none());
-            Survey { counts: live.census.want(&live.client, others.copied()), picture }
+            (live.census.counts((&gateway, &live.client), &filter.regions).await, None)
         }
         Origin::Replay(replay) => {
-            replay.survey(&gateway.mirror, (&filter.regions, tick), gateway.timeout).await?
+            let wanted = (&filter.regions[..], vantage.time().tick);
+            let survey = replay.survey(&gateway.mirror, wanted, gateway.timeout).await?;
+            (survey.counts, Some(survey.picture))
         }
     };
-    let turn = gateway.drawings.take(1, gateway.timeout).await?;
-    let density = blocking(move || {
-        let _turn = turn;
-        let mut density = Density::new(gateway.world(), &filter, columns, rows);
-        for region in density.add_live(&picture, &filter) {
-            density.add_counted(gateway.world(), region, counts.remove(&region));
-        }
-        density
-    });
-    Ok(Json(density.await))
+    let world = gateway.world().clone();
+    let work = move || {
+        counts.extend(picture.iter().flat_map(|it| Count::of_each(it, &Filter::all(&world))));
+        to_json(&Density::new(&world, &filter, grid, &counts)).into_bytes()
+    };
+    draw(&gateway, JSON, work).await
+}
+
+fn grid(params: &mut Params, area: Rect) -> Result<Grid> {
+    let (columns, rows) = (params.count("columns", CELLS_MAX)?, params.count("rows", CELLS_MAX)?);
+    let Some(cell_m) = params.count("cell_m", CELL_M_MAX)? else {
+        let [columns, rows] = [columns, rows].map(|it| it.unwrap_or(CELLS_DEFAULT));
+        return Ok(Grid { area, columns, rows });
+    };
+    let grid = Grid::of_squares(area, cell_m as i32 * 1_000);
+    match grid.columns.max(grid.rows) {
+        _ if columns.or(rows).is_some() => Err(Error::invalid("give cell_m, or columns and rows")),
+        0..=CELLS_MAX => Ok(grid),
+        cells => Err(Error::invalid(format!(
+            "cell_m: that is {cells} cells on a side, and the most is {CELLS_MAX}"
+        ))),
+    }
 }

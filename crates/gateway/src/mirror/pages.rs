@@ -37,6 +37,8 @@ pub struct Change {
     pub before: Option<Row>,
     /// Its class and its [reach](Row::reach), unless it has gone.
     pub after: Option<(Class, Rect)>,
+    /// What it has become.
+    pub row: Option<Row>,
     /// The tick of its last change before this one, or zero if that is forgotten.
     previous: Tick,
 }
@@ -132,13 +134,15 @@ impl Pages {
         &mut self,
         id: EntityId,
         before: Option<Row>,
-        after: Option<(Class, Rect)>,
+        after: Option<(Row, Rect)>,
     ) -> Change {
         let previous = before.as_ref().map(|row| row.since).or_else(|| self.gone.remove(&id));
         if after.is_none() {
             self.gone.insert(id, self.ticks().end().next());
         }
-        Change { id, before, after, previous: previous.unwrap_or_default() }
+        let class_and_reach = after.as_ref().map(|(row, reach)| (Class::of(&row.entity), *reach));
+        let (row, after) = (after.map(|(row, _)| row), class_and_reach);
+        Change { id, before, after, row, previous: previous.unwrap_or_default() }
     }
 
     /// Adds the page of the mirror's tick.

@@ -25,7 +25,7 @@ const SORTS: usize = 32;
 /// A hash of an entity's type, or else of the letters that begin its name. Types come first, and then
 /// longer words, since number plates and generated ids begin with any number of short ones.
 /// Their length is in bytes, since a whole word of Chinese has no more characters than a plate.
-type Sort = (Reverse<usize>, u64);
+pub(super) type Sort = (Reverse<usize>, u64);
 
 type Rank = (Reverse<Priority>, bool, u64);
 
@@ -59,17 +59,24 @@ struct Lowest {
     cutoff: Rank,
 }
 
+/// Fibonacci hashing, which is one-to-one and spreads each birth region's serials evenly.
+pub(super) fn hash(entity: &Entity) -> u64 {
+    entity.id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}
+
+pub(super) fn is_named(entity: &Entity) -> bool {
+    !entity.attributes.is_empty() || entity.extras.label.name.is_some()
+}
+
 fn rank(Seen { entity, .. }: &Seen) -> Rank {
-    // Fibonacci hashing, which is one-to-one and spreads each birth region's serials evenly.
-    let hash = entity.id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15);
     (
         Reverse(entity.extras.label.priority),
         matches!(entity.kind, Kind::Person | Kind::Vehicle),
-        hash,
+        hash(entity),
     )
 }
 
-fn sort(entity: &Entity) -> Option<Sort> {
+pub(super) fn sort(entity: &Entity) -> Option<Sort> {
     let label = &entity.extras.label;
     if let Some(r#type) = label.r#type.as_deref() {
         return Some((Reverse(usize::MAX), FxBuildHasher.hash_one(r#type)));
@@ -96,7 +103,7 @@ impl Sample {
             Priority::Low => {}
             Priority::Normal => {
                 offer_among(Class::All(entity.kind), limit.min(TURNS));
-                if !entity.attributes.is_empty() || entity.extras.label.name.is_some() {
+                if is_named(entity) {
                     offer_among(Class::Named(entity.kind), limit.min(TURNS));
                 }
                 if let Some(sort) = sort(entity) {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use baton_client::{Error, Frozen, Mirror, Verdicts, VerifiedBlock, VerifiedCheckpoint};
-use baton_protocol::{EntityId, Rect, RegionId, Status, Tick, World};
+use baton_protocol::{EntityId, Event, Rect, RegionId, Status, Tick, World};
 use rustc_hash::FxHashSet;
 
 use super::{
@@ -16,7 +16,6 @@ use super::{
     pages::{Change, Pages},
     touches::Touches,
 };
-use crate::filter::Class;
 
 /// The most exits that are kept in case a stale region turns out to have an earlier release.
 const SPARE_EXITS_MAX: usize = 1 << 18;
@@ -87,6 +86,7 @@ impl Sheet {
     pub fn apply(&mut self, block: &VerifiedBlock) -> Result<(), Error> {
         let known = self.ledger.tick();
         for (tick, events) in block.ticks.iter().filter(|(tick, _)| known < *tick) {
+            self.warm(events);
             let returning = Touches::returning(&self.ledger.mirror, events);
             let mut ids = Vec::from_iter(returning.keys().copied());
             self.ledger.apply_until(block, *tick)?;
@@ -97,10 +97,19 @@ impl Sheet {
         Ok(())
     }
 
+    /// Entities are scattered in memory. Asked for side by side, they come in about the time of one.
+    fn warm(&self, events: &[Event]) {
+        let ids = events.iter().filter_map(|event| match event {
+            Event::Moved { id, .. } | Event::Released { id, .. } => Some(*id),
+            Event::Reported(reported) => Some(reported.id),
+            _ => None,
+        });
+        self.index.warm(ids);
+    }
+
     fn refile(&mut self, id: EntityId) -> Change {
-        let row = self.ledger.row(id);
-        let after = row.as_ref().map(|(row, reach)| (Class::of(&row.entity), *reach));
-        let before = match row {
+        let after = self.ledger.row(id);
+        let before = match after.clone() {
             Some((row, reach)) => self.index.put(row, reach),
             None => self.index.remove(id),
         };

@@ -20,7 +20,9 @@ mod densities;
 mod departures;
 mod feeds;
 mod samples;
+mod screens;
 mod sharing;
+mod simulation;
 mod stage;
 mod waits;
 

@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Replay, source::unreadable};
 use crate::{
     api::{self, Health},
-    density::{Count, Survey},
+    density::Count,
     error::Result,
     mirror::{Mirror, Picture, Source},
     work::{blocking, heavy},
@@ -44,6 +44,12 @@ pub(super) const COUNTS_MAX: usize = 96;
 /// Viewers who play ask for a new tick each time, and must not push out those who rest.
 const ASKED_MAX: usize = 4_096;
 static COUNTERS: Semaphore = Semaphore::const_new(8);
+
+/// Some regions at one tick, and others at their last checkpoints. One that is in neither is being counted.
+pub struct Survey {
+    pub picture: Picture,
+    pub counts: BTreeMap<RegionId, Arc<Count>>,
+}
 
 type Counting = Shared<BoxFuture<'static, Result<Arc<Count>, Error>>>;
 

@@ -14,7 +14,7 @@ use tokio::{
 
 use super::{
     Watch,
-    beat::{Beat, Timekeeper},
+    beat::Timekeeper,
     pace::Pace,
     table::Table,
     updates::{News, ReaderLeft, Updates},
@@ -25,6 +25,7 @@ use crate::{
     error::Error,
     mirror::{Feed, Picture, View},
     work::heavy,
+    world_clock::Beat,
 };
 
 /// A watch that merges many ticks reads their changes this many at a time, before they are forgotten.
@@ -80,7 +81,7 @@ impl<'a> Run<'a> {
         let present = Vec::from_iter(filter.regions.iter().map(|it| all.mirror.follow(*it, from)));
         // The last beat may be from before the time was confirmed.
         time.beats.send_if_modified(|beat| {
-            *beat = Beat::read(&time.client);
+            *beat = time.clock.beat();
             false
         });
         let due_us = time.beats.borrow().schedule.due_us(first);
@@ -88,7 +89,7 @@ impl<'a> Run<'a> {
             beats: time.beats.subscribe(),
             feeds: present.clone(),
             present,
-            table: Some(Table::new(time.client.world(), filter.clone())),
+            table: Some(Table::new(all.mirror.world(), filter.clone())),
             pace: Pace::default(),
             vigil: Vigil::new(now.unheard),
             first,

@@ -1,50 +1,16 @@
 //! Which of a watch's regions have not said how far they have got. While the clock runs, their blocks show
 //! whether they keep up. While it seems to stand, only asking shows that they have not gone on without us.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, Mutex, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use baton_client::{Client, Error, Present, Time};
+use baton_client::{Present, Time};
 use baton_protocol::RegionId;
+use futures_util::FutureExt;
+
+use crate::roll_call::{Reply, RollCall};
 
 /// How often the servers are asked, while the clock stands still or a region has not answered.
-const ASK_AGAIN: Duration = Duration::from_millis(500);
-
-/// It is filled in when the servers have answered.
-type Reply = Arc<OnceLock<Result<Present, Error>>>;
-
-/// One question for all the watches that want to ask.
-pub struct RollCall {
-    client: Arc<Client>,
-    timeout: Duration,
-    next: Mutex<Option<(BTreeSet<RegionId>, Reply)>>,
-}
-
-impl RollCall {
-    pub fn new(client: Arc<Client>, timeout: Duration) -> Arc<Self> {
-        Arc::new(Self { client, timeout, next: Mutex::default() })
-    }
-
-    fn join(self: &Arc<Self>, regions: &[RegionId]) -> Reply {
-        let mut next = self.next.lock().expect("no watch has panicked");
-        let (asked, reply) = next.get_or_insert_with(|| {
-            tokio::spawn(self.clone().ask_soon());
-            Default::default()
-        });
-        asked.extend(regions);
-        reply.clone()
-    }
-
-    async fn ask_soon(self: Arc<Self>) {
-        tokio::time::sleep(ASK_AGAIN).await;
-        let next = self.next.lock().expect("no watch has panicked").take();
-        let (regions, reply) = next.expect("only this task takes it");
-        _ = reply.set(self.client.confirm_present(&Vec::from_iter(regions), self.timeout).await);
-    }
-}
+pub const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 pub struct Vigil {
     pub unheard: Vec<RegionId>,
@@ -63,8 +29,8 @@ impl Vigil {
             self.reply = has_cause.then(|| roll_call.join(regions));
             return false;
         };
-        let Some(answer) = reply.get() else { return false };
-        let is_unheard = |region: &RegionId| match answer {
+        let Some(answer) = reply.clone().now_or_never() else { return false };
+        let is_unheard = |region: &RegionId| match &answer.0 {
             // If the watch has yet to get there, no region can be cleared.
             Ok(Present { tick, unheard }) => {
                 unheard.contains(region) || (*tick > now.tick && self.unheard.contains(region))

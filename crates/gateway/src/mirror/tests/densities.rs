@@ -1,7 +1,7 @@
 //! The density of a world in which many are crossing at any tick.
 
 use super::*;
-use crate::density::{Count, Density};
+use crate::density::{Count, Density, Grid};
 
 #[test]
 fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
@@ -14,12 +14,14 @@ fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
             return;
         }
         // Each cell is a region.
-        let mut density = Density::new(world, &filter, 2, 2);
-        assert_eq!(density.add_live(picture, &filter), []);
+        let grid = Grid { area: filter.area, columns: 2, rows: 2 };
+        let density = Density::new(world, &filter, grid, &Count::of_each(picture, &filter));
         let mut owned = [0; 4];
         let owners = history.owners[picture.tick().0 as usize].values();
         owners.for_each(|(region, _)| owned[region.index()] += 1);
-        let counts = &serde_json::to_value(density).unwrap()["counts"];
+        let density = serde_json::to_value(density).unwrap();
+        assert_eq!(density["loading"], serde_json::json!([]));
+        let counts = &density["counts"];
         assert_eq!(*counts, serde_json::json!(owned), "at tick {}", picture.tick());
         crossing += picture.frozen(&filter).len();
     });
@@ -46,4 +48,28 @@ fn a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has
         crossing += held - mirror.entities().len();
     }
     assert!(crossing > 50, "only {crossing} were crossing");
+}
+
+#[test]
+fn squares_that_are_summed_once_have_what_each_entity_would_add() {
+    let history =
+        play_in(crowd_of(600, Quotas::LIFTED.motion_bytes_per_s), &mut Dice::seed_from_u64(0));
+    let sheet = history.sheet(RegionId(3));
+    history.blocks[3].iter().for_each(|block| sheet.write().apply(block).unwrap());
+    let count = Count::new(&sheet.read().ledger.mirror);
+    let mut were_summed = 0;
+    for side in (0..12).map(|level| 1_000 << level) {
+        let squares = |asked| {
+            let (mut all, mut visits) = (BTreeMap::<_, u32>::new(), 0);
+            count.visit(asked, |_, at, entities| {
+                *all.entry((at.x / side, at.y / side)).or_default() += entities;
+                visits += 1;
+            });
+            (all, visits)
+        };
+        let ((summed, visits), (one_by_one, entities)) = (squares(Some(side)), squares(None));
+        assert_eq!(summed, one_by_one, "squares of {side} mm");
+        were_summed += usize::from(visits < entities);
+    }
+    assert!(were_summed > 3);
 }

@@ -1,0 +1,106 @@
+//! Where one region's entities were at one tick, in six bytes each.
+
+use std::sync::OnceLock;
+
+use baton_client::Mirror;
+use baton_protocol::{Kind, Kinds, Point, Rect, Tick};
+
+use super::{Counts, Grid};
+use crate::{filter::Filter, mirror::Picture};
+
+/// A map's cells are 1 m wide, or 2, or 4, and so on. A count keeps its sums for so many such sides.
+const LEVELS: usize = 16;
+/// It keeps none for a side that leaves fewer entities than this to each cell, since they would save little.
+const CELL_ENTITIES_MIN: usize = 8;
+
+/// How many of one kind are in the square with this south-west corner.
+type Sum = (Kind, Point, u32);
+
+pub struct Count {
+    pub tick: Tick,
+    /// It was made from the mirror, which was not behind.
+    pub is_current: bool,
+    pub live: usize,
+    pub closed: Kinds,
+    bounds: Rect,
+    /// Each entity's kind and place, in 65,536ths of the region's sides.
+    pub dots: Vec<(Kind, [u16; 2])>,
+    sums: [OnceLock<Vec<Sum>>; LEVELS],
+}
+
+fn dot(Rect { min, max }: Rect, kind: Kind, Point { x, y }: Point) -> (Kind, [u16; 2]) {
+    let share = |at: i32, min: i32, max: i32| {
+        ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)).clamp(0, 65_535) as u16
+    };
+    (kind, [share(x, min.x, max.x), share(y, min.y, max.y)])
+}
+
+impl Count {
+    /// All that the region holds by its own account: live, set aside, or released with no verdict yet.
+    pub fn new(mirror: &Mirror) -> Self {
+        let bounds = mirror.reckoning().bounds;
+        let here = mirror.entities().chain(mirror.set_aside());
+        let here = here.map(|entity| (entity.kind, mirror.position(entity)));
+        let crossing = mirror.frozen().flat_map(|frozen| {
+            frozen.members().map(|entity| (entity.kind, mirror.frozen_position(frozen)))
+        });
+        let dots = here.chain(crossing).map(|(kind, point)| dot(bounds, kind, point)).collect();
+        let (tick, live, closed) = (mirror.tick(), mirror.entities().len(), mirror.closed());
+        Self { tick, is_current: false, live, closed, bounds, dots, sums: Default::default() }
+    }
+
+    /// For each region that the picture has, the entities that it owns. The filter must pass them all.
+    pub fn of_each(picture: &Picture, everything: &Filter) -> Counts {
+        let counts = picture.views(everything).map(|view| {
+            let (region, bounds, live) =
+                (view.region(), view.reckoning().bounds, view.population());
+            let mut dots = Vec::with_capacity(live + live / 64);
+            picture.visit_owned(region, everything, |it, at| dots.push(dot(bounds, it.kind, at)));
+            let (tick, closed, is_current) =
+                (view.tick(), view.closed(), picture.is_current(region));
+            let count =
+                Self { tick, is_current, live, closed, bounds, dots, sums: Default::default() };
+            (region, count.into())
+        });
+        counts.collect()
+    }
+
+    /// Visits kinds and places, each with how many are there. If the caller counts by
+    /// [squares](Grid::of_squares) of some side, a place may stand for its whole square.
+    pub fn visit(&self, side: Option<i32>, mut visit: impl FnMut(Kind, Point, u32)) {
+        match side.and_then(|side| self.sums_by(side)) {
+            Some(sums) => sums.iter().for_each(|(kind, at, count)| visit(*kind, *at, *count)),
+            None => self.places().for_each(|(kind, at)| visit(kind, at, 1)),
+        }
+    }
+
+    fn places(&self) -> impl Iterator<Item = (Kind, Point)> {
+        let Rect { min, max } = self.bounds;
+        let at = |share: u16, min: i32, max: i32| {
+            min + ((i64::from(share) * i64::from(max - min)) >> 16) as i32
+        };
+        let place =
+            move |[x, y]: [u16; 2]| Point { x: at(x, min.x, max.x), y: at(y, min.y, max.y) };
+        self.dots.iter().map(move |(kind, dot)| (*kind, place(*dot)))
+    }
+
+    fn sums_by(&self, side: i32) -> Option<&[Sum]> {
+        let level = (0..LEVELS).find(|level| side == 1_000 << level)?;
+        let grid = Grid::of_squares(self.bounds, side);
+        let (columns, cells) = (grid.columns as usize, grid.columns as usize * grid.rows as usize);
+        let sum = || {
+            let mut counts = vec![[0; Kind::ALL.len()]; cells];
+            for (kind, at) in self.places() {
+                grid.cell_at(at).into_iter().for_each(|cell| counts[cell][kind as usize] += 1);
+            }
+            let sums = counts.into_iter().enumerate().flat_map(|(cell, counts)| {
+                let [x, y] = [cell % columns, cell / columns].map(|cells| cells as i32 * side);
+                let corner = Point { x: grid.area.min.x + x, y: grid.area.min.y + y };
+                Kind::ALL.map(|kind| (kind, corner, counts[kind as usize]))
+            });
+            sums.filter(|(.., count)| *count > 0).collect()
+        };
+        (cells <= self.dots.len() / CELL_ENTITIES_MIN)
+            .then(|| &self.sums[level].get_or_init(sum)[..])
+    }
+}

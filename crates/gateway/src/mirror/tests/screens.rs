@@ -1,0 +1,166 @@
+//! A page that is sent only changes, while its camera moves and regions stall.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::{
+    mirror::Thinning,
+    screens::{Known, Screens, read::Page},
+};
+
+/// Region, tick, place, velocity, state and hops, by id.
+type Drawn = BTreeMap<u64, (u16, Tick, Point, Velocity, i64, u32)>;
+
+fn drawn(seen: &[Seen]) -> Drawn {
+    let row = |it: &Seen| {
+        let (state, hops) = (it.state().0 as i64, it.entity.hops);
+        (it.entity.id.0, (it.region.0, it.tick, it.position, it.velocity, state, hops))
+    };
+    seen.iter().map(row).collect()
+}
+
+struct Viewer {
+    page: Page,
+    known: String,
+    filter: Filter,
+}
+
+impl Viewer {
+    fn new(world: &World) -> Self {
+        let filter = Filter::new(world, None).unwrap();
+        Self { page: Page::default(), known: String::new(), filter }
+    }
+
+    fn move_camera(&mut self, world: &World, dice: &mut Dice) {
+        let far = world.bounds().max;
+        let mut side = |far: i32| {
+            let low = dice.random_range(0..far * 2 / 3);
+            (low, dice.random_range(low + far / 10..=far))
+        };
+        let ((west, east), (south, north)) = (side(far.x), side(far.y));
+        let area = Rect { min: Point { x: west, y: south }, max: Point { x: east, y: north } };
+        let is_under = |region: &RegionId| world.region(*region).bounds.overlaps(&area);
+        (self.filter.area, self.filter.regions) =
+            (area, world.region_ids().filter(is_under).collect());
+    }
+
+    /// What it draws, and whether that is a sample.
+    fn ask(&mut self, screens: &Screens, picture: &Picture, limit: usize) -> (Drawn, bool) {
+        let screen = screens.screen(None, self.filter.clone(), limit);
+        let changes = screens.changes(picture, &screen, Known::parse(&self.known));
+        self.known = changes.known.text();
+        let mut copies = self.page.apply(&changes.parts, 20);
+        copies.sort_by_key(|(.., held)| held.looks[4]);
+        let rows = copies.into_iter().map(|(region, tick, id, held)| {
+            let (leg, hops) = (held.leg, held.looks[4] as u32);
+            let moves = (leg.since..leg.until).contains(&tick);
+            let velocity = if moves { leg.velocity } else { Velocity::default() };
+            (id as u64, (region as u16, tick, leg.position(tick, 20), velocity, held.state, hops))
+        });
+        (rows.filter(|(_, row)| self.filter.covers(row.2)).collect(), changes.passed.is_some())
+    }
+}
+
+/// Calls `check` with a picture for each tick, of sheets that remember the last ten.
+fn with_stalls(history: &History, dice: &mut Dice, mut check: impl FnMut(&Picture, &mut Dice)) {
+    let sheets = Vec::from_iter(history.fixture.world.region_ids().map(|it| history.sheet(it)));
+    let mut heard_to = vec![0; sheets.len()];
+    for tick in 1..=TICKS {
+        for (region, sheet) in sheets.iter().enumerate() {
+            let is_troubled = tick % 100 > 60 && (tick / 20 + region as u32).is_multiple_of(3);
+            // A sheet may also be further on than its reader.
+            let to = if is_troubled { 0 } else { TICKS.min(tick + dice.random_range(0..3)) };
+            for block in history.blocks[region].iter().take(to as usize).skip(heard_to[region]) {
+                sheet.write().apply(block).unwrap();
+                heard_to[region] += 1;
+            }
+            let oldest = Tick(tick).minus(10);
+            sheet.write().forget(oldest..oldest, 0);
+        }
+        let views = sheets.iter().map(|sheet| View::new(sheet.clone(), Tick(tick)).unwrap());
+        check(&Picture::new(Tick(tick), Tick(0), views), dice);
+    }
+}
+
+#[test]
+fn a_page_that_is_sent_changes_draws_what_a_whole_view_has() {
+    for seed in 0..12 {
+        let dice = &mut Dice::seed_from_u64(seed);
+        // With the small budget, entities also halt.
+        let budget = [Quotas::LIFTED.motion_bytes_per_s, 600][seed as usize % 2];
+        let history = play_in(crowd_of(EACH, budget), dice);
+        let (world, mut screens) = (&history.fixture.world, Screens::new());
+        let (mut viewers, mut asked) = ([(); 3].map(|()| Viewer::new(world)), 0);
+        with_stalls(&history, dice, |picture, dice| {
+            if dice.random_bool(0.005) {
+                screens = Screens::new();
+            }
+            // The first never moves, and the last is often too late for its changes.
+            for (viewer, (moves, asks)) in
+                viewers.iter_mut().zip([(0., 0.9), (0.2, 0.6), (0.1, 0.1)])
+            {
+                if dice.random_bool(moves) {
+                    viewer.move_camera(world, dice);
+                }
+                if dice.random_bool(asks) {
+                    let truth = drawn(&picture.entities(&viewer.filter, 1_000).0);
+                    let shown = viewer.ask(&screens, picture, 1_000);
+                    assert_eq!(shown, (truth, false), "seed {seed}, tick {}", picture.tick());
+                    asked += viewer.filter.regions.len();
+                }
+            }
+        });
+        let whole: usize = viewers.iter().map(|it| it.page.whole_tiles).sum();
+        assert!(whole > 20 && whole < asked / 4, "seed {seed}: {whole} of {asked} were whole");
+    }
+}
+
+#[test]
+fn a_page_whose_sample_changes_draws_what_a_new_page_would() {
+    for seed in 0..6 {
+        let dice = &mut Dice::seed_from_u64(seed);
+        let history = play_in(crowd_of(60, Quotas::LIFTED.motion_bytes_per_s), dice);
+        let (world, screens) = (&history.fixture.world, Screens::new());
+        let (mut viewer, mut samples) = (Viewer::new(world), 0);
+        with_stalls(&history, dice, |picture, dice| {
+            if dice.random_bool(0.05) {
+                viewer.move_camera(world, dice);
+            }
+            let mut newcomer = Viewer { filter: viewer.filter.clone(), ..Viewer::new(world) };
+            let shown = viewer.ask(&screens, picture, 25);
+            assert_eq!(shown, newcomer.ask(&screens, picture, 25), "seed {seed}");
+            samples += u32::from(shown.1);
+        });
+        assert!((20..TICKS).contains(&samples), "seed {seed} had {samples} samples");
+    }
+}
+
+#[test]
+fn a_thinning_keeps_just_those_that_its_sample_has() {
+    let populate = |region, bounds: Rect| {
+        let entity = |serial: u32| {
+            let (kind, agency) = (Kind::ALL[serial as usize % 7 % 4], (serial % 11 % 3) as u16);
+            let mut entity = Entity::still(kind, AgencyId(agency), bounds.min);
+            let priority = [Priority::Low, Priority::High].get(serial as usize % 13).copied();
+            let name = ["Engine", "Bus", "X"]
+                .get(serial as usize % 17 % 9)
+                .map(|word| format!("{word} {serial}").parse().unwrap());
+            let label =
+                LabelParts { priority: priority.unwrap_or_default(), name, ..Default::default() };
+            entity.extras.edit(|it| it.label = label.into());
+            Entity { id: EntityId::new(region, serial), ..entity }
+        };
+        (0..20_000).map(entity).collect()
+    };
+    let fixture = Fixture::with(1, 1, 1, populate, |_| {});
+    let history = History { fixture, blocks: Vec::new(), owners: Vec::new(), refusals: 0 };
+    let picture = Picture::new(Tick(0), Tick(0), View::new(history.sheet(RegionId(0)), Tick(0)));
+    let filter = Filter::new(&history.fixture.world, None).unwrap();
+    let ids = |all: Vec<Seen>| BTreeSet::from_iter(all.iter().map(|seen| seen.entity.id));
+    for limit in [10, 1_000, 5_000, 19_000, 20_000] {
+        let thinning = Thinning::of(&picture, &filter, limit);
+        let mut all = picture.entities(&filter, 20_000).0;
+        all.retain(|seen| thinning.keeps(&seen.entity));
+        assert!(ids(all) == ids(picture.entities(&filter, limit).0), "a limit of {limit}");
+    }
+}

@@ -1,0 +1,46 @@
+//! Where readers of a running world learn what time it is. With the mirror's source, it is all that a
+//! watch knows of the outside, so a test can play both.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_client::{Client, Error, Present, Time};
+use baton_protocol::{RegionId, Schedule, Tick};
+use futures_util::future::BoxFuture;
+
+#[derive(Clone)]
+pub struct Beat {
+    pub time: Time,
+    pub schedule: Arc<Schedule>,
+}
+
+impl Beat {
+    pub fn is_due(&self, tick: Tick) -> bool {
+        self.time.until(&self.schedule, tick).is_zero()
+    }
+}
+
+pub trait WorldClock: Send + Sync {
+    /// The time, as far as it is known already.
+    fn beat(&self) -> Beat;
+
+    /// See [`Client::confirm_present`].
+    fn present(
+        &self,
+        regions: &[RegionId],
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Present, Error>>;
+}
+
+impl WorldClock for Client {
+    fn beat(&self) -> Beat {
+        Beat { time: self.time(), schedule: self.schedule() }
+    }
+
+    fn present(
+        &self,
+        regions: &[RegionId],
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Present, Error>> {
+        self.confirm_present(regions, timeout).into_future()
+    }
+}

@@ -1,0 +1,65 @@
+"""What a map holds after answers of `/v1/view/changes`. It shares no code with the map."""
+
+import json
+from collections.abc import Iterator
+from io import BytesIO
+from itertools import accumulate
+from typing import Any
+
+TICK_HZ = 20
+CHANGES, WHOLE, LOOSE = range(3)
+
+# x, y, vx, vy, since, until, hops
+Leg = list[int]
+Places = dict[int, tuple[int, int]]
+
+
+def number(source: BytesIO) -> int:
+    value, shift, byte = 0, 0, 128
+    while byte >= 128:
+        (byte,) = source.read(1)
+        value, shift = value | (byte & 127) << shift, shift + 7
+    return value >> 1 ^ -(value & 1)
+
+
+def table(source: BytesIO, width: int) -> Iterator[tuple[int, ...]]:
+    count = number(source)
+    ids, *rest = ([number(source) for _ in range(count)] for _ in range(width))
+    return zip(accumulate(ids), *rest, strict=True)
+
+
+def place(leg: Leg, tick: int) -> tuple[int, int]:
+    x, y, vx, vy, since, until, _ = leg
+    ticks = max(0, min(tick, until) - since)
+    return x + int(vx * ticks / TICK_HZ), y + int(vy * ticks / TICK_HZ)
+
+
+def head_of(answer: bytes) -> Any:
+    return json.loads(answer[: answer.index(b"\n")])
+
+
+def drawn(answers: list[bytes]) -> Places:
+    """The places on the screen after the last, in millimetres. It keeps what a map would drop."""
+    tiles: dict[int, dict[int, Leg]] = {}
+    for answer in answers:
+        source, parts = BytesIO(answer), []
+        source.readline()
+        while source.tell() < len(answer):
+            region, tick, form, west, south, _, _ = (number(source) for _ in range(7))
+            tile = tiles[region] if form == CHANGES else {}
+            for (gone,) in table(source, 1):
+                del tile[gone]
+            for entity, _, x, y, vx, vy, since, until in table(source, 8):
+                from_x, from_y = place(tile[entity], tick + since)
+                tile[entity][:6] = from_x + x, from_y + y, vx, vy, tick + since, tick + until
+            for entity, _, x, y, vx, vy, since, until, *_, hops, name in table(source, 14):
+                tile[entity] = [west + x, south + y, vx, vy, tick + since, tick + until, hops]
+                source.read(name)
+            if form != LOOSE:
+                tiles[region] = tile
+            parts.append((tick, tile))
+    copies = [(leg[6], it, place(leg, tick)) for tick, tile in parts for it, leg in tile.items()]
+    west, south, east, north = head_of(answers[-1])["box_mm"]
+    return {
+        it: (x, y) for _, it, (x, y) in sorted(copies) if west <= x < east and south <= y < north
+    }
