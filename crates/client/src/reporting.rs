@@ -435,7 +435,7 @@ impl Reporter {
             self.stragglers.on_ended(ticket, &mut tally, |agency| commander.spare_id(agency));
             updates.push(now, News::Reported(ticket, tally));
         }
-        for (id, flight) in self.flights.iter().filter(|_| !given_up.is_empty()) {
+        for (id, flight) in self.flights.iter().take_while(|_| !given_up.is_empty()) {
             let is_given_up = |it: &&SentRow| it.lead.is_some_and(|row| given_up.contains(&row));
             for row in flight.cargo.rows().iter().filter(is_given_up) {
                 row.errand.deed().into_iter().for_each(|deed| commander.abandon_row(deed, *id));

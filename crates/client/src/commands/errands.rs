@@ -1,9 +1,6 @@
 //! All the unanswered commands, and what blocks, searches and time do to them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use baton_protocol::{
     AgencyId, ClientId, Command, CommandId, Commands, EntityId, Hashed, Now, Obstacle, Outcome,
@@ -20,6 +17,7 @@ use super::{
     precedence::{Deed, Precedence},
     pursuit::Pursuit,
     queue::{Queue, Unread, named_region},
+    table::Table,
     watch::{Present, RegionWatches},
 };
 use crate::{
@@ -32,7 +30,7 @@ use crate::{
 
 pub(super) struct Errands {
     client: ClientId,
-    errands: BTreeMap<Key, Errand>,
+    errands: Table,
     queued: FxHashMap<CommandId, Key>,
     places: Places,
     precedence: Precedence,
@@ -63,9 +61,10 @@ impl Errands {
 
     /// The commands that are not valid before a later tick than this.
     pub fn dated_after(&self, tick: Tick) -> Vec<(CommandId, Tick)> {
-        let all = self.errands.iter().flat_map(|(key, Errand { queue, .. })| {
+        let all = self.errands.keys().into_iter().flat_map(|key| {
+            let queue = &self.errands[&key].queue;
             let later = queue.numbers().filter(move |it| queue.command(*it).valid_from > tick);
-            later.map(|number| (self.id_of(*key, number), queue.command(number).valid_from))
+            later.map(move |number| (self.id_of(key, number), queue.command(number).valid_from))
         });
         all.collect()
     }
@@ -104,10 +103,12 @@ impl Errands {
         assert!(self.queued.insert(id, key).is_none(), "a command would be answered twice");
         let deeds = [Deed::of(&command.order), Deed::on_vehicle(&command.order)];
         let ahead = Vec::from_iter(deeds.into_iter().flatten().flat_map(|it| self.overtake(it)));
-        let errand = self.errands.entry(key).or_insert_with(|| {
+        let errand = self.errands.get_or_insert_with(key, || {
+            // Searches past a stall are rationed, or an overload would add one for each command.
             let is_fresh = place.is_live()
                 && self.watches.has_followed(place.region, place.tick)
-                && self.watches.is_current(place.region, present);
+                && (self.watches.is_current(place.region, present)
+                    || self.watches.is_stalled(place.region, present));
             let pursuit = Pursuit::new(place, is_fresh || matches!(key.target, Target::Region(_)));
             Errand::new(Queue::new(key.apart.is_some()), pursuit)
         });
@@ -128,10 +129,9 @@ impl Errands {
 
     /// Sends no more of the commands that the entity has now, in the queues that are meant.
     pub fn give_up_on(&mut self, entity: EntityId, why: &Error, is_meant: fn(&Errand) -> bool) {
-        for (key, errand) in self.errands.range_mut(keys_of(entity)).filter(|(_, it)| is_meant(it))
-        {
+        for (key, errand) in self.errands.of_entity(entity).filter(|(_, it)| is_meant(it)) {
             errand.given_up = errand.queue.numbers().last().map(|last| (last, why.clone()));
-            self.agenda.stir(*key, &mut errand.entry);
+            self.agenda.stir(key, &mut errand.entry);
         }
     }
 
@@ -197,13 +197,13 @@ impl Errands {
         let moved = change(known.place);
         known.place = moved.unwrap_or(known.place);
         if std::mem::take(&mut known.may_have_queues) {
-            for (key, errand) in self.errands.range_mut(keys_of(id)) {
+            for (key, errand) in self.errands.of_entity(id) {
                 known.may_have_queues = true;
                 let own = Some(errand.pursuit.place);
                 let awaited = own.filter(|it| matches!(it.basis, Basis::Released { .. }));
                 if let Some(place) = moved.or_else(|| change(awaited?)) {
                     errand.pursuit.on_news(place, self.agenda.send);
-                    self.agenda.stir(*key, &mut errand.entry);
+                    self.agenda.stir(key, &mut errand.entry);
                 }
             }
         }
@@ -212,7 +212,7 @@ impl Errands {
     /// Takes a release from the blocks that are read for answers, so after all that came before it.
     pub fn on_release(&mut self, id: EntityId, region: RegionId, tick: Tick) {
         if self.places.get_mut(id).is_some_and(|known| known.may_have_queues) {
-            for key in Vec::from_iter(self.errands.range(keys_of(id)).map(|(key, _)| *key)) {
+            for key in Vec::from_iter(self.errands.of_entity(id).map(|(key, _)| key)) {
                 let Errand { queue, pursuit, .. } = self.stir(key).expect("it was there");
                 let (route, unread) = (queue.route(), queue.end_stay(region, tick));
                 if queue.route() != route {
@@ -228,15 +228,15 @@ impl Errands {
             self.watches.on_sighting(region, tick);
         }
         let mut place = None;
-        for (key, errand) in self.errands.range_mut(keys_of(id)) {
+        for (key, errand) in self.errands.of_entity(id) {
             let Place { region, tick, .. } = errand.pursuit.place;
             let reach = errand.pursuit.on_lead(
                 lead,
                 self.agenda.send,
                 self.watches.has_followed(region, tick),
             );
-            ask(locator, *key, reach);
-            self.agenda.stir(*key, &mut errand.entry);
+            ask(locator, key, reach);
+            self.agenda.stir(key, &mut errand.entry);
             place = Some(errand.pursuit.place);
         }
         place.into_iter().for_each(|place| self.remember(Target::Entity(id), place));
@@ -333,9 +333,9 @@ impl Errands {
     }
 
     pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick, feeds: &mut Feeds) {
-        for (key, errand) in &mut self.errands {
-            errand.queue.on_gap(region, self.watches.read(region), oldest);
-            self.agenda.stir(*key, &mut errand.entry);
+        let read = self.watches.read(region);
+        for key in self.errands.keys() {
+            self.stir(key).expect("it was there").queue.on_gap(region, read, oldest);
         }
         self.watches.on_trimmed(region, oldest, feeds);
     }
@@ -414,7 +414,7 @@ impl Errands {
             for number in numbers {
                 self.queued.insert(self.id_of(key, number), apart);
             }
-            self.errands.insert(apart, front);
+            self.errands.get_or_insert_with(apart, || front);
             self.stir(apart);
         }
     }
@@ -496,7 +496,7 @@ impl Errands {
 
     fn remember(&mut self, target: Target, place: Place) {
         if let (Target::Entity(id), errands) = (target, &self.errands) {
-            self.places.insert(id, place, |id| errands.range(keys_of(id)).next().is_some());
+            self.places.insert(id, place, |id| errands.has(id));
         }
     }
 
@@ -509,9 +509,4 @@ fn ask(locator: &mut Locator, key: Key, reach: Option<Reach>) {
     if let (Target::Entity(id), Some(reach)) = (key.target, reach) {
         locator.ask(Seeker::Commands, id, reach);
     }
-}
-
-fn keys_of(id: EntityId) -> RangeInclusive<Key> {
-    let key = |agency, apart| Key { target: Target::Entity(id), agency: AgencyId(agency), apart };
-    key(0, None)..=key(u16::MAX, Some(u64::MAX))
 }
