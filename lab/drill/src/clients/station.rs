@@ -13,14 +13,6 @@ use crate::Stage;
 /// The longest that a client waits before it looks whether the run is over.
 pub(super) const GLANCE: Duration = Duration::from_millis(100);
 
-/// A real client has cores of its own. Here its one thread would get no more of a busy machine than each
-/// of a hundred servers, and since the load is open loop, its backlog would grow for the whole run.
-fn go_before_servers() {
-    if let Err(error) = rustix::process::nice(-10) {
-        tracing::debug!(%error, "a commander runs at ordinary priority");
-    }
-}
-
 pub(super) struct Station {
     pub session: Session,
     endpoint: Endpoint,
@@ -44,7 +36,6 @@ impl Station {
             validity_ticks: COMMAND_LIFETIME_TICKS_MAX,
             ..Options::new(ClientId(rand::random()))
         };
-        go_before_servers();
         Self::new(stage, agency, true, options)
     }
 
