@@ -76,14 +76,17 @@ class Calls:
         self._by_run: dict[str, _Doubts] = {}
 
     @contextmanager
-    def begin(self, greet: Greeting, ping: Greeting) -> Iterator[Call]:
-        """If a greeting fails, this raises its error, and the call has not begun."""
+    def begin(self, greet: Greeting, fence: Greeting, ping: Greeting) -> Iterator[Call]:
+        """If a greeting fails, this raises its error, and the call has not begun.
+
+        `fence` must go by a route that writes. The other two may read.
+        """
         caller = secrets.token_hex(16)
         told = dict(greet((*_naming(caller, 0), (FIRST_TICK_HEADER, "0"))))
         run = told.get(RUN_HEADER, "")
         doubts, to_run = self._by_run.setdefault(run, _Doubts()), _given(RUN_HEADER, run)
         for old in doubts.unfenced.copy():
-            greet(_naming(old, 1) + to_run)
+            fence(_naming(old, 1) + to_run)
             # Not before, or another thread's write could pass the fence.
             doubts.unfenced.discard(old)
         first_tick = self._first_tick(run)

@@ -2,9 +2,9 @@
 
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 
 import grpc
 
@@ -19,6 +19,8 @@ WORLD_HEADER = "baton-world"
 RECONNECT_S = 2
 RETRY_S = 0.1
 PING_TIMEOUT_S = 5
+
+T = TypeVar("T")
 
 
 class Line:
@@ -37,19 +39,26 @@ class Line:
         self._calls = calls_of(world, agency)
 
     def begin_call(self, greet: Greeting | None = None) -> AbstractContextManager[Call]:
-        return self._calls.begin(greet or self._greet, self._ping)
+        return self._calls.begin(greet or self._greet, greet or self._fence, self._ping)
+
+    def _greet(self, headers: Metadata) -> Metadata:
+        return _once_connected(lambda: self._ask_time(headers, None))
 
     def _ping(self, headers: Metadata) -> Metadata:
         try:
-            _, call = self.stub.GetTime.with_call(
-                GetTimeRequest(), timeout=PING_TIMEOUT_S, metadata=self.metadata + headers
-            )
+            return self._ask_time(headers, PING_TIMEOUT_S)
         # A channel that has been closed raises the second.
         except (grpc.RpcError, ValueError):
             return ()
+
+    def _ask_time(self, headers: Metadata, timeout_s: float | None) -> Metadata:
+        """The cheapest call that there is, for the headers of its answer."""
+        _, call = self.stub.GetTime.with_call(
+            GetTimeRequest(), timeout=timeout_s, metadata=self.metadata + headers
+        )
         return cast(Metadata, tuple(call.initial_metadata() or ()))
 
-    def _greet(self, headers: Metadata) -> Metadata:
+    def _fence(self, headers: Metadata) -> Metadata:
         """Sends no commands, and returns the headers of the answer."""
         call = self.send_many([], headers)
         try:
@@ -60,14 +69,7 @@ class Line:
 
     def send_many(self, batches: Sequence[Commands], headers: Metadata) -> Any:
         """Begins a call of `SendMany`. If this raises gRPC's error, no command has been sent."""
-        give_up = time.monotonic() + RECONNECT_S
-        while True:
-            try:
-                return self._send_once_heard(batches, headers)
-            except grpc.RpcError as error:
-                if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() > give_up:
-                    raise
-            time.sleep(RETRY_S)
+        return _once_connected(lambda: self._send_once_heard(batches, headers))
 
     def _send_once_heard(self, batches: Sequence[Commands], headers: Metadata) -> Any:
         decided, is_heard = threading.Event(), False
@@ -87,6 +89,17 @@ class Line:
         finally:
             decided.set()
         return call
+
+
+def _once_connected(attempt: Callable[[], T]) -> T:
+    give_up = time.monotonic() + RECONNECT_S
+    while True:
+        try:
+            return attempt()
+        except grpc.RpcError as error:
+            if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() > give_up:
+                raise
+        time.sleep(RETRY_S)
 
 
 def is_taken_up(call: Any) -> bool:
