@@ -11,7 +11,7 @@ puts a batch in the first tick that may take it, which hides the delay.
 
 ## The rule, and those that lost
 
-[The rule](../lab/spec/region.md#the-window) was chosen in a small model of one border, 4 ticks from release to settlement on an empty link, with a link of a quarter of the first allowance.
+[The rule](../lab/spec/region.md#blocks-of-older-formats) was chosen in a small model of one border, 4 ticks from release to settlement on an empty link, with a link of a quarter of the first allowance.
 
 | when a settlement is late | open releases, in ticks of the link | why not |
 | --- | --- | --- |

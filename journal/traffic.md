@@ -222,7 +222,7 @@ no budget, and only once f+1 replicas have answered a question that was sent beh
 
 A crowd that the links cannot carry waits at its border, live and commandable, and the rest of the world goes on. Each border releases only as
 fast as its releases are settled, and keeps about `queue_ticks` of them queued on a full link. All replicas work that out alike, from
-certified ticks ([the rule](../lab/spec/region.md#the-window), `region/src/border/window.rs`). An agency with few entities crossing never waits for another's crowd.
+certified ticks ([the rule](../lab/spec/region.md#blocks-of-older-formats), `region/src/border/window.rs`). An agency with few entities crossing never waits for another's crowd.
 
 ### The requester
 

@@ -14,7 +14,7 @@
 In the first, only 3,000 to 7,000 crossed in a second for half a minute after the faults. The busiest agency sent 6 Mbit/s of its 300.
 That the tester's run had the same cause is inferred.
 
-**Cause.** [The window](../../lab/spec/region.md#the-window) takes every late settlement for a full link, and shrinks to a 16th, which is about 5,000 people a second. There a lasting delay becomes usual, so that it can grow again.
+**Cause.** [The window](../../lab/spec/region.md#blocks-of-older-formats) takes every late settlement for a full link, and shrinks to a 16th, which is about 5,000 people a second. There a lasting delay becomes usual, so that it can grow again.
 But one quick settlement makes the usual short again, and on servers that are short of CPU the delay swings. In made-up time 24,051 cross a border that is always 16 ticks late, and 7,136 if it is only 4 late for a quarter of the time.
 
 **Not fixed.** No fix was built. The window is part of how blocks execute, so a new rule needs a change of protocol, and this costs time alone. A larger `queue_ticks` is no fix: it lengthens the queue on a link that is really full.

@@ -91,11 +91,11 @@ pub struct Limits {
     pub open_releases: u32,
     /// H5: a border also holds entities while one of its open releases is this many ticks old.
     pub open_ticks: u32,
-    /// H5: how fast a border releases entities, by the bytes that they hold, until its verdicts
+    /// H5: how fast a border releases entities, by about the bytes that they take on a link, until its verdicts
     /// show that the links can carry more, or less.
     pub border_bytes_per_s: u32,
-    /// H5: a border slows down when its releases take this many ticks longer than usual to settle.
-    /// So this is about the longest queue that it keeps on a full link.
+    /// H5: a border has credit for this many ticks more than its releases usually take to settle.
+    /// It slows down only when they take twice as long as that credit lasts.
     pub queue_ticks: u32,
     /// An entity accepted at most this long after it reached the border keeps its path unbroken.
     pub prompt_ticks: u32,
@@ -135,9 +135,9 @@ impl Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            open_releases: 65_536,
+            open_releases: 131_072,
             open_ticks: 40,
-            // A stampede of 60,000 people a second, with a fifth to spare.
+            // A stampede of 200,000 people a second, with a sixth to spare.
             border_bytes_per_s: 7_500_000,
             queue_ticks: 5,
             prompt_ticks: 8,

@@ -1,7 +1,7 @@
 //! What a region's ticks cost, on one core: `cargo run --release -p baton-region --example ticks`.
 //!
 //! Name parts to run only those: `memory`, `idle`, `server`, `town`, `commands`, `checkpoint`,
-//! `stampede`, `shares`.
+//! `stampede`, `jam`, `shares`.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -18,7 +18,7 @@ const HZ: u32 = 20;
 const SIDE: i32 = 1_000_000;
 
 fn main() {
-    let parts: [(&str, fn()); 8] = [
+    let parts: [(&str, fn()); 9] = [
         ("memory", memory),
         ("idle", idle),
         ("server", server),
@@ -26,6 +26,7 @@ fn main() {
         ("commands", commands),
         ("checkpoint", checkpoint),
         ("stampede", stampede),
+        ("jam", jam),
         ("shares", shares),
     ];
     let wanted: Vec<_> = std::env::args().skip(1).collect();
@@ -50,12 +51,22 @@ struct Bench {
 
 impl Bench {
     fn new(columns: u16, rows: u16, populate: impl Fn(RegionId, Point) -> Vec<Entity>) -> Self {
+        Self::with_limits(columns, rows, populate, |_| {})
+    }
+
+    fn with_limits(
+        columns: u16,
+        rows: u16,
+        populate: impl Fn(RegionId, Point) -> Vec<Entity>,
+        adjust: impl FnOnce(&mut Limits),
+    ) -> Self {
         let grow = |point: Point| {
             let factor = SIDE / Fixture::REGION_SIDE_MM;
             Point { x: point.x * factor, y: point.y * factor }
         };
         let populate = |region, bounds: Rect| populate(region, grow(bounds.min));
         let fixture = Fixture::with(columns, rows, 1, populate, |charter| {
+            adjust(&mut charter.limits);
             for RegionPlan { bounds, .. } in &mut charter.regions {
                 *bounds = Rect { min: grow(bounds.min), max: grow(bounds.max) };
             }
@@ -256,23 +267,34 @@ fn checkpoint() {
     println!("  10 ticks after: {}", summary(bench.run(10)));
 }
 
-/// 3,000 a tick for 12 seconds, from region 0 to region 1.
 fn stampede() {
-    const COUNT: u32 = 720_000;
+    crowd("stampede", 3_000, 240, |_| {});
+}
+
+/// Four times as many come as the border lets through.
+fn jam() {
+    crowd("jam", 12_000, 60, |limits| limits.open_releases = 7_500);
+}
+
+/// So many a tick come to the border from region 0 to region 1, for so many ticks.
+fn crowd(name: &str, per_tick: u32, ticks: u32, adjust: impl FnOnce(&mut Limits)) {
+    let count = per_tick * ticks;
     let runner = |n: u32| {
         let y = spread(n, 0x91e1_0da5);
-        let start = Tick(spread(n, 0xc13f_a9a9) as u32 * 240 / SIDE as u32);
+        let start = Tick(1 + spread(n, 0xc13f_a9a9) as u32 * ticks / SIDE as u32);
         person(n, Point { x: SIDE - 1, y }, Plan::Goto(Point { x: SIDE + 1_499, y }), start)
     };
-    let crowd = |region| if region == RegionId(0) { 0..COUNT } else { 0..0 };
-    let mut bench = Bench::new(2, 1, |region, _| crowd(region).map(runner).collect());
-    let times = bench.run(241);
-    assert_eq!(bench.regions[1].entity_count(), COUNT.into());
+    let crowd = |region| if region == RegionId(0) { 0..count } else { 0..0 };
+    let mut bench = Bench::with_limits(2, 1, |it, _| crowd(it).map(runner).collect(), adjust);
+    let mut times = Vec::new();
+    while bench.regions[1].entity_count() < count.into() {
+        times.extend(bench.run(1));
+    }
     for (n, side) in ["source", "destination"].into_iter().enumerate() {
-        println!(
-            "stampede, {side}: {}",
-            summary(times.iter().copied().skip(n).step_by(2).collect())
-        );
+        let times = Vec::from_iter(times.iter().copied().skip(n).step_by(2));
+        let each = times.iter().sum::<f64>() * 1e3 / f64::from(count);
+        let hash = bench.regions[n].tip().hash;
+        println!("{name}, {side}: {each:.0} ns a crossing; {}; ends at {hash:?}", summary(times));
     }
 }
 

@@ -1,86 +1,129 @@
-//! H5: a border's window of bytes, worked out again from its releases and settlements.
+//! H5: a border's credit, worked out again from its releases and settlements.
+
+mod format10;
 
 use baton_protocol::*;
+
+/// So many releases, which hold so many bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Amount {
+    pub releases: usize,
+    pub held: usize,
+}
+
+impl Amount {
+    pub fn plus(self, other: Self) -> Self {
+        Self { releases: self.releases + other.releases, held: self.held + other.held }
+    }
+
+    /// A forged release may hold nobody.
+    fn size(self) -> u64 {
+        (self.held as u64).saturating_sub(PACE_PACKED_BYTES * self.releases as u64)
+    }
+}
+
+/// Each pair is an agency's part of a border's releases, and the whole.
+pub struct Demand {
+    pub open: [Amount; 2],
+    pub this_tick: [Amount; 2],
+}
 
 #[derive(Default)]
 pub struct Pacing {
     pub pace: Option<Pace>,
-    /// The bytes that this tick has settled, and the age of the last of them.
-    settled: Option<(u64, u32)>,
+    /// What this tick has settled, and the age of the last of it.
+    settled: Option<(Amount, u32)>,
 }
 
-/// What one edition of the world says of every window.
+/// What one edition of the world says of every border.
 #[derive(Clone, Copy)]
-pub struct PaceRule {
+pub struct PaceRule<'a> {
     first: u32,
     queue_ticks: u32,
-    is_format8: bool,
+    edition: &'a Edition,
 }
 
-impl PaceRule {
-    pub fn of(world: &World, edition: EditionId) -> Self {
-        let edition = world.edition_named(edition).expect("the block has been verified");
+impl<'a> PaceRule<'a> {
+    pub fn of(world: &'a World, edition: EditionId) -> Self {
         Self {
             first: world.limits().border_bytes_per_s.div_ceil(world.tick_hz()),
             queue_ticks: world.limits().queue_ticks,
-            is_format8: !edition.has_crews(),
+            edition: world.edition_named(edition).expect("the block has been verified"),
         }
     }
 
-    fn target(self, usual_ticks: u32) -> u64 {
-        let unqueued =
-            if self.is_format8 { usual_ticks } else { usual_ticks.max(PACE_CROWD_TICKS) };
-        u64::from(unqueued) + u64::from(self.queue_ticks)
+    fn least(self) -> u32 {
+        self.first.div_ceil(x(0))
+    }
+
+    fn depth(self, usual_ticks: u32) -> u64 {
+        u64::from(usual_ticks.max(PACE_CROWD_TICKS)) + u64::from(self.queue_ticks)
     }
 }
 
 impl Pacing {
-    /// `own` is the bytes that the agency has open, `open` is the border's with the agency's counted
-    /// twice, and `batch` is what this tick has released.
-    pub fn is_full(&self, rule: PaceRule, own: usize, open: usize, batch: usize) -> bool {
-        let first = rule.first;
-        let is_over = match self.pace {
-            None => batch >= first as usize,
-            Some(Pace { allowance, usual_ticks, .. }) => {
-                let ticks = u128::from(rule.target(usual_ticks));
-                batch >= allowance as usize || open as u128 >= u128::from(allowance) * ticks
-            }
-        };
-        is_over && own >= first.div_ceil(PACE_EXEMPT_DIVISOR) as usize
+    pub fn is_full(&self, rule: PaceRule, demand: &Demand) -> bool {
+        if !rule.edition.plays_format11() || x(2) == 2 {
+            return format10::is_full(self.pace, rule, demand);
+        }
+        let (allowance, usual) =
+            self.pace.map_or((rule.first, 0), |it| (it.allowance, it.usual_ticks));
+        let allowance = u64::from(allowance.max(rule.least()));
+        let [own, open] = demand.open.map(Amount::size);
+        let [own_now, now] = demand.this_tick.map(Amount::size);
+        let is_over = u128::from(own + open)
+            >= u128::from(allowance) * u128::from(rule.depth(usual))
+            || (now >= allowance && own_now >= allowance / rule.edition.agencies().len() as u64);
+        (is_over && own >= rule.first.div_ceil(PACE_EXEMPT_DIVISOR).into())
+            || demand.this_tick.iter().map(|it| it.releases).sum::<usize>() >= BATCH_RELEASES_MAX
     }
 
-    pub fn on_settled(&mut self, bytes: usize, age_ticks: u32) {
+    pub fn on_settled(&mut self, held: usize, age_ticks: u32) {
         let (before, _) = self.settled.unwrap_or_default();
-        self.settled = Some((before + bytes as u64, age_ticks.max(1)));
+        self.settled = Some((before.plus(Amount { releases: 1, held }), age_ticks.max(1)));
     }
 
-    pub fn end_tick(&mut self, rule: PaceRule, now: Tick, open_bytes: usize) {
+    pub fn end_tick(&mut self, rule: PaceRule, now: Tick, open: Amount) {
         let Some((settled, took)) = self.settled.take() else { return };
-        let (PaceRule { first, queue_ticks, is_format8 }, open) = (rule, open_bytes as u64);
-        let least = first.div_ceil(PACE_LEAST_DIVISOR);
-        let is_quiet = 2 * open < least.into();
-        let Some(pace) = self.pace.as_mut().filter(|_| !is_quiet) else {
-            return self.pace = Some(Pace { allowance: first, usual_ticks: took, settled_at: now });
-        };
-        if took < pace.usual_ticks || pace.allowance <= least {
-            pace.usual_ticks = took;
-        }
-        let (queued, target) = (took - pace.usual_ticks, rule.target(pace.usual_ticks));
-        if u64::from(took) > target {
-            let rate = settled / u64::from(now.since(pace.settled_at).max(1));
-            let gap = u64::from(pace.allowance).saturating_sub(rate) as u32;
-            pace.allowance = least.max(pace.allowance - gap / PACE_SMOOTHING);
-        } else if !is_format8 || 2 * u64::from(queued) <= queue_ticks.into() {
-            let growth = match is_format8 {
-                true => settled.div_ceil(2 * target),
-                false => (u128::from(settled) * u128::from(target - u64::from(took)))
-                    .div_ceil(u128::from(target).pow(2)) as u64,
-            };
-            let grown = u64::from(pace.allowance) + growth;
-            let in_use = u64::from(PACE_HEADROOM) * open / u64::from(took);
-            pace.allowance =
-                pace.allowance.max(grown.min(in_use).min(BATCH_BYTES_FULL as u64) as u32);
-        }
-        pace.settled_at = now;
+        let moved = self.pace.and_then(|pace| match rule.edition.plays_format11() && x(2) != 2 {
+            true => moved(pace, rule, now, (settled, took), open),
+            false => format10::moved(pace, rule, now, (settled, took), open),
+        });
+        let (allowance, usual_ticks) = moved.unwrap_or((rule.first, took));
+        self.pace = Some(Pace { allowance, usual_ticks, settled_at: now });
     }
+}
+
+/// The allowance and the usual ticks after a settlement, unless the border is quiet.
+fn moved(
+    pace: Pace,
+    rule: PaceRule,
+    now: Tick,
+    (settled, took): (Amount, u32),
+    open: Amount,
+) -> Option<(u32, u32)> {
+    let (allowance, usual) = (pace.allowance.max(rule.least()), pace.usual_ticks.min(took));
+    let ticks = now.since(pace.settled_at).max(1).min(x(1));
+    let goal = u64::from(PACE_HEADROOM) * settled.size() / u64::from(ticks);
+    let goal = goal.min(BATCH_BYTES_FULL as u64) as u32;
+    let step = allowance.abs_diff(goal) / PACE_SMOOTHING;
+    let is_late = u64::from(took) > u64::from(PACE_HEADROOM) * rule.depth(usual);
+    let allowance = match (is_late, goal < allowance) {
+        _ if x(2) == 1 => rule.first,
+        (true, true) => rule.least().max(allowance - step),
+        (false, false) => allowance + step,
+        _ => allowance,
+    };
+    (2 * open.size() >= rule.least().into()).then_some((allowance, usual))
+}
+
+fn x(n: usize) -> u32 {
+    static X: std::sync::OnceLock<Vec<u32>> = std::sync::OnceLock::new();
+    X.get_or_init(|| {
+        std::env::var("BATON_X")
+            .unwrap_or("4,999999,0".into())
+            .split(',')
+            .map(|it| it.parse().unwrap())
+            .collect()
+    })[n]
 }

@@ -1,36 +1,9 @@
-//! H5: the window of bytes that keeps a crowd at its border when the links cannot carry it.
-//!
-//! Every replica must hold the same entities in the same tick, so the window cannot follow what any
-//! one server sees of its link. It follows the one thing that they agree on: how many ticks pass
-//! between a release and its settlement. Bytes that queue anywhere on the way make that longer.
+//! H5 before format 11: a window of held bytes, which takes any late settlement for a full link.
+//! Stored blocks must execute as they did.
 
 use baton_protocol::*;
 
-/// Of some releases: how many they are, and the bytes that they hold.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Load {
-    pub releases: usize,
-    pub bytes: u64,
-}
-
-impl Load {
-    pub fn add(&mut self, bytes: u64) {
-        (self.releases, self.bytes) = (self.releases + 1, self.bytes + bytes);
-    }
-
-    pub fn remove(&mut self, bytes: u64) {
-        (self.releases, self.bytes) = (self.releases - 1, self.bytes - bytes);
-    }
-}
-
-/// What one tick has settled on a border.
-#[derive(Clone, Copy)]
-pub(super) struct Settled {
-    pub bytes: u64,
-    /// The age of the newest of them. A backlog that is cleared at once, as after a change of
-    /// leader, therefore does not look like a queue.
-    pub took_ticks: u32,
-}
+use super::room::{Room, Settled};
 
 pub(super) struct Window {
     first: u64,
@@ -47,16 +20,17 @@ impl Window {
         Self { first, queue_ticks, is_format8: !edition.has_crews(), pace }
     }
 
-    /// The bytes that one tick may release. It spreads the window over the round trip, since a
-    /// batch travels whole, and other regions' messages wait while it does.
-    pub fn per_tick(&self) -> u64 {
-        self.pace.map_or(self.first, |pace| pace.allowance.into())
-    }
-
-    /// The bytes that may be open.
-    pub fn in_all(&self) -> u64 {
+    pub fn room(&self) -> Room {
+        let allowance = self.pace.map_or(self.first, |pace| pace.allowance.into());
         let ticks = self.pace.map_or(u64::MAX, |pace| self.target_ticks(pace.usual_ticks));
-        self.per_tick().saturating_mul(ticks)
+        Room {
+            packed_bytes: 0,
+            credit: allowance.saturating_mul(ticks),
+            allowance,
+            equal_part: 0,
+            exempt: self.first.div_ceil(PACE_EXEMPT_DIVISOR.into()),
+            batch_releases: FORMAT10_BATCH_RELEASES_MAX,
+        }
     }
 
     fn target_ticks(&self, usual_ticks: u32) -> u64 {
@@ -66,7 +40,8 @@ impl Window {
 
     /// The window grows by what is settled, times the share of the target that is unused. So it grows
     /// under any delay short of the target, and slows down as a queue forms.
-    fn growth(&self, Settled { bytes, took_ticks }: Settled, usual_ticks: u32) -> u64 {
+    fn growth(&self, Settled { load, took_ticks }: Settled, usual_ticks: u32) -> u64 {
+        let bytes = load.bytes;
         let target = self.target_ticks(usual_ticks);
         if self.is_format8 {
             let has_room = took_ticks - usual_ticks <= self.queue_ticks / 2;
@@ -76,15 +51,10 @@ impl Window {
         (bytes - used as u64).div_ceil(target)
     }
 
-    /// Whether an agency has so little open that it need not wait for another's crowd.
-    pub fn exempts(&self, open_bytes: u64) -> bool {
-        open_bytes < self.first.div_ceil(PACE_EXEMPT_DIVISOR.into())
-    }
-
     /// The pace after a tick that has settled something, and leaves `open_bytes` open.
     pub fn after(&self, now: Tick, settled: Settled, open_bytes: u64) -> Pace {
-        let Settled { bytes, took_ticks: took } = settled;
-        let least = self.first.div_ceil(PACE_LEAST_DIVISOR.into());
+        let (bytes, took) = (settled.load.bytes, settled.took_ticks);
+        let least = self.first.div_ceil(FORMAT10_PACE_LEAST_DIVISOR.into());
         // A border that anyone waits at has more open than this, so this one is quiet.
         let Some(pace) = self.pace.filter(|_| 2 * open_bytes >= least) else {
             return Pace { allowance: self.first as u32, usual_ticks: took, settled_at: now };
@@ -100,7 +70,7 @@ impl Window {
         } else {
             // It never grows far past what is used, since that would show nothing about the link.
             let grown = allowance + self.growth(settled, usual_ticks);
-            let most = u64::from(PACE_HEADROOM) * open_bytes / u64::from(took);
+            let most = u64::from(FORMAT10_PACE_HEADROOM) * open_bytes / u64::from(took);
             allowance = grown.min(most).min(BATCH_BYTES_FULL as u64).max(allowance);
         }
         Pace { allowance: allowance as u32, usual_ticks, settled_at: now }

@@ -5,6 +5,8 @@ mod amendments;
 mod blocks;
 mod closures;
 mod commands;
+mod credit;
+mod crowd;
 mod edges;
 mod handoff;
 mod honest_loads;

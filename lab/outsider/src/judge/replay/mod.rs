@@ -2,9 +2,9 @@
 
 mod budgets;
 mod commands;
+mod credit;
 mod handoffs;
 mod wakes;
-mod window;
 
 use std::{
     collections::{BTreeMap, VecDeque},
