@@ -53,6 +53,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [stampedes](stampedes.md): where a crowd's time goes, and a window that grows under any delay short of its target.
 - [short-of-cpu](short-of-cpu.md): what a late tick costs, and how long a late block may be.
 - [heavy-frames](heavy-frames.md): long frames go in pieces that others overtake, and give way first, so a stampede's readers hold up nobody else.
+- [border-credit](border-credit.md): a release takes credit until it is settled, so a late border no longer throttles itself.
 - [border-window](border-window.md): each border paces its releases by how long they take to settle, so a crowd that the links cannot carry waits there.
 - [requester](requester.md): one way to choose a source and to ask again, and a budget for a client's hedging.
 

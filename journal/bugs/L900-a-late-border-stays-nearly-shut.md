@@ -1,6 +1,6 @@
 # L900. A border between late regions stays nearly shut, though its link is idle
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester, on real processes. At f = 2, a stampede of 70,000 a second during amendments, a liar and an outage had not drained by the end of the run, on an overloaded machine.
 
@@ -17,6 +17,6 @@ That the tester's run had the same cause is inferred.
 **Cause.** [The window](../../lab/spec/region.md#blocks-of-older-formats) takes every late settlement for a full link, and shrinks to a 16th, which is about 5,000 people a second. There a lasting delay becomes usual, so that it can grow again.
 But one quick settlement makes the usual short again, and on servers that are short of CPU the delay swings. In made-up time 24,051 cross a border that is always 16 ticks late, and 7,136 if it is only 4 late for a quarter of the time.
 
-**Not fixed.** No fix was built. The window is part of how blocks execute, so a new rule needs a change of protocol, and this costs time alone. A larger `queue_ticks` is no fix: it lengthens the queue on a link that is really full.
+**Fix.** From format 11 a border has [credit](../border-credit.md), which falls only when settlements take twice as long as it lasts, and never below 26,000 people. A world of an older format keeps the window until it has been upgraded.
 
-**Tests.** `a_border_whose_delay_swings_carries_as_many_as_one_that_is_always_that_late` is expected to fail.
+**Tests.** `a_border_whose_delay_swings_carries_as_many_as_one_that_is_always_that_late` and `more_load_never_lowers_what_a_border_carries`.

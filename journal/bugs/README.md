@@ -38,7 +38,6 @@ open at format 10.
 - [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
 - [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute
 - [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds
-- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
 - [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds
 - [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
 - [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced
@@ -53,7 +52,6 @@ open at format 10.
 - [L61](L61-halted-for-a-mate-on-a-small-link.md): A group with f liars halted until a mate on a small link had caught up
 - [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands
-- [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
@@ -510,6 +508,7 @@ open at format 10.
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
 - [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
+- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
 - [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
 - [K84](K84-a-planted-loss-of-locks-escaped.md): No test caught a compaction that loses the siblings' locks
@@ -560,6 +559,7 @@ open at format 10.
 - [L530](L530-a-liar-took-the-lead-back-from-its-heir.md): A liar could take the lead straight back from its heir
 - [L560](L560-a-proven-liar-was-named-heir.md): A proven liar was named as heir
 - [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead
+- [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
 - [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
 - [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
 - [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated

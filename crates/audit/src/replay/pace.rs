@@ -53,7 +53,7 @@ impl<'a> PaceRule<'a> {
     }
 
     fn least(self) -> u32 {
-        self.first.div_ceil(x(0))
+        self.first.div_ceil(PACE_LEAST_DIVISOR)
     }
 
     fn depth(self, usual_ticks: u32) -> u64 {
@@ -63,7 +63,7 @@ impl<'a> PaceRule<'a> {
 
 impl Pacing {
     pub fn is_full(&self, rule: PaceRule, demand: &Demand) -> bool {
-        if !rule.edition.plays_format11() || x(2) == 2 {
+        if !rule.edition.plays_format11() {
             return format10::is_full(self.pace, rule, demand);
         }
         let (allowance, usual) =
@@ -85,7 +85,7 @@ impl Pacing {
 
     pub fn end_tick(&mut self, rule: PaceRule, now: Tick, open: Amount) {
         let Some((settled, took)) = self.settled.take() else { return };
-        let moved = self.pace.and_then(|pace| match rule.edition.plays_format11() && x(2) != 2 {
+        let moved = self.pace.and_then(|pace| match rule.edition.plays_format11() {
             true => moved(pace, rule, now, (settled, took), open),
             false => format10::moved(pace, rule, now, (settled, took), open),
         });
@@ -103,27 +103,17 @@ fn moved(
     open: Amount,
 ) -> Option<(u32, u32)> {
     let (allowance, usual) = (pace.allowance.max(rule.least()), pace.usual_ticks.min(took));
-    let ticks = now.since(pace.settled_at).max(1).min(x(1));
+    let ticks = now.since(pace.settled_at).max(1);
     let goal = u64::from(PACE_HEADROOM) * settled.size() / u64::from(ticks);
     let goal = goal.min(BATCH_BYTES_FULL as u64) as u32;
-    let step = allowance.abs_diff(goal) / PACE_SMOOTHING;
-    let is_late = u64::from(took) > u64::from(PACE_HEADROOM) * rule.depth(usual);
-    let allowance = match (is_late, goal < allowance) {
-        _ if x(2) == 1 => rule.first,
-        (true, true) => rule.least().max(allowance - step),
-        (false, false) => allowance + step,
+    let step = allowance.abs_diff(goal);
+    let (took, late) = (u64::from(took), u64::from(PACE_HEADROOM) * rule.depth(usual));
+    let allowance = match (took > late, goal < allowance) {
+        (true, true) => rule.least().max(allowance - step / PACE_SMOOTHING),
+        (false, false) => {
+            allowance + (u64::from(step) * (late - took) / late) as u32 / PACE_SMOOTHING
+        }
         _ => allowance,
     };
     (2 * open.size() >= rule.least().into()).then_some((allowance, usual))
-}
-
-fn x(n: usize) -> u32 {
-    static X: std::sync::OnceLock<Vec<u32>> = std::sync::OnceLock::new();
-    X.get_or_init(|| {
-        std::env::var("BATON_X")
-            .unwrap_or("4,999999,0".into())
-            .split(',')
-            .map(|it| it.parse().unwrap())
-            .collect()
-    })[n]
 }

@@ -26,7 +26,7 @@ impl Credit {
     }
 
     fn least(&self) -> u64 {
-        self.first.div_ceil(x(0).into())
+        self.first.div_ceil(PACE_LEAST_DIVISOR.into())
     }
 
     /// The window of an older format may have left less than the least.
@@ -61,27 +61,17 @@ impl Credit {
         };
         let usual_ticks = pace.usual_ticks.min(took_ticks);
         let (allowance, headroom) = (self.allowance(), u64::from(PACE_HEADROOM));
-        let ticks = u64::from(now.since(pace.settled_at).max(1).min(x(1)));
+        let ticks = u64::from(now.since(pace.settled_at).max(1));
         let goal = (headroom * load.size(PACE_PACKED_BYTES) / ticks).min(BATCH_BYTES_FULL as u64);
-        let step = |from: u64, to: u64| to.saturating_sub(from) / u64::from(PACE_SMOOTHING);
-        let allowance = if x(2) == 1 {
-            self.first
-        } else if u64::from(took_ticks) > headroom * self.depth(usual_ticks) {
-            (allowance - step(goal, allowance)).max(self.least())
-        } else {
-            allowance + step(allowance, goal)
+        let (late_ticks, smoothing) =
+            (headroom * self.depth(usual_ticks), u64::from(PACE_SMOOTHING));
+        let allowance = match late_ticks.checked_sub(took_ticks.into()) {
+            // It rises more slowly as a queue forms, or it would overshoot a full link.
+            Some(spare) => {
+                allowance + goal.saturating_sub(allowance) * spare / (smoothing * late_ticks)
+            }
+            None => (allowance - allowance.saturating_sub(goal) / smoothing).max(self.least()),
         };
         Pace { allowance: allowance as u32, usual_ticks, settled_at: now }
     }
-}
-
-pub fn x(n: usize) -> u32 {
-    static X: std::sync::OnceLock<Vec<u32>> = std::sync::OnceLock::new();
-    X.get_or_init(|| {
-        std::env::var("BATON_X")
-            .unwrap_or("4,999999,0".into())
-            .split(',')
-            .map(|it| it.parse().unwrap())
-            .collect()
-    })[n]
 }

@@ -6,7 +6,7 @@ use crate::{crowd::*, land::*};
 
 /// For what the window of format 10 does too.
 const FORMATS: [Format; 2] = [Format(10), FORMAT];
-/// The longest queue that the credit keeps on a full link.
+/// Settlements that take longer than this shrink the credit.
 const LATE_TICKS: u32 = PACE_HEADROOM * TARGET_TICKS;
 
 #[test]
@@ -60,7 +60,7 @@ fn one_agencys_fat_crowd_holds_up_nobody_else() {
 }
 
 #[test]
-fn the_window_grows_to_a_large_crowd_under_any_delay_short_of_its_target() {
+fn the_allowance_grows_to_a_large_crowd_under_any_delay_short_of_its_target() {
     for format in FORMATS {
         for late in 0..QUEUE_TICKS {
             let mut crossing = Crossing::in_format(format, &stampede(150, 100));
@@ -121,7 +121,7 @@ fn the_credit_follows_a_link_that_shrinks_and_grows() {
     let mut crossing = Crossing::new(&stampede(4_000, 2));
     crossing.run(10, 100, 0);
     crossing.run(120, 15, 0);
-    assert!(crossing.status().open <= 15 * u64::from(LATE_TICKS + 1), "{:?}", crossing.status());
+    assert!(crossing.status().open <= 15 * 24, "{:?}", crossing.status());
     crossing.run(25, 1_000, 0);
     assert!(crossing.allowance_in_people() > FIRST_PEOPLE, "{}", crossing.allowance_in_people());
     crossing.run(20, 1_000, 0);
@@ -188,7 +188,7 @@ fn the_default_limits_let_200_000_people_cross_in_a_second_that_are_settled_in_n
 #[test]
 fn a_crowd_that_the_window_of_format_10_holds_goes_on_in_order_under_credit() {
     let mut crossing = Crossing::in_format(Format(10), &stampede(100, 30));
-    crossing.run(90, 5, 0);
+    crossing.run(90, 12, 0);
     assert!(crossing.allowance_in_people() < FIRST_PEOPLE / PACE_LEAST_DIVISOR);
     let BorderStatus { open, held, .. } = crossing.status();
     assert!(open > 0 && held > 1_000, "{open} open, {held} held");

@@ -52,8 +52,13 @@ impl Credit {
         self.pace = Some(match self.pace {
             Some((allowance, usual)) if 2 * open >= least => {
                 let usual = usual.min(took);
-                let step = ((2 * settled / gap).min(2 << 20) - allowance) / 4;
-                let step = if took > 2 * depth(world, usual) { step.min(0) } else { step.max(0) };
+                let late = 2 * depth(world, usual);
+                let step = (2 * settled / gap).min(2 << 20) - allowance;
+                let step = if took > late {
+                    step.min(0) / 4
+                } else {
+                    step.max(0) * (late - took) / (4 * late)
+                };
                 (least.max(allowance + step), usual)
             }
             _ => (first(world), took),

@@ -1,0 +1,63 @@
+# Credit in place of the window
+
+## The problem
+
+[The window](border-window.md) took any settlement that was five ticks late for a full link. A late group puts several ticks in a block, and a settlement takes about three blocks. So the window shrank, the group spent what it was spared
+on more blocks, and it stayed as late ([L900](bugs/L900-a-late-border-stays-nearly-shut.md), [K61](bugs/K61-a-border-falls-into-a-slow-state.md)). At full size a stampede waited 5.5 s, while its ticks were at most 2.1 s late.
+
+Three constants also capped a border: a first allowance of 78,000 people a second, `BATCH_RELEASES_MAX` at 151,000, and `open_releases` at six ticks of 200,000.
+
+## The rule
+
+[The specification](../lab/spec/region.md#credit) has it in full. It is for format 11, and older blocks keep the window (`region/src/border/window.rs`).
+
+- **A release counts for about what it takes on a link:** its held bytes less 64. A person is 32, and not 96, and one with 200 bytes of attributes is 216, and not 280. So one default serves both a light crowd on a large link
+  and a heavy one on a small link. That matters because a world's limits never change. Raising the allowance for all would have tripled the first burst on a small link too.
+- **The credit is nine ticks of the allowance,** which begins as 105,000 people. A settlement gives it back.
+- **A tick releases at most the allowance,** and 16,384 entities. Each agency has an equal part of it whatever older crowds have taken.
+- **The backstop.** The credit falls only when settlements take over 18 ticks. It falls towards what the border carries in that time, and never below 26,000 people. The least window was 2,200.
+- **A delay never becomes usual while a crowd crosses.** That exception was the window's way out of its own collapse.
+
+## The designs
+
+The commit "Trial: a border's credit, with switches for its designs" has all four behind `BATON_X`. Its backstop rises by a full quarter of the difference. The last design takes a settlement of several ticks' batches at once for a late neighbour, and so shrinks only on a link.
+
+The four ran at the same time, each on four cores of one busy Xeon, with data in memory and [the cheaper crossing](cheap-crossings.md). Each is one audited run, in a world of 60 regions and 190,000 entities. Times are p50/p99 in ms.
+
+| groups of seven, short of CPU: 60,000 a second for 6 s | crowd | bystanders' lag | other handoffs | changes of leader |
+| --- | --- | --- | --- | --- |
+| the window | 9,045/14,270 | 201/1,672 | 509/2,359 | 52 |
+| fixed credit | 3,366/4,622 | 716/2,732 | 1,063/3,078 | 21 |
+| **credit with a backstop** | 2,530/4,083 | 471/1,790 | 757/2,140 | 18 |
+| the same, but not for lumps | 2,013/3,129 | 597/2,309 | 797/2,806 | 16 |
+
+| links of 100 Mbit/s: 60,000 a second for 4 s, with 200 bytes each | crowd | bystanders' lag | other handoffs | changes of leader |
+| --- | --- | --- | --- | --- |
+| the window | 7,010/11,634 | 109/375 | 64/452 | 23 |
+| fixed credit | 4,120/7,630 | 115/264 | 50/315 | 8 |
+| **credit with a backstop** | 4,478/8,181 | 105/236 | 50/279 | 8 |
+| the same, but not for lumps | 4,022/7,806 | 108/232 | 51/306 | 10 |
+
+The backstop was chosen. It is the only one that leaves bystanders' p99 about where it was on short CPU. Their median lag doubles there, which is the price of carrying the crowd three times as fast.
+A fixed credit also has no answer to a very small link but `open_ticks`, which holds every agency.
+
+**What it costs.** On a full link the queue is about 22 ticks, where it was 9 to 14. Other agencies' crossings of that one border wait in it.
+
+## What lost on paper or in a model
+
+- **Rising by a full quarter** overshot. In a model of one border the queue swung between 14 and 32 ticks of the link, close to `open_ticks`. Rising more slowly as the queue forms gives 15 to 28, and 21 to 23 on most links.
+- **Rising towards twice what is open, divided by its age,** swung between 12 and 41.
+- **A bound on the releases of a block** would protect bystanders best. But a leader chooses where blocks end, so it could throttle a border, and no reader could check a hold.
+- **Sharing each tick as the credit is shared** gives one agency alone half of it, which [was a mistake before](border-window.md#wrong-guesses).
+- **Credit from the smallest declared link** would not reach a stored world, or a link that shrinks.
+
+## Tests that changed
+
+| test | change |
+| --- | --- |
+| six of `region/tests/region/window.rs`, now in `credit.rs` | They run for formats 10 and 11, with the same numbers. One is renamed `the_allowance_grows_to_a_large_crowd_under_any_delay_short_of_its_target`. |
+| `a_stampede_that_the_link_cannot_carry_waits_at_the_border_and_keeps_the_link_full` | It stays for format 10. For 11, `a_crowd_that_the_link_cannot_carry_waits_and_keeps_the_link_full` has the same bounds, but looks from tick 70 and not 50, at a crowd that is a third longer. |
+| `the_window_follows_a_link_that_shrinks_and_grows` | It stays for format 10. For 11, `the_credit_follows_a_link_that_shrinks_and_grows` is **weaker** on the queue, 24 ticks for 10, and stricter on recovery, 25 ticks for 45. |
+| `a_delay_that_is_not_a_queue_shrinks_the_window_only_until_it_has_become_usual` | It stays for format 10. For 11, a longer delay must shrink nothing. |
+| `a_border_whose_delay_swings_carries_as_many_as_one_that_is_always_that_late` | It is no longer expected to fail. |
+| the audit's `an_agency_has_room_while_some_allowance_is_left_or_it_has_nothing_open` | It runs for both formats, each with its own size of a truck. |
