@@ -67,6 +67,11 @@ impl<K: Copy, V, M: Entries<K, V>> Ledger<K, V, M> {
         self.undo.push((key, self.entries.set(key, None)));
     }
 
+    /// For a change to how the entries are stored, which leaves each as it is.
+    pub fn storage(&mut self) -> &mut M {
+        &mut self.entries
+    }
+
     pub fn commit(&mut self) {
         recycle(&mut self.undo);
     }

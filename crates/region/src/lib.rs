@@ -8,6 +8,7 @@
 mod accounts;
 mod border;
 mod capture;
+mod crossings;
 mod departures;
 mod dice;
 mod included;

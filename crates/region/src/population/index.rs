@@ -51,6 +51,10 @@ impl Index {
 
     pub fn insert(&mut self, id: EntityId, slot: Slot, slab: &Slab) {
         let (table, hash) = place(id);
+        // A table that grows reads the id of each of its entities.
+        if self.0[table].len() == self.0[table].capacity() {
+            self.0[table].iter().for_each(|slot| slab.prefetch(*slot));
+        }
         self.0[table].insert_unique(hash, slot, |slot| place(slab.at(*slot).entity.id).1);
     }
 

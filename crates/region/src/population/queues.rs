@@ -52,6 +52,11 @@ impl<Q: Copy + Ord> Queues<Q> {
         self.0.get(&queue)?.first().copied()
     }
 
+    /// In order.
+    pub(super) fn ids(&self, queue: Q) -> impl Iterator<Item = EntityId> {
+        self.0.get(&queue).into_iter().flatten().map(|(_, id)| *id)
+    }
+
     /// The first of every queue that anyone is in.
     pub fn firsts(&self) -> impl Iterator<Item = (Place, Q)> {
         self.0.iter().filter_map(|(queue, places)| Some((*places.first()?, *queue)))
