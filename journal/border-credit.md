@@ -43,6 +43,28 @@ A fixed credit also has no answer to a very small link but `open_ticks`, which h
 
 **What it costs.** On a full link the queue is about 22 ticks, where it was 9 to 14. Other agencies' crossings of that one border wait in it.
 
+## At the scenarios' sizes
+
+On a quiet machine of 32 virtual cores (AMD EPYC), with no LTO, three audited runs each, in turn. `field-stampede` had 12 of the cores while `one-border` had the other 20, which was a mistake: the first was 300 to 800 ms late before its crowd came.
+Times are p99s in ms. The transfer's p99 was within 50 of the crowd's.
+
+| | credit alone | with the cheaper crossing | bystanders, with both | `e46d6d56`, from other runs | aim |
+| --- | --- | --- | --- | --- | --- |
+| field-stampede, 12 cores | 20,930, 12,818, 10,811 | 13,256, 12,248, 9,988 | 2,415, 1,560, 2,052 | | 500 |
+| one-border | 22,367, 8,251, 11,643 | 11,435, 10,767, 10,283 | 944, 782, 746 | 8,465 | 300 |
+| one-border-200k | 15,552, 18,451, 16,812 | 15,294, 13,862, 16,590 | 661, 752, 572 | 11,423 | 500 |
+
+On a shared Xeon, with both changes and one audited run each, `field-stampede` on 12 cores had **514**, with bystanders at 300. It had 6,505 to 13,784 there at `e46d6d56`. `one-border` on 16 cores had 4,597.
+
+So the collapse at 60,000 a second is gone where the servers have about enough CPU. **The aims at 120,000 and 200,000 are missed by far, and no gain is shown there.** The window was not run in turn with these.
+`starved`, `overrun`, `brownout`, `field-siege` and `relief` were not run at their own sizes.
+
+## What is left
+
+The recording of that `one-border` run shows where the crowd waits. For its first 40 ticks nobody is held, and yet the destination falls 11 ticks of the crowd behind.
+It takes the crowd in lumps, 2 to 7 ticks apart, and none is over 25,000. That is `BORDER_BYTES_FULL` and one batch more, so a destination whose blocks are five ticks long cannot take 120,000 a second. Half of the early lumps were only 12,000, so batches also reach it late.
+Only then does the credit run out. Why a block there takes 100 to 350 ms, of which executing 24,000 arrivals is about 22 on each server, was not traced.
+
 ## What lost on paper or in a model
 
 - **Rising by a full quarter** overshot. In a model of one border the queue swung between 14 and 32 ticks of the link, close to `open_ticks`. Rising more slowly as the queue forms gives 15 to 28, and 21 to 23 on most links.

@@ -1,6 +1,6 @@
 # K61. One border at 120,000 a second can fall into a slow state
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** `scenarios/one-border.toml`.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The source is late for lack of speed. The window then takes that for a full link, which is the rule of [L900](L900-a-late-border-stays-nearly-shut.md). That holding the crowd keeps the source late is inferred.
 
-**Fix.** From format 11 a border has [credit](../border-credit.md). A source that is 363 ms late no longer shrinks it, and the first allowance is 234,000 people a second.
+**Fix.** From format 11 a border has [credit](../border-credit.md), so a source that is 363 ms late no longer throttles itself.
+
+**What is left.** The scenario still has a p99 of 4.6 to 11 s. The destination now [falls behind first](../border-credit.md#what-is-left), before anyone is held.
 
 **Tests.** `a_lasting_delay_shrinks_nothing_until_it_is_twice_the_credit_and_never_shuts_the_border`. The bound on speed is the scenario's.

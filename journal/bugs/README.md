@@ -38,6 +38,7 @@ open at format 10.
 - [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
 - [K54](K54-a-busy-server-takes-no-new-link.md): A busy server takes no new link, and a hung one keeps its old ones for a minute
 - [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds
+- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
 - [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds
 - [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
 - [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced
@@ -508,7 +509,6 @@ open at format 10.
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
 - [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
-- [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
 - [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
 - [K84](K84-a-planted-loss-of-locks-escaped.md): No test caught a compaction that loses the siblings' locks
