@@ -28,7 +28,7 @@ Each call has one lock, under which it either starts a write or is given up. Cal
 - *One for each thread.* A pool may run the next call on another thread, which would then be unordered.
 - *One for each call.* Chosen. A call that ends unanswered is fenced, by an empty call with its id and generation 1, before any thread's next write. The gateway remembers only ids that have been raised.
 
-A table already began with an empty call, whose answer now brings the tick from which the last tick is counted. Commands pay one more round trip to the gateway for that. It was not timed.
+A table already began with an empty call, whose answer now brings the tick from which the last tick is counted. Commands pay one more round trip to the gateway for that, which takes [under 2 ms](command-tail.md#the-figures) on one machine.
 
 **Callers with no id.** [G1122](bugs/G1122-a-send-that-timed-out-undid-the-next.md)'s promise had to outlive the turnstile: on one connection, a call that was reset does not undo the next.
 Hyper shows a reset only by dropping the handler when that is next polled, and the request's body ends as if it were whole. Yielding before each write would keep the turnstile's cost.
