@@ -111,7 +111,7 @@ mod tests {
         let card = |mbit_s: u32| {
             let (name, link_mbit_s) = ("parks".parse().unwrap(), mbit_s.try_into().ok());
             let (connects_from, servers) = Default::default();
-            Card { name, key: key(70), link_mbit_s, connects_from, servers }
+            Card { name, key: key(70), link_mbit_s, connects_from, standbys: 0, servers }
         };
         let check = |clause, mbit_s: u32| {
             let after = before.amended(&Amendment::to(before, vec![clause]), 1).unwrap();

@@ -15,7 +15,7 @@ use crate::review;
 pub fn open_petitions(world: &Arc<World>, petitions: &[Arc<Petition>]) -> Vec<Draft> {
     let (mut drafts, mut seen) = (BTreeMap::<_, Draft>::new(), BTreeSet::new());
     for petition in petitions.iter().filter(|it| seen.insert(encode(it))) {
-        let rest = petition.iter().skip_while(|it| it.amendment.amends < world.edition().id());
+        let rest = petition.iter().skip_while(|it| it.amendment.taker(world).is_some());
         let Some(mut copy) = Draft::from_petition(&rest.cloned().collect()) else { continue };
         copy.keep_true_seals(world);
         if copy.steps().all(|step| !step.seals.is_empty()) && review(world, &copy).is_ok() {

@@ -10,7 +10,7 @@ use crate::Reports;
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Progress {
-    /// The newest that agencies have signed, and so the members'.
+    /// The newest that is no mere upgrade, and so the members'.
     pub edition: EditionId,
     pub hash: Hash,
     /// A newer one, which only upgrades have made. Nobody need wait for that.
@@ -126,7 +126,9 @@ impl Progress {
     ) -> Self {
         let (newest, mut awaited) = (world.edition(), BTreeMap::<_, Vec<_>>::new());
         let before_upgrade = |edition: &&Edition| {
-            let unsigned = edition.enacted().filter(|it| it.bill.seals.is_empty())?;
+            let unsigned = edition
+                .enacted()
+                .filter(|it| it.bill.seals.is_empty() && it.bill.amendment.takeover().is_none())?;
             world.edition_named(unsigned.bill.amendment.amends)
         };
         let edition = std::iter::successors(Some(newest), before_upgrade).last().unwrap_or(newest);

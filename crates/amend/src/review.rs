@@ -17,11 +17,13 @@ pub struct Reviewed<'a> {
 
 /// Fails for a draft that could never be enacted, or that nobody should sign. Its seals must be true.
 pub fn review<'a>(world: &World, draft: &'a Draft) -> Result<Vec<Reviewed<'a>>> {
-    let mut edition = draft.amendment.predecessor(world).context(REFUSED)?.clone();
+    let first = draft.amendment.base(world).map_or_else(|| draft.amendment.predecessor(world), Ok);
+    let mut edition = first.context(REFUSED)?.clone();
     let review_step = |step: &'a Draft| {
         let Draft { amendment, seals, .. } = step;
-        let follows = (amendment.amends, amendment.follows) == (edition.id(), edition.hash());
-        ensure!(follows, AmendmentError::OtherPredecessor);
+        ensure!(edition.takes(amendment), AmendmentError::OtherPredecessor);
+        ensure!(amendment.takeover().is_none(), "only a standby asks for a takeover");
+        let amendment = &amendment.upon(&edition);
         let after = edition.amended(amendment, world.f())?;
         let before = std::mem::replace(&mut edition, after.clone());
         check_none_returns(&before, &after)?;

@@ -118,23 +118,35 @@ impl Submitter<'_> {
         }
     }
 
-    /// The hash of the amendment that has been enacted with this one's number.
     fn taker_of(&self, amendment: &Amendment) -> Option<Hash> {
-        self.client.world().edition_named(amendment.number()).map(Edition::hash)
+        amendment.taker(self.client.world())
     }
 
     fn enact_step(&self, step @ Draft { amendment, .. }: &Draft) -> Result<()> {
-        // Once an amendment has its number, as another agency may have seen to, that is the answer.
-        if let (Err(error), None) = (self.send(step), self.taker_of(amendment)) {
-            let doubt = "it was submitted before, or left with the control plane, and may yet be enacted. \
-                         It is not sent now";
-            return Err(match self.was_submitted(amendment)? {
-                true => error.context(OutcomeUnknown(doubt.into())),
-                false => error,
-            });
-        }
-        let deadline = Instant::now() + self.timeout;
+        // A standby's takeover may get in first, and the bill is then sent again on top of that.
         while self.taker_of(amendment).is_none() {
+            let newest = self.client.world().edition().id();
+            // Once an amendment has its number, as another agency may have seen to, that is the answer.
+            if let (Err(error), None) = (self.send(step), self.taker_of(amendment)) {
+                let doubt = "it was submitted before, or left with the control plane, and may yet be enacted. \
+                             It is not sent now";
+                return Err(match self.was_submitted(amendment)? {
+                    true => error.context(OutcomeUnknown(doubt.into())),
+                    false => error,
+                });
+            }
+            self.await_edition_after(newest)?;
+        }
+        ensure!(
+            self.taker_of(amendment) == Some(amendment.hash()),
+            "another reconfiguration was enacted first, so this one must be drafted and signed again"
+        );
+        Ok(())
+    }
+
+    fn await_edition_after(&self, known: EditionId) -> Result<()> {
+        let deadline = Instant::now() + self.timeout;
+        while self.client.world().edition().id() == known {
             ensure!(
                 Instant::now() < deadline,
                 OutcomeUnknown(
@@ -145,10 +157,6 @@ impl Submitter<'_> {
             );
             thread::sleep(GLANCE);
         }
-        ensure!(
-            self.taker_of(amendment) == Some(amendment.hash()),
-            "another reconfiguration was enacted first, so this one must be drafted and signed again"
-        );
         Ok(())
     }
 
@@ -159,15 +167,21 @@ impl Submitter<'_> {
     fn send(&self, step: &Draft) -> Result<()> {
         let (world, reports) = (self.client.world(), self.survey_for(step)?);
         if self.taker_of(&step.amendment).is_none() {
-            let amendment = &step.amendment;
+            let is_open = world.edition().takes(&step.amendment);
+            let amendment = &match is_open {
+                true => Hashed::new(step.amendment.upon(world.edition())),
+                false => step.amendment.clone(),
+            };
             amendment
                 .check_signers(world, &step.seals.keys().copied().collect())
                 .context(REFUSED)?;
             check_quorums(world, amendment, &reports, |it| self.edition_of(it)).context(REFUSED)?;
             check_addresses(world, step, &reports).context(REFUSED)?;
-            let bill = self.bill(step).context(REFUSED)?;
+            let bill = self
+                .bill(&Draft { amendment: amendment.clone(), ..step.clone() })
+                .context(REFUSED)?;
             Verifier::new(world.clone()).bill(&bill).context(REFUSED)?;
-            self.folder.iter().try_for_each(|folder| folder.mark_submitted(amendment))?;
+            self.folder.iter().try_for_each(|folder| folder.mark_submitted(&step.amendment))?;
             self.client.submit_bill(Arc::new(bill)).context(REFUSED)?;
         }
         Ok(())

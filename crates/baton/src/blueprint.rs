@@ -45,6 +45,9 @@ pub struct Blueprint {
     /// For how long regions play on while they are cut off from the control plane, which keeps the clock
     #[arg(long, default_value_t = Limits::default().lease_s, value_name = "SECONDS")]
     lease: u32,
+    /// For how long a server must be silent before a standby of its agency takes its place
+    #[arg(long, default_value_t = Limits::default().standby_s, value_name = "SECONDS")]
+    standby_after: u32,
     // More patches may spread a hot spot that nobody expected, but that gain was not measured. They
     // are off because of their cost: two a server took 12% more traffic than one, and four took 26%
     // more, and 11% more CPU. Try them if you cannot tell where the crowds will be. See
@@ -178,6 +181,7 @@ impl Draft<'_> {
                 speed_max: blueprint.speed_max,
                 outage_s: blueprint.outage,
                 lease_s: blueprint.lease,
+                standby_s: blueprint.standby_after,
                 ..Limits::default()
             },
             agencies,

@@ -8,6 +8,8 @@ mod bill;
 mod enacted;
 mod exchange;
 mod rules;
+mod succession;
+mod takeover;
 
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use enacted::Enacted;
 pub use exchange::{Editions, Offers};
 pub use rules::AmendmentError;
+pub use takeover::{Absence, Takeover, is_witnessed};
 
 use crate::*;
 
@@ -68,6 +71,13 @@ pub enum Clause {
     Format11,
     /// Nothing that the server has signed under an earlier edition convicts it any more.
     Pardon(ServerId),
+    /// The proof of a takeover, whose changes of seat follow.
+    TakeOver(Box<Takeover>),
+    /// Ends an amendment that was signed as one to this edition, of which takeovers have since made another.
+    SignedFor {
+        amends: EditionId,
+        follows: Hash,
+    },
 }
 
 /// What agencies sign.

@@ -8,6 +8,7 @@ use crate::*;
 pub const WORLD_SIDE_MM_MAX: i32 = 2_000_000_000;
 pub const F_MAX: u8 = 10;
 pub const LEASE_S_LEAST: u32 = 5;
+const STANDBY_S_USUAL: u32 = 600;
 /// Every start, and every resume, is before this. It is some 9,000 years away.
 pub const START_UNIX_MS_MAX: u64 = 1 << 48;
 
@@ -65,10 +66,14 @@ impl Parent {
 impl Charter {
     /// See [`World::id`].
     pub(crate) fn id(&self) -> Hash {
-        match (self.format, self.expelled()) {
+        let id = match (self.format, self.expelled()) {
             (format8::FORMAT, []) => Hash::of(Domain::World, self),
             (_, []) => Hash::of(Domain::World, &(self, self.limits.lease_s)),
             (_, expelled) => Hash::of(Domain::World, &(self, self.limits.lease_s, expelled)),
+        };
+        match self.limits.standby_s {
+            STANDBY_S_USUAL => id,
+            standby_s => Hash::of(Domain::World, &(id, standby_s)),
         }
     }
 
@@ -124,6 +129,10 @@ pub struct Limits {
     /// the world's id covers it apart.
     #[borsh(skip)]
     pub lease_s: u32,
+    /// For how long a server must be silent before a standby takes its seats. Older formats had no such
+    /// setting, so the world's id covers it apart, and only if it is not the default.
+    #[borsh(skip)]
+    pub standby_s: u32,
 }
 
 impl Limits {
@@ -151,6 +160,7 @@ impl Default for Limits {
             speed_max: 10,
             outage_s: 60,
             lease_s: 600,
+            standby_s: STANDBY_S_USUAL,
         }
     }
 }

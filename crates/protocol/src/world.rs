@@ -213,6 +213,10 @@ impl World {
         Duration::from_secs(self.limits().newcomer_ticks.into()) / self.tick_hz
     }
 
+    pub fn standby_wait(&self) -> Duration {
+        Duration::from_secs(self.limits.standby_s.into())
+    }
+
     /// Longitude and latitude of the south-west corner.
     pub fn origin(&self) -> [f64; 2] {
         self.origin

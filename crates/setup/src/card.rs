@@ -89,9 +89,16 @@ pub struct Card {
     /// the world either. With none, it may be anywhere.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connects_from: Vec<Network>,
+    /// How many of its last servers begin in no group, and stand by for the others.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub standbys: usize,
     /// An agency that only commands and watches has none.
     #[serde(default, rename = "server", skip_serializing_if = "Vec::is_empty")]
     pub servers: Vec<CardServer>,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,12 +124,23 @@ impl Card {
             Ok(CardServer { key: make_key(&folder.server_key_file(&name, place))?, address })
         });
         let servers = servers.collect::<Result<_, _>>()?;
-        let card = Self { name, key, link_mbit_s: None, connects_from: Vec::new(), servers };
+        let card =
+            Self { name, key, link_mbit_s: None, connects_from: Vec::new(), standbys: 0, servers };
         folder.mark_enrolled(&card).map(|()| card)
     }
 
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        TomlFile::read(path)?.parse()
+        let file = TomlFile::read(path)?;
+        let card: Self = file.parse()?;
+        if card.standbys > 0 && card.standbys >= card.servers.len() {
+            return Err(file.error_at("standbys", "must be fewer than the card's servers"));
+        }
+        Ok(card)
+    }
+
+    /// Those of its servers that are given seats from the start.
+    pub fn working_servers(&self) -> usize {
+        self.servers.len().saturating_sub(self.standbys)
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
@@ -197,9 +215,12 @@ pub fn members(cards: &[Card], quotas: Quotas) -> (Vec<Agency>, Vec<Server>) {
     let agencies =
         cards.iter().map(|card| Agency { name: card.name.to_string(), key: card.key, quotas });
     let most = cards.iter().map(|card| card.servers.len()).max().unwrap_or(0);
-    let servers = (0..most).flat_map(|place| {
+    // The standbys come last, so that the others' ids are those that the regions are placed on.
+    let turns = [0, 1].into_iter().flat_map(|sort| (0..most).map(move |place| (sort, place)));
+    let servers = turns.flat_map(|(sort, place)| {
         cards.iter().zip(0..=u16::MAX).filter_map(move |(card, agency)| {
-            let CardServer { key, address } = card.servers.get(place)?.clone();
+            let sorts = <[_; 2]>::from(card.servers.split_at(card.working_servers()));
+            let CardServer { key, address } = sorts[sort].get(place)?.clone();
             Some(Server { agency: AgencyId(agency), key, address: address.into() })
         })
     });

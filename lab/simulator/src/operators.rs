@@ -6,6 +6,7 @@
 
 mod consortium;
 mod forgeries;
+mod standbys;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +17,7 @@ use std::{
 use baton_audit::Entry;
 use baton_protocol::*;
 pub use consortium::CONSORTIUM_SEEDS;
+pub use standbys::FIRST_STANDBY_SEED;
 
 use crate::{
     chains::Chains,
@@ -50,6 +52,8 @@ pub struct Operators {
     /// The regions whose last change is not over, each with the time since which it has seemed to be.
     changing: BTreeMap<RegionId, Moment>,
     next_draft: Moment,
+    /// A server that has been destroyed, and the standby that has been listed for it.
+    awaited_takeover: Option<(ServerId, ServerId)>,
     /// How many they have sent.
     commands: u64,
 }
@@ -66,6 +70,7 @@ impl Operators {
             council_freed: None,
             changing: BTreeMap::new(),
             next_draft,
+            awaited_takeover: None,
             commands: 0,
         }
     }
@@ -81,12 +86,16 @@ impl Operators {
         let (theirs, world) = (servers[host].world.clone(), &self.stage.world);
         for enacted in theirs.amendments_after(world.edition().id()) {
             let chains_before = count_chains(world);
-            let drafted = self.drafted.take().map(|edition| edition.hash());
+            let amendment = &enacted.bill.amendment;
+            let is_expected = match amendment.takeover() {
+                Some(it) => self.awaited_takeover.take() == Some((it.leaver, it.standby)),
+                None => self.drafted.take().map(|edition| edition.hash()) == Some(amendment.hash()),
+            };
             require!(
-                drafted == Some(enacted.bill.amendment.hash())
-                    && self.verifier.learn(enacted.clone()).is_ok(),
+                is_expected && self.verifier.learn(enacted.clone()).is_ok(),
                 "server {host} has taken an amendment that the operators never made"
             );
+            judge.tally.saw(Seen::Takeovers, amendment.takeover().is_some());
             judge.auditor.feed(Entry::Amendment(enacted.clone()));
             judge.tally.saw(Seen::Amendments, true);
             for clause in &enacted.bill.amendment.clauses {
@@ -140,11 +149,16 @@ impl Operators {
         if self.stage.changes_agencies() && self.dice.percent(50) {
             self.command_under_any_key(now, servers, network, judge);
         }
-        if self.drafted.is_some() || now < self.next_draft {
+        if self.drafted.is_some() || self.awaited_takeover.is_some() || now < self.next_draft {
             return None;
         }
         let (amendment, edition) = self.draft(servers)?;
         self.next_draft = now + self.dice.millis(100..=3_000);
+        if self.stage.has_standbys {
+            let listing = self.leave_to_standby(now, (amendment, &edition), servers, network)?;
+            self.drafted = Some(listing.outcome(&world).expect("it is part of a sound amendment"));
+            return Some(self.sign(listing, judge));
+        }
         // Half of the faulty servers that are replaced are destroyed first.
         for server in servers.iter_mut().filter(|it| !world.edition().is_retired(it.id)) {
             if edition.is_retired(server.id) && server.repute.is_faulty() && self.dice.percent(50) {
@@ -238,7 +252,8 @@ impl Operators {
         servers: &[Server],
         judge: &Judge,
     ) -> [(Result<(), Failure>, Moment); 2] {
-        let enacted = self.check_enacted(now, servers, judge);
+        let enacted =
+            self.check_enacted(now, servers, judge).and_then(|()| self.check_taken_over(servers));
         let newest = self.stage.world.edition().id();
         let (freed, amended) = self.council_freed.unwrap_or((heals, newest));
         [

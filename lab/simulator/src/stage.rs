@@ -31,6 +31,8 @@ pub struct Stage {
     pub hosts: Vec<AgencyId>,
     /// Whether its regions wait only a moment for a newcomer.
     pub is_impatient: bool,
+    /// Whether its operators leave dead servers to standbys.
+    pub has_standbys: bool,
     pub server_keys: Vec<SecretKey>,
     pub agency_keys: Vec<SecretKey>,
     /// By edition, the key that an amendment to it may give to an agency.
@@ -57,7 +59,7 @@ impl Stage {
         (plot, chains): (Plot, Chains),
         has_town: bool,
         is_directed: bool,
-        (spares, changes_agencies): (usize, bool),
+        (spares, changes_agencies, has_standbys): (usize, bool, bool),
         has_reports: bool,
         declared: &[(AgencyId, u64)],
     ) -> Self {
@@ -165,6 +167,12 @@ impl Stage {
         if is_impatient {
             charter.limits.newcomer_ticks = dice.scale(1..=40) as u32;
         }
+        // A server that has no seat from the start would stand by too, unknown to the operators.
+        let seated = BTreeSet::from_iter(charter.regions.iter().flat_map(|it| &it.servers));
+        let has_standbys = has_standbys && seated.len() == charter.servers.len();
+        if has_standbys {
+            charter.limits.standby_s = 5;
+        }
         for index in 0..charter.agencies.len() {
             let quotas = charter.agencies[index].quotas;
             charter.agencies[index].quotas =
@@ -185,6 +193,7 @@ impl Stage {
             world,
             hosts,
             is_impatient,
+            has_standbys,
             server_keys,
             agency_keys,
             later_keys,

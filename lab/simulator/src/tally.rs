@@ -79,6 +79,7 @@ pub(crate) enum Seen {
     CrossingsOnLoan,
     ArrivalsAheadOfTheirAgency,
     GroupsChangedAgain,
+    Takeovers,
     BlocksForgedByRetiredKeys,
     ForksForgedByRetiredKeys,
 }

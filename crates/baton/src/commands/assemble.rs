@@ -37,7 +37,8 @@ impl Assemble {
         cards.sort_by(|a, b| a.name.cmp(&b.name));
         // Only the servers are wanted here: the quotas wait until the map is drawn.
         let (_, servers) = members(&cards, Quotas::LIFTED);
-        let owners = Vec::from_iter(servers.iter().map(|server| server.agency));
+        let working = cards.iter().map(Card::working_servers).sum();
+        let owners = Vec::from_iter(servers.iter().take(working).map(|server| server.agency));
         let draft = self.blueprint.draft(&owners, 0)?.without_people();
         let world = draft.write(&WorldFolder::new(self.out), &cards)?;
         self.output.show(&WorldView::new(&world))?;

@@ -23,6 +23,9 @@ pub struct Enrol {
     /// Where the others reach a server; once for each server that the agency runs
     #[arg(long = "server", value_name = "HOST:PORT")]
     servers: Vec<Address>,
+    /// The same for a standby, which takes the place of one of those if it dies
+    #[arg(long = "standby", value_name = "HOST:PORT", requires = "servers")]
+    standbys: Vec<Address>,
     // With this on every card, `baton firewall` shuts strangers out. It is off because only the agency
     // knows its addresses. Give it whenever servers can be reached from the internet. See
     // journal/strangers-and-liars.md.
@@ -46,9 +49,14 @@ impl Enrol {
         let path = folder.card_file(&self.name);
         // Keys that are made without their card would be of no use, and in the way of another try.
         ensure!(!path.exists(), "{} exists already. To enrol again, move it away", path.display());
-        let card = Card::enrol(&folder, self.name, self.servers)?;
-        let card =
-            Card { link_mbit_s: self.link_mbit_s, connects_from: self.connects_from, ..card };
+        let standbys = self.standbys.len();
+        let card = Card::enrol(&folder, self.name, [self.servers, self.standbys].concat())?;
+        let card = Card {
+            link_mbit_s: self.link_mbit_s,
+            connects_from: self.connects_from,
+            standbys,
+            ..card
+        };
         card.write(&path)?;
         say(format!("{} has the key {}", card.name, card.key))?;
         say(format!("Send {} to the other agencies, and nothing else.", path.display()))?;

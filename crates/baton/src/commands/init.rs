@@ -36,6 +36,9 @@ pub struct Init {
     /// How many servers; the agencies have them in turn [default: one each]
     #[arg(long, value_name = "N")]
     servers: Option<u16>,
+    /// How many standbys besides; the agencies have them in turn
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    standbys: u16,
     /// The port of server 0; the others follow it
     #[arg(long, default_value_t = 7_400, value_parser = value_parser!(u16).range(1..))]
     port: u16,
@@ -62,8 +65,9 @@ impl Init {
     pub fn run(self) -> Result<ExitCode> {
         let agencies = self.agencies.unwrap_or(self.blueprint.group_size());
         let servers = self.servers.unwrap_or(agencies);
-        let room = self.port.checked_add(servers.saturating_sub(1)).is_some();
-        ensure!(room, "there are not {servers} ports from {} on", self.port);
+        let all = servers.saturating_add(self.standbys);
+        let room = self.port.checked_add(all.saturating_sub(1)).is_some();
+        ensure!(room, "there are not {all} ports from {} on", self.port);
         let owners = Vec::from_iter((0..servers).map(|server| AgencyId(server % agencies)));
         let draft = self.blueprint.draft(&owners, self.population)?;
 
@@ -71,9 +75,12 @@ impl Init {
         let staged = staging.folder();
         let enrol = |agency: u16| {
             let name = format!("agency-{agency}").parse().expect("a plain name");
-            let own = (agency..servers).step_by(agencies.into());
+            let standbys = (servers.saturating_add(agency)..all).step_by(agencies.into());
+            let own = (agency..servers).step_by(agencies.into()).chain(standbys.clone());
             let addresses = own.map(|server| format!("127.0.0.1:{}", self.port + server));
-            Card::enrol(&staged, name, addresses.map(|text| text.parse().expect("host:port")))
+            let card =
+                Card::enrol(&staged, name, addresses.map(|text| text.parse().expect("host:port")));
+            card.map(|card| Card { standbys: standbys.len(), ..card })
         };
         let cards = (0..agencies).map(enrol).collect::<Result<Vec<_>, _>>()?;
         let mut world = Arc::new(draft.write(&staged, &cards)?);

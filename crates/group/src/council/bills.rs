@@ -5,9 +5,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_protocol::{Act, Amendment, Bill, Hashed, Party, ProofError};
+use baton_protocol::{Act, Amendment, Bill, Hashed, Party, ProofError, is_witnessed};
 
 use super::Chamber;
+use crate::tuning::council::ABSENCE_LASTS_US;
 
 #[derive(Default)]
 pub(super) struct Bills {
@@ -62,11 +63,12 @@ impl Bills {
         self.checked.values().chain(self.first.iter().map(|(first, _)| first)).any(|it| it == act)
     }
 
-    /// Drops them all once their number is taken, and adds any that is the council's own.
+    /// Drops them all once the first can no longer be enacted, and adds any that is the council's own.
     pub fn review(&mut self, chamber: &Chamber) {
         if self.first.as_ref().is_some_and(|(act, _)| !is_next(chamber, &act.amendment)) {
             *self = Self::default();
         }
+        self.checked.retain(|_, act| !has_lapsed(chamber, &act.amendment));
         let own = Amendment::upgrading(chamber.world, chamber.world.edition());
         if let Some(own) = own.filter(|it| chamber.entry.may_enact(it)) {
             let act = Act { amendment: Hashed::new(own), seals: Vec::new(), closings: Vec::new() };
@@ -77,7 +79,21 @@ impl Bills {
 
 /// Whether this council may enact it, or the one that is about to sit.
 fn is_next(chamber: &Chamber, amendment: &Amendment) -> bool {
-    chamber.entry.may_enact(amendment) || amendment.amends == chamber.world.edition().id()
+    (chamber.entry.may_enact(amendment) || amendment.amends == chamber.world.edition().id())
+        && !has_lapsed(chamber, amendment)
+}
+
+/// A takeover needs fresh witnesses, or a thief could save up their word until the server is back.
+fn has_lapsed(chamber: &Chamber, amendment: &Amendment) -> bool {
+    let Some((takeover, edition)) =
+        amendment.takeover().zip(chamber.world.edition_named(amendment.amends))
+    else {
+        return false;
+    };
+    !is_witnessed(chamber.world, edition, takeover.leaver, |witness| {
+        let said = takeover.absences.get(&witness);
+        said.is_some_and(|it| it.unix_us.abs_diff(chamber.unix_us) <= ABSENCE_LASTS_US)
+    })
 }
 
 /// A sender that repeats a bill begins again at its first region.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use baton_protocol::{
-    Agenda, Bill, Certificate, CertifiedEntry, ClockEntry, EditionId, Frontier, Hash, Hashed,
-    Height, Seal, Seat, Sightings, SignedMotion, SignedVote, Tick, Vote,
+    Absence, Agenda, Bill, Certificate, CertifiedEntry, ClockEntry, Commit, EditionId, Frontier,
+    Hash, Hashed, Height, Seal, Seat, ServerId, Sightings, SignedMotion, SignedVote, Tick, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -50,6 +50,17 @@ pub enum CouncilMessage {
     /// Answers a `Rejoin`, if the sender has kept its own votes.
     Remembers,
     Unlock(Unlock),
+    /// For a standby, from a mate of one of its agency's servers.
+    Absent(AbsenceReport),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AbsenceReport {
+    pub edition: EditionId,
+    pub absent: ServerId,
+    pub absence: Absence,
+    /// Some of those that the takeover's bill needs.
+    pub closings: Vec<Arc<Commit>>,
 }
 
 /// An entry that a quorum has prevoted.

@@ -26,7 +26,7 @@ use baton_protocol::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
-pub use message::{ClockNews, CouncilMessage, Polka, UNLOCKED, Unlock};
+pub use message::{AbsenceReport, ClockNews, CouncilMessage, Polka, UNLOCKED, Unlock};
 use sitting::Sitting;
 
 use crate::{
@@ -235,7 +235,10 @@ impl Councillor {
         message: CouncilMessage,
     ) -> Result<(), ProofError> {
         // It may know of an amendment or an entry that we do not.
-        if !Self::colleagues(chamber.world, chamber.entry, self.me).contains(&from) {
+        let is_takeover =
+            matches!(message, CouncilMessage::Bill(_)) && chamber.world.edition().is_standby(from);
+        if !is_takeover && !Self::colleagues(chamber.world, chamber.entry, self.me).contains(&from)
+        {
             return Ok(());
         }
         self.follow(chamber);
@@ -254,6 +257,7 @@ impl Councillor {
                 CouncilMessage::Vote(..) | CouncilMessage::Polka(_) | CouncilMessage::Unlock(_),
                 _,
             ) => {}
+            (CouncilMessage::Absent(_), _) => {}
             (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),
             (CouncilMessage::Bill(part), _) => self.on_bill(chamber, Party::Server(from), part)?,
             (CouncilMessage::Rejoin(nonce), _) => {

@@ -49,6 +49,10 @@ pub enum AmendmentError {
     TooManySeats(RegionId),
     #[error("nothing proves that the last change of region {0}'s members is over")]
     Unfinished(RegionId),
+    #[error("it is not a standby's takeover of a silent server of its own agency")]
+    NoTakeover,
+    #[error("it gives a seat to server {0}, which a standby has replaced since it was drafted")]
+    TakenOver(ServerId),
     #[error("it needs {0}")]
     TooFewSigners(String),
     #[error("its proof does not enact it")]
@@ -94,8 +98,13 @@ impl Amendment {
                 let is_known = region.index() < edition.groups().len();
                 Some([is_known.then(|| edition.steward(*region)), Some(*agency)])
             }
-            Clause::Crews | Clause::Format10 | Clause::Format11 => Some([None, None]),
-            Clause::Admit(_) | Clause::Quotas { .. } | Clause::Expel { .. } => None,
+            Clause::Crews | Clause::Format10 | Clause::Format11 | Clause::SignedFor { .. } => {
+                Some([None, None])
+            }
+            Clause::Admit(_)
+            | Clause::Quotas { .. }
+            | Clause::Expel { .. }
+            | Clause::TakeOver(_) => None,
         });
         let concerned = concerned.collect::<Option<Vec<_>>>()?;
         let concerned = BTreeSet::from_iter(concerned.into_iter().flatten().flatten());
@@ -161,7 +170,7 @@ impl Verifier {
         agency: AgencyId,
         seal: &Seal,
     ) -> Result<(), ProofError> {
-        self.seal(amendment.amends, Party::Agency(agency), amendment.hash(), seal)
+        self.seal(amendment.amends, Party::Agency(agency), amendment.as_signed().hash(), seal)
     }
 
     /// The signatures come first, so that one agency alone cannot make us do the rest.
@@ -169,7 +178,11 @@ impl Verifier {
         &mut self,
         Bill { amendment, seals, .. }: &Bill<C>,
     ) -> Result<(), AmendmentError> {
-        amendment.predecessor(self.world())?;
+        let world = self.world().clone();
+        let edition = amendment.predecessor(&world)?;
+        if let Some(takeover) = amendment.takeover().filter(|_| seals.is_empty()) {
+            return self.takeover(edition, takeover);
+        }
         if !seals.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(ProofError::RepeatedSigner.into());
         }

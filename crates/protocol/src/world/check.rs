@@ -60,6 +60,7 @@ impl Limits {
         require(is_speed, "limits.speed_max", "must be from 1 to 10")?;
         require(self.outage_s >= 5, "limits.outage_s", "must be at least 5")?;
         require(self.lease_s >= LEASE_S_LEAST, "limits.lease_s", "must be at least 5")?;
+        require(self.standby_s >= 5, "limits.standby_s", "must be at least 5")?;
         require(self.mempool_bytes > 0, "limits.mempool_bytes", "must be at least 1")?;
         require(
             self.checkpoint_delay_ticks > 0,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem};
 use baton_group::{Councillor, HEARTBEAT_EVERY};
 use baton_protocol::*;
 
-use super::services::Services;
+use super::{control::Control, services::Services};
 
 pub(super) struct Heartbeats {
     next: Moment,
@@ -62,7 +62,7 @@ impl Heartbeats {
         &mut self,
         now: Now,
         services: &mut Services,
-        entry: &Hashed<ClockEntry>,
+        control: &Control,
         out: &mut dyn Outlet,
     ) {
         self.log_stamps(services);
@@ -71,9 +71,11 @@ impl Heartbeats {
             self.send(now, services, mate);
             services.greet(Link::Server(mate), out);
         }
-        for colleague in Councillor::colleagues(&services.world, entry, services.me) {
-            if !services.peers.is_mate(colleague) {
-                self.send(now, services, colleague);
+        let colleagues =
+            Councillor::colleagues(&services.world, control.clock().entry(), services.me);
+        for other in colleagues.union(control.members.watchers()) {
+            if !services.peers.is_mate(*other) {
+                self.send(now, services, *other);
             }
         }
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use baton_group::{Chamber, Councillor, Envelope, Heartbeat, LoggedVotes, Message, Replica};
+use baton_group::{
+    Chamber, CouncilMessage, Councillor, Envelope, Heartbeat, LoggedVotes, Message, Replica,
+};
 use baton_protocol::*;
 
 use super::{
@@ -160,6 +162,9 @@ impl Router {
             Ok(Some(Message::Clock(news))) => {
                 self.control.on_clock_news(now, &mut self.services, &mut self.crews, from, news)
             }
+            Ok(Some(Message::Council(CouncilMessage::Absent(report)))) => {
+                self.control.on_absence(now, &mut self.services, from, report)
+            }
             Ok(Some(Message::Council(message))) => {
                 self.with_councillor(now, |it, chamber| it.on_message(chamber, from, message))
             }
@@ -230,11 +235,12 @@ impl Router {
         let Self { services, crews, control, .. } = self;
         services.store.collect_jobs()?;
         services.store.age(now.steady);
-        self.heartbeats.send_all(now, services, control.clock().entry(), out);
+        self.heartbeats.send_all(now, services, control, out);
         control.observe_peers(now, services, crews);
         self.past.review(now.steady, services, crews);
         services.store.scrub();
         control.spread_proofs(services);
+        control.watch_for_deaths(now.steady, services, crews);
         self.clients.on_heartbeat(out);
         services.signer.on_heartbeat(&services.store);
         Ok(())

@@ -96,6 +96,8 @@ pub struct Server {
     pub repute: Repute,
     /// It does nothing before this: it is busy, paused, or waiting to be started.
     pub resumes: Moment,
+    /// It never starts again, whatever heals.
+    pub is_destroyed: bool,
     pub disk_full_until: Moment,
     /// How long it stays down when its disk next stops it.
     pub downtime: Duration,
@@ -138,6 +140,7 @@ impl Server {
             role: Role::Honest,
             repute: Repute::default(),
             resumes: Moment(0) + dice.up_to(ms(50)),
+            is_destroyed: false,
             disk_full_until: Moment(0),
             downtime: Duration::ZERO,
             jobs_resume: Moment(0),
@@ -372,7 +375,8 @@ impl Server {
     pub fn stop(&mut self, now: Moment, how: Doom, downtime: Duration, network: &mut Network) {
         tracing::info!(server = %self.id, ?how, ?downtime, "stopping");
         self.tally += &self.paths();
-        (self.process, self.alarm, self.resumes) = (None, Moment(0), now + downtime);
+        let resumes = if self.is_destroyed { Moment::NEVER } else { now + downtime };
+        (self.process, self.alarm, self.resumes) = (None, Moment(0), resumes);
         self.jobs.clear();
         self.syncing = None;
         self.repute.on_stop();

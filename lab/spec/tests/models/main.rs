@@ -15,5 +15,6 @@ mod recorders;
 mod rejoin;
 mod reseat;
 mod search;
+mod takeover;
 mod unlock;
 mod waiting;

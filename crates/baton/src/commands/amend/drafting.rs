@@ -22,7 +22,7 @@ pub enum Drafting {
         #[arg(long = "address", required = true, value_name = "HOST:PORT")]
         addresses: Vec<Address>,
     },
-    /// Add a server of your own, which is in no group until a region is moved to it
+    /// Add a standby of your own, which takes the place of a server of yours that dies
     AddServer {
         agency: String,
         #[arg(value_name = "HOST:PORT")]
@@ -132,7 +132,11 @@ impl Drafting {
             Self::Pardon { servers } => Change::Pardon(servers.clone()),
             Self::Steward { name, regions } => Change::Steward(named(name)?, regions.clone()),
             Self::Admit { card, quotas } => {
-                let Card { name, key, servers, .. } = Card::read(card)?;
+                let Card { name, key, servers, standbys, .. } = Card::read(card)?;
+                ensure!(
+                    standbys == 0,
+                    "the card lists standbys: enrol without them, and use add-server once the agency is admitted"
+                );
                 let server =
                     |CardServer { key, address }| NewServer { key, address: address.into() };
                 let agency = Agency { name: name.into(), key, quotas: quotas.or_defaults() };

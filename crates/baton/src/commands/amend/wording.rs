@@ -32,7 +32,7 @@ impl Wording {
         for Reviewed { step: Draft { amendment, seals, .. }, before, after, lack } in
             review(world, draft)?.iter().rev()
         {
-            let taker = world.edition_named(amendment.number()).map(Edition::hash);
+            let taker = amendment.taker(world);
             let is_enacted = taker == Some(amendment.hash());
             let needs = match taker {
                 None => lack.as_ref().map(ToString::to_string),
@@ -95,7 +95,11 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
     for id in after.server_ids() {
         let Server { key, address, .. } = after.server(id);
         match before.servers().get(id.index()).map(|old| &old.address) {
-            None => lines.push(format!("adds {} at {address}, with the key {key}", name(id))),
+            None => {
+                lines.push(format!("adds {} at {address}, with the key {key}", name(id)));
+                let consent = "lets it take the place of any silent server of its agency, unasked";
+                lines.extend(after.is_standby(id).then(|| consent.into()));
+            }
             Some(old) if old != address => {
                 lines.push(format!("moves {} from {old} to {address}", name(id)))
             }

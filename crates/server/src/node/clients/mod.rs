@@ -138,9 +138,12 @@ impl ClientService {
                 (Response::Status(Box::new(status)), 2 * replicas)
             }
             Request::Drafts => (Response::Drafts(self.drafts.fresh(now)), 0),
-            Request::Petitions => {
-                (Response::Petitions(self.petitions.open(services.world.edition().id())), 0)
-            }
+            Request::Petitions => (
+                Response::Petitions(
+                    self.petitions.open(services.world.edition().takes_drafts_from()),
+                ),
+                0,
+            ),
             _ => return None,
         })
     }

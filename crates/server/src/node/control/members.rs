@@ -8,6 +8,10 @@ use std::{
 use baton_group::{Councillor, Envelope, Message};
 use baton_protocol::*;
 
+use super::{
+    absences::Absences,
+    standby::{self, Standby},
+};
 use crate::{
     clock::Clock,
     node::{crews::Crews, services::Services},
@@ -17,7 +21,7 @@ use crate::{
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::node) enum Change {
     None,
-    /// A roster has been closed, or the council has other seats.
+    /// A roster has been closed, the council has other seats, or a takeover needs other links.
     Rosters,
     Amendment,
 }
@@ -32,11 +36,36 @@ pub(in crate::node) struct Members {
     followed: (EditionId, u64, EditionId),
     /// The edition in which each contact was shown our closings, since its link came up.
     shown: BTreeMap<ServerId, EditionId>,
+    absences: Absences,
+    pub(super) standby: Standby,
+    /// Whether those two want other contacts.
+    needs_links: bool,
+    /// The standbys that hear our heartbeats.
+    watchers: BTreeSet<ServerId>,
 }
 
 impl Members {
     pub fn contacts(&self) -> &BTreeSet<ServerId> {
         &self.contacts
+    }
+
+    pub fn watchers(&self) -> &BTreeSet<ServerId> {
+        &self.watchers
+    }
+
+    pub(super) fn on_heartbeat(&mut self, now: Moment, from: ServerId) {
+        self.absences.hear(from);
+        self.standby.hear(now, from);
+    }
+
+    pub(super) fn watch_for_deaths(
+        &mut self,
+        time: (Moment, i64),
+        services: &mut Services,
+        crews: &Crews,
+    ) {
+        self.needs_links |=
+            self.absences.review(time, services, crews) | self.standby.review(time.0, services);
     }
 
     pub fn alarm(&self) -> Moment {
@@ -57,7 +86,7 @@ impl Members {
         let known = (world.edition().id(), verifier.closings_seen(), clock.entry().next_edition);
         let followed = mem::replace(&mut self.followed, known);
         if followed == known {
-            return Ok(Change::None);
+            return Ok(if self.needs_links { Change::Rosters } else { Change::None });
         }
         store.amendments.save()?;
         if followed.1 != known.1 {
@@ -104,8 +133,12 @@ impl Members {
         if seats.is_empty() {
             // Any group may yet give us a seat. A link takes both ends' wish, so only servers that know of
             // such an amendment will have one with us, and their greeting tells us of it.
-            contacts = &world.edition().seated_servers() | &colleagues;
+            let all = || &world.edition().seated_servers() | &colleagues;
+            contacts = self.standby.contacts(world.edition(), services.me).unwrap_or_else(all);
         }
+        self.watchers = standby::watchers(world, services.me, !colleagues.is_empty());
+        contacts.extend(self.absences.contacts(world.edition()).chain(self.watchers.clone()));
+        self.needs_links = false;
         services.shares.deal(world, &mates, &contacts);
         self.contacts = contacts;
     }

@@ -1,13 +1,15 @@
 //! The control plane, as one server takes part in it: the clock, the council that decides it, the world's
 //! amendments, and the proofs that servers have lied.
 
+mod absences;
 mod convictions;
 mod council;
 pub(super) mod members;
+mod standby;
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use baton_group::{Chamber, ClockNews, Councillor, Envelope, Message, Replica};
+use baton_group::{AbsenceReport, Chamber, ClockNews, Councillor, Envelope, Message, Replica};
 use baton_protocol::*;
 use convictions::ProofGossip;
 use council::Seat;
@@ -82,6 +84,22 @@ impl Control {
 
     pub fn on_heartbeat(&mut self, now: Moment, from: ServerId) {
         self.council.councillor.on_heartbeat(now, from);
+        self.members.on_heartbeat(now, from);
+    }
+
+    /// Call it at each heartbeat.
+    pub fn watch_for_deaths(&mut self, now: Moment, services: &mut Services, crews: &Crews) {
+        self.members.watch_for_deaths((now, self.unix_us(now, crews)), services, crews);
+    }
+
+    pub fn on_absence(
+        &mut self,
+        now: Moment,
+        services: &mut Services,
+        from: ServerId,
+        report: AbsenceReport,
+    ) -> Result<(), ProofError> {
+        self.members.standby.on_report(now, services, from, report)
     }
 
     /// See [`Councillor::hold_to`].

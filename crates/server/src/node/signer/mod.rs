@@ -75,6 +75,11 @@ impl Signer {
         Sightings::signed(world, me, &self.key, unix_us)
     }
 
+    /// For statements that are no votes, and so need no log.
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+
     pub fn fresh_nonce(&mut self) -> Hash {
         self.entropy = Hash(*blake3::hash(&self.entropy.0).as_bytes());
         Hash(blake3::derive_key("baton rejoin nonce, version 1", &self.entropy.0))

@@ -1,0 +1,106 @@
+//! A seated server's part in a takeover: it tells an agency's standbys of a mate that has long been silent.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use baton_group::{AbsenceReport, CouncilMessage, Envelope, Message};
+use baton_protocol::*;
+
+use crate::{
+    node::{crews::Crews, services::Services},
+    tuning::standby::{CLOSINGS_PER_REPORT, REPORT_EVERY, SILENT_AFTER},
+};
+
+#[derive(Default)]
+pub(super) struct Absences {
+    /// For how long our groups have committed since each mate's last heartbeat.
+    missed: BTreeMap<ServerId, Duration>,
+    /// The tick that each region with a silent member had last reached, and when.
+    moved: BTreeMap<RegionId, (Tick, Moment)>,
+    reviewed: Moment,
+    next_report: Moment,
+    /// The mates that we report.
+    absent: BTreeSet<ServerId>,
+}
+
+impl Absences {
+    pub fn hear(&mut self, from: ServerId) {
+        self.missed.remove(&from);
+    }
+
+    /// The standbys that we report to.
+    pub fn contacts<'a>(&'a self, edition: &'a Edition) -> impl Iterator<Item = ServerId> + 'a {
+        self.absent.iter().flat_map(|it| edition.standbys_of(edition.agency_of(*it)))
+    }
+
+    /// Call it at each heartbeat. Returns whether our contacts have changed.
+    pub fn review(
+        &mut self,
+        (now, unix_us): (Moment, i64),
+        services: &mut Services,
+        crews: &Crews,
+    ) -> bool {
+        let world = services.world.clone();
+        // Our own stall is no mate's silence.
+        let passed = (now - std::mem::replace(&mut self.reviewed, now)).min(SILENT_AFTER);
+        let stalled = self.stalled_mates(now, world.edition(), crews);
+        self.missed.retain(|mate, _| services.peers.is_mate(*mate));
+        for mate in services.peers.mates().filter(|it| !stalled.contains(it)) {
+            *self.missed.entry(mate).or_default() += passed;
+        }
+        let is_absent = |(mate, missed): &(&ServerId, &Duration)| {
+            **missed >= world.standby_wait() && !stalled.contains(mate)
+        };
+        let absent = BTreeSet::from_iter(self.missed.iter().filter(is_absent).map(|it| *it.0));
+        if now >= self.next_report && !absent.is_empty() {
+            self.next_report = now + REPORT_EVERY;
+            absent.iter().for_each(|mate| report(services, *mate, unix_us));
+        }
+        std::mem::replace(&mut self.absent, absent) != self.absent
+    }
+
+    /// The members of those of our groups that have not committed lately. In a pause a server may be off on
+    /// purpose, and a group that has halted cannot hand over a seat.
+    fn stalled_mates(
+        &mut self,
+        now: Moment,
+        edition: &Edition,
+        crews: &Crews,
+    ) -> BTreeSet<ServerId> {
+        let mut stalled = BTreeSet::new();
+        for replica in crews.iter().filter_map(|crew| crew.replicas().next()) {
+            let (region, tick) = (replica.region(), replica.tip().map_or(Tick(0), |it| it.tick));
+            let moved = self.moved.entry(region).or_insert((tick, now));
+            if tick > moved.0 {
+                *moved = (tick, now);
+            }
+            if now - moved.1 >= SILENT_AFTER || !replica.standing().votes() {
+                stalled.extend(edition.group(region));
+            }
+        }
+        stalled
+    }
+}
+
+/// A leaver deletes its replicas, so only a mate that has their history speaks for a takeover.
+fn report(services: &mut Services, absent: ServerId, unix_us: i64) {
+    let Services { world, me, store, verifier, signer, sender, .. } = services;
+    let edition = world.edition();
+    let standbys = Vec::from_iter(edition.standbys_of(edition.agency_of(absent)));
+    let shared = edition.hosted_by(absent).filter(|it| edition.seat_of(*it, *me).is_some());
+    let shared = Vec::from_iter(shared);
+    if standbys.is_empty() || shared.iter().any(|it| store.history().lacks_history(*it)) {
+        return;
+    }
+    let absence = Absence::signed(edition, absent, unix_us, signer.key());
+    let closings =
+        Vec::from_iter(shared.iter().filter_map(|it| verifier.closing_commit(*it)).cloned());
+    let none = closings.is_empty().then_some(&closings[..]);
+    for closings in closings.chunks(CLOSINGS_PER_REPORT).chain(none).map(<[_]>::to_vec) {
+        let report = AbsenceReport { edition: edition.id(), absent, absence, closings };
+        let message = Message::Council(CouncilMessage::Absent(report));
+        sender.add(standbys.iter().copied(), Envelope::for_server(message));
+    }
+}

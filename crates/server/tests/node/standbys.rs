@@ -1,0 +1,188 @@
+//! A standby takes over the seats of its agency's dead server, with no operator.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_group::CouncilMessage;
+use baton_server::Machine;
+
+use crate::{cluster::*, crews::*};
+
+const WAIT_MS: u64 = 10_000;
+/// The spare's agency has these two: one on the council, and one abroad.
+const AT_HOME: u16 = 0;
+const DEAD: u16 = 4;
+
+fn with_standby() -> Crews {
+    let mut crews = Crews::with(|charter| charter.limits.standby_s = (WAIT_MS / 1_000) as u32);
+    crews.switch_on(SPARE);
+    crews.run_ms(1_000);
+    crews
+}
+
+fn epoch(crews: &Crews) -> u16 {
+    crews.fixture.world.edition().id().0
+}
+
+#[track_caller]
+fn assert_votes(crews: &Crews, server: u16, region: RegionId) {
+    let replica = crews.replica(server, region);
+    assert_eq!((replica.standing, replica.is_seated), (Standing::Voting, true));
+}
+
+#[test]
+fn a_standby_takes_over_after_its_wait_and_the_group_then_bears_another_fault() {
+    for (dead, region, mate) in [(DEAD, ABROAD, 5), (AT_HOME, HOME, 1)] {
+        let mut crews = with_standby();
+        crews.switch_off(dead);
+        crews.run_ms(WAIT_MS - 500);
+        assert_eq!(epoch(&crews), 0);
+        crews.run_ms(8_000);
+        assert_votes(&crews, SPARE, region);
+        assert!(crews.fixture.world.edition().is_retired(ServerId(dead)));
+        crews.switch_off(mate);
+        crews.run_ms(5_000);
+        crews.assert_level();
+        assert_eq!(crews.entry(2).next_edition, EditionId(1), "the council has followed");
+    }
+}
+
+#[test]
+fn a_second_standby_takes_over_from_the_first() {
+    let mut crews = Crews::with(|charter| charter.limits.standby_s = 10);
+    let key = SecretKey::from_seed([77; 32]);
+    let mut charter = crews.fixture.world.to_charter();
+    charter.servers.push(Server { key: key.public(), ..charter.servers[8].clone() });
+    crews.fixture.world = Arc::new(World::new(charter).unwrap());
+    crews.fixture.server_keys.push(key);
+    let mut crews = Crews::start(crews.fixture, 8);
+    [8, 9].into_iter().for_each(|standby| crews.switch_on(standby));
+    for taken in 1..=2 {
+        crews.switch_off(crews.fixture.world.edition().group(ABROAD)[0].0);
+        crews.run_ms(WAIT_MS + 8_000);
+        assert_eq!(epoch(&crews), taken);
+        assert_votes(&crews, crews.fixture.world.edition().group(ABROAD)[0].0, ABROAD);
+    }
+}
+
+#[test]
+fn an_outage_of_the_agencys_site_uses_up_no_standby_though_one_server_boots_late() {
+    let mut crews = with_standby();
+    [AT_HOME, DEAD].into_iter().for_each(|server| crews.switch_off(server));
+    crews.run_ms(3 * WAIT_MS);
+    crews.switch_on(AT_HOME);
+    crews.run_ms(WAIT_MS - 2_000);
+    crews.switch_on(DEAD);
+    crews.run_ms(2 * WAIT_MS);
+    assert_eq!(epoch(&crews), 0);
+}
+
+#[test]
+fn a_server_that_is_off_during_a_pause_keeps_its_seats() {
+    let mut crews = with_standby();
+    crews.change(ClockChange::Pause);
+    crews.run_ms(1_000);
+    crews.switch_off(DEAD);
+    crews.run_ms(3 * WAIT_MS);
+    crews.submit(&Request::Motion(crews.agreed(ClockChange::Resume(None), 200_000)));
+    crews.run_ms(3_000);
+    crews.switch_on(DEAD);
+    crews.run_ms(2 * WAIT_MS);
+    assert_eq!(epoch(&crews), 0);
+}
+
+#[test]
+fn a_server_that_only_the_standby_and_one_mate_miss_keeps_its_seats() {
+    let mut crews = with_standby();
+    crews.run_linking(3 * WAIT_MS, |from, to| from != DEAD || ![SPARE, 5].contains(&to));
+    assert_eq!(epoch(&crews), 0);
+}
+
+#[test]
+fn a_standby_has_links_only_to_the_council_and_its_own_agency() {
+    let crews = with_standby();
+    assert_eq!(crews.node(SPARE).peers(), [0, 1, 2, 3, DEAD].map(ServerId));
+}
+
+/// What a thief of the standby's key could sign, with the word of these servers from so long ago.
+fn takeover(crews: &Crews, leaver: u16, witnesses: &[u16], age_s: i64) -> Arc<Bill> {
+    let (edition, keys) = (crews.fixture.world.edition(), &crews.fixture.server_keys);
+    let (leaver, said_us) = (ServerId(leaver), crews.unix_us() - age_s * 1_000_000);
+    let word = |it: &u16| {
+        (ServerId(*it), Absence::signed(edition, leaver, said_us, &keys[usize::from(*it)]))
+    };
+    let absences = BTreeMap::from_iter(witnesses.iter().map(word));
+    let takeover =
+        Takeover::signed(edition, (leaver, ServerId(SPARE)), absences, &keys[usize::from(SPARE)]);
+    let amendment = Hashed::new(takeover.amendment(edition));
+    Arc::new(Bill { amendment, seals: Vec::new(), closings: Vec::new() })
+}
+
+#[test]
+fn a_stolen_standby_needs_the_fresh_word_of_f_plus_1_mates_of_its_own_agencys_server() {
+    let is_enacted = |bill: &dyn Fn(&Crews) -> Arc<Bill>| {
+        let mut crews = with_standby();
+        let message = Message::Council(CouncilMessage::Bill(bill(&crews)));
+        (0..4).for_each(|seat| crews.tell(SPARE, seat, HOME, message.clone()));
+        crews.run_ms(3_000);
+        epoch(&crews) > 0
+    };
+    assert!(is_enacted(&|it| takeover(it, DEAD, &[5, 6], 0)));
+    assert!(!is_enacted(&|it| takeover(it, DEAD, &[5], 0)), "one accomplice");
+    assert!(
+        !is_enacted(&|it| takeover(it, DEAD, &[DEAD, 5, 1, 2], 0)),
+        "and others who are no mates"
+    );
+    assert!(!is_enacted(&|it| takeover(it, DEAD, &[5, 6], 60)), "saved-up word");
+    assert!(!is_enacted(&|it| takeover(it, 7, &[5, 6], 0)), "another agency's server");
+    let with = |crews: &Crews, alter: fn(&mut Amendment)| {
+        let mut amendment = Amendment::clone(&takeover(crews, DEAD, &[5, 6], 0).amendment);
+        alter(&mut amendment);
+        Arc::new(Bill {
+            amendment: Hashed::new(amendment),
+            seals: Vec::new(),
+            closings: Vec::new(),
+        })
+    };
+    assert!(
+        !is_enacted(&|it| with(it, |it| it.clauses.push(Clause::Pardon(ServerId(5))))),
+        "a rider"
+    );
+    let forged = |crews: &Crews| {
+        let edition = crews.fixture.world.edition();
+        let own = &crews.fixture.server_keys[usize::from(SPARE)];
+        let word = Absence::signed(edition, ServerId(DEAD), crews.unix_us(), own);
+        let absences = [5, 6].map(|it| (ServerId(it), word)).into();
+        let takeover = Takeover::signed(edition, (ServerId(DEAD), ServerId(SPARE)), absences, own);
+        let amendment = Hashed::new(takeover.amendment(edition));
+        Arc::new(Bill { amendment, seals: Vec::new(), closings: Vec::new() })
+    };
+    assert!(!is_enacted(&forged), "forged word");
+}
+
+#[test]
+fn a_draft_that_was_signed_before_a_takeover_is_enacted_after_it_and_only_once() {
+    let mut crews = with_standby();
+    let world = crews.fixture.world.clone();
+    let sign =
+        |clause| crews.fixture.bill(Amendment::to(world.edition(), vec![clause]), &[1, 2, 3]);
+    let steward = |agency| sign(Clause::Steward { region: HOME, agency: AgencyId(agency) });
+    let [draft, rival] = [2, 3].map(steward);
+    let to_the_dead = sign(Clause::Reseat { region: HOME, seat: Seat(0), server: ServerId(DEAD) });
+    let submit = |crews: &mut Crews, bill: &Bill| {
+        let amendment = Hashed::new(bill.amendment.upon(world.edition()));
+        crews.submit(&Request::Bill(Arc::new(Bill { amendment, ..bill.clone() })));
+        crews.run_ms(3_000);
+        epoch(crews)
+    };
+    crews.switch_off(DEAD);
+    crews.run_ms(WAIT_MS + 8_000);
+    assert_eq!(draft.amendment.taker(&world), None);
+    let refusal = to_the_dead.amendment.upon(world.edition()).outcome(&world).err();
+    assert_eq!(refusal, Some(AmendmentError::TakenOver(ServerId(DEAD))));
+    assert_eq!([&draft, &draft, &rival].map(|it| submit(&mut crews, it)), [2; 3]);
+    assert_eq!(world.edition().steward(HOME), AgencyId(2));
+    assert_eq!(
+        [&draft, &rival].map(|it| it.amendment.taker(&world)),
+        [Some(draft.amendment.hash()); 2]
+    );
+}

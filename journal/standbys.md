@@ -1,0 +1,49 @@
+# Standbys
+
+## The problem
+
+Among 800 servers one is nearly always dead. If a mate then reboots with no second store, it is doubtful beside a seat that cannot vote, and the group halts until an operator runs `trust-disk` ([K40](bugs/K40-a-power-cut-with-a-dead-mate.md)).
+Replacing the dead server took two agencies' operators, so it stayed dead for hours.
+
+## The rule
+
+A server that is listed and has no seat is a standby. It may sign one kind of bill, a *takeover*: all the seats of one server of its own agency pass to it. The rest is the usual [change of seats](amendments.md).
+
+| who | what it does | why |
+| --- | --- | --- |
+| A mate | It counts the time in which its groups commit and it gets no heartbeat. After `standby_s` it signs that each second, for this edition and the present time, if it has the regions' history. | A pause or a halt is not held against a server, and a leaver's replicas are deleted. |
+| The standby | It hears the council and its own agency. It waits as long, and begins again whenever it misses the council or many of its agency. It then links to the mates, and sends the council their word and closings. | A dark site comes back, and some of its servers boot late. Only the agency's own standbys are at stake, so nobody else need check this. |
+| A seat of the council | It keeps the bill while f+1 of each group have spoken within 30 s. | A thief of the standby's key can neither choose a group nor save up words. |
+| Every reader | It checks the signatures, and that the amendment holds nothing else. | Retired keys of a council cannot make one up. |
+
+**Drafts.** An amendment names the edition that it amends, so each takeover would void all that agencies were signing, an expulsion of the standby's agency too.
+Each edition now lists the names that a draft may bear, and a takeover keeps those of the edition before. The submitter puts the draft on the newest edition, with a last clause that says for which one it was signed.
+Any other amendment ends the list, so a draft is enacted once and never after a rival. Clauses name seats and a takeover adds no server, so they mean what they did. One that would seat the retired server is refused.
+
+**Links.** A server with no seat used to dial every seated one, and be turned away every 2 s. It now does so only while it hears no quorum of the council, since it may then have missed its own seating.
+
+P7 said: "Nor can it change the agencies, the servers, the quotas or the clock alone." It now excepts a takeover, which also takes the word of f+1 other agencies' servers.
+
+## Options
+
+None of these was built.
+
+| option | why not |
+| --- | --- |
+| The council chooses the standby, by whom each seat hears | A hostile standby speaks to some seats only, and each of their rounds fails. A signed bill is valid for all alike. |
+| The mates' word goes through the council | A seat is linked to one server of each group, so it takes two more hops. |
+| The standby holds back if servers fell silent together | It cannot tell that after its own restart. |
+| Hold back if more servers are silent than there are standbys | A standby that is listed for three dead servers would do nothing, and say nothing. |
+| Try a draft's signatures against each earlier edition | A false signature would cost one check for every takeover. |
+| The standby catches up before the council enacts | It needs learners that no edition names, in every replica, link and share. The seat that it takes is dead, so an unready standby costs its group nothing. |
+
+## Limits
+
+- A standby that asks and then stalls holds up later changes of its groups for `newcomer_ticks`, once for each standby.
+- An agency with one server cannot tell its site's outage from a death, and an agency with four dead servers is taken for dark.
+- A server that sends heartbeats and does not vote is not replaced.
+- A mate or standby that restarts begins its wait again.
+
+## Checks
+
+[The model](../lab/spec/src/takeover.rs) finds a counter-example for each of seven rules that is left out. `crates/server/tests/node/standbys.rs` plays them on servers in made-up time, and the simulator's seeds from 2.5×10^12 play takeovers in storms.
