@@ -44,6 +44,12 @@ None of these was built.
 - A server that sends heartbeats and does not vote is not replaced.
 - A mate or standby that restarts begins its wait again.
 
+## Not done
+
+`replace` and `admit` still have a change of seats enacted before their newcomer runs, so [M717](bugs/M717-a-bill-ends-the-councils-wait.md), [M1020](bugs/M1020-a-mistyped-replacement-cannot-be-mended.md) and [C621](bugs/C621-no-expulsion-while-a-newcomer-is-awaited.md) stand, with `newcomer_ticks` and early terms.
+A standby avoids them, since it is running when it asks. `replace` could use that: it would list a standby and name it the leaver's successor, whose mates would then speak at once, in a pause too. One that never starts would change nothing.
+That makes two editions of each replacement, and retires a leaked key only once the successor runs. So `baton branch`, `baton amend status` and the lab's drills must count a named leaver as gone.
+
 ## Checks
 
-[The model](../lab/spec/src/takeover.rs) finds a counter-example for each of seven rules that is left out. `crates/server/tests/node/standbys.rs` plays them on servers in made-up time, and the simulator's seeds from 2.5×10^12 play takeovers in storms.
+[The model](../lab/spec/src/takeover.rs) finds a counter-example for each of seven rules that is left out. It is sound in 87,808 states, and in 97,776 with a stolen key. `crates/server/tests/node/standbys.rs` plays them on servers in made-up time, and the simulator's seeds from 2.5×10^12 play takeovers in storms.

@@ -14,6 +14,7 @@ mod lease;
 mod motion;
 mod sightings;
 mod signatures;
+mod standing_order;
 mod state;
 
 pub use self::{
@@ -27,5 +28,6 @@ pub use self::{
     motion::{ClockMotion, SignedMotion},
     sightings::Sightings,
     signatures::Signatures,
+    standing_order::StandingOrder,
     state::ClockState,
 };

@@ -35,6 +35,11 @@ pub struct ClockView {
     pub signers: Vec<String>,
     /// The ticks that fell due at once, because the council decided the last change after its time.
     caught_up_ticks: u32,
+    /// Whether the agencies have ordered that it resume by itself after an outage.
+    auto_resume: bool,
+    /// Whether that will end the present one.
+    #[serde(skip)]
+    will_resume: bool,
     /// No command can change the clock, so none is advised.
     #[serde(skip)]
     lacks_council: bool,
@@ -118,6 +123,8 @@ impl ClockView {
             schedule: schedule.number(),
             signers: signers.map(|agency| agency_name(world, agency)).collect(),
             caught_up_ticks: 0,
+            auto_resume: entry.annex.standing_order.is_some(),
+            will_resume: entry.will_resume(),
             lacks_council: false,
         }
     }
@@ -154,6 +161,13 @@ impl fmt::Display for ClockView {
                 Phase::Interrupted => write!(f, "\nit runs from {from}, and catches up")?,
                 _ => write!(f, "\nit runs from {from}, at {}x", self.speed)?,
             }
+        }
+        match (self.auto_resume, self.will_resume) {
+            (true, true) => write!(f, "\nit will soon resume by itself")?,
+            (true, false) => {
+                write!(f, "\nafter an outage it resumes by itself, unless a pause is planned")?
+            }
+            (false, _) => {}
         }
         self.planned_speeds.iter().try_for_each(|it| write!(f, "\nits speed changes to {it}"))?;
         match (phase, last_tick.zip(stops_at.as_ref())) {

@@ -5,13 +5,14 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ClockEntry;
-use crate::{Convictions, Recorders};
+use crate::{Convictions, Recorders, StandingOrder};
 
 /// The part of an entry that formats 9 and 10 lacked. An empty one takes no bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Annex {
     pub recorders: Recorders,
     pub convictions: Convictions,
+    pub standing_order: Option<StandingOrder>,
 }
 
 /// It stands in place of the count of rejoins, which never comes near it. The annex and that count follow.

@@ -170,6 +170,7 @@ impl ClockEntry {
         if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
             next.decide(world, signed);
         }
+        next.obey_standing_order(world, self);
         if next.lapse(world, next.reached, time_us).is_none() {
             next.renew(world);
         }
@@ -268,6 +269,15 @@ impl ClockEntry {
         ClockMotion { change, at_us, follows_outage, .. }: ClockMotion,
         stop: Option<Tick>,
     ) -> Result<Self, ScheduleError> {
+        if let ClockChange::ResumeAfterOutages(stands) = change {
+            let annex =
+                Annex { standing_order: stands.then(Default::default), ..self.annex.clone() };
+            return Ok(Self {
+                schedule: self.schedule.changed(change, at_us)?,
+                annex,
+                ..self.clone()
+            });
+        }
         if change == ClockChange::CatchUp {
             // The missed ticks would all count as reached, however far beyond the hold.
             if self.held_at(world).is_some_and(|tick| tick <= self.reached) {

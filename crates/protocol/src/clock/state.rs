@@ -45,7 +45,8 @@ impl ClockState {
 
     /// The next motion. After an outage, any change but catching up gives up the missed time.
     pub fn draft(&self, world: &World, change: ClockChange, at_us: i64) -> ClockMotion {
-        let follows_outage = self.interrupted_at.is_some() && change != ClockChange::CatchUp;
+        let follows_outage = self.interrupted_at.is_some()
+            && !matches!(change, ClockChange::CatchUp | ClockChange::ResumeAfterOutages(_));
         ClockMotion {
             number: self.entry(world).motions.saturating_add(1),
             change,
@@ -63,13 +64,16 @@ impl ClockState {
         now_us: i64,
     ) -> Result<ClockEntry, ScheduleError> {
         let entry = self.entry(world);
+        // A standing order may end the outage while a pause goes from agency to agency.
+        let outlasts_outage =
+            motion.change == ClockChange::Pause && entry.annex.standing_order.is_some();
         if motion.number <= entry.motions {
             Err(ScheduleError::Stale)
         } else if !entry.awaits(motion) {
             Err(ScheduleError::Premature)
         } else if motion.at_us < now_us {
             Err(ScheduleError::RewritesPast)
-        } else if motion.follows_outage && self.interrupted_at.is_none() {
+        } else if motion.follows_outage && self.interrupted_at.is_none() && !outlasts_outage {
             Err(ScheduleError::NotInterrupted)
         } else {
             entry.carrying(world, *motion, self.interrupted_at)

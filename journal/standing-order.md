@@ -1,0 +1,31 @@
+# A standing order to resume
+
+## The problem
+
+After an outage of everything that is longer than `outage_s`, the world waits until f+1 agencies sign a resume. At three in the morning that calls out two operators.
+
+## The rule
+
+f+1 agencies can sign that resume in advance, as a motion. The entry keeps the order, and the council's next-entry rule carries it out, so no seat has a choice (`protocol/src/clock/standing_order.rs`).
+It is off until signed, since the exercise may otherwise restart while its people are still in the dark.
+
+| it waits until | why |
+| --- | --- |
+| The council has sat for `outage_s` with no long gap between entries | The regions come back and show how far they had got. |
+| The schedule has no pause after the tick that was reached | A resume cuts off the later spans. A pause for 17:00 that an outage had hidden would be lost, and a step would run for ever. |
+| No catch-up is planned, no recorder holds the world, and no upgrade waits for a resume | Those are the agencies' later word, or a stop that a resume does not end. |
+
+It takes no motion's number, and a pause that was drafted in the outage can still be signed afterwards. It takes effect 6 s after its entry's time, which is more than a lying proposer can misdate one.
+
+## Options
+
+Neither was built.
+
+| option | why not |
+| --- | --- |
+| Resume, and keep the planned pauses | A pause is fixed to a tick, so 17:00 would come late by the whole outage. Only the director can say whether that is wanted. So a world that always has its next pause planned never resumes by itself. |
+| A gateway that resumes, and another that countersigns | It needs two agencies' gateways to survive the outage, and its motion voids any that directors are signing. |
+
+## Checks
+
+`crates/server/tests/node/standing_order.rs` has two outages in a row, four kinds of hidden pause, the withdrawal, and a pause that is signed across the resume. The clock's model and the simulator do not play it.
