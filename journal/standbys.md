@@ -53,3 +53,5 @@ That makes two editions of each replacement, and retires a leaked key only once 
 ## Checks
 
 [The model](../lab/spec/src/takeover.rs) finds a counter-example for each of seven rules that is left out. It is sound in 87,808 states, and in 97,776 with a stolen key. `crates/server/tests/node/standbys.rs` plays them on servers in made-up time, and the simulator's seeds from 2.5×10^12 play takeovers in storms.
+
+On real processes, with a wait of 8 s, a dead server was followed by a mate's reboot, a mate's power cut, or a power cut of another agency's whole site. Each had halted a group until `trust-disk`. Every group now served within 0.4 s of the restart, in one run of each.

@@ -1,6 +1,6 @@
 # R1391. A receipt for one region lifts the hold of the others
 
-**State:** open
+**State:** fixed
 
 **Found by.** Reading the rule of [named recorders](../named-recorders.md#trials-of-the-hold), and then a trial on real processes.
 
@@ -11,7 +11,12 @@ The world then played on to 2,294, so the other group kept two holds. No tick wa
 Each region that is mended by itself can so cost the rest a lease. An agency whose recorders alone are named can do that on purpose, about once for each region, so [R1208](R1208-a-region-that-is-called-halted-fills-its-disks.md) is bounded only in a small world.
 Status warns again as soon as the next header is entered.
 
-**What might fix it.** The entry could keep one tick that counts for every region which is called halted, until each is cleared, but a region that has really halted must not then hold the world.
-Or the entry that gives up a header could renew no lease until the next header has had time to come.
+**Fix.** An entry whose receipt eases the worst region renews no lease for 2 s, if another region is called halted. The council meanwhile makes an entry every half second, so several proposers can bring the next header.
 
-**Tests.** `a_receipt_for_one_region_does_not_lift_the_hold_of_another` is expected to fail.
+**Cost.** A held world goes on 2 s later, if some other region has really halted.
+
+**Left.** A header that cannot reach the council in those 2 s still costs its region a lease.
+
+**Rejected.** One tick that counts for every region which is called halted would let a region that has really halted hold the world.
+
+**Tests.** `a_receipt_for_one_region_does_not_lift_the_hold_of_another` failed without the fix. `a_region_that_has_really_halted_holds_the_world_only_until_its_header_has_had_time_to_come` shows the cost. The trial on real processes was not repeated.

@@ -66,7 +66,6 @@ open at format 10.
 - [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [R1263](R1263-no-heir-for-an-expelled-agency.md): A second branch asks an expelled agency to name its heir
-- [R1391](R1391-each-receipt-lifts-the-hold-of-other-regions.md): A receipt for one region lifts the hold of the others
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
 
 ## Limits
@@ -833,6 +832,7 @@ open at format 10.
 - [R1207](R1207-a-full-list-kept-out-the-votes-to-drop.md): A full list of recorders kept out the votes to drop one
 - [R1208](R1208-a-region-that-is-called-halted-fills-its-disks.md): A running region that its recorders call halted fills its servers' disks
 - [R1390](R1390-a-cut-off-recorder-lost-its-place-unannounced.md): A recorder that was cut off from one region lost its place there, and status did not say so
+- [R1391](R1391-each-receipt-lifts-the-hold-of-other-regions.md): A receipt for one region lifts the hold of the others
 - [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
 - [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client

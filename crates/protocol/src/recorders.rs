@@ -32,6 +32,8 @@ pub const UNNAMED_RECORDERS_MAX: usize = 8;
 const WARNED_AT_ONE_IN: u32 = 4;
 /// A region's header is news to the council once for each of so many parts of the hold.
 const HOLD_PARTS: u64 = 32;
+/// The time that the next worst region's header has to come in, when a receipt has eased the worst.
+const HEADER_AWAITED_US: u64 = 2_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Recorders {
@@ -41,6 +43,8 @@ pub struct Recorders {
     /// R5: the region that is proven to be furthest beyond its recorders, and the tick that it has played.
     /// Only the worst region ends the lease, so one is enough. It takes the same room when there is none.
     unrecorded: (RegionId, Tick),
+    /// When a receipt last made that less bad, or 0 once the next worst header has had time to come.
+    eased_us: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -198,6 +202,28 @@ impl Recorders {
         self.unrecorded = all.max_by_key(|it| (parts(it), it.1)).unwrap_or_default();
     }
 
+    /// R5: only the worst region's header is brought. So when a receipt eases that region, another that is
+    /// called halted may be just as bad, and no lease is renewed until its header has had time to come.
+    pub(crate) fn note_easing(
+        &mut self,
+        world: &World,
+        least_ticks: u32,
+        last: &Self,
+        time_us: i64,
+    ) {
+        let worst = |it: &Self| it.parts_unrecorded(world, least_ticks, it.unrecorded);
+        let halted = || self.named().flat_map(|it| &it.progress).flat_map(|it| it.halted.keys());
+        let is_another_halted = halted().any(|region| *region != last.unrecorded.0);
+        if self.awaits_header() && self.eased_us.abs_diff(time_us) < HEADER_AWAITED_US {
+            return;
+        }
+        self.eased_us = if is_another_halted && worst(self) < worst(last) { time_us } else { 0 };
+    }
+
+    pub fn awaits_header(&self) -> bool {
+        self.eased_us != 0
+    }
+
     /// The tick from which a recorder's hold is counted in this region.
     fn counted_from(&self, it: &ListedRecorder, region: RegionId, reached: Tick) -> Tick {
         let (unrecorded, played) = self.unrecorded;
@@ -213,7 +239,7 @@ impl Recorders {
             self.counted_from(it, region, reached).plus(it.terms.hold_ticks(world).max(least_ticks))
         };
         let best = |region| self.of(region).map(|it| allows(it, region)).max();
-        world.region_ids().filter_map(best).min()
+        world.region_ids().filter_map(best).chain(self.awaits_header().then_some(reached)).min()
     }
 
     /// Whether some region has recorders, and all of them are at risk in it.

@@ -99,7 +99,9 @@ impl Docket {
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
             || self.next_edition(chamber) != entry.next_edition;
         // A liar can ask to rejoin or for an entry for ever, and each entry goes to every server.
-        let is_asked = self.rejoins().next().is_some() || self.awaited_after == Some(entry.rank());
+        let is_asked = self.rejoins().next().is_some()
+            || self.awaited_after == Some(entry.rank())
+            || entry.annex.recorders.awaits_header();
         is_urgent.then_some(BETWEEN_ENTRIES).or(is_asked.then_some(BETWEEN_REJOINS))
     }
 

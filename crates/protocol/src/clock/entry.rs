@@ -167,6 +167,7 @@ impl ClockEntry {
         let played = agenda.frontier.iter().chain(&agenda.unrecorded).map(Frontier::played);
         let lease_ticks = next.lease_ticks(world);
         next.annex.recorders.note_played(world, lease_ticks, played);
+        next.annex.recorders.note_easing(world, lease_ticks, &self.annex.recorders, time_us);
         if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
             next.decide(world, signed);
         }

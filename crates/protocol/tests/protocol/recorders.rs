@@ -309,7 +309,6 @@ fn a_recorder_that_calls_a_region_halted_is_warned_of_if_another_gets_its_ticks(
 }
 
 #[test]
-#[should_panic(expected = "known issue R1391")]
 fn a_receipt_for_one_region_does_not_lift_the_hold_of_another() {
     let mut log = Log::new();
     let id = log.name(0, &[WEST, EAST]).id();
@@ -327,7 +326,23 @@ fn a_receipt_for_one_region_does_not_lift_the_hold_of_another() {
     let held = (0..=HOUR).step_by(1_000).map(|tick| enter(tick, &[WEST, EAST])).last();
     assert_eq!((held, enter(HOUR, &[WEST, EAST])), (Some(HOUR), HOUR));
     let released = [enter(HOUR, &[EAST]), enter(HOUR, &[EAST])];
-    assert_eq!(released, [HOUR; 2], "known issue R1391: the east's servers keep a lease more");
+    assert_eq!(released, [HOUR; 2], "the east's servers keep a lease more");
+}
+
+#[test]
+fn a_region_that_has_really_halted_holds_the_world_only_until_its_header_has_had_time_to_come() {
+    let mut log = Log::new();
+    let id = log.name(0, &[WEST, EAST]).id();
+    let mut enter = |tick, halted: &[RegionId]| {
+        let halted = halted.iter().map(|it| (*it, Tick(0))).collect();
+        let progress = RecorderProgress { tick: Tick(tick), halted };
+        let filings = vec![log.fixture.filed(Filing::Receipt(id, progress), &[0])];
+        log.enter_agenda(tick, Agenda { filings, ..Agenda::default() });
+        log.entry.leased.0
+    };
+    let held = (0..=HOUR).step_by(1_000).map(|tick| enter(tick, &[WEST, EAST])).last();
+    assert_eq!((held, enter(HOUR, &[EAST])), (Some(HOUR), HOUR));
+    assert!(enter(HOUR + 40, &[EAST]) > HOUR + 1_000);
 }
 
 #[test]
