@@ -49,6 +49,8 @@ A cold snapshot of 256 regions and 2.5 million moving entities, one run each, wh
 | before | 35 s | 0.82 | 98, 831 ms |
 | four lanes | 18 s | 0.31 | 67, 364 ms |
 
+The runs had different blocks to replay, so this is only a rough comparison. How much of that tail is the servers', which were sending the old blocks, was not measured then. The benchmark now also times an idle gateway.
+
 ## Left
 
 - The writer is still one thread. Its time goes to keeping books for each entity, so the cure is in those books, and not in threads.

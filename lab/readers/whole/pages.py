@@ -135,7 +135,9 @@ async def look(run: Run, page: Page, trust: ssl.SSLContext) -> Page:
     if page.screen == "world":
         cell_m = 2 ** math.ceil(math.log2((box.east - box.west) / SCREEN_PX * 6))
         cells = f"cell_m={cell_m}" if run.sends_changes else "columns=229&rows=129"
-        polls.append(poll(1, asks(f"/v1/density?{box}&{cells}", shared)))
+        polls.append(
+            poll(1.5 if run.sends_changes else 1, asks(f"/v1/density?{box}&{cells}", shared))
+        )
     elif run.sends_changes:
         polls.append(poll(0.25, changes))
     else:

@@ -45,16 +45,16 @@ def paced(call: Call, per_s: int, seconds: int, start: float) -> Figures:
 
 
 def reports(gateway: Gateway, world: World, per_s: int, seconds: int, start: float) -> Figures:
-    dice, count = np.random.default_rng(), per_s * ROUND_S
+    """Each key keeps to one line, whichever process or gateway reports it."""
+    dice, count = np.random.default_rng(world.entities), per_s * ROUND_S
     keys = np.array([f"car {number}" for number in range(count)], dtype=object)
     origin = dice.uniform(200, world.side_m - 200, (2, count))
     velocity = dice.uniform(-1, 1, (2, count))
     with gateway.python("command") as python:
-        first = python.tick_due()
 
         def report(rows: slice) -> int:
             tick = python.tick_due()
-            x, y = origin[:, rows] + velocity[:, rows] * (tick - first) / TICK_HZ
+            x, y = (origin[:, rows] + velocity[:, rows] * tick / TICK_HZ).clip(1, world.side_m - 1)
             table = {"x_m": x, "y_m": y, "vx_mps": velocity[0, rows], "vy_mps": velocity[1, rows]}
             return len(x) - len(
                 python.report(table, key=keys[rows], tick=tick, check=False).failures

@@ -29,7 +29,8 @@ import { extended, type Trail } from "./trails";
 
 const STATUS_EVERY_MS = 500;
 const VIEW_EVERY_MS = 250;
-const DENSITY_EVERY_MS = 1000;
+/** A grid of a large world takes 60 KB. */
+const DENSITY_EVERY_MS = 1500;
 const VIEW_LIMIT = 40_000;
 /** A cell is 1 m wide, or 2, or 4 and so on, since the gateway keeps its sums by those. */
 const DENSITY_CELL_PX_MIN = 6;
