@@ -49,15 +49,27 @@ Half look at one of six places. Together they make the gateway follow nearly eve
 | before, 2.5 million, still loading | 125 | 3.6 | 3.5, 5.0, 1.7 | 0.35 |
 | tiles, 2.5 million | 125 | 2.0, 2.3 | 0.13, 0.27, 0.29 | 3.9 |
 | tiles, 10 million, with a sample every 10 s | 500 | 7.2 | 0.14, 0.30, 0.29 | 2.5 |
+| tiles, 10 million, as they are | 500 | 5.6 | 0.13, 0.28, 0.42 | 4.0 |
 
-That last run found two faults. Taking samples was a fifth of all the work, so counting and sampling were parted.
+Each row is one run, but for the second. In the last, the gateway held 4.5 GB, no view was stale or refused, and 26 pages were checked against snapshots.
+Single commands took 90 ms at the median and 181 at p99, against 87 and 162 through an idle gateway.
+The worst page took 0.53 Mbit/s, for a density each second. Pages now ask every 1.5 s, which was not measured again. The pages' cameras stand still, and the world has no shapes and no stampede.
+
+The third run found two faults. Taking samples was a fifth of all the work, so counting and sampling were parted.
 And every density waited while the mirror was counted again, once for 6 s, so that now happens in the background.
+
+## The mirror in made-up time
+
+Watches now learn the time through one trait, `WorldClock`, as the mirror gets its blocks through `Source`. So `mirror/tests/simulation.rs` runs feeds and whole watches under seeded stalls, broken streams, slow readers and resumes.
+312 seeds found nothing. It is not yet a state machine: heavy work goes to a second thread, so a seed may not replay exactly, and the limiters of memory are still separate.
+
+Those who let servers send less than a region will need three places. `Census::counts` is the source of density. A filtered watch needs only a `Mirror` over another `Source`. A search by name gets its regions in `Gateway::answer` and `answer_at_a_glance`.
 
 ## Tests that changed
 
 | test | change |
 | --- | --- |
-| `test_map.py`: the truck that is not drawn over a border, the entity that is set aside | They edited bytes of a whole view. They now put the same entity into an answer of the new format. What they look for on the screen is unchanged. |
+| `test_map.py`: the truck that is not drawn over a border, the entity that is set aside | They edited bytes of a whole view. They now put the same entity into an answer of the new format. What they look for on the screen is unchanged. At first that answer claimed tiles which it lacked, and the page rightly threw at the next true one. |
 | `test_map.py`: the right liar | The proof is added to the status in its new wrapping. |
 | `test_map_doubts.py`: a region that is not loaded | The same region is listed as loading, in the new format. |
 | `test_map_cards.py`: an entity of a dead group | It failed once on a busy machine. Its last line looked for a state that lasts only 2.1 s, before and after this change, until the gateway loads the region from its one living server. That server is now killed first. |
