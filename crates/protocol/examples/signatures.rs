@@ -17,6 +17,7 @@ use curve25519_dalek::{
     EdwardsPoint, Scalar,
     constants::ED25519_BASEPOINT_POINT,
     edwards::{CompressedEdwardsY, EdwardsBasepointTable, VartimeEdwardsPrecomputation},
+    scalar::HalfWidthScalar,
     traits::{BasepointTable, VartimePrecomputedMultiscalarMul},
 };
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
@@ -37,6 +38,8 @@ struct Signer {
     plain: VerificationKey,
     precomputed: VartimeEdwardsPrecomputation,
     table: Box<EdwardsBasepointTable>,
+    /// The negated key, and that times 2^128.
+    halves: [EdwardsPoint; 2],
 }
 
 impl Signer {
@@ -50,6 +53,7 @@ impl Signer {
             plain: public.0.try_into().expect("a real key"),
             precomputed: VartimeEdwardsPrecomputation::new([ED25519_BASEPOINT_POINT, negated]),
             table: Box::new(EdwardsBasepointTable::create(&negated)),
+            halves: [negated, negated * Scalar::from(u128::MAX) + negated],
         }
     }
 }
@@ -75,7 +79,7 @@ impl Signed<'_> {
 /// Says whether all the signatures of one poll are good.
 type Method = fn(&[Signed], &mut ChaCha8Rng) -> bool;
 
-const METHODS: [(&str, Method); 4] = [
+const METHODS: [(&str, Method); 5] = [
     ("zebra, one at a time", |poll, _| {
         poll.iter()
             .all(|one| one.signer.plain.verify(&one.signature.0.into(), &one.message).is_ok())
@@ -91,6 +95,15 @@ const METHODS: [(&str, Method); 4] = [
     ("VartimeEdwardsPrecomputation", |poll, _| {
         poll.iter()
             .all(|one| one.holds(|s, k| one.signer.precomputed.vartime_multiscalar_mul([s, k])))
+    }),
+    ("two halves of the key", |poll, _| {
+        poll.iter().all(|one| {
+            one.holds(|s, k| {
+                let half = |it: usize| HalfWidthScalar::from_bytes(k.as_bytes().as_chunks().0[it]);
+                let [low, high] = &one.signer.halves;
+                EdwardsPoint::vartime_triple_scalar_mul_basepoint(&half(0), low, &half(1), high, &s)
+            })
+        })
     }),
     ("EdwardsBasepointTable", |poll, _| {
         poll.iter()

@@ -1,7 +1,7 @@
 //! Ed25519 under the ZIP-215 rules, by which every verifier agrees on every signature.
-//! `ed25519-zebra` makes them, and checks single ones. `batch` checks several at once.
+//! `ed25519-zebra` makes them, and `checking` checks them.
 
-mod batch;
+mod checking;
 
 use std::{fmt, str::FromStr, sync::Arc};
 
@@ -74,19 +74,19 @@ impl fmt::Debug for SecretKey {
 /// A public key, decompressed once.
 #[derive(Clone, Debug)]
 pub(crate) enum CheckingKey {
-    Ed25519(Arc<batch::Key>),
+    Ed25519(Arc<checking::Key>),
     #[cfg(feature = "testing")]
     StandIn(PublicKey),
 }
 
 impl CheckingKey {
     pub(crate) fn new(key: PublicKey) -> Option<Self> {
-        Some(Self::Ed25519(Arc::new(batch::Key::new(key)?)))
+        Some(Self::Ed25519(Arc::new(checking::Key::new(key)?)))
     }
 
     pub(crate) fn accepts(&self, message: &[u8], signature: &Signature) -> bool {
         match self {
-            Self::Ed25519(key) => key.single.verify(&signature.0.into(), message).is_ok(),
+            Self::Ed25519(key) => key.accepts(message, signature),
             #[cfg(feature = "testing")]
             Self::StandIn(key) => stand_in(key, message) == *signature,
         }
@@ -98,7 +98,7 @@ pub(crate) type Claim<'a, M> = (&'a CheckingKey, M, Signature);
 
 /// Whether each key accepts its signature. Under ZIP-215 a batch gives the same answer as single checks.
 pub(crate) fn accept_all(claims: &[Claim<impl AsRef<[u8]>>]) -> bool {
-    let mut batch = batch::Batch::with_capacity(claims.len());
+    let mut batch = checking::Batch::with_capacity(claims.len());
     claims.iter().all(|(key, message, signature)| match key {
         CheckingKey::Ed25519(key) => batch.add(key, message.as_ref(), signature).is_some(),
         #[cfg(feature = "testing")]

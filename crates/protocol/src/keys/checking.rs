@@ -1,28 +1,53 @@
-//! The batch equation of ZIP-215. It is that of `ed25519-zebra`, whose own batch takes only a key's
-//! bytes, and spends a fifth of its time decompressing those again.
+//! The equations of ZIP-215, for one signature and for a batch, on the arithmetic of `curve25519-dalek`.
+//!
+//! `ed25519-zebra` has the same equations, and the tests hold every answer against its own. But a
+//! world's few keys are used all the time, and it keeps nothing of a key that would save work.
+
+use std::sync::OnceLock;
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
     constants::ED25519_BASEPOINT_POINT,
     edwards::CompressedEdwardsY,
+    scalar::HalfWidthScalar,
     traits::{IsIdentity, VartimeMultiscalarMul},
 };
-use ed25519_zebra::VerificationKey;
 use sha2::{Digest, Sha512};
 
 use super::{PublicKey, Signature};
 
 #[derive(Debug)]
 pub(crate) struct Key {
-    pub single: VerificationKey,
+    pub(super) bytes: PublicKey,
     point: EdwardsPoint,
+    /// The point times 2^128, which halves the doublings of a single check.
+    shifted: OnceLock<EdwardsPoint>,
 }
 
 impl Key {
-    pub fn new(PublicKey(bytes): PublicKey) -> Option<Self> {
-        Some(Self {
-            single: bytes.try_into().ok()?,
-            point: CompressedEdwardsY(bytes).decompress()?,
+    pub fn new(bytes: PublicKey) -> Option<Self> {
+        let point = CompressedEdwardsY(bytes.0).decompress()?;
+        Some(Self { bytes, point, shifted: OnceLock::new() })
+    }
+
+    pub fn accepts(&self, message: &[u8], signature: &Signature) -> bool {
+        let Some(Term { r, k, a, s }) = self.term(message, signature) else { return false };
+        let shifted = self.shifted.get_or_init(|| a * Scalar::from(u128::MAX) + a);
+        let [low, high] =
+            [0, 1].map(|half| HalfWidthScalar::from_bytes(k.as_bytes().as_chunks().0[half]));
+        let sum = EdwardsPoint::vartime_triple_scalar_mul_basepoint(&low, a, &high, shifted, &-s);
+        (sum + r).mul_by_cofactor().is_identity()
+    }
+
+    /// Returns `None` if the signature is malformed.
+    fn term(&self, message: &[u8], signature: &Signature) -> Option<Term<'_>> {
+        let (r, s) = (*signature.0.first_chunk()?, *signature.0.last_chunk()?);
+        let k = Sha512::new().chain_update(r).chain_update(self.bytes.0).chain_update(message);
+        Some(Term {
+            r: CompressedEdwardsY(r).decompress()?,
+            k: Scalar::from_hash(k),
+            a: &self.point,
+            s: Scalar::from_canonical_bytes(s).into_option()?,
         })
     }
 }
@@ -44,14 +69,7 @@ impl<'a> Batch<'a> {
 
     /// Returns `None` if the signature is malformed.
     pub fn add(&mut self, key: &'a Key, message: &[u8], signature: &Signature) -> Option<()> {
-        let (r, s) = (*signature.0.first_chunk()?, *signature.0.last_chunk()?);
-        let k = Sha512::new().chain_update(r).chain_update(key.single).chain_update(message);
-        self.0.push(Term {
-            r: CompressedEdwardsY(r).decompress()?,
-            k: Scalar::from_hash(k),
-            a: &key.point,
-            s: Scalar::from_canonical_bytes(s).into_option()?,
-        });
+        self.0.push(key.term(message, signature)?);
         Some(())
     }
 
