@@ -1,11 +1,10 @@
 //! Ed25519 under the ZIP-215 rules, by which every verifier agrees on every signature.
-//! `ed25519-zebra` makes them, and `checking` checks them.
-
-mod checking;
+//! `ed25519-zebra` makes and checks them all.
 
 use std::{fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::hash::hex_text;
 #[cfg(feature = "testing")]
@@ -74,19 +73,19 @@ impl fmt::Debug for SecretKey {
 /// A public key, decompressed once.
 #[derive(Clone, Debug)]
 pub(crate) enum CheckingKey {
-    Ed25519(Arc<checking::Key>),
+    Ed25519(Arc<ed25519_zebra::VerificationKey>),
     #[cfg(feature = "testing")]
     StandIn(PublicKey),
 }
 
 impl CheckingKey {
     pub(crate) fn new(key: PublicKey) -> Option<Self> {
-        Some(Self::Ed25519(Arc::new(checking::Key::new(key)?)))
+        Some(Self::Ed25519(Arc::new(key.0.try_into().ok()?)))
     }
 
     pub(crate) fn accepts(&self, message: &[u8], signature: &Signature) -> bool {
         match self {
-            Self::Ed25519(key) => key.accepts(message, signature),
+            Self::Ed25519(key) => key.verify(&signature.0.into(), message).is_ok(),
             #[cfg(feature = "testing")]
             Self::StandIn(key) => stand_in(key, message) == *signature,
         }
@@ -98,12 +97,26 @@ pub(crate) type Claim<'a, M> = (&'a CheckingKey, M, Signature);
 
 /// Whether each key accepts its signature. Under ZIP-215 a batch gives the same answer as single checks.
 pub(crate) fn accept_all(claims: &[Claim<impl AsRef<[u8]>>]) -> bool {
-    let mut batch = checking::Batch::with_capacity(claims.len());
-    claims.iter().all(|(key, message, signature)| match key {
-        CheckingKey::Ed25519(key) => batch.add(key, message.as_ref(), signature).is_some(),
-        #[cfg(feature = "testing")]
-        CheckingKey::StandIn(_) => key.accepts(message.as_ref(), signature),
-    }) && batch.holds()
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    // The batch weighs each signature by a number that its maker must not foresee. Those numbers
+    // come from a hash of all the claims, so that no randomness is needed.
+    let mut seed = blake3::Hasher::new_derive_key("baton batch of signatures, version 1");
+    for (key, message, signature) in claims {
+        let message = message.as_ref();
+        match key {
+            CheckingKey::Ed25519(key) => {
+                let key = ed25519_zebra::VerificationKeyBytes::from(**key);
+                seed.update(key.as_ref()).update(&signature.0);
+                seed.update(&(message.len() as u64).to_le_bytes()).update(message);
+                batch.queue((key, signature.0.into(), message));
+            }
+            #[cfg(feature = "testing")]
+            CheckingKey::StandIn(_) if key.accepts(message, signature) => {}
+            #[cfg(feature = "testing")]
+            CheckingKey::StandIn(_) => return false,
+        }
+    }
+    batch.verify(ChaCha20Rng::from_seed(seed.finalize().into())).is_ok()
 }
 
 #[cfg(test)]

@@ -13,23 +13,12 @@ fn signature(r: [u8; 32], s: [u8; 32]) -> Signature {
     Signature([r, s].as_flattened().try_into().unwrap())
 }
 
-/// The answer must be the library's, and the same in a batch, beside a good signature.
+/// The answer must be the same in a batch, beside a good signature.
 fn accepts(key: &CheckingKey, message: &[u8], signature: &Signature) -> bool {
     let (alone, other) = (key.accepts(message, signature), SecretKey::from_seed(noise(400)));
     let beside = (&CheckingKey::new(other.public()).unwrap(), message, other.sign(message));
     assert_eq!(accept_all(&[beside, (key, message, *signature)]), alone);
-    let CheckingKey::Ed25519(key) = key else { unreachable!() };
-    let theirs = ed25519_zebra::VerificationKey::try_from(key.bytes.0).unwrap();
-    assert_eq!(theirs.verify(&signature.0.into(), message).is_ok(), alone);
     alone
-}
-
-#[test]
-fn the_library_takes_the_same_bytes_for_a_key() {
-    for bytes in (0..500).map(noise) {
-        let theirs = ed25519_zebra::VerificationKey::try_from(bytes);
-        assert_eq!(CheckingKey::new(PublicKey(bytes)).is_some(), theirs.is_ok());
-    }
 }
 
 #[test]

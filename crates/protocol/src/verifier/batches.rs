@@ -27,9 +27,9 @@ impl Verifier {
             let stamp = seal.stamp(leaf);
             unknown.extend((!self.knows(signer, stamp)).then_some((signer, stamp)));
         }
-        // A batch of two is dearer than two single checks.
-        match unknown.len() {
-            ..=2 => unknown.into_iter().try_for_each(|(signer, stamp)| self.stamp(signer, stamp)),
+        match unknown[..] {
+            [] => Ok(()),
+            [(signer, stamp)] => self.stamp(signer, stamp),
             _ => self.stamps(&unknown),
         }
     }
