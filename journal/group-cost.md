@@ -6,6 +6,14 @@
 against a [roofline](remaining-costs.md#the-distance-to-the-roofline) of 2,450: **still three times as much.** The old program has no run on that machine, because the lab had made its disks in the new format.
 Those runs had the batch of signatures that was later removed. `field-f2` and the whole of `evacuation-x4` were not run. Half of the latter, on 16 cores, had a p99 handoff of 33 ms in one run, so a transfer of about 83.
 
+Old and new were compared in turn on 16 cores of a busy Xeon, with `field` cut to 8 s and the data in memory. All audits passed. The new build had both trials of signatures below, and also the previews for clients,
+which cost about 3% of the CPU and are what shortened the handoff. The transfer is 50 ms more than the handoff.
+
+| | cores | MB/s | p99 handoff, ms |
+| --- | --- | --- | --- |
+| `3ecdd37c` | 5.18, 5.20, 5.30 | 25.8, 26.1, 25.9 | 102, 105, 103 |
+| new | 5.07, 5.18, 5.12 | 27.2, 27.3, 27.4 | 78, 76, 78 |
+
 ## The profile
 
 These are shares of all a server's CPU at `3ecdd37c`, in `field` at half scale, on a busy Xeon. The empty world has a thousandth of the entities and commands, and no watchers.
