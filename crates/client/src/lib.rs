@@ -54,6 +54,7 @@ mod ranges;
 mod reckoning;
 mod report;
 mod reporting;
+mod runs;
 mod scope;
 mod servers;
 mod session;

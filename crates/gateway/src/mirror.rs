@@ -15,6 +15,7 @@ mod index;
 mod listing;
 mod pages;
 mod picture;
+mod reading;
 mod retention;
 mod sample;
 mod sheet;

@@ -31,6 +31,7 @@ pub(crate) enum Seen {
     KeysUsedAgain,
     CheckpointsAudited,
     SnapshotsAudited,
+    RunsRead,
     StreamsTrimmed,
     TornWrites,
     StopsOnDiskError,

@@ -70,7 +70,9 @@ pub(super) fn asks(request: &Request) -> impl Iterator<Item = Ask> + use<> {
             blocks(region, from.unwrap_or_default())
         }
         Request::Await { region, tick } => blocks(region, tick),
-        Request::FindCheckpoint { .. } | Request::Chunk(_) => one(Question::Download),
+        Request::FindCheckpoint { .. } | Request::Chunk(_) | Request::Run { .. } => {
+            one(Question::Download)
+        }
         Request::Locate { .. } => one(Question::Locate),
         Request::Status => one(Question::Status),
         Request::Time { .. } => one(Question::Time),
@@ -124,6 +126,7 @@ pub(super) fn claims(response: &Response, world: &World) -> impl Iterator<Item =
         Response::Unavailable { topic: Topic::Blocks, .. } => one(Question::Subscription, MIB),
         Response::Unavailable { topic: Topic::Checkpoint, .. }
         | Response::Checkpoint { .. }
+        | Response::Run { .. }
         | Response::Chunk(_) => one(Question::Download, 2 * CHUNK_BYTES_MAX),
         Response::Located { .. } => one(Question::Locate, MIB),
         Response::Time { .. } => one(Question::Time, MIB),

@@ -6,6 +6,7 @@ mod blocks;
 mod checkpoints;
 mod previews;
 mod reports;
+mod runs;
 mod sightings;
 mod states;
 

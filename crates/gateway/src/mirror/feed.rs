@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use baton_client::{Error, VerifiedBlock};
 use baton_protocol::{Event, Holding, RegionId, Tick};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::watch,
     task::{AbortHandle, yield_now},
@@ -12,8 +11,9 @@ use tokio::{
 };
 
 use super::{
+    reading::Reading,
     sheet::{Ledger, SharedSheet},
-    source::{Blocks, Source},
+    source::Source,
     view::View,
 };
 use crate::{headroom::Headroom, work::heavy};
@@ -204,7 +204,7 @@ impl Feeder {
             let loaded = Loaded { sheet: sheet.clone(), oldest, newest, population };
             self.state.send_modify(|state| state.loaded = Some(loaded));
             _ = self.demand.wait_for(|demand| newest < demand.goal).await;
-            let Some(block) = blocks.try_next().await? else { return Ok(()) };
+            let Some(block) = blocks.next(Duration::MAX).await? else { return Ok(()) };
             self.check_room(&block)?;
             let reading = self.demand.borrow().reading;
             let mut sheet = sheet.write();
@@ -221,7 +221,7 @@ impl Feeder {
     }
 
     /// The sheet as of the first tick, and the blocks that follow.
-    async fn load(&self, oldest_block: Option<Tick>) -> Result<(SharedSheet, Blocks), Error> {
+    async fn load(&self, oldest_block: Option<Tick>) -> Result<(SharedSheet, Reading), Error> {
         let mut size = 0;
         let (_room, checkpoint) = loop {
             let (room, bytes_max) = self.headroom.reserve_for_checkpoint(size).await;
@@ -237,23 +237,22 @@ impl Feeder {
         };
         let world = self.source.world().clone();
         let mut ledger = heavy(move || Ledger::new(&world, checkpoint)).await;
-        let mut blocks = self.source.blocks(self.region, ledger.tick().next())?.fuse();
+        let mut blocks = Reading::new(self.source.clone(), self.region, ledger.tick().next());
         // Nobody will read the ticks before this one, so they are applied with no index and no pages.
         let (unread, mut last, mut is_silent) = (self.first.minus(MARGIN_TICKS), None, false);
         while ledger.tick() < unread && !is_silent {
-            last = timeout(LOAD_PATIENCE, blocks.try_next()).await.unwrap_or(Ok(None))?;
+            last = blocks.next(LOAD_PATIENCE).await?;
             last.iter().try_for_each(|block| self.check_room(block))?;
             last.iter().try_for_each(|block| ledger.apply_until(block, unread))?;
             is_silent = last.is_none();
             yield_now().await;
         }
-        let mut blocks = stream::iter(last.map(Ok)).chain(blocks).boxed();
         let sheet = heavy(move || SharedSheet::new(ledger)).await;
+        last.iter().try_for_each(|block| sheet.write().apply(block))?;
         while !is_silent
             && *sheet.read().pages.ticks().end() < self.first
-            && let Ok(Some(block)) = timeout(LOAD_PATIENCE, blocks.next()).await
+            && let Some(block) = blocks.next(LOAD_PATIENCE).await?
         {
-            let block = block?;
             self.check_room(&block)?;
             sheet.write().apply(&block)?;
         }

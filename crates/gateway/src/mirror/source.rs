@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_client::{Client, Error, VerifiedBlock, VerifiedCheckpoint};
-use baton_protocol::{RegionId, Tick, World};
+use baton_protocol::{Hash, RegionId, Tick, World};
 use futures_util::{
     StreamExt,
     future::BoxFuture,
@@ -35,6 +35,16 @@ pub trait Source: Send + Sync {
     /// end, the region stays as it is then.
     fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error>;
 
+    /// See [`Session::run`](baton_client::Session::run). It always ends. A source need not have any.
+    fn run(
+        &self,
+        _region: RegionId,
+        _from: Tick,
+        _parent: Option<Hash>,
+    ) -> BoxFuture<'static, Option<Arc<VerifiedBlock>>> {
+        Box::pin(async { None })
+    }
+
     /// Whether the region's blocks lead from one tick that it has to a later one.
     fn is_unbroken(&self, _region: RegionId, _ticks: [Tick; 2]) -> bool {
         true
@@ -54,6 +64,16 @@ impl Source for Client {
         bytes_max: u64,
     ) -> BoxFuture<'static, Result<VerifiedCheckpoint, Error>> {
         self.checkpoint_within(region, (oldest, at_most), bytes_max, CHECKPOINT_TIME).into_future()
+    }
+
+    fn run(
+        &self,
+        region: RegionId,
+        from: Tick,
+        parent: Option<Hash>,
+    ) -> BoxFuture<'static, Option<Arc<VerifiedBlock>>> {
+        let reply = self.run(region, from, parent);
+        Box::pin(async { reply.await.ok()? })
     }
 
     fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error> {

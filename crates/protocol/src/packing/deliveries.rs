@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{
-    Field, Implied, Pack, Packer, Unpacked, Unpacker,
+    Field, Implied, Pack, Packer, Position, Unpacked, Unpacker,
     crews::are_one_vote,
     events::unpack_counted,
     notices::{pack_notices, unpack_notices},
@@ -87,10 +87,23 @@ impl PackedBlock {
     }
 
     fn pack_header_and_events(&self, to: &mut Packer) {
-        to.position_of(self.header());
-        to.out.number(Field::Length, self.events.len());
-        to.out.bytes(&self.events);
-        to.rest_of(self.header(), Implied { changes: Some(self.hash), ..Implied::default() });
+        let implied = Implied { changes: Some(self.hash), ..Implied::default() };
+        to.header_and_events(self.header(), &self.events, implied);
+    }
+}
+
+impl Packer<'_> {
+    /// The events are packed already.
+    pub(super) fn header_and_events(
+        &mut self,
+        header: &Hashed<Header>,
+        events: &[u8],
+        implied: Implied,
+    ) {
+        self.position_of(header);
+        self.out.number(Field::Length, events.len());
+        self.out.bytes(events);
+        self.rest_of(header, implied);
     }
 }
 
@@ -113,7 +126,7 @@ impl Content {
 }
 
 impl Unpacker<'_> {
-    fn header_and_events(&mut self) -> Unpacked<(Hashed<Header>, Bytes)> {
+    pub(super) fn position_and_events(&mut self) -> Unpacked<(Position, Bytes)> {
         let at = self.position()?;
         let length = self.input.number(Field::Length)?;
         let (events, room) = (self.input.bytes(length)?, self.input.allowance());
@@ -121,7 +134,11 @@ impl Unpacker<'_> {
         let exerted = self.input.exert(effort);
         // Events that fail to unpack may have taken any amount of work.
         self.charge(changes.as_ref().map_or(room, Vec::len))?;
-        let changes = Bytes::from(exerted.and(changes)?);
+        Ok((at, exerted.and(changes)?.into()))
+    }
+
+    fn header_and_events(&mut self) -> Unpacked<(Hashed<Header>, Bytes)> {
+        let (at, changes) = self.position_and_events()?;
         let implied = Implied { changes: Some(hash_changes(&changes)), ..Implied::default() };
         Ok((self.header_at(at, implied)?, changes))
     }

@@ -487,7 +487,7 @@ impl Intake<'_> {
             },
         )?;
         let frame = encode(&response);
-        if matches!(response, Response::Chunk(_)) {
+        if matches!(response, Response::Chunk(_) | Response::Run { .. }) {
             self.router.clients.subscribers.send_heavy(link, &frame, self.out);
             self.out.note_download(link);
         } else {

@@ -20,6 +20,7 @@ use super::{
         holdings::{Gap, Holdings, Prospect},
     },
 };
+use crate::tuning::RUN_READS_MAX;
 
 /// A view of the store that can only read.
 #[derive(Clone, Copy)]
@@ -71,6 +72,22 @@ impl<'a> HistoryReader<'a> {
         self.blocks
             .block(self.log, region, height)
             .ok_or_else(|| self.excuse(region, tick, stored.chain.after_block_at(tick)))
+    }
+
+    /// A packed [`Run`] from the block that holds a tick. It stops short of a block that is missing or too long.
+    pub fn run(self, region: RegionId, from: Tick) -> Option<Bytes> {
+        let first = self.holdings(region)?.chain.height_at(from).ok()?;
+        let (mut blocks, mut room, began) = (Vec::new(), RUN_BYTES_MAX, self.reads());
+        for height in (0..RUN_BLOCKS_MAX as u32).map(|n| first.plus(n)) {
+            let may_fit = self.reads() - began < RUN_READS_MAX
+                && self.logged_bytes(region, height).is_some_and(|bytes| bytes <= room);
+            let stored = may_fit.then(|| self.blocks.stored(self.log, region, height)).flatten();
+            let Some(block) = stored.filter(|(_, events)| events.len() <= room) else { break };
+            room -= block.1.len();
+            blocks.push(block);
+        }
+        let (last, _) = self.blocks.logged(self.log, region, blocks.last()?.0.height)?;
+        Some(Run::pack_stored(self.world, &blocks, &last.commit))
     }
 
     /// What a block's commit takes in the log, which is known without reading it.

@@ -109,6 +109,13 @@ impl ClientService {
                 services.store.claim(link.party(), request.region, request.height);
                 (chunk(crews, services.store.history(), request), 0)
             }
+            Request::Run { region, from } => {
+                let run = crews
+                    .serving(region)
+                    .ok()
+                    .and_then(|_| services.store.history().run(region, from));
+                (Response::Run { region, from, packed: run.unwrap_or_default() }, 0)
+            }
             Request::FindCheckpoint { region, at_most } => {
                 (find_checkpoint(crews, services.store.history(), region, at_most), 0)
             }

@@ -284,6 +284,22 @@ impl Blocks {
         Some((CertifiedBlock { commit, changes }, events))
     }
 
+    /// A block's header and its packed events, as they are stored. `None` if either has rotted.
+    pub fn stored(
+        &self,
+        log: &Log,
+        region: RegionId,
+        height: Height,
+    ) -> Option<(Hashed<Header>, Bytes)> {
+        let Extent { place, len, .. } = self.extent_of(region, height)?;
+        self.meter.count(len as usize);
+        let Entry::Commit { body, events, .. } = self.jobs.or_stop(log.read(place, len))?? else {
+            return None;
+        };
+        let (header, _) = self.jobs.or_stop(self.read_body(log, body, place.segment))??;
+        Some((header, self.jobs.or_stop(self.events.read(place.segment, events, &self.meter))??))
+    }
+
     /// Reads a block, and has the backfill fetch it again if it has rotted.
     pub fn logged(&self, log: &Log, region: RegionId, height: Height) -> Option<(Logged, Events)> {
         let logged = self.jobs.or_stop(self.read_logged(log, self.extent_of(region, height)?))?;
