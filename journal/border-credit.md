@@ -56,14 +56,32 @@ Times are p99s in ms. The transfer's p99 was within 50 of the crowd's.
 
 On a shared Xeon, with both changes and one audited run each, `field-stampede` on 12 cores had **514**, with bystanders at 300. It had 6,505 to 13,784 there at `e46d6d56`. `one-border` on 16 cores had 4,597.
 
+In a world of 60 regions and 12 servers on those 16 cores, 120,000 a second for 8 s had 235/**358**, with bystanders at 171, in one audited run under the profiler.
+
 So the collapse at 60,000 a second is gone where the servers have about enough CPU. **The aims at 120,000 and 200,000 are missed by far, and no gain is shown there.** The window was not run in turn with these.
 `starved`, `overrun`, `brownout`, `field-siege` and `relief` were not run at their own sizes.
+
+## Carried against offered
+
+`lab/suite/load_curve.py` plays a crowd of 480,000 at each rate, among 14 servers. The rate that is carried counts until the last handoff. Each figure is one audited run. The rates of a row ran at the same time, each on its own cores of a shared Xeon.
+
+| offered, a second | 20,000 | 40,000 | 80,000 | 160,000 | 240,000 |
+| --- | --- | --- | --- | --- | --- |
+| **groups of four on 3 cores:** carried | 19,029 | 23,107 | 25,694 | 23,005 | 24,683 |
+| bystanders' p99 lag, ms | 509 | 1,172 | 811 | 724 | 1,655 |
+| **groups of seven on 4 cores:** carried | 19,189 | 29,236 | 29,318 | 27,940 | |
+| bystanders' p99 lag, ms | 462 | 1,300 | 2,673 | 4,019 | |
+
+Groups of seven stay within 5% of their peak at over five times what fits. Groups of four are 10.5% below theirs at six times, which the script counts as a failure, and 4% below at nine times. Single runs differ by about that much.
+Bystanders are not protected when a whole crowd comes at once, since holding it [is not free](cheap-crossings.md#holding-is-not-free). The window was not run on this curve.
 
 ## What is left
 
 The recording of that `one-border` run shows where the crowd waits. For its first 40 ticks nobody is held, and yet the destination falls 11 ticks of the crowd behind.
 It takes the crowd in lumps, 2 to 7 ticks apart, and none is over 25,000. That is `BORDER_BYTES_FULL` and one batch more, so a destination whose blocks are five ticks long cannot take 120,000 a second. Half of the early lumps were only 12,000, so batches also reach it late.
 Only then does the credit run out. Why a block there takes 100 to 350 ms, of which executing 24,000 arrivals is about 22 on each server, was not traced.
+
+In the smaller world's profile, a crossing cost each server of its two groups 2 to 3 µs of the main thread. Only 0.7 to 1.0 of that was in `region`. About 0.7 was in the kernel, and 0.2 to 0.5 went on packing.
 
 ## What lost on paper or in a model
 
