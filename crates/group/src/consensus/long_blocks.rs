@@ -35,6 +35,9 @@ impl Consensus {
     pub(super) fn note_voter(&mut self, signed: &SignedVote) {
         if signed.vote.value.is_some() {
             let height = self.voted_at.entry(signed.seat).or_default();
+            if *height > Height(0) && signed.vote.height.since(*height) > 1 {
+                self.returned_at.insert(signed.seat, signed.vote.height);
+            }
             *height = signed.vote.height.max(*height);
         }
     }

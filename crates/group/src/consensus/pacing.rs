@@ -9,6 +9,7 @@ use crate::{
     member::Member,
     pacemaker::{Attendance, Pacemaker, RoundState},
     patch::Patch,
+    tuning::HEIGHTS_RESERVED,
     turn::{Turn, Weight},
 };
 
@@ -128,6 +129,8 @@ impl Consensus {
             let mut own = self.last_vote_set.votes.iter().filter(|it| it.seat == seat);
             if !voters.contains(&me.server_at(seat)) {
                 Attendance::Absent
+            } else if self.returned_at.get(&seat).is_some_and(|it| self.height().since(*it) < HEIGHTS_RESERVED) {
+                Attendance::Returning
             } else if own
                 .any(|it| (it.vote.kind, it.vote.value) == wanted && !it.seal.is_doubtful())
             {

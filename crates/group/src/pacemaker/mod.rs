@@ -34,7 +34,7 @@ use crate::{
     message::Complaint,
     probes::Probes,
     tuning::{RECOVERING, USUAL_TICK},
-    turn::{Timetable, Turn, longest_wait},
+    turn::{Timetable, Turn, Weight, longest_wait},
 };
 
 pub(crate) struct Pacemaker {
@@ -111,7 +111,7 @@ impl Pacemaker {
     }
 
     /// Returns whether another seat leads the next height.
-    pub fn on_commit(&mut self, turn: &mut Turn, ended: EndedHeight, commit: &Commit) -> bool {
+    pub fn on_commit(&mut self, turn: &mut Turn, ended: EndedHeight, commit: &Commit, weight: Weight) -> bool {
         // A leader can bring this about too, but it is charged all the same.
         let lag = turn.now - turn.timetable.due(commit.header.last_tick);
         if !ended.has_checked_a_block && lag > 2 * RECOVERING {
@@ -119,6 +119,7 @@ impl Pacemaker {
         }
         self.wait.begin_height(turn.now);
         self.watch.tenure.attendance = ended.attendance;
+        self.watch.tenure.note_weight(ended.height, weight);
         self.watch.on_commit(turn, ended.height, commit)
     }
 
@@ -171,7 +172,7 @@ impl Pacemaker {
         state.round() == Round(0)
             && state.leaders_outline().is_some_and(|(header, came)| {
                 let arrived = self.wait.last_began().max(came);
-                self.is_heir_unfit(turn, header, arrived, |seat| state.is_rejoining(seat))
+                self.is_heir_unfit(turn, state.leader(), header, arrived, |seat| state.is_rejoining(seat))
             })
     }
 
@@ -219,10 +220,12 @@ impl Pacemaker {
         header: &CrewHeader,
         (arrival, fairness): (Arrival, Fairness),
     ) -> Option<Refusal> {
+        let is_one_block = self.watch.tenure.is_one_block(header.height);
         let accounts = &mut self.watch.tenure.accounts;
         arrival.lateness.into_iter().for_each(|late| accounts.note_lateness(late));
         match fairness {
-            Fairness::Fair => {}
+            Fairness::Lagging | Fairness::Delaying if is_one_block => accounts.forfeit(),
+            Fairness::Fair | Fairness::Lagging => {}
             Fairness::Delaying => accounts.note_lateness(USUAL_TICK),
             Fairness::Censoring | Fairness::Unfair => {
                 accounts.forfeit();
@@ -235,7 +238,7 @@ impl Pacemaker {
             Refusal::Unfair
         } else if arrival.is_premature {
             Refusal::Premature
-        } else if self.is_heir_unfit(turn, header, arrival.at, |seat| state.is_rejoining(seat)) {
+        } else if self.is_heir_unfit(turn, state.leader(), header, arrival.at, |seat| state.is_rejoining(seat)) {
             Refusal::UnfitHeir
         } else {
             return None;
@@ -279,8 +282,8 @@ impl Pacemaker {
     }
 
     /// The seat that our block of round 0 names to lead the next height of these regions' chain.
-    pub fn heir(&self, turn: &Turn, regions: &[RegionId]) -> Seat {
-        self.watch.tenure.next_leader(turn, regions)
+    pub fn heir(&self, turn: &Turn, regions: &[RegionId], height: Height) -> Seat {
+        self.watch.tenure.next_leader(turn, regions, height)
     }
 
     /// The same for our block of a later round, which ends with the tick `last`.
@@ -296,12 +299,13 @@ impl Pacemaker {
     pub fn is_heir_unfit(
         &self,
         turn: &Turn,
+        builder: Seat,
         header: &CrewHeader,
         arrived: Moment,
         is_rejoining: impl Fn(Seat) -> bool,
     ) -> bool {
         header.leader.index() < turn.me.world.group_size()
-            && (self.watch.tenure.forbids(turn, header, arrived)
+            && (self.watch.tenure.forbids(turn, builder, header, arrived)
                 || self.watch.passes_over(turn, header.leader, Round(0), is_rejoining))
     }
 

@@ -3,7 +3,9 @@
 //! A server complains when the leader's account is over budget. With f+1 complaints the leader names
 //! another seat in its next block, so no round fails. With 2f+1, blocks that do not are refused.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Range, time::Duration};
+
+static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("BATON_TERMS").unwrap_or("crowd".into()));
 
 use baton_protocol::{Commit, Height, Moment, RegionId, Round, Seat, Tick};
 
@@ -15,8 +17,8 @@ use crate::{
     member::Member,
     message::{Complaint, Message},
     succession::Predecessors,
-    tuning::{CREDITS_OF_BUDGET, FAILED_ROUND_COSTS, FAILURE_COUNTS_FOR},
-    turn::{Turn, longest_wait},
+    tuning::{CREDITS_OF_BUDGET, FAILED_ROUND_COSTS, FAILURE_COUNTS_FOR, CROWD_HEIGHTS, CROWD_RELEASES, USUAL_TICK},
+    turn::{Turn, Weight, longest_wait},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +27,8 @@ pub(crate) enum Attendance {
     /// slow disk seldom does.
     Prompt,
     Tardy,
+    /// It has missed a height so lately that it may have restarted, and would let its round pass.
+    Returning,
     /// It has voted for no block at several heights.
     Absent,
 }
@@ -39,6 +43,12 @@ pub(super) struct Tenure {
     pub attendance: Vec<Attendance>,
     /// The seats whose last term had a failed round.
     failed: BTreeSet<Seat>,
+    /// The heights whose blocks must each name another seat.
+    one_block_terms: Range<Height>,
+    /// The height at which each seat last led.
+    led_at: BTreeMap<Seat, Height>,
+    /// Who named the leader.
+    namer: Option<Seat>,
     pub accounts: Accounts,
     pub complaints: Complaints,
 }
@@ -54,6 +64,9 @@ impl Tenure {
             predecessors: Predecessors::new(me.world.f()),
             attendance: Vec::new(),
             failed: BTreeSet::new(),
+            one_block_terms: Height(0)..Height(0),
+            led_at: BTreeMap::new(),
+            namer: None,
             accounts: Accounts::new(CREDITS_OF_BUDGET * credit),
             complaints: Complaints::new(leader, tip),
         }
@@ -89,8 +102,18 @@ impl Tenure {
     ///
     /// We hand over unasked, to a sound mate, if we are to give up our seat in only some of them. The lead would
     /// go with the seat, to a newcomer that can follow no votes of this chain, and so is late with its first block.
-    pub fn next_leader(&self, turn: &Turn, regions: &[RegionId]) -> Seat {
+    pub fn next_leader(&self, turn: &Turn, regions: &[RegionId], height: Height) -> Seat {
         let (me, newest) = (turn.me, turn.me.world.edition());
+        if self.is_one_block(height) {
+            let predecessors = self.predecessors.of(self.leader, me.seat);
+            let others = (1..me.world.group_size() as u32).map(|it| me.proposer(me.seat, Round(it)));
+            let rank = |seat: &Seat| {
+                let (grave, (attendance, is_distant, cost)) = self.drawbacks(turn, *seat);
+                let led_at = if *seat == self.leader { Some(height) } else { self.led_at.get(seat).copied() };
+                (grave, attendance > Some(Attendance::Tardy), is_distant, cost.as_millis() / USUAL_TICK.as_millis(), attendance, led_at)
+            };
+            return others.filter(|it| predecessors.may_name(*it)).min_by_key(rank).unwrap_or(me.seat);
+        }
         let splits = |seat| {
             let kept = regions.iter().filter_map(|it| newest.seat_of(*it, me.server_at(seat)));
             (1..regions.len()).contains(&kept.count())
@@ -110,7 +133,7 @@ impl Tenure {
 
     /// What speaks against this heir, the gravest first. One that has none of the first three is sound. A liar
     /// can be prompt and near, so that counts for nothing once it has cost far more than we have.
-    fn drawbacks(&self, turn: &Turn, seat: Seat) -> ([bool; 3], impl Ord + use<>) {
+    fn drawbacks(&self, turn: &Turn, seat: Seat) -> ([bool; 3], (Option<Attendance>, bool, Duration)) {
         let server = turn.me.server_at(seat);
         let attendance = self.attendance.get(seat.index()).copied();
         let is_unfit =
@@ -145,12 +168,31 @@ impl Tenure {
     }
 
     /// Whether a block of round 0, which came at `arrived`, names a seat that may not lead next.
-    pub fn forbids(&self, turn: &Turn, header: &CrewHeader, arrived: Moment) -> bool {
+    pub fn forbids(&self, turn: &Turn, builder: Seat, header: &CrewHeader, arrived: Moment) -> bool {
+        if *MODE != "today" && header.leader != builder {
+            return !self.predecessors.of(self.leader, builder).may_name(header.leader);
+        }
+        if self.is_one_block(header.height) {
+            return true;
+        }
         if header.leader != self.leader {
             return !self.predecessors.may_name(header.leader);
         }
         let by = arrived - (turn.timeouts.jitter() + distances::beyond_ours(turn, self.leader));
         self.complaints.count_heeded_at(turn.now, header.height, by) >= turn.me.world.quorum()
+    }
+
+    pub fn is_one_block(&self, height: Height) -> bool {
+        *MODE == "always" || (*MODE == "crowd" && self.one_block_terms.contains(&height))
+    }
+
+    /// The next block may have been built already, so this bears on those after it.
+    pub fn note_weight(&mut self, height: Height, weight: Weight) {
+        if weight.ticks == 1 && weight.arrivals >= CROWD_RELEASES {
+            let (from, terms) = (height.plus(2), &self.one_block_terms);
+            let start = if from <= terms.end { terms.start } else { from };
+            self.one_block_terms = start..from.plus(CROWD_HEIGHTS);
+        }
     }
 
     /// Charges the height that has ended, and returns whether another seat leads the next.
@@ -164,17 +206,28 @@ impl Tenure {
         if certificate.round > Round(0) && !is_kept_over_pause {
             self.accounts.forfeit();
             self.failed.insert(self.leader);
+            if *MODE != "today" {
+                self.namer.into_iter().for_each(|namer| self.accounts.charge_failure(namer));
+            }
             for round in (0..certificate.round.0).take(turn.me.world.group_size()) {
                 self.accounts.charge_failure(turn.me.proposer(self.leader, Round(round)));
             }
         }
         let span = turn.timetable.due(header.last_tick) - turn.timetable.due(header.first_tick);
         self.accounts.charge(self.leader, span);
+        self.led_at.insert(self.leader, height);
+        self.namer = None;
         if header.leader == self.leader {
             return false;
         }
-        turn.outbox.took(Path::LeaderChanged);
         self.is_heir = certificate.round == Round(0);
+        self.namer = Some(self.leader).filter(|_| self.is_heir);
+        if self.is_heir && self.is_one_block(height) {
+            self.failed.remove(&self.leader);
+            self.begin_term(turn, height, header.leader);
+            return false;
+        }
+        turn.outbox.took(Path::LeaderChanged);
         if self.is_heir {
             turn.outbox.took(Path::HandedOver);
             self.failed.remove(&self.leader);

@@ -3,7 +3,7 @@
 //! real processes and the simulator run the same liar.
 //!
 //! Each kind of lie is a `Strategy`. Besides its own, every liar plays `ring`, which backs its
-//! accomplices, unless it is a councillor or aims at locks. With no orders it passes everything through untouched. It overhears only plain
+//! accomplices, unless it is a councillor, or aims at locks or at the succession. With no orders it passes everything through untouched. It overhears only plain
 //! frames, so whoever runs it passes what arrives through an [`Interpreter`].
 
 mod adversary;
@@ -35,6 +35,7 @@ mod smuggle;
 mod splice;
 mod stall;
 mod strategy;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod theft;

@@ -307,11 +307,11 @@ impl Table<'_> {
             value.map_or(Ok(()), |value| self.within(key, value, range))?;
         }
         self.ration(fault)?;
-        let slow = fault.how == Some(Lie::Slow);
+        let slow = matches!(fault.how, Some(Lie::Slow | Lie::Lurk | Lie::Relay));
         self.require(
             fault.delay_ms.is_none() || slow,
             "delay_ms",
-            r#"goes only with how = "slow""#,
+            r#"goes only with how = "slow", "lurk" or "relay""#,
         )?;
         let at_once = fault.at_once.is_none() || fault.how == Some(Lie::Equivocate);
         self.require(at_once, "at_once", r#"goes only with how = "equivocate""#)?;

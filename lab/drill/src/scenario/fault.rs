@@ -105,6 +105,10 @@ pub enum Lie {
     Scatter,
     Divide,
     Confide,
+    Skim,
+    Relay,
+    Trip,
+    Lurk,
 }
 
 impl Lie {
@@ -122,6 +126,11 @@ impl Lie {
     /// Whether it tries to leave its mates with different locks.
     pub fn aims_at_locks(self) -> bool {
         matches!(self, Self::Stall | Self::Divide | Self::Confide)
+    }
+
+    /// Whether it plans for the order in which seats lead.
+    pub fn aims_at_succession(self) -> bool {
+        matches!(self, Self::Skim | Self::Relay | Self::Trip | Self::Lurk)
     }
 
     /// Whether it takes a seat on the council to tell it.
