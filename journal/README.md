@@ -119,6 +119,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [council](council.md): the clock in one ordered log, with a lease and levelling; what it replaced, and the promises that were reworded.
 - [final-pause](final-pause.md): when a client may call a pause final.
 - [accounts](accounts.md): a leader is charged for all lateness and hands over cheaply, what that replaced, and each test that was restated.
+- [terms](terms.md): terms of one block in a crowd and not otherwise, liars that plan for the succession, and a lead that settles under load.
 - [crews](crews.md): one chain for a patch's regions, why nobody joins or leaves it, and what it gained.
 - [direct-sending](direct-sending.md): a neighbour's leader collects the precommits itself, and where the time of a tick goes.
 - [consortium](consortium.md): agencies are admitted and expelled, and change their keys and quotas, by the edition that each region has adopted.

@@ -9,7 +9,7 @@
 //!
 //! Naming an heir lets the lead go back round the circle. `Predecessors` bounds how often liars gain by that.
 
-use std::{cmp::Reverse, collections::VecDeque};
+use std::collections::VecDeque;
 
 use baton_protocol::{RegionId, Round, Seat};
 
@@ -45,18 +45,13 @@ impl Predecessors {
         self.seats.truncate(2 * self.f - 1);
     }
 
-    /// Those of `next`, which is `leader` or its heir.
+    /// As they will be for `next`, which is the present `leader` or its heir.
     pub fn of(&self, leader: Seat, next: Seat) -> Self {
         let mut predecessors = self.clone();
         if next != leader {
             predecessors.on_change(leader, next);
         }
         predecessors
-    }
-
-    /// How lately this seat has led. It is greatest for the last leader, and least for one that is not among these.
-    pub fn recency(&self, seat: Seat) -> Option<Reverse<usize>> {
-        self.seats.iter().position(|it| *it == seat).map(Reverse)
     }
 
     pub fn contains(&self, seat: Seat) -> bool {

@@ -57,7 +57,7 @@ impl Stage {
     pub fn draw(
         dice: &mut Dice,
         (plot, chains): (Plot, Chains),
-        has_town: bool,
+        (has_town, is_crowded): (bool, bool),
         is_directed: bool,
         (spares, changes_agencies, has_standbys): (usize, bool, bool),
         has_reports: bool,
@@ -133,6 +133,9 @@ impl Stage {
             servers: server_keys.iter().zip(0..).map(server).collect(),
             regions,
         };
+        if is_crowded {
+            charter.limits.open_releases = baton_group::CROWDS_IN_A_WINDOW;
+        }
         if has_town || plot == Plot::Stalls {
             charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::DEFAULT);
             let Limits { checkpoint_ticks, checkpoint_delay_ticks, keep_ticks, .. } =

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
     CONSORTIUM_SEEDS, CREW_SEEDS, DEFAULT_SEEDS, FIRST_AMENDED_SEED, FIRST_CLOCK_SEED,
-    FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED, FIRST_STALLED_LINKS_SEED,
-    FIRST_STALLED_SEED, FIRST_STANDBY_SEED, FIRST_TOWN_SEED,
+    FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED,
+    FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, FIRST_STANDBY_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDeclared, AsDemanded, AsDrawn},
     MERGING_SEEDS, Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
@@ -376,6 +376,16 @@ fn liars_that_aim_at_first_locks_neither_fork_nor_halt_a_group() {
     let lies = ["Divide", "Confide"].map(|it| format!("lie.{it}"));
     for name in seen.map(|it| format!("seen.{it}")).into_iter().chain(lies) {
         assert!(counts[&name] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn liars_that_plan_for_terms_of_one_block_neither_fork_nor_halt_a_group() {
+    let kinds = [(0, 60), (FIRST_CLOCK_SEED, 20), (FIRST_AMENDED_SEED, 10), (CREW_SEEDS, 10)];
+    let seeds = kinds.into_iter().flat_map(|(it, count)| (FIRST_CROWDED_SEED + it..).take(count));
+    let counts = BTreeMap::from_iter(pass(seeds).tally.counts());
+    for name in ["lie.Skim", "lie.Relay", "lie.Trip", "lie.Lurk", "path.LeaderClung"] {
+        assert!(counts[name] > 0, "{name} never happened");
     }
 }
 

@@ -89,6 +89,7 @@ export interface RegionStatus {
   tick: number | null;
   lag_ms: number | null;
   leader: Server | null;
+  leader_changes: number;
   entities: number | null;
   held_borders: HeldBorder[];
   throttled: Throttle[];

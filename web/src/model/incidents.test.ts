@@ -12,6 +12,7 @@ function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): S
     tick: 0,
     lag_ms: 0,
     leader: POLICE,
+    leader_changes: 0,
     entities: 5,
     held_borders: [],
   };
@@ -52,13 +53,18 @@ test("a border's two directions are one hold", () => {
 
 test("a death, a new leader and a lie are each told once", () => {
   const evidence = [{ region: 0, offence: "equivocation", culprits: [POLICE], seen_tick: 30 }];
-  const after = status([{ leader: FIRE }, { leader: FIRE }], { unreachable: [POLICE], evidence });
+  const taken = { leader: FIRE, leader_changes: 1 };
+  const after = status([taken, taken], { unreachable: [POLICE], evidence });
   expect(told(status([]), after)).toEqual([
     "server 0 (police) stopped answering",
     "server 1 (fire) took the lead in regions 0, 1",
     "server 0 (police) caught lying: equivocation",
   ]);
   expect(told(after, after)).toEqual([]);
+});
+
+test("a lead that goes round by plan is not told", () => {
+  expect(told(status([]), status([{ leader: FIRE }]))).toEqual([]);
 });
 
 test("a held border is not called open because its region has gone silent", () => {

@@ -76,9 +76,11 @@ function servers(before: Status | null, now: Status): Finding[] {
 }
 
 function leaders(before: Status | null, now: Status): Finding[] {
-  const taken = regionsBy(now, ({ region, leader }) => {
-    const was = before?.regions[region].leader;
-    return leader && was && leader.server !== was.server ? serverName(leader) : null;
+  const taken = regionsBy(now, ({ region, leader, leader_changes }) => {
+    const was = before?.regions[region];
+    // While a crowd crosses, the lead goes round by plan, and that counts as no change.
+    const isLost = was?.leader && was.leader_changes !== leader_changes;
+    return leader && isLost && leader.server !== was.leader?.server ? serverName(leader) : null;
   });
   return taken.map(([leader, which]) => [
     "plain",

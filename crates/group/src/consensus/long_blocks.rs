@@ -13,7 +13,7 @@ use crate::{
     member::{Member, Recipients, Role},
     message::{CrewOutline, Decided, size_of_inputs},
     patch::Patch,
-    tuning::{HEIGHTS_BEHIND, UNASKED_BYTES_MAX},
+    tuning::{HEIGHTS_BEHIND, HEIGHTS_OF_A_RESTART, UNASKED_BYTES_MAX},
     turn::{Turn, longest_wait},
 };
 
@@ -35,7 +35,7 @@ impl Consensus {
     pub(super) fn note_voter(&mut self, signed: &SignedVote) {
         if signed.vote.value.is_some() {
             let height = self.voted_at.entry(signed.seat).or_default();
-            if *height > Height(0) && signed.vote.height.since(*height) > 1 {
+            if *height > Height(0) && signed.vote.height.since(*height) > HEIGHTS_OF_A_RESTART {
                 self.returned_at.insert(signed.seat, signed.vote.height);
             }
             *height = signed.vote.height.max(*height);

@@ -129,7 +129,11 @@ impl Consensus {
             let mut own = self.last_vote_set.votes.iter().filter(|it| it.seat == seat);
             if !voters.contains(&me.server_at(seat)) {
                 Attendance::Absent
-            } else if self.returned_at.get(&seat).is_some_and(|it| self.height().since(*it) < HEIGHTS_RESERVED) {
+            } else if self
+                .returned_at
+                .get(&seat)
+                .is_some_and(|it| self.height().since(*it) < HEIGHTS_RESERVED)
+            {
                 Attendance::Returning
             } else if own
                 .any(|it| (it.vote.kind, it.vote.value) == wanted && !it.seal.is_doubtful())

@@ -8,7 +8,7 @@ use crate::{
     effect::Effect,
     member::Member,
     message::{Decided, Message},
-    pacemaker::Pacemaker,
+    pacemaker::{Lead, Pacemaker},
     patch::Patch,
     replica::{Replica, Witnessed},
     turn::Turn,
@@ -198,7 +198,7 @@ impl State {
         consensus.hold_to_account(turn, patch, pacemaker);
         patch.begin_height(turn);
         let ended = consensus.end_height(turn, commit);
-        if pacemaker.on_commit(turn, ended, commit, patch.weight()) {
+        if pacemaker.on_commit(turn, ended, commit, patch.weight()) == Lead::IsLost {
             patch.replicas.iter_mut().for_each(|replica| replica.begin_term(turn.now));
         }
     }

@@ -2,7 +2,9 @@
 //!
 //! Every height is charged to its leader for how late it was, whatever the cause. Nobody can tell a slow
 //! leader from a slow network, and any excuse for an honest leader would serve a liar too. So there is
-//! none, and a leader that is over budget only has to hand over, which is cheap.
+//! none, and a leader that is over budget only has to hand over, which is cheap. But once
+//! several leaders in a row have been as late, and the mates are loaded too, it is plain that handing over
+//! does not help. A leader then answers only for being far later than they were.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,12 +15,23 @@ use std::{
 use baton_protocol::Seat;
 
 use crate::tuning::{
-    BUDGET_HEIGHTS, FAILED_ROUND_COSTS, LATENESS_MAX, REPAYMENT, USUAL_OF_HEIGHTS, USUAL_TICK,
+    BUDGET_HEIGHTS, DELAYS_EXCUSED, FAILED_ROUND_COSTS, HANDOVERS_IN_VAIN_MAX, HICCUPS_OF_BUDGET,
+    LATENESS_MAX, OMISSION_COSTS, REPAYMENT, TOTALS_FADE, USUAL_OF_HEIGHTS, USUAL_TICK,
+    USUALS_EXCUSED,
 };
 
 pub(super) struct Accounts {
     least_budget: Duration,
-    /// All that each seat has been charged. The cheapest is given the lead, so a seat that has led badly
+    /// The group's queueing delay, which no f liars can raise.
+    delay: Duration,
+    /// The longest that our own server has lately been held up.
+    hiccup: Duration,
+    /// How many terms in a row have been late from start to end.
+    in_vain: u32,
+    /// The seat that named the leader, during the leader's first height. It can make that height late, or
+    /// fail, by keeping its own block from the heir. So it pays half as much as the heir does.
+    namer: Option<Seat>,
+    /// What each seat has lately been charged. The cheapest is given the lead, so a seat that has led badly
     /// does not lead again until another has cost as much.
     totals: BTreeMap<Seat, Duration>,
     /// What the last heights have cost, newest first.
@@ -34,14 +47,32 @@ pub(super) struct Accounts {
 
 impl Accounts {
     pub fn new(least_budget: Duration) -> Self {
-        let (totals, usual, owed, late, has_forfeited) = Default::default();
+        let (delay, hiccup, in_vain, namer, totals, usual, owed, late, has_forfeited) =
+            Default::default();
         let recent = [Duration::ZERO; USUAL_OF_HEIGHTS].into();
-        Self { least_budget, totals, recent, usual, owed, late, has_forfeited }
+        Self {
+            least_budget,
+            delay,
+            hiccup,
+            in_vain,
+            namer,
+            totals,
+            recent,
+            usual,
+            owed,
+            late,
+            has_forfeited,
+        }
     }
 
-    /// If every leader is late, each gets some heights before the next is tried.
+    /// If every leader is late, each gets some heights before the next is tried. And a leader probably has
+    /// the same hiccups as we do.
     fn budget(&self) -> Duration {
-        self.least_budget + BUDGET_HEIGHTS * self.usual
+        self.least_budget + HICCUPS_OF_BUDGET * self.hiccup + BUDGET_HEIGHTS * self.usual
+    }
+
+    pub fn note_load(&mut self, delay: Duration, hiccup: Duration) {
+        (self.delay, self.hiccup) = (delay, hiccup);
     }
 
     /// How late the present height may be before the leader is over budget.
@@ -63,29 +94,55 @@ impl Accounts {
         self.has_forfeited = true;
     }
 
-    /// This seat has let its round fail.
-    pub fn charge_failure(&mut self, seat: Seat) {
-        *self.totals.entry(seat).or_default() += FAILED_ROUND_COSTS;
+    /// The leader's round has failed, and so have those of these seats after it.
+    pub fn charge_failures(&mut self, leader: Seat, others: impl Iterator<Item = Seat>) {
+        self.forfeit();
+        others.chain([leader]).for_each(|seat| self.add(seat, FAILED_ROUND_COSTS));
+        self.charge_namer(FAILED_ROUND_COSTS);
+    }
+
+    /// This seat has left a batch out of the one block of its term.
+    pub fn charge_omission(&mut self, seat: Seat) {
+        self.add(seat, OMISSION_COSTS);
     }
 
     /// Ends a height whose first and last ticks were due so far apart. All of them have been late.
     pub fn charge(&mut self, leader: Seat, span: Duration) {
         let ticks = 1 + (span.min(LATENESS_MAX).as_millis() / USUAL_TICK.as_millis()) as u32;
         let late = mem::take(&mut self.late).min(LATENESS_MAX) * ticks;
-        let cost = if mem::take(&mut self.has_forfeited) { late.max(self.budget()) } else { late };
+        let has_forfeited = mem::take(&mut self.has_forfeited);
+        let cost = if has_forfeited { late.max(self.budget()) } else { late };
         self.recent.pop_back();
         self.recent.push_front(late);
         self.usual = self.usual.min(self.median());
-        *self.totals.entry(leader).or_default() += cost;
+        self.add(leader, cost);
+        self.charge_namer(late);
+        self.namer = None;
+        self.totals.values_mut().for_each(|total| *total -= *total / TOTALS_FADE);
+        let of_load = match self.in_vain < HANDOVERS_IN_VAIN_MAX {
+            true => Duration::ZERO,
+            false => (USUALS_EXCUSED * self.usual).min(DELAYS_EXCUSED * self.delay * ticks),
+        };
         self.owed = match cost {
-            Duration::ZERO => self.owed.saturating_sub(REPAYMENT),
-            _ => self.owed + cost,
-        }
-        .min(self.budget());
+            _ if has_forfeited => self.budget(),
+            Duration::ZERO => self.owed.saturating_sub(REPAYMENT + of_load),
+            _ => (self.owed + cost).saturating_sub(of_load).min(self.budget()),
+        };
     }
 
-    pub fn begin_term(&mut self) {
-        (self.usual, self.owed) = (self.median(), Duration::ZERO);
+    fn charge_namer(&mut self, heirs_cost: Duration) {
+        self.namer.into_iter().for_each(|namer| self.add(namer, heirs_cost / 2));
+    }
+
+    fn add(&mut self, seat: Seat, cost: Duration) {
+        *self.totals.entry(seat).or_default() += cost;
+    }
+
+    /// The new leader has a `namer`, unless a round has failed.
+    pub fn begin_term(&mut self, namer: Option<Seat>) {
+        let was_late = !self.usual.is_zero();
+        self.in_vain = if was_late { HANDOVERS_IN_VAIN_MAX.min(self.in_vain + 1) } else { 0 };
+        (self.namer, self.usual, self.owed) = (namer, self.median(), Duration::ZERO);
     }
 
     pub fn total(&self, seat: Seat) -> Duration {

@@ -4,10 +4,11 @@
 //! seat to name, or with a [`Refusal`]. To prevote for no block is always safe, so nothing here bears on safety.
 //!
 //! `wait` has the deadlines of one height, and `watch` the measures of patience that they are made of.
-//! `tenure` moves the lead, by its `accounts` and `complaints`.
+//! `tenure` moves the lead, by its `accounts` and `complaints`, and after every block while `crowds` cross.
 
 mod accounts;
 mod complaints;
+mod crowds;
 mod own_build;
 mod pauses;
 mod prompts;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use baton_protocol::{Commit, Height, Moment, RegionId, Round, Seat, ServerId, Tick};
 pub(crate) use refusal::Refusal;
 pub(crate) use round::RoundState;
-pub(crate) use tenure::Attendance;
+pub(crate) use tenure::{Attendance, Lead};
 use wait::ProposalWait;
 use watch::LeaderWatch;
 
@@ -110,8 +111,14 @@ impl Pacemaker {
         self.watch.convict(height)
     }
 
-    /// Returns whether another seat leads the next height.
-    pub fn on_commit(&mut self, turn: &mut Turn, ended: EndedHeight, commit: &Commit, weight: Weight) -> bool {
+    /// Takes the height's block by any part's `commit` and the `weight` of all, and returns what becomes of the lead.
+    pub fn on_commit(
+        &mut self,
+        turn: &mut Turn,
+        ended: EndedHeight,
+        commit: &Commit,
+        weight: Weight,
+    ) -> Lead {
         // A leader can bring this about too, but it is charged all the same.
         let lag = turn.now - turn.timetable.due(commit.header.last_tick);
         if !ended.has_checked_a_block && lag > 2 * RECOVERING {
@@ -119,7 +126,7 @@ impl Pacemaker {
         }
         self.wait.begin_height(turn.now);
         self.watch.tenure.attendance = ended.attendance;
-        self.watch.tenure.note_weight(ended.height, weight);
+        self.watch.tenure.crowds.on_commit(turn.me.world.limits(), ended.height, weight);
         self.watch.on_commit(turn, ended.height, commit)
     }
 
@@ -172,7 +179,9 @@ impl Pacemaker {
         state.round() == Round(0)
             && state.leaders_outline().is_some_and(|(header, came)| {
                 let arrived = self.wait.last_began().max(came);
-                self.is_heir_unfit(turn, state.leader(), header, arrived, |seat| state.is_rejoining(seat))
+                self.is_heir_unfit(turn, state.leader(), header, arrived, |seat| {
+                    state.is_rejoining(seat)
+                })
             })
     }
 
@@ -196,9 +205,14 @@ impl Pacemaker {
         let distance = turn.peers.round_trip(turn.me.server_at(state.leader())).unwrap_or_default();
         let latest = self.watch.deadline(turn, 0, expected).max(turn.now);
         let is_excused = may_follow_other || is_cut_off(turn, state);
+        // While terms are one block the chain is punctual, so an heir has its parent in time to keep the timetable.
+        let par = match self.watch.tenure.crowds.ends_term(header.height) {
+            true => turn.timetable.prevote_time(header.first_tick),
+            false => expected,
+        };
         Arrival {
             at,
-            lateness: (!is_excused).then(|| at - (expected + turn.timeouts.jitter())),
+            lateness: (!is_excused).then(|| at - (par + turn.timeouts.jitter())),
             is_premature: !may_follow_other
                 && planned > latest + distance.min(longest_wait(turn.me)),
         }
@@ -220,11 +234,14 @@ impl Pacemaker {
         header: &CrewHeader,
         (arrival, fairness): (Arrival, Fairness),
     ) -> Option<Refusal> {
-        let is_one_block = self.watch.tenure.is_one_block(header.height);
+        let is_last = self.watch.tenure.is_last_block(turn, state.leader(), header.height);
         let accounts = &mut self.watch.tenure.accounts;
         arrival.lateness.into_iter().for_each(|late| accounts.note_lateness(late));
         match fairness {
-            Fairness::Lagging | Fairness::Delaying if is_one_block => accounts.forfeit(),
+            // There will be no second block to prove it by, and the charge only ranks the seats.
+            Fairness::Lagging | Fairness::Delaying if is_last => {
+                accounts.charge_omission(state.leader())
+            }
             Fairness::Fair | Fairness::Lagging => {}
             Fairness::Delaying => accounts.note_lateness(USUAL_TICK),
             Fairness::Censoring | Fairness::Unfair => {
@@ -238,7 +255,9 @@ impl Pacemaker {
             Refusal::Unfair
         } else if arrival.is_premature {
             Refusal::Premature
-        } else if self.is_heir_unfit(turn, state.leader(), header, arrival.at, |seat| state.is_rejoining(seat)) {
+        } else if self.is_heir_unfit(turn, state.leader(), header, arrival.at, |seat| {
+            state.is_rejoining(seat)
+        }) {
             Refusal::UnfitHeir
         } else {
             return None;
@@ -281,7 +300,7 @@ impl Pacemaker {
         self.watch.distances.plan(turn)
     }
 
-    /// The seat that our block of round 0 names to lead the next height of these regions' chain.
+    /// The seat that our block of round 0 at this `height` names to lead the next of these regions' chain.
     pub fn heir(&self, turn: &Turn, regions: &[RegionId], height: Height) -> Seat {
         self.watch.tenure.next_leader(turn, regions, height)
     }
@@ -295,7 +314,7 @@ impl Pacemaker {
         if keeps_lead { state.leader() } else { turn.me.seat }
     }
 
-    /// Whether a block of round 0, which came at `arrived`, names a seat that may not lead next.
+    /// Whether the block of round 0 that came from `builder` at `arrived` names a seat that may not lead next.
     pub fn is_heir_unfit(
         &self,
         turn: &Turn,

@@ -32,6 +32,10 @@ impl Prompts {
         Self { round, least_deadline, last, sent: 1 }
     }
 
+    pub fn are_echoed_by(&self, probes: &Probes, seat: Seat) -> bool {
+        probes.has_echoed(seat, self.last)
+    }
+
     /// Sends the next if it is due. Returns whether the proposer has had them all, and its time.
     pub fn are_ignored(&mut self, turn: &mut Turn, probes: &mut Probes, proposer: Seat) -> bool {
         let Some(answered) = probes.quorum_echoed(turn, self.last) else { return false };
@@ -39,7 +43,7 @@ impl Prompts {
         let held_up = turn.peers.held_up(turn.me.server_at(proposer));
         let least_deadline =
             if held_up < HELD_UP_MAX { self.least_deadline + held_up } else { Moment::NEVER };
-        if !probes.has_echoed(proposer, self.last) {
+        if !self.are_echoed_by(probes, proposer) {
             // A liar would withhold its echo, so that is awaited only for as long as any queue counts.
             return turn.timer.wait_until(least_deadline.max(answered + QUEUEING_MAX));
         }

@@ -1,15 +1,17 @@
 //! Whether the leader should hand over, and to whom. `docs/design/protocol.md` has the argument.
 //!
 //! A server complains when the leader's account is over budget. With f+1 complaints the leader names
-//! another seat in its next block, so no round fails. With 2f+1, blocks that do not are refused.
+//! another seat in its next block, so no round fails. With 2f+1, blocks that do not are refused. While
+//! `Crowds` cross, that goes for every block, and takes no complaint.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::Range, time::Duration};
-
-static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("BATON_TERMS").unwrap_or("crowd".into()));
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_protocol::{Commit, Height, Moment, RegionId, Round, Seat, Tick};
 
-use super::{accounts::Accounts, complaints::Complaints};
+use super::{accounts::Accounts, complaints::Complaints, crowds::Crowds};
 use crate::{
     crew_block::CrewHeader,
     distances,
@@ -17,8 +19,8 @@ use crate::{
     member::Member,
     message::{Complaint, Message},
     succession::Predecessors,
-    tuning::{CREDITS_OF_BUDGET, FAILED_ROUND_COSTS, FAILURE_COUNTS_FOR, CROWD_HEIGHTS, CROWD_RELEASES, USUAL_TICK},
-    turn::{Turn, Weight, longest_wait},
+    tuning::{CREDITS_OF_BUDGET, FAILED_ROUND_COSTS, FAILURE_COUNTS_FOR, USUAL_TICK},
+    turn::{Turn, longest_wait},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,10 +29,19 @@ pub(crate) enum Attendance {
     /// slow disk seldom does.
     Prompt,
     Tardy,
-    /// It has missed a height so lately that it may have restarted, and would let its round pass.
+    /// It has only just come back, so it may have restarted, and would then let its round pass.
     Returning,
     /// It has voted for no block at several heights.
     Absent,
+}
+
+/// What the end of a height does to the lead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lead {
+    Stays,
+    /// It moves by plan, which counts as no change of leader.
+    GoesRound,
+    IsLost,
 }
 
 pub(super) struct Tenure {
@@ -43,12 +54,9 @@ pub(super) struct Tenure {
     pub attendance: Vec<Attendance>,
     /// The seats whose last term had a failed round.
     failed: BTreeSet<Seat>,
-    /// The heights whose blocks must each name another seat.
-    one_block_terms: Range<Height>,
-    /// The height at which each seat last led.
-    led_at: BTreeMap<Seat, Height>,
-    /// Who named the leader.
-    namer: Option<Seat>,
+    /// The height at which each seat last became the leader.
+    led_from: BTreeMap<Seat, Height>,
+    pub crowds: Crowds,
     pub accounts: Accounts,
     pub complaints: Complaints,
 }
@@ -64,9 +72,8 @@ impl Tenure {
             predecessors: Predecessors::new(me.world.f()),
             attendance: Vec::new(),
             failed: BTreeSet::new(),
-            one_block_terms: Height(0)..Height(0),
-            led_at: BTreeMap::new(),
-            namer: None,
+            led_from: [(leader, tip)].into(),
+            crowds: Crowds::default(),
             accounts: Accounts::new(CREDITS_OF_BUDGET * credit),
             complaints: Complaints::new(leader, tip),
         }
@@ -80,6 +87,7 @@ impl Tenure {
             turn.me.rescheduling.retimed.map_or(Moment(0), |at| at + 2 * turn.timeouts.retry());
         let due = turn.timetable.due(tick).max(self.began).max(retimed);
         let par = due + turn.timeouts.usual_lag();
+        self.accounts.note_load(turn.timeouts.delay(), turn.peers.hiccup());
         self.accounts.note_lateness(turn.now - par);
         turn.timer.wake_at(par + self.accounts.left());
     }
@@ -90,6 +98,7 @@ impl Tenure {
         let mates = self.complaints.seats(turn.now).filter(|seat| *seat != turn.me.seat).count();
         if (self.accounts.is_over_budget() || mates > turn.me.world.f())
             && self.complaints.last_by(turn.me.seat) < Some(height)
+            && !self.is_last_block(turn, self.leader, height)
         {
             let complaint = Complaint { leader: self.leader, height };
             self.complaints.lodge(turn.now, turn.me.seat, complaint);
@@ -98,51 +107,68 @@ impl Tenure {
         }
     }
 
-    /// The seat that our block for round 0 names to lead the next height, of the chain of these `regions`.
+    /// The seat that our block for round 0 of this `height` names to lead the next, of the chain of these `regions`.
     ///
     /// We hand over unasked, to a sound mate, if we are to give up our seat in only some of them. The lead would
     /// go with the seat, to a newcomer that can follow no votes of this chain, and so is late with its first block.
     pub fn next_leader(&self, turn: &Turn, regions: &[RegionId], height: Height) -> Seat {
         let (me, newest) = (turn.me, turn.me.world.edition());
-        if self.is_one_block(height) {
-            let predecessors = self.predecessors.of(self.leader, me.seat);
-            let others = (1..me.world.group_size() as u32).map(|it| me.proposer(me.seat, Round(it)));
-            let rank = |seat: &Seat| {
-                let (grave, (attendance, is_distant, cost)) = self.drawbacks(turn, *seat);
-                let led_at = if *seat == self.leader { Some(height) } else { self.led_at.get(seat).copied() };
-                (grave, attendance > Some(Attendance::Tardy), is_distant, cost.as_millis() / USUAL_TICK.as_millis(), attendance, led_at)
-            };
-            return others.filter(|it| predecessors.may_name(*it)).min_by_key(rank).unwrap_or(me.seat);
-        }
         let splits = |seat| {
             let kept = regions.iter().filter_map(|it| newest.seat_of(*it, me.server_at(seat)));
             (1..regions.len()).contains(&kept.count())
         };
-        let is_unasked = self.complaints.seats(turn.now).count() <= me.world.f();
-        if self.leader != me.seat || (is_unasked && !splits(me.seat)) {
+        let leads = self.leader == me.seat;
+        let must_go = self.is_last_block(turn, me.seat, height)
+            || (leads && self.complaints.seats(turn.now).count() > me.world.f());
+        if !(must_go || (leads && splits(me.seat))) {
             return me.seat;
         }
-        let others = (1..me.world.group_size() as u32).map(|it| me.proposer(me.seat, Round(it)));
         let is_sound = |seat| self.drawbacks(turn, seat).0 == [false; 3];
-        let will_do = |seat| {
-            !is_unasked || (is_sound(seat) && !splits(seat) && !self.predecessors.contains(seat))
+        let will_do = |seat: &Seat| {
+            must_go || (is_sound(*seat) && !splits(*seat) && !self.predecessors.contains(*seat))
         };
-        let heirs = others.filter(|seat| self.predecessors.may_name(*seat) && will_do(*seat));
-        heirs.min_by_key(|seat| self.drawbacks(turn, *seat)).unwrap_or(me.seat)
+        let rank = |seat: &Seat| {
+            let (grave, slight) = self.drawbacks(turn, *seat);
+            (grave, splits(*seat), slight)
+        };
+        self.heirs_of(me, me.seat).filter(will_do).min_by_key(rank).unwrap_or(me.seat)
+    }
+
+    /// The seats that `builder` may hand over to. It is the leader, or the leader's heir that builds ahead.
+    fn heirs_of(&self, me: &Member, builder: Seat) -> impl Iterator<Item = Seat> {
+        let predecessors = self.predecessors.of(self.leader, builder);
+        let others =
+            (1..me.world.group_size() as u32).map(move |it| me.proposer(builder, Round(it)));
+        others.filter(move |seat| predecessors.may_name(*seat))
+    }
+
+    /// Whether the block of round 0 at this height must name another seat than its builder, with no complaint.
+    /// It need not if there is none to name.
+    pub fn is_last_block(&self, turn: &Turn, builder: Seat, height: Height) -> bool {
+        let may_lead = |seat| {
+            !turn.peers.is_convicted(turn.me.server_at(seat))
+                && (seat == turn.me.seat || !self.is_away(turn, seat))
+        };
+        self.crowds.ends_term(height) && self.heirs_of(turn.me, builder).any(may_lead)
+    }
+
+    fn is_away(&self, turn: &Turn, mate: Seat) -> bool {
+        !turn.timeouts.is_reachable(turn.me.server_at(mate))
+            || self.attendance.get(mate.index()) == Some(&Attendance::Absent)
     }
 
     /// What speaks against this heir, the gravest first. One that has none of the first three is sound. A liar
-    /// can be prompt and near, so that counts for nothing once it has cost far more than we have.
-    fn drawbacks(&self, turn: &Turn, seat: Seat) -> ([bool; 3], (Option<Attendance>, bool, Duration)) {
+    /// can be prompt and near, so that counts for nothing once it has cost far more than we have. Seats that have
+    /// cost about the same take turns.
+    fn drawbacks(&self, turn: &Turn, seat: Seat) -> ([bool; 3], impl Ord + use<>) {
         let server = turn.me.server_at(seat);
         let attendance = self.attendance.get(seat.index()).copied();
-        let is_unfit =
-            !turn.timeouts.is_reachable(server) || attendance == Some(Attendance::Absent);
         let total = self.accounts.total(seat);
-        let is_dear = total > 2 * self.accounts.total(self.leader) + FAILED_ROUND_COSTS / 2;
+        let is_dear = total > 2 * self.accounts.total(turn.me.seat) + FAILED_ROUND_COSTS / 2;
         let is_distant = distances::is_beyond_nearest(turn, server);
-        let grave = [turn.peers.is_convicted(server), is_unfit, is_dear];
-        (grave, (attendance, is_distant, total + turn.peers.held_up(server)))
+        let grave = [turn.peers.is_convicted(server), self.is_away(turn, seat), is_dear];
+        let cost = (total + turn.peers.held_up(server)).as_millis() / USUAL_TICK.as_millis();
+        (grave, (attendance, is_distant, cost, self.led_from.get(&seat).copied()))
     }
 
     /// How much longer than usual the leader's block is waited for. A distant heir has not sought the lead,
@@ -167,36 +193,26 @@ impl Tenure {
         !self.failed.contains(&self.leader)
     }
 
-    /// Whether a block of round 0, which came at `arrived`, names a seat that may not lead next.
-    pub fn forbids(&self, turn: &Turn, builder: Seat, header: &CrewHeader, arrived: Moment) -> bool {
-        if *MODE != "today" && header.leader != builder {
-            return !self.predecessors.of(self.leader, builder).may_name(header.leader);
-        }
-        if self.is_one_block(header.height) {
-            return true;
-        }
-        if header.leader != self.leader {
-            return !self.predecessors.may_name(header.leader);
+    /// Whether a block of round 0, which came at `arrived`, names a seat that may not lead next. Its `builder` is
+    /// the leader, or the leader's heir that builds ahead.
+    pub fn forbids(
+        &self,
+        turn: &Turn,
+        builder: Seat,
+        header: &CrewHeader,
+        arrived: Moment,
+    ) -> bool {
+        if header.leader != builder {
+            return self.heirs_of(turn.me, builder).all(|heir| heir != header.leader);
         }
         let by = arrived - (turn.timeouts.jitter() + distances::beyond_ours(turn, self.leader));
-        self.complaints.count_heeded_at(turn.now, header.height, by) >= turn.me.world.quorum()
+        let complaints = self.complaints.count_heeded_at(turn.now, header.height, by);
+        self.is_last_block(turn, builder, header.height)
+            || (builder == self.leader && complaints >= turn.me.world.quorum())
     }
 
-    pub fn is_one_block(&self, height: Height) -> bool {
-        *MODE == "always" || (*MODE == "crowd" && self.one_block_terms.contains(&height))
-    }
-
-    /// The next block may have been built already, so this bears on those after it.
-    pub fn note_weight(&mut self, height: Height, weight: Weight) {
-        if weight.ticks == 1 && weight.arrivals >= CROWD_RELEASES {
-            let (from, terms) = (height.plus(2), &self.one_block_terms);
-            let start = if from <= terms.end { terms.start } else { from };
-            self.one_block_terms = start..from.plus(CROWD_HEIGHTS);
-        }
-    }
-
-    /// Charges the height that has ended, and returns whether another seat leads the next.
-    pub fn on_commit(&mut self, turn: &mut Turn, height: Height, commit: &Commit) -> bool {
+    /// Charges the height that has ended, and returns how the next gets its leader.
+    pub fn on_commit(&mut self, turn: &mut Turn, height: Height, commit: &Commit) -> Lead {
         let Commit { header, certificate } = commit;
         if certificate.round > Round(0) {
             turn.outbox.took(Path::RoundFailed);
@@ -204,42 +220,36 @@ impl Tenure {
         let is_kept_over_pause =
             header.leader == self.leader && turn.timetable.pauses_after(header.last_tick);
         if certificate.round > Round(0) && !is_kept_over_pause {
-            self.accounts.forfeit();
             self.failed.insert(self.leader);
-            if *MODE != "today" {
-                self.namer.into_iter().for_each(|namer| self.accounts.charge_failure(namer));
-            }
-            for round in (0..certificate.round.0).take(turn.me.world.group_size()) {
-                self.accounts.charge_failure(turn.me.proposer(self.leader, Round(round)));
-            }
+            let later = (1..certificate.round.0).take(turn.me.world.group_size() - 1);
+            let others = later.map(|round| turn.me.proposer(self.leader, Round(round)));
+            self.accounts.charge_failures(self.leader, others);
         }
         let span = turn.timetable.due(header.last_tick) - turn.timetable.due(header.first_tick);
         self.accounts.charge(self.leader, span);
-        self.led_at.insert(self.leader, height);
-        self.namer = None;
         if header.leader == self.leader {
-            return false;
+            return Lead::Stays;
         }
         self.is_heir = certificate.round == Round(0);
-        self.namer = Some(self.leader).filter(|_| self.is_heir);
-        if self.is_heir && self.is_one_block(height) {
+        if self.is_heir {
             self.failed.remove(&self.leader);
-            self.begin_term(turn, height, header.leader);
-            return false;
+        }
+        self.begin_term(turn, height, header.leader);
+        if self.is_heir && self.crowds.ends_term(height) {
+            return Lead::GoesRound;
         }
         turn.outbox.took(Path::LeaderChanged);
         if self.is_heir {
             turn.outbox.took(Path::HandedOver);
-            self.failed.remove(&self.leader);
         }
-        self.begin_term(turn, height, header.leader);
-        true
+        Lead::IsLost
     }
 
     fn begin_term(&mut self, turn: &Turn, height: Height, leader: Seat) {
+        self.accounts.begin_term(self.is_heir.then_some(self.leader));
         self.predecessors.on_change(self.leader, leader);
         (self.leader, self.began) = (leader, turn.now);
-        self.accounts.begin_term();
+        self.led_from.insert(leader, height);
         self.complaints.begin_term(leader, height);
     }
 }

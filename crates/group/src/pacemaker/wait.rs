@@ -195,7 +195,8 @@ impl ProposalWait {
         }
         let least_deadline = watch.least_deadline(turn, self.waits(state), expected);
         let (prompts, probes) = (&mut self.patience.prompts, &mut watch.probes);
-        prompts.take_if(|it| it.round != round);
+        // A seat that has yet to echo those of an earlier round has had its time already.
+        prompts.take_if(|it| it.round != round && it.are_echoed_by(probes, proposer));
         let prompts =
             prompts.get_or_insert_with(|| Prompts::begin(turn, probes, round, least_deadline));
         prompts.are_ignored(turn, probes, proposer)

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::*;
 
-use super::tenure::Tenure;
+use super::tenure::{Lead, Tenure};
 use crate::{
     distances::Distances,
     member::Member,
@@ -65,8 +65,8 @@ impl LeaderWatch {
         }
     }
 
-    /// Notes the end of a height, and returns whether the leader has changed.
-    pub fn on_commit(&mut self, turn: &mut Turn, height: Height, commit: &Commit) -> bool {
+    /// Notes the end of a height, and returns what becomes of the lead.
+    pub fn on_commit(&mut self, turn: &mut Turn, height: Height, commit: &Commit) -> Lead {
         let builder = commit.header.leader;
         let seats = turn.me.world.group_size();
         if has_lied(turn, builder) && commit.certificate.round.0 as usize >= seats {
@@ -77,7 +77,8 @@ impl LeaderWatch {
             }
         }
         self.failed.retain(|(seat, _)| *seat != builder);
-        let has_changed = self.tenure.on_commit(turn, height, commit);
+        let lead = self.tenure.on_commit(turn, height, commit);
+        let has_changed = lead != Lead::Stays;
         if has_changed {
             (self.elected_at, self.is_convicted) = (height, false);
         }
@@ -89,7 +90,7 @@ impl LeaderWatch {
         } else if turn.now - self.calm_since > SHORT_TERM {
             (self.doublings, self.calm_since) = (self.doublings.saturating_sub(1), turn.now);
         }
-        has_changed
+        lead
     }
 
     /// The leader is proven to have lied at `height`. Returns whether that is news.

@@ -309,6 +309,24 @@ fn a_leader_that_proposes_nothing_while_a_quorum_echoes_is_excused_for_one_queue
     }
 }
 
+/// `A` and `B` send nothing but their heartbeats. The others give up on `A` as soon as `D` does.
+#[test]
+fn a_second_silent_seat_is_not_waited_for_again_in_a_busy_group() {
+    for (is_silent, is_given_up) in [(true, true), (false, false)] {
+        let mut story = Story::new(&F2);
+        story.run_ms(10_000);
+        story.boot(D);
+        heartbeats(&mut story, &[2, 9_000, 9_000]);
+        story.hold(move |letter| letter.from == A || (is_silent && letter.from == B));
+        story.admit(D);
+        story.run_until(|story| !story[D].signed.is_empty());
+        let block = story.first_block(A);
+        story.cast(&[2, 4, 5, 6].map(ServerId), nil(prevote(0, &block)));
+        story.run_ms(100);
+        assert_eq!(story[D].has_signed(nil(prevote(1, &block))), is_given_up);
+    }
+}
+
 #[test]
 fn a_leader_that_says_that_it_waits_for_its_disk_keeps_its_time_among_strained_mates() {
     let calm = patience_after(|story| heartbeats(story, &[2, 2]));

@@ -100,6 +100,65 @@ fn two_liars_cannot_name_each_other() {
     }
 }
 
+/// `B` builds on the block that names it, which is locked and not yet committed.
+#[test]
+fn two_liars_cannot_name_each_other_by_proposing_ahead() {
+    for (heir, is_prevoted) in [(A, false), (B, true), (C, true)] {
+        let mut story = Story::of(&F2, &[D]);
+        let mut chain = story.branch(HOME);
+        let [naming, next] = [B, heir].map(|it| chain.push(it, idle()));
+        story.propose(A, proposal(0, &naming), &naming);
+        story.cast(&[A, B, C, ServerId(4)], prevote(0, &naming));
+        story.propose(B, proposal(0, &next), &next);
+        story.run_ticks(1);
+        assert_eq!((story[D].has_signed(prevote(0, &next)), story[D].height()), (is_prevoted, 0));
+    }
+}
+
+/// `A` has led three blocks, the second of which holds a crowd.
+fn after_a_crowd() -> (Story, Branch) {
+    let mut story = Story::of(&CROWDED, &[D]);
+    let (mut chain, slice) = (story.branch(HOME), story.branch(EAST).grown(A, 1).slice(HOME, 0));
+    let batches = Vec::from_iter(wire::batches_of(&slice).into_iter().map(|it| (EAST, it)));
+    story.say(story.server_of(EAST, 0), wire::slice(slice)).unwrap();
+    assert!(names(&mut story, &mut chain, A, A));
+    story.decide(
+        &[A, B, C],
+        &chain.push(A, one_tick(TickInputs { batches, ..TickInputs::default() })),
+    );
+    story.run_ticks(1);
+    assert!(
+        names(&mut story, &mut chain, A, A),
+        "it may have been built before the crowd was committed"
+    );
+    (story, chain)
+}
+
+#[test]
+fn in_a_crowd_a_block_that_names_its_builder_is_refused() {
+    for (heir, is_prevoted) in [(A, false), (B, true)] {
+        let (mut story, mut chain) = after_a_crowd();
+        assert_eq!(names(&mut story, &mut chain, A, heir), is_prevoted);
+        assert_eq!(story[D].replica.status().leader_changes, 0);
+    }
+}
+
+#[test]
+fn in_a_crowd_the_last_clean_seat_keeps_the_lead() {
+    let (mut story, mut chain) = after_a_crowd();
+    [B, C, D].into_iter().for_each(|liar| _ = story[D].peers.convict(liar));
+    assert!(names(&mut story, &mut chain, A, A));
+}
+
+#[test]
+fn in_a_crowd_a_later_round_still_names_its_proposer() {
+    let (mut story, mut chain) = after_a_crowd();
+    let block = chain.push(B, idle());
+    story.cast(&[A, B, C], nil(precommit(0, &block)));
+    story.propose(B, proposal(1, &block), &block);
+    assert!(story[D].has_signed(prevote(1, &block)));
+}
+
 #[test]
 fn a_block_that_names_a_proven_liar_is_refused() {
     for (heir, is_prevoted) in [(B, false), (C, true)] {

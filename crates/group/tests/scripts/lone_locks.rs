@@ -129,7 +129,7 @@ fn neither_the_leaders_prevote_nor_its_block_of_another_height_shows_that_it_has
 #[test]
 fn a_proposal_from_the_leaders_seat_in_another_edition_does_not_show_that_it_has_lied() {
     for (edition, ends) in [(EditionId::FIRST, true), (EditionId(1), false)] {
-        let mut fixture = fixture_of(Format(10), 1);
+        let mut fixture = fixture_with(1, |it| it.format = Format(10));
         let amendment = fixture.replacement(A, 50);
         let enacted = fixture.enact(fixture.bill(amendment, &[0, 1, 2]));
         let mut story = Story::new(Box::leak(Box::new(fixture)));

@@ -148,6 +148,16 @@ fn starved_groups_fail_no_round_and_are_punctual_again_afterwards() {
 }
 
 #[test]
+fn the_lead_settles_in_a_group_whose_servers_are_all_starved() {
+    let mut patch = Patch::calm();
+    patch.run([150; 4], 60 * SECOND);
+    let before = patch.leader_changes();
+    patch.run([150; 4], 100 * SECOND);
+    let changes = (patch.leader_changes() - before) / u64::from(REGIONS);
+    assert!(changes <= 1, "{changes} changes of leader");
+}
+
+#[test]
 fn a_leader_cannot_excuse_itself_by_being_slow_with_its_heartbeats_too() {
     let mut patch = Patch::calm();
     patch.run([100, 0, 0, 0], 10 * SECOND);

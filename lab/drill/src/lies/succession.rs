@@ -39,14 +39,16 @@ pub(super) struct Trip {
 impl Strategy for Trip {
     fn name_leader(&mut self, scene: &mut Scene, region: RegionId, chosen: Seat) -> Seat {
         self.turns += usize::from(scene.anchor(region) == region);
-        let honest = Vec::from_iter(mates(scene, region).filter(|it| !scene.is_accomplice(region, *it)));
+        let honest =
+            Vec::from_iter(mates(scene, region).filter(|it| !scene.is_accomplice(region, *it)));
         honest.get(self.turns % honest.len().max(1)).copied().unwrap_or(chosen)
     }
 
     fn tell(&mut self, scene: &mut Scene, to: ServerId, envelope: Envelope) -> Option<Envelope> {
         let is_withheld = match &envelope.message {
             Message::Outline(it) => {
-                scene.signer.world.edition().server_at(envelope.region, it.header().leader) == Some(to)
+                scene.signer.world.edition().server_at(envelope.region, it.header().leader)
+                    == Some(to)
             }
             message => matches!(message, Message::Block { .. } | Message::Fetched { .. }),
         };

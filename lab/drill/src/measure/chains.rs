@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::{Commit, Height, RegionId, Round, ServerId};
 
-use super::Window;
+use super::{
+    Window,
+    turns::{Decided, Turns},
+};
 
 /// A crew's anchor, or a region that has a chain of its own.
 type ChainId = RegionId;
@@ -37,13 +40,6 @@ struct Chain {
     heights: BTreeMap<Height, Decided>,
 }
 
-struct Decided {
-    round: Round,
-    leader: ServerId,
-    /// When clients first held a block of this height.
-    at_us: i64,
-}
-
 impl Chains {
     /// `leaders` are the region's, before this block and after it.
     pub fn enter(&mut self, region: RegionId, by: ChainVote, leaders: [ServerId; 2], at_us: i64) {
@@ -57,12 +53,8 @@ impl Chains {
     /// Those that clients learnt of in the window, in the chains of the regions that `counts` picks.
     pub fn leader_changes(&self, window: Window, counts: impl Fn(RegionId) -> bool) -> u64 {
         let chains = self.0.values().filter(|chain| chain.regions.iter().any(|it| counts(*it)));
-        let changes = chains.flat_map(|chain| {
-            let mut leader = chain.first_leader;
-            let heights = chain.heights.values();
-            heights.filter(move |it| std::mem::replace(&mut leader, it.leader) != it.leader)
-        });
-        changes.filter(|change| window.holds(change.at_us)).count() as u64
+        let turns = chains.map(|it| Turns::of(it.first_leader, it.heights.values().copied()));
+        turns.map(|it| it.changes_us().filter(|at_us| window.holds(*at_us)).count() as u64).sum()
     }
 
     /// Rounds count from 0, so a height's round is how many failed before it.

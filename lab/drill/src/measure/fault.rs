@@ -71,7 +71,8 @@ impl Measure<'_> {
             return self.touches(episode, region);
         }
         let start_us = episode.window.start_us;
-        let takes_leader = episode.who.contains(&self.ledger.leader_at(region, start_us));
+        let takes_leader =
+            self.ledger.turns(region).at(start_us).iter().any(|it| episode.who.contains(it));
         let takes_seats = episode.fault.harm != Harm::Skew;
         takes_leader
             || match self.quorum_at(region, start_us, all) {
@@ -90,18 +91,20 @@ impl Measure<'_> {
     /// `None` if no leader had to go, or one that had to never did. A leader that a split leaves
     /// together with its quorum does not have to go.
     fn replaced_us(&self, episode: &Episode, all: &[Episode], window: Window) -> Option<i64> {
-        let must_go = |region: &RegionId| {
-            let leader = self.ledger.leader_at(*region, window.start_us);
-            let taken = episode.who.contains(&leader);
-            self.quorum_at(*region, window.start_us, all).is_some_and(|side| {
-                match episode.fault.harm {
+        let replaced = |region| {
+            let (turns, side) =
+                (self.ledger.turns(region), self.quorum_at(region, window.start_us, all));
+            let must_go = |leader: &ServerId| {
+                let taken = episode.who.contains(leader);
+                side.as_ref().is_some_and(|side| match episode.fault.harm {
                     Harm::Split => taken != episode.who.contains(&side[0]),
                     _ => taken,
-                }
-            })
+                })
+            };
+            let leaders = turns.at(window.start_us).into_iter().filter(must_go);
+            Vec::from_iter(leaders.map(|it| turns.losses_us(it).find(|at| window.holds(*at))))
         };
-        let replaced = |region| self.ledger.leader_changes(region).find(|at| window.holds(*at));
-        let times = self.ledger.world.region_ids().filter(must_go).map(replaced);
+        let times = self.ledger.world.region_ids().flat_map(replaced);
         Some(
             self.between_us(window.start_us, times.collect::<Option<Vec<_>>>()?.into_iter().max()?),
         )

@@ -9,6 +9,7 @@ use super::{
     Sieges,
     chains::{ChainVote, Chains},
     closures::{Closures, any_kind},
+    turns::{Decided, Turns},
 };
 use crate::Stage;
 
@@ -18,6 +19,7 @@ pub(super) struct Receipt {
     pub first_tick: Tick,
     pub last_tick: Tick,
     pub leader: ServerId,
+    pub round: Round,
     /// That of the next block.
     pub edition: EditionId,
     pub at_us: i64,
@@ -173,6 +175,7 @@ impl Ledger {
             first_tick,
             last_tick,
             leader,
+            round: by.round,
             edition,
             at_us,
         });
@@ -302,13 +305,9 @@ impl Ledger {
         &self.regions[region.index()].receipts
     }
 
-    /// When clients learnt of each new leader.
-    pub(super) fn leader_changes(&self, region: RegionId) -> impl Iterator<Item = i64> {
-        let mut leader = self.leader_at(region, i64::MIN);
-        let changes = self.receipts(region).iter();
-        changes
-            .filter(move |r| std::mem::replace(&mut leader, r.leader) != r.leader)
-            .map(|r| r.at_us)
+    pub(super) fn turns(&self, region: RegionId) -> Turns {
+        let decided = |&Receipt { round, leader, at_us, .. }| Decided { round, leader, at_us };
+        Turns::of(self.leader_at(region, i64::MIN), self.receipts(region).iter().map(decided))
     }
 
     /// When clients came to hold each tick of a region from 1 on; `None` for ever after the last.

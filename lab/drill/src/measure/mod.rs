@@ -14,6 +14,7 @@ mod sieges;
 mod stampede;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::BTreeMap;
 

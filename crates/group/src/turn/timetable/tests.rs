@@ -38,7 +38,9 @@ fn distant_groups_whose_round_trips_differ_a_little_prevote_together() {
 #[test]
 fn a_heavy_region_is_proposed_up_to_three_steps_earlier() {
     let proposal = |bytes| {
-        with_round_trip(0, |it| it.proposal_time(TICK, Weight { bytes, ticks: 1, arrivals: 0 }).0 / 1_000)
+        with_round_trip(0, |it| {
+            it.proposal_time(TICK, Weight { bytes, ticks: 1, arrivals: 0 }).0 / 1_000
+        })
     };
     assert_eq!([HEAVY_BYTES - 1, HEAVY_BYTES, 9 * HEAVY_BYTES].map(proposal), [489, 485, 477]);
 }

@@ -33,14 +33,20 @@ pub const COMMANDS_MAX: u32 = 10;
 pub static F1: LazyLock<Fixture> = LazyLock::new(|| fixture(1));
 pub static F2: LazyLock<Fixture> = LazyLock::new(|| fixture(2));
 /// The first of those, as an older release made it.
-pub static FORMAT10: LazyLock<Fixture> = LazyLock::new(|| fixture_of(Format(10), 1));
+pub static FORMAT10: LazyLock<Fixture> =
+    LazyLock::new(|| fixture_with(1, |it| it.format = Format(10)));
+
+/// The first of those, where one entity is a crowd.
+pub static CROWDED: LazyLock<Fixture> = LazyLock::new(|| {
+    fixture_with(1, |charter| charter.limits.open_releases = baton_group::CROWDS_IN_A_WINDOW)
+});
 
 /// A story that amends its world needs one of its own.
 pub fn fixture(f: u8) -> Fixture {
-    fixture_of(FORMAT, f)
+    fixture_with(f, |_| {})
 }
 
-pub fn fixture_of(format: Format, f: u8) -> Fixture {
+pub fn fixture_with(f: u8, change: impl Fn(&mut Charter)) -> Fixture {
     let size = 3 * u16::from(f) + 1;
     let keys = Vec::from_iter((0..3 * size).map(|n| SecretKey::from_seed([n as u8; 32])));
     let populate = |region, bounds: Rect| {
@@ -58,7 +64,6 @@ pub fn fixture_of(format: Format, f: u8) -> Fixture {
             key: keys[usize::from(n)].public(),
             address: format!("127.0.0.1:{}", 7_400 + n),
         };
-        charter.format = format;
         charter.servers = (0..3 * size).map(server).collect();
         for (plan, n) in charter.regions.iter_mut().zip((0..3).cycle()) {
             plan.servers = (n * size..(n + 1) * size).map(ServerId).collect();
@@ -66,6 +71,7 @@ pub fn fixture_of(format: Format, f: u8) -> Fixture {
         charter.agencies.iter_mut().for_each(|agency| agency.quotas.commands_max = COMMANDS_MAX);
         charter.limits.checkpoint_ticks = CHECKPOINT_TICKS;
         charter.limits.checkpoint_delay_ticks = 2;
+        change(charter);
     });
     Fixture { server_keys: keys, ..fixture.solo() }
 }

@@ -91,7 +91,9 @@ fn a_siblings_batch_that_is_invented_or_uncommitted_is_never_taken() {
 
 #[test]
 fn every_lie_of_a_follower_acts_and_deposes_nobody() {
-    let needs_the_lead = |how: &Lie| matches!(how, Lie::Announce | Lie::Splice | Lie::Smuggle) || how.aims_at_succession();
+    let needs_the_lead = |how: &Lie| {
+        matches!(how, Lie::Announce | Lie::Splice | Lie::Smuggle) || how.aims_at_succession()
+    };
     for how in Lie::iter().filter(|how| !how.is_of_council() && !needs_the_lead(how)) {
         let mut town = Town::sharing(0);
         town.aim(3, (how, 0), REGIONS[2]);
