@@ -29,6 +29,8 @@ In `field-stampede` it was 366 to 498 ms, and then 390 to 520, with transfers 50
 So the rule now covers f rounds and not a lap, and believes a proposer that says that it is held up. See `a_leader_that_says_that_it_waits_for_its_disk_keeps_its_time_among_strained_mates`.
 That block now comes in 11 to 12 s again, though round 0 was given up in two runs of three. Two silent seats cost 5.8 and 7.4 s, and two wiped ones 3.8, on a machine that was also busy with tests.
 
+**A second silent seat** that has not echoed the first round's probes either is now given up at once. See `a_second_silent_seat_is_not_waited_for_again_in_a_busy_group`. Two silent seats then cost 1.5, 3.8 and 4.2 s.
+
 **What is left.** A liar that says so, or that sends a proposal and withholds its block, still gets the whole wait. An honest leader on a full link looks the same.
 
 **Tests.** `a_leader_that_proposes_nothing_while_a_quorum_echoes_is_excused_for_one_queue`. `a_leader_that_proposes_and_withholds_its_block_holds_a_busy_group_for_under_three_seconds` is expected to fail.

@@ -559,6 +559,7 @@ open at format 10.
 - [L560](L560-a-proven-liar-was-named-heir.md): A proven liar was named as heir
 - [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
+- [L1462](L1462-two-liars-name-each-other-ahead.md): Two liars of seven censored for good by naming each other
 - [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
 - [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
 - [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated

@@ -1,0 +1,96 @@
+# Terms of one block
+
+## The problem
+
+By [the traces](stampedes.md), a stampede's p99 is the length of a bad leader's term. A censor must be forwarded the input, echo it, be complained of and then be refused, which takes four blocks.
+And a world that was short of CPU changed its leaders about every fifteen heights: 542 times in one run of `evacuation.toml` on four cores. Only 15 rounds failed in it, and the first height's were the commonest in a sample of the log.
+
+## Liars first
+
+Four lies plan for the order in which seats lead (`lab/drill/src/lies/succession.rs`). The simulator's seeds from 3×10^13 play them, in worlds where one entity is a crowd.
+
+| lie | what it does | what it did to `3ecdd37c`'s rules |
+| --- | --- | --- |
+| `relay` | two of seven censor, and name each other in every block | At a round trip of 70 ms **they led for good** ([L1462](bugs/L1462-two-liars-name-each-other-ahead.md)). At 30 they fell at once. |
+| `skim` | censors punctually, and hands over when asked | Three blocks. |
+| `trip` | names an honest heir, and keeps the block from it | Nothing, since it did not get the lead back. |
+| `lurk` | behaves until it is named, and then proposes late | Up to five late blocks, or one failed round. |
+
+## The options
+
+The commit "Try terms of one block, always and in a crowd" has all three behind `BATON_TERMS`. This is how much longer than usual the worst ticks' crossings waited there, in ms of made-up time, with 600 a tick.
+That trial timed a block as one replica executed it, and hid the first 40 ms of any wait, which are added back here.
+
+| the first leader | long terms | one block in a crowd | always one block |
+| --- | --- | --- | --- |
+| `censor` | 165, 115, 65 | under 40 | under 40 |
+| `skim` | 150, 100, 50 | 50 | 50 |
+| `silent`, or 70 ms late | 80, 75 | 80, 75 | 80, 75 |
+| two of seven `skim` | 150, 100, 50 | not run | 50, 50 |
+
+So only a censor costs less. A block that is more than 57 ms late fails its round under every rule.
+
+**Always one block was not kept.** That rests on reasoning, since the six runs that compared it on real servers were starved by other work, and gave 456 to 6,487 ms in no order.
+
+- Every faulty server would have turns in all its groups, and not in a quarter of them. A failed round costs as much under either rule.
+- An heir must execute a block before it builds the next. A leader that stays builds while its mates execute, so a chain that is bound by CPU gets through up to twice as much.
+- It would not have made the accounts needless, since a censor must still lose its turns. Only the complaints could have gone.
+
+**A rotation that all derive from committed blocks was not built.** Headers do not show who is late or far, and a certificate's signers differ between replicas.
+It would need agreed votes against seats in every block, which are complaints again. With naming, each builder goes by what it has seen itself, and a liar can only choose one heir.
+
+**One block in a crowd was kept.** It is where a censored block costs most, and it leaves a calm world as it was. So K63, K85, L531 and S1030 stay open.
+
+## On real servers
+
+Runs in turn, on a machine that was also compiling. Every audit passed. Both columns are the same program: an `open_releases` so large that nothing is a crowd gives long terms.
+In the smaller world it was a million, which a lump of three batches still exceeds. Times are the crowd's p50 and p99 handoff, and its bystanders' p99 lag, in ms. Transfer is up to 50 more.
+
+| | long terms | one block in a crowd |
+| --- | --- | --- |
+| `field-stampede` cut to 12 servers, on 12 cores | 201/464, 205 | 147/237, 130 |
+| | 132/310, 181 | 195/350, 227 |
+| | 137/338, 164 | 134/229, 128 |
+| `field-stampede` for 18 s, on 16 cores | 362/871, 318 | 230/358, 193 |
+| | 281/673, 288 | 318/551, 256 |
+| | 225/502, 225 | **521/2,270**, 286 |
+
+It gains about a third where the servers keep up, and **misses the aim of 200**. A batch here still travels only after its certificate. The last run was not traced. Its crowd queued at the border, and
+it is not known whether one-block terms brought that about. If they did, `PUNCTUAL_HEIGHTS` is too short.
+
+## The rules
+
+These are the changes to [the accounts](accounts.md#the-rules-at-format-10). None is a rule of voting or of validity, and a header still names the next proposer, so older blocks keep theirs.
+
+- **A crowd** is a block in which one region judges `open_releases`/128 entities a tick, which is 512. For 20 heights from the second after it, a block of round 0 that names its own builder is refused.
+  A later round's block still names its proposer. A leader with no clean mate to name stays.
+- **A block of several ticks** suspends that for 10 heights.
+- **In such a term** a block is late from 17 ms after its prevote time, and leaving out a batch that has had time to arrive costs 200 ms at once. That only ranks the seats, so nobody needs proof.
+- **Heirs** that have cost the same, in whole ticks, take turns. A seat that has missed four heights comes after the tardy ones for four more, since it may have restarted and would decline its round.
+- **Whoever names an heir** pays half of what that heir's first height costs.
+- **Totals fade** by half in 700 heights, so a liar cannot save up, and a seat wins its turns back.
+- **A budget** also allows for two hiccups as long as the replica's own.
+- **After three late terms in a row,** a height is free up to three times the usual cost, and at most 20 queueing delays for each tick. The price is that in a lasting overload a liar may be that late too, and stay.
+- **A seat that has ignored an earlier round's probes** is not waited for afresh ([O83](bugs/O83-seven-rounds-failed-under-attack.md)).
+
+## What failed
+
+- **Counting a seat as restarted after one missed height.** A leader that was 40 ms late made honest seats miss heights, and so was itself named for 117 blocks of 310. It now gets 4.
+- **Eight queueing delays in the budget, and an excuse that grew from the first vain handover.** Late leaders then stayed among overloaded mates, and two tests of `measured.rs` failed. Those tests are unchanged.
+- **Counting a block's arrivals, and not a tick's.** A trickle passed for a crowd wherever blocks had two ticks.
+
+## Promise 62
+
+It read: "In a calm world the lead does not move." It now reads: "In a calm world the lead moves only by plan, while a crowd crosses." Its second sentence is unchanged.
+Promise 230 read "Its lead moves about every twenty heights", and now adds that it settles.
+
+## Changed tests
+
+Each keeps its faults and its load. They await a second reader.
+
+| test | change |
+| --- | --- |
+| `a_block_never_takes_more_than_a_mate_would_accept`; `a_sound_region_stops_reading_colluders_…_under_its_leader` | Their batches are crowds. "`A` still leads" is now "no change of leader and no failed round". |
+| `control_a_leader_whose_own_commands_must_be_asked_for_keeps_time_in_a_stampede` | Its honest leader no longer refuses to hand over. It still allows no change of leader. Its commands now ride in that server's turns only. |
+| the map's `a death, a new leader and a lie are each told once` | The new leader's status also counts a change. |
+| `every_lie_of_a_follower_acts_and_deposes_nobody` | It leaves out the four new lies, which need the lead. |
