@@ -62,7 +62,7 @@ it is not known whether one-block terms brought that about. If they did, `PUNCTU
 
 These are the changes to [the accounts](accounts.md#the-rules-at-format-10). None is a rule of voting or of validity, and a header still names the next proposer, so older blocks keep theirs.
 
-- **A crowd** is a block in which one region judges `open_releases`/128 entities a tick, which is 512. For 20 heights from the second after it, a block of round 0 that names its own builder is refused.
+- **A crowd** is a block in which one region judges `open_releases`/128 entities a tick, which was 512 in the runs above, and is 1,024 by default. For 20 heights from the second after it, a block of round 0 that names its own builder is refused.
   A later round's block still names its proposer. A leader with no clean mate to name stays.
 - **A block of several ticks** suspends that for 10 heights.
 - **In such a term** a block is late from 17 ms after its prevote time, and leaving out a batch that has had time to arrive costs 200 ms at once. That only ranks the seats, so nobody needs proof.
