@@ -42,14 +42,13 @@ Lanes take equal runs of regions, in the order of their groups. A group that is 
 
 ## Figures
 
-A cold snapshot of 256 regions and 2.5 million moving entities, one run each, while others' builds shared the cores:
+A cold search by name on 256 regions and 2.5 million moving entities, which loads them all. The two took turns, lanes first, so each run had more old blocks than the last.
+Neither loaded old blocks in runs. Single commands were timed meanwhile, and through an idle gateway.
 
-| | took | busiest thread | single commands beside it: p50, p99 |
+| | seconds | commands' p99, ms | the same, through the idle gateway |
 | --- | --- | --- | --- |
-| before | 35 s | 0.82 | 98, 831 ms |
-| four lanes | 18 s | 0.31 | 67, 364 ms |
-
-The runs had different blocks to replay, so this is only a rough comparison. How much of that tail is the servers', which were sending the old blocks, was not measured then. The benchmark now also times an idle gateway.
+| one thread | 10, 19, 30 | 128, 654, 822 | 78, 82, 83 |
+| four lanes | 6, 8, 11 | 81, 84, 97 | 90, 77, 85 |
 
 ## Left
 
