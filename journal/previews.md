@@ -44,6 +44,21 @@ Three of `field`'s ten groups with their full load, on twelve servers and twelve
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | before | 40/97 | 90/147 | 39/55 | 143/186 | 1.66 | 0.50 | 6.6 |
 | previews | 21/74 | 71/124 | 20/36 | 123/176 | 1.71 | 0.59 | 7.1 |
+| before | 37/89 | 87/139 | 37/47 | 135/164 | 1.35 | 0.43 | 6.6 |
+| previews | 20/72 | 70/122 | 19/29 | 119/150 | 1.42 | 0.52 | 7.0 |
+| before | 38/90 | 88/140 | 38/48 | 143/186 | 1.32 | 0.41 | 6.6 |
+| previews | 19/71 | 69/121 | 19/29 | 120/155 | 1.53 | 0.55 | 7.0 |
+
+Twelve servers with a crowd of 60,000 a second at one border, and honest leaders. The handoffs are of the whole world, and so mostly the crowd's. The machine was shared, and the first run with previews had a worse p99 than the one before it. That was not traced.
+
+| | handoff | transfer | tick's lag | command | servers' cores | clients' cores | MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 152/238 | 202/288 | 38/77 | 150/210 | 2.59 | 0.43 | 19.9 |
+| previews | 151/283 | 201/333 | 23/100 | 139/220 | 3.08 | 0.58 | 20.5 |
+| previews | 121/180 | 171/230 | 19/46 | 130/190 | 2.51 | 0.48 | 20.1 |
+| before | 149/246 | 199/296 | 37/66 | 150/215 | 2.56 | 0.40 | 19.7 |
+| previews | 121/184 | 171/234 | 19/44 | 130/193 | 2.73 | 0.51 | 20.2 |
+| before | 151/234 | 201/284 | 38/74 | 151/219 | 2.57 | 0.42 | 19.8 |
 
 ## Tests that changed
 
