@@ -29,6 +29,7 @@ mod servers;
 mod shell;
 mod stall_checks;
 mod stalls;
+mod standbys;
 mod stewards;
 mod syncs;
 mod tables;

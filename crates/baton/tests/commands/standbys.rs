@@ -1,0 +1,28 @@
+//! A standby on real processes, from the world file to its takeover.
+
+use crate::{
+    amendments::signed,
+    servers::Servers,
+    shell::{eventually, list},
+    world::{all_voting, with_world},
+};
+
+#[test]
+fn a_standby_is_shown_takes_over_and_voids_no_draft() {
+    let shell = with_world("--grid 1x1 --standbys 1 --standby-after 5");
+    let mut servers = Servers::start(&shell, 4);
+    servers.serve_with(4, "--key keys/agency-0.server-1.key");
+    all_voting(&shell);
+    assert!(shell.ok("status").contains("standbys: server 4 (agency-0)"));
+    assert!(list(&shell.json("clock auto-resume")["dissenting"]).is_empty());
+    let file = signed(&shell, "quota agency-2 --entities-max 7", &[1, 2, 3]);
+
+    servers.stop(0);
+    let is_taken_over = || {
+        let status = shell.run("status");
+        status.code == Some(0) && status.out.contains("took the place of server 0")
+    };
+    eventually(|| is_taken_over().then_some(()));
+    assert_eq!(shell.json(&format!("amend submit {file} --no-wait"))["edition"], 2);
+    assert!(shell.ok(&format!("amend show {file}")).ends_with("It has been enacted.\n"));
+}
