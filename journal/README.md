@@ -122,6 +122,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [terms](terms.md): terms of one block in a crowd and not otherwise, liars that plan for the succession, and a lead that settles under load.
 - [crews](crews.md): one chain for a patch's regions, why nobody joins or leaves it, and what it gained.
 - [direct-sending](direct-sending.md): a neighbour's leader collects the precommits itself, and where the time of a tick goes.
+- [bets](bets.md): batches go ahead of their certificates, and a proposer bets on notices from all of a neighbour's seats.
 - [consortium](consortium.md): agencies are admitted and expelled, and change their keys and quotas, by the edition that each region has adopted.
 - [mutual aid](mutual-aid.md): a lent entity keeps its agency, and its borrower cannot hold up the recall.
 - [council amendments](council-amendments.md): the council enacts amendments in place of region 0, and how a large bill reaches it.

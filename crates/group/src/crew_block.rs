@@ -7,6 +7,8 @@ use baton_protocol::{
     Seat, Tick,
 };
 
+use crate::mempool::Bet;
+
 /// What the parts' headers come to. It is never sent, since anyone who has them can work it out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CrewHeader {
@@ -61,11 +63,17 @@ pub(crate) struct CrewBlock {
     pub header: CrewHeader,
     /// In order of region.
     pub parts: Vec<Arc<Block>>,
+    /// Only a block that we have built has any. Any other is made of proven inputs, or has a polka.
+    pub bets: Vec<Bet>,
 }
 
 impl CrewBlock {
     pub fn new(parts: Vec<Arc<Block>>) -> Self {
-        Self { header: CrewHeader::of(parts.iter().map(|part| &part.header)), parts }
+        Self {
+            header: CrewHeader::of(parts.iter().map(|part| &part.header)),
+            parts,
+            bets: Vec::new(),
+        }
     }
 
     /// Whether its parts have one builder and lead to one edition, and no region falls behind. One that

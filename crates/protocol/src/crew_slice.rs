@@ -12,7 +12,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CrewSlice {
     pub precommit: Vote,
-    /// A quorum's, or only the sender's own if it has yet to commit the block.
+    /// A quorum's, or only the sender's own if it has yet to commit the block. With none, the slice is a
+    /// *notice*: the sender has prevoted the block, and expects to send this precommit.
     pub seals: Vec<(Seat, Seal)>,
     pub stretches: Vec<Stretch>,
 }
@@ -32,18 +33,13 @@ pub struct Stretch {
 impl CrewSlice {
     /// Whether it has left before its block was committed, so that the receiver must collect the seals.
     pub fn is_early(&self) -> bool {
-        self.seals.len() == 1
+        self.seals.len() <= 1
     }
 
     /// Each stretch by itself. None of them is verified.
     pub fn into_slices(self) -> impl Iterator<Item = StreamSlice> {
-        let Self { precommit: Vote { region: anchor, height, round, .. }, seals, stretches } = self;
-        stretches.into_iter().map(move |Stretch { header, path, heads, to, start, batches }| {
-            let crew = (!path.is_empty()).then_some(CrewPath { anchor, height, path });
-            let certificate = Certificate { round, seals: seals.clone(), crew };
-            let commit = Arc::new(Commit { header, certificate });
-            StreamSlice { commit, heads, to, start, batches, rest: Vec::new() }
-        })
+        let Self { precommit, seals, stretches } = self;
+        stretches.into_iter().map(move |it| it.into_slice(&precommit, seals.clone()))
     }
 }
 
@@ -62,11 +58,22 @@ impl Stretch {
             + batches.sum::<usize>()
     }
 
-    /// Whether a certificate of this precommit would prove it.
-    pub fn belongs_to(&self, precommit: &Vote) -> bool {
-        let end = self.batches.iter().map(Packed::hash).fold(self.start, Cursor::after);
-        self.heads.0.contains(&(self.to, end))
-            && self.heads.hash() == self.header.streams
-            && precommit.value == Some(merkle::root_above(self.header.hash(), &self.path))
+    pub fn end(&self) -> Cursor {
+        self.batches.iter().map(Packed::hash).fold(self.start, Cursor::after)
+    }
+
+    /// The hash of the block whose certificate would prove it, unless its batches are not its header's.
+    pub fn block(&self) -> Option<Hash> {
+        (self.heads.0.contains(&(self.to, self.end())) && self.heads.hash() == self.header.streams)
+            .then(|| merkle::root_above(self.header.hash(), &self.path))
+    }
+
+    /// With these seals on its block's precommit. Nothing is verified.
+    pub fn into_slice(self, precommit: &Vote, seals: Vec<(Seat, Seal)>) -> StreamSlice {
+        let Self { header, path, heads, to, start, batches } = self;
+        let Vote { region: anchor, height, round, .. } = *precommit;
+        let crew = (!path.is_empty()).then_some(CrewPath { anchor, height, path });
+        let commit = Arc::new(Commit { header, certificate: Certificate { round, seals, crew } });
+        StreamSlice { commit, heads, to, start, batches, rest: Vec::new() }
     }
 }

@@ -38,7 +38,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past | Piece => {
             Class::Bulk
         }
-        CrewSlice | Clock | Council | Offer => Class::Bulk,
+        CrewSlice | Stretch | Clock | Council | Offer => Class::Bulk,
         // It must not fall behind its sender's votes.
         Complaint => Class::Votes,
         // They measure how long inputs wait.
@@ -126,7 +126,7 @@ fn bytes_max(kind: MessageKind) -> usize {
         Piece => SMALL + CHUNK_BYTES_MAX,
         // These may be long, because nearly all of each stays undecoded until a certificate has
         // vouched for it.
-        Block | StreamSlice | Fetched | Chunk | Past => PEER_FRAME_BYTES_MAX,
+        Block | StreamSlice | Stretch | Fetched | Chunk | Past => PEER_FRAME_BYTES_MAX,
     }
 }
 

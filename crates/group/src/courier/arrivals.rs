@@ -1,77 +1,76 @@
-//! Whether a leader should put off its proposal for a neighbouring chain's certificate.
+//! Whether a proposer should put off its block for a neighbouring chain's.
 //!
 //! A batch that just misses a block costs its crossings a whole tick, and to wait for it costs everybody
-//! a few milliseconds. A busy neighbour's certificates come one for each of our proposals, however far away
-//! it is. So the leader awaits the one after that which its last block had, for `NEIGHBOUR_WAIT_MAX` at most.
-//! Neighbouring leaders so fall in step, each as early as the others allow.
+//! a few milliseconds. A busy neighbour's blocks come at much the same time after their ticks, however far
+//! away it is. So a proposer waits for the next if that may come within `NEIGHBOUR_WAIT_MAX`. Neighbouring
+//! chains so fall in step, each as early as the others allow. Every seat keeps this record, since any may
+//! have to propose.
 
-use std::{collections::BTreeMap, mem};
+use std::collections::{BTreeMap, VecDeque};
 
-use baton_protocol::{CrewSlice, Height, Moment, RegionId, Tick};
+use baton_protocol::{Height, Moment, RegionId, Tick, Vote};
 
 use crate::{
-    tuning::{NEIGHBOUR_WAIT_MAX, NEIGHBOUR_WAITS_IN_VAIN_MAX, QUIET_HEIGHTS_TOLD},
+    tuning::{GLANCE_EVERY, NEIGHBOUR_WAIT_MAX, NEIGHBOUR_WAITS_IN_VAIN_MAX, QUIET_HEIGHTS_TOLD},
     turn::Turn,
 };
 
+/// By anchor.
 #[derive(Default)]
-pub(crate) struct Arrivals {
-    /// By anchor.
-    neighbours: BTreeMap<RegionId, Neighbour>,
-    /// The first tick of the last block for which the wait is over.
-    waited_for: Tick,
-}
+pub(crate) struct Arrivals(BTreeMap<RegionId, Neighbour>);
 
 #[derive(Default)]
 struct Neighbour {
-    /// That of its last certificate, and whether it has come since our last proposal.
+    /// Those of its last block that we could build on.
     height: Height,
-    is_new: bool,
-    /// It sends us early slices up to this height, even if they are empty.
+    tick: Tick,
+    /// It tells us of its blocks up to this height, even if they have nothing for us.
     told_until: Height,
-    awaited: Height,
-    /// How many proposals in a row have gone without what they awaited.
-    waits_in_vain: u32,
+    /// How many microseconds after their ticks were due its last few blocks came.
+    lateness: VecDeque<i64>,
 }
 
 impl Neighbour {
-    fn is_awaited(&self) -> bool {
-        self.height < self.awaited.min(self.told_until)
-    }
-
-    fn on_proposal(&mut self) {
-        self.waits_in_vain = if self.is_awaited() { self.waits_in_vain + 1 } else { 0 };
-        self.awaited = match (self.waits_in_vain, mem::take(&mut self.is_new)) {
-            (0, true) => self.height.next(),
-            (1..NEIGHBOUR_WAITS_IN_VAIN_MAX, _) => self.awaited.next(),
-            // It has halted, or cannot keep that step. Its next certificate sets another.
-            _ => self.height,
-        };
+    /// Whether its next block is of use to ours, which begins with `first`, and may come by the deadline.
+    fn is_awaited(&self, turn: &Turn, first: Tick, deadline: Moment) -> bool {
+        let Some(least) = self.lateness.iter().min() else { return false };
+        let may_come =
+            |tick| turn.timetable.due(tick).0.saturating_add_signed(*least) <= deadline.0;
+        let next = self.tick.next();
+        self.height < self.told_until
+            && next < first
+            && may_come(next)
+            // If that one should be here too, it has halted.
+            && !may_come(next.plus(NEIGHBOUR_WAITS_IN_VAIN_MAX))
     }
 }
 
 impl Arrivals {
-    /// Takes a slice whose certificate we have put together.
-    pub fn note(&mut self, CrewSlice { precommit, stretches, .. }: &CrewSlice) {
-        let (neighbour, height) =
-            (self.neighbours.entry(precommit.region).or_default(), precommit.height);
-        if !stretches.is_empty() {
+    /// This precommit's block may be built on from now. We know its last tick if it has anything for us.
+    pub fn note(&mut self, turn: &Turn, Vote { region, height, .. }: Vote, tick: Option<Tick>) {
+        let neighbour = self.0.entry(region).or_default();
+        if tick.is_some() {
             neighbour.told_until = neighbour.told_until.max(height.plus(QUIET_HEIGHTS_TOLD));
         }
         if height > neighbour.height {
-            (neighbour.height, neighbour.is_new) = (height, true);
+            neighbour.tick = tick.unwrap_or(neighbour.tick.plus(height.since(neighbour.height)));
+            neighbour.height = height;
+            if neighbour.lateness.len() == NEIGHBOUR_WAITS_IN_VAIN_MAX as usize {
+                neighbour.lateness.pop_front();
+            }
+            let due = turn.timetable.due(neighbour.tick);
+            neighbour.lateness.push_back(turn.now.0.checked_signed_diff(due.0).unwrap_or(0));
         }
     }
 
     /// Returns true once the block that begins with this tick, and was `planned` for then, may be proposed.
-    pub fn wait(&mut self, turn: &mut Turn, first: Tick, planned: Moment) -> bool {
-        if self.waited_for != first
-            && (!self.neighbours.values().any(Neighbour::is_awaited)
-                || turn.timer.wait_until(planned + NEIGHBOUR_WAIT_MAX))
-        {
-            self.neighbours.values_mut().for_each(Neighbour::on_proposal);
-            self.waited_for = first;
+    pub fn wait(&self, turn: &mut Turn, first: Tick, planned: Moment) -> bool {
+        let deadline = planned + NEIGHBOUR_WAIT_MAX;
+        let is_over = !self.0.values().any(|it| it.is_awaited(turn, first, deadline))
+            || turn.timer.wait_until(deadline);
+        if !is_over {
+            turn.timer.wake_at(turn.now + GLANCE_EVERY);
         }
-        self.waited_for == first
+        is_over
     }
 }

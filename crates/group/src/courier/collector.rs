@@ -1,96 +1,130 @@
-//! Puts a neighbouring chain's certificate together from the early slices of its servers.
+//! Holds what a neighbouring chain's seats have sent ahead of its blocks, and puts the certificates together.
 //!
-//! Each seat has room for one slice, of at most `CREW_SLICE_BYTES_MAX`, and its next takes that one's
-//! place. A slice is checked when it comes, at its sender's cost, and says nothing about any other
-//! seat's. So all that a liar can spoil is its own seal.
+//! Each seat has a room of its own, for `EARLY_BLOCKS_MAX` blocks and `EARLY_BYTES_MAX`, and what it sends
+//! pushes out only its own oldest. So all that a liar can spoil is what it has sent itself. A batch is held
+//! as it came: nothing here decodes one.
 
-use std::{collections::BTreeMap, mem};
+use std::collections::{BTreeMap, VecDeque};
 
-use baton_protocol::{
-    CrewPath, CrewSlice, ProofError, Quorum, RegionId, Seal, Seat, ServerId, Stretch, Vote,
-    VoteKind,
-};
+use baton_protocol::{Hash, Moment, Quorum, Seal, Seat, ServerId, Stretch, Tick, Vote};
 
-use crate::{tuning::CREW_SLICE_BYTES_MAX, turn::Turn};
+use crate::tuning::{EARLY_BLOCKS_MAX, EARLY_BYTES_MAX, EARLY_STRETCHES_MAX};
 
-/// By anchor.
-#[derive(Default)]
-pub(crate) struct Collector(BTreeMap<RegionId, Collection>);
-
-#[derive(Default)]
-struct Collection {
-    early: BTreeMap<Seat, CrewSlice>,
-    /// The last certificate that they have made.
-    certified: Option<(Vote, Vec<(Seat, Seal)>)>,
+/// A precommit with verified seals.
+#[derive(Clone)]
+pub(super) struct Sealed {
+    pub precommit: Vote,
+    pub seals: Vec<(Seat, Seal)>,
 }
+
+/// Each room has its newest block last.
+#[derive(Default)]
+pub(super) struct Collector(BTreeMap<Seat, VecDeque<Told>>);
+
+/// All that one seat has sent of one block.
+struct Told {
+    block: Hash,
+    sender: ServerId,
+    /// The precommit that it has given notice of, and when.
+    notice: Option<(Vote, Moment)>,
+    /// Its own seal, or a whole certificate.
+    sealed: Option<Sealed>,
+    stretches: Vec<Stretch>,
+    /// The block's, if it has sent any stretch.
+    last_tick: Option<Tick>,
+}
+
+/// A seat, and the server that has it.
+pub(super) type Sender = (Seat, ServerId);
 
 impl Collector {
-    /// Takes a slice for these `siblings`. Returns one that claims a whole certificate, if there is one
-    /// by now, with all the stretches that have waited for it.
-    pub fn add(
-        &mut self,
-        turn: &mut Turn,
-        (from, siblings): (ServerId, &[RegionId]),
-        mut slice: CrewSlice,
-    ) -> Result<Option<CrewSlice>, ProofError> {
-        // No mate could decode a longer path, and we may have to pass it on.
-        let is_too_deep = |stretch: &Stretch| stretch.path.len() > CrewPath::NODES_MAX;
-        if slice.precommit.kind != VoteKind::Precommit
-            || slice.stretches.iter().any(is_too_deep)
-            || slice.stretches.iter().map(Stretch::size).sum::<usize>() > CREW_SLICE_BYTES_MAX
-            || slice.seals.len() > turn.me.world.group_size()
-            || slice.seals.iter().any(|(_, seal)| seal.path.len() > Seal::PATH_MAX)
-        {
-            return Err(ProofError::WrongContent);
-        }
-        let (world, anchor) = (&turn.me.world, slice.precommit.region);
-        let seat = world.edition().seat_of(anchor, from);
-        if !slice.is_early() {
-            let early = self.0.get_mut(&anchor).and_then(|it| it.early.get_mut(&seat?));
-            if let Some(early) = early.filter(|it| it.precommit == slice.precommit) {
-                slice.stretches.append(&mut early.stretches);
+    fn told_by(&mut self, (seat, sender): Sender, block: Hash) -> &mut Told {
+        let room = self.0.entry(seat).or_default();
+        let index = room.iter().position(|it| (it.block, it.sender) == (block, sender));
+        let index = index.unwrap_or_else(|| {
+            if room.len() == EARLY_BLOCKS_MAX {
+                room.pop_front();
             }
-            return Ok(Some(slice));
+            let (notice, sealed, stretches, last_tick) = Default::default();
+            room.push_back(Told { block, sender, notice, sealed, stretches, last_tick });
+            room.len() - 1
+        });
+        &mut room[index]
+    }
+
+    fn all_of(&self, block: Hash) -> impl Iterator<Item = &Told> + Clone {
+        self.0.values().filter_map(move |room| room.iter().rfind(|it| it.block == block))
+    }
+
+    pub fn add_notice(&mut self, from: Sender, block: Hash, notice: (Vote, Moment)) {
+        self.told_by(from, block).notice.get_or_insert(notice);
+    }
+
+    pub fn add_seals(&mut self, from: Sender, block: Hash, sealed: Sealed) {
+        self.told_by(from, block).sealed = Some(sealed);
+    }
+
+    /// The stretch must belong to the block.
+    pub fn add_stretch(&mut self, from: Sender, block: Hash, stretch: Stretch) {
+        let told = self.told_by(from, block);
+        told.last_tick = Some(stretch.header.last_tick);
+        if told.stretches.len() < EARLY_STRETCHES_MAX {
+            told.stretches.push(stretch);
         }
-        let borders_on_us = |theirs: &RegionId| {
-            world.neighbours(*theirs).iter().any(|neighbour| siblings.contains(neighbour))
-        };
-        let is_neighbour = self.0.contains_key(&anchor)
-            || world.edition().siblings(anchor).iter().any(borders_on_us);
-        // While seats change hands, an honest sender may go by another edition than ours.
-        match seat.filter(|seat| is_neighbour && *seat == slice.seals[0].0) {
-            Some(seat) => self.0.entry(anchor).or_default().add(turn, seat, slice),
-            None => Ok(None),
+        let mut bytes = 0;
+        for told in self.0.entry(from.0).or_default().iter_mut().rev() {
+            told.stretches.retain(|stretch| {
+                bytes += stretch.size();
+                bytes <= EARLY_BYTES_MAX
+            });
         }
     }
-}
 
-impl Collection {
-    fn add(
+    /// When the first and the last of these many seats gave notice of the precommit, if all have.
+    pub fn notices(&self, precommit: Vote, seats: usize) -> Option<(Moment, Moment)> {
+        let notices = self.all_of(precommit.value?).filter_map(|it| it.notice);
+        let times = notices.filter(|(vote, _)| *vote == precommit).map(|(_, at)| at);
+        times.clone().min().zip(times.clone().max()).filter(|_| times.count() == seats)
+    }
+
+    pub fn certificate(&self, block: Hash, f: usize) -> Option<Sealed> {
+        let all = self.all_of(block).filter_map(|it| it.sealed.as_ref());
+        let with_alike = |Sealed { precommit, .. }: &Sealed| {
+            let seals =
+                all.clone().filter(|it| it.precommit == *precommit).flat_map(|it| &it.seals);
+            let is_quorum = Quorum::count(f, seals.clone().map(|it| it.1.is_doubtful())).is_met();
+            is_quorum.then(|| Sealed { precommit: *precommit, seals: seals.cloned().collect() })
+        };
+        let whole = all.clone().find(|it| it.seals.len() > 1).cloned();
+        whole.or_else(|| all.clone().find_map(with_alike))
+    }
+
+    pub fn last_tick(&self, block: Hash) -> Option<Tick> {
+        self.all_of(block).find_map(|it| it.last_tick)
+    }
+
+    /// The blocks of which some stretch is held, each once.
+    pub fn blocks(&self) -> Vec<Hash> {
+        let mut blocks = Vec::new();
+        for told in self.0.values().flatten().filter(|it| !it.stretches.is_empty()) {
+            blocks.extend((!blocks.contains(&told.block)).then_some(told.block));
+        }
+        blocks
+    }
+
+    pub fn stretches(&self, block: Hash) -> impl Iterator<Item = &Stretch> {
+        self.all_of(block).flat_map(|it| &it.stretches)
+    }
+
+    /// Offers each of a block's stretches, with its sender, and holds on to those that are given back.
+    pub fn hand_out(
         &mut self,
-        turn: &mut Turn,
-        seat: Seat,
-        slice: CrewSlice,
-    ) -> Result<Option<CrewSlice>, ProofError> {
-        let precommit = slice.precommit;
-        if !slice.stretches.iter().all(|stretch| stretch.belongs_to(&precommit)) {
-            return Err(ProofError::WrongContent);
+        block: Hash,
+        mut take: impl FnMut(ServerId, Stretch) -> Option<Stretch>,
+    ) {
+        for told in self.0.values_mut().flatten().filter(|it| it.block == block) {
+            let offered = std::mem::take(&mut told.stretches).into_iter();
+            told.stretches = offered.filter_map(|it| take(told.sender, it)).collect();
         }
-        // A seal beyond the quorum is not worth a signature check.
-        if let Some((_, seals)) = self.certified.as_ref().filter(|(vote, _)| *vote == precommit) {
-            return Ok(Some(CrewSlice { seals: seals.clone(), ..slice }));
-        }
-        turn.verifier.seals(&precommit, &slice.seals, 1)?;
-        self.early.insert(seat, slice);
-        let alike = self.early.values().filter(|it| it.precommit == precommit);
-        let seals = alike.flat_map(|it| &it.seals);
-        if !Quorum::count(turn.me.world.f(), seals.clone().map(|it| it.1.is_doubtful())).is_met() {
-            return Ok(None);
-        }
-        let seals = Vec::from_iter(seals.cloned());
-        self.certified = Some((precommit, seals.clone()));
-        let alike = self.early.values_mut().filter(|it| it.precommit == precommit);
-        let stretches = alike.flat_map(|it| mem::take(&mut it.stretches)).collect();
-        Ok(Some(CrewSlice { precommit, seals, stretches }))
     }
 }

@@ -1,76 +1,64 @@
-//! Sends our crew slices: early to each neighbouring chain's leader, and certified to our partners there.
+//! Sends the neighbouring chains our notices, seals and certificates.
+//!
+//! Notices and seals go to every seat. Batches go to our partners there, with the first of the three that
+//! leaves. Among near mates there is no hop worth saving, so they send only certificates.
 
-use std::collections::BTreeMap;
-
-use baton_protocol::{
-    Batch, CrewSlice, Cursor, Hash, Hashed, Header, Height, RegionId, ServerId, SignedVote,
-    StreamHeads, Stretch, Vote,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
 };
 
-use super::Leaders;
+use baton_protocol::{
+    Commit, CrewSlice, Hash, Height, RegionId, Round, Seal, Seat, SignedVote, Standing, Stretch,
+    Vote, VoteKind,
+};
+
+use super::Parcel;
 use crate::{
     crew_block::CrewBlock,
     member::Recipients,
     message::Message,
     patch::Patch,
-    replica::Running,
-    tuning::{CREW_SLICE_BYTES_MAX, DISTANT, QUIET_HEIGHTS_TOLD, SHORT_STREAM_BYTES},
+    tuning::{
+        CREW_SLICE_BYTES_MAX, DISTANT, EARLY_BLOCKS_MAX, EARLY_BYTES_MAX, QUIET_HEIGHTS_TOLD,
+    },
     turn::Turn,
 };
 
 #[derive(Default)]
 pub(crate) struct Dispatcher {
-    /// What each chain's leader got with our last precommit, by anchor.
-    sent_early: BTreeMap<RegionId, SentEarly>,
-    /// The last height at which each is sent our precommit even if we have nothing for it.
+    /// For our last few blocks, the newest last.
+    ahead: VecDeque<SentAhead>,
+    last_prevote: Option<Vote>,
+    /// The last that has left for the neighbours before its block was committed, and counts in any quorum.
+    last_precommit: Option<Vote>,
+    /// The last height at which each chain hears from us even if we have nothing for it, by anchor.
     told_until: BTreeMap<RegionId, Height>,
 }
 
-struct SentEarly {
-    precommit: Vote,
-    to: ServerId,
-    borders: Vec<(RegionId, RegionId)>,
+/// What has left of one block before its commit.
+#[derive(Default)]
+struct SentAhead {
+    block: Hash,
+    /// Its short stretches that wait for a slice, by anchor.
+    waiting: BTreeMap<RegionId, Vec<Stretch>>,
+    short: Vec<(RegionId, RegionId)>,
+    long: Vec<(RegionId, RegionId)>,
 }
 
-/// What a block adds to a stream, if that travels in a crew slice. It goes by all the stream's
-/// `unacknowledged` batches, so that a short one does not overtake a long one that is still on its way.
-pub(crate) fn stretch_if_short<'a>(
-    (header, path, heads): (&Hashed<Header>, Vec<Hash>, &Hashed<StreamHeads>),
-    (to, start, batches): (RegionId, Cursor, &[Hashed<Batch>]),
-    mut unacknowledged: impl Iterator<Item = &'a Hashed<Batch>>,
-) -> Option<Stretch> {
-    unacknowledged.try_fold(SHORT_STREAM_BYTES, |room, batch| room.checked_sub(batch.size()))?;
-    let batches = batches.iter().cloned().map(Into::into).collect();
-    let stretch =
-        Stretch { header: header.clone(), path, heads: heads.clone(), to, start, batches };
-    (stretch.size() <= CREW_SLICE_BYTES_MAX).then_some(stretch)
+fn is_distant(turn: &Turn) -> bool {
+    turn.timeouts.round_trip() >= DISTANT
 }
 
-/// The stretches that a block will have for other chains, as far as it is the one that is staged.
-fn stretches_of(patch: &Patch, block: &CrewBlock) -> Vec<Stretch> {
-    let mut stretches = Vec::new();
-    for (index, (Running { chain, mempool, .. }, part)) in
-        patch.running().zip(&block.parts).enumerate()
-    {
-        let Some(region) = chain.has_staged(part).then(|| chain.region()) else { continue };
-        for sent @ (to, _, batches) in region.unsent() {
-            if !batches.is_empty() && !mempool.is_sibling(to) {
-                let before = region.border(to).into_iter().flat_map(|border| &border.outbox);
-                let part = (&part.header, block.header.path_of(index), region.heads_if_committed());
-                stretches.extend(stretch_if_short(part, sent, before.chain(batches)));
-            }
-        }
-    }
-    stretches
+fn anchor_of(turn: &Turn, stretch: &Stretch) -> RegionId {
+    turn.me.world.edition().siblings(stretch.to)[0]
 }
 
-/// Sorts stretches by the anchor of the chain that they are for.
-fn by_chain(turn: &Turn, all: impl Iterator<Item = Stretch>) -> BTreeMap<RegionId, Vec<Stretch>> {
-    let mut chains = BTreeMap::<_, Vec<_>>::new();
-    for stretch in all {
-        chains.entry(turn.me.world.edition().siblings(stretch.to)[0]).or_default().push(stretch);
-    }
-    chains
+/// A chain's seats that are not our partners.
+fn others_at(turn: &Turn, anchor: RegionId) -> Recipients {
+    let partners = turn.me.relayers_to(anchor);
+    let seats = turn.me.world.edition().group(anchor).iter().copied();
+    seats.filter(|it| !partners.contains(it)).collect()
 }
 
 /// Takes as many of the first stretches as one slice has room for.
@@ -84,34 +72,110 @@ fn take_slice(stretches: &mut Vec<Stretch>) -> Vec<Stretch> {
     std::mem::replace(stretches, rest)
 }
 
+fn send(turn: &mut Turn, to: Recipients, anchor: RegionId, slice: CrewSlice) {
+    if !to.is_empty() {
+        turn.outbox.send(to, anchor, Message::CrewSlice(slice));
+    }
+}
+
 impl Dispatcher {
-    /// Our mates have just been sent this precommit for `block`.
-    pub fn send_early(
+    /// Takes our newest prevote, which may be ahead of its height.
+    pub fn on_prevote(
         &mut self,
         turn: &mut Turn,
-        (patch, leaders): (&Patch, &Leaders),
-        SignedVote { vote: precommit, seat, seal }: SignedVote,
+        patch: &Patch,
+        (prevote, is_ahead): (Vote, bool),
         block: &CrewBlock,
     ) {
-        // Among near mates there is no hop worth saving.
-        if turn.timeouts.round_trip() < DISTANT {
+        if self.last_prevote.replace(prevote) == Some(prevote) || !is_distant(turn) {
             return;
         }
-        let mut chains = by_chain(turn, stretches_of(patch, block).into_iter());
-        let until = precommit.height.plus(QUIET_HEIGHTS_TOLD);
-        self.told_until.extend(chains.keys().map(|anchor| (*anchor, until)));
-        self.told_until.retain(|_, until| precommit.height <= *until);
-        for &anchor in self.told_until.keys() {
-            let mut stretches = chains.remove(&anchor).unwrap_or_default();
-            // A server of ours has the certificate as soon as we have.
-            let is_abroad = |it: &ServerId| *it != turn.me.server && !turn.me.mates.contains(it);
-            let Some(to) = leaders.of(turn, anchor).filter(is_abroad) else { continue };
-            let is_partner = turn.me.relayers_to(anchor).contains(&to);
-            let stretches = if is_partner { take_slice(&mut stretches) } else { Vec::new() };
-            let borders = stretches.iter().map(Stretch::border).collect();
-            self.sent_early.insert(anchor, SentEarly { precommit, to, borders });
-            let slice = CrewSlice { precommit, seals: vec![(seat, seal.clone())], stretches };
-            turn.outbox.send([to].into_iter().collect(), anchor, Message::CrewSlice(slice));
+        let index = self.prepare(turn, patch, block);
+        let precommit = Vote { kind: VoteKind::Precommit, ..prevote };
+        let (height, value) = (prevote.height.minus(1), Some(block.header.parent));
+        // If every seat gives notice on these terms, no liar can keep the block from its certificate.
+        // We prevote ahead only on a lock of round 0.
+        if (is_ahead || self.last_precommit == Some(Vote { height, value, ..precommit }))
+            && prevote.round == Round(0)
+            && prevote.edition == turn.me.world.edition().id()
+            && patch.replicas.iter().all(|it| it.standing() == Standing::Voting)
+            && patch.guides().is_none()
+        {
+            self.tell(turn, index, precommit, None);
+        }
+    }
+
+    /// Our mates have just been sent this precommit for `block`.
+    pub fn on_precommit(
+        &mut self,
+        turn: &mut Turn,
+        patch: &Patch,
+        SignedVote { vote, seat, seal }: SignedVote,
+        block: &CrewBlock,
+    ) {
+        if is_distant(turn) {
+            let index = self.prepare(turn, patch, block);
+            self.last_precommit = Some(vote).filter(|_| !seal.is_doubtful());
+            self.tell(turn, index, vote, Some((seat, seal)));
+        }
+    }
+
+    /// Shows our mates the certificate, if we have committed before our precommit has left. They may lack a quorum,
+    /// since a liar may have sent its own to us alone, and their next precommits would be late for the neighbours.
+    pub fn on_commit(&self, turn: &mut Turn, patch: &Patch) {
+        // After a failed round they are shown it in any case.
+        let commit = patch.replicas[0].state.head().filter(|it| it.certificate.round == Round(0));
+        if is_distant(turn)
+            && commit.as_ref().is_some_and(|it| self.last_precommit != Some(it.vote()))
+        {
+            turn.outbox.tell_group(Message::Head { commit, ask: false });
+        }
+    }
+
+    /// Sends a block's long stretches and sorts the others, unless that is done. Returns its place in `ahead`.
+    fn prepare(&mut self, turn: &mut Turn, patch: &Patch, block: &CrewBlock) -> usize {
+        if let Some(index) = self.ahead.iter().position(|it| it.block == block.header.hash()) {
+            return index;
+        }
+        let mut sent = SentAhead { block: block.header.hash(), ..SentAhead::default() };
+        let mut long_bytes = BTreeMap::<RegionId, usize>::new();
+        for Parcel { stretch, is_short } in Parcel::all_of(patch, block) {
+            let anchor = anchor_of(turn, &stretch);
+            self.told_until.insert(anchor, block.header.height.plus(QUIET_HEIGHTS_TOLD));
+            if is_short {
+                sent.waiting.entry(anchor).or_default().push(stretch);
+                continue;
+            }
+            // The block before may still be in their room for us.
+            let bytes = long_bytes.entry(anchor).or_default();
+            if *bytes + stretch.size() + CREW_SLICE_BYTES_MAX <= EARLY_BYTES_MAX / 2 {
+                *bytes += stretch.size();
+                sent.long.push(stretch.border());
+                let to = stretch.to;
+                turn.outbox.send(turn.me.relayers_to(to), to, Message::Stretch(stretch));
+            }
+        }
+        if self.ahead.len() == EARLY_BLOCKS_MAX {
+            self.ahead.pop_front();
+        }
+        self.ahead.push_back(sent);
+        self.ahead.len() - 1
+    }
+
+    /// Sends every busy neighbour our seal on this precommit, or without one a notice of it.
+    fn tell(&mut self, turn: &mut Turn, index: usize, precommit: Vote, seal: Option<(Seat, Seal)>) {
+        // The next height may have been prevoted already.
+        self.told_until.retain(|_, until| precommit.height <= until.next());
+        let sent = &mut self.ahead[index];
+        for (&anchor, _) in self.told_until.iter().filter(|(_, until)| precommit.height <= **until)
+        {
+            let stretches = sent.waiting.get_mut(&anchor).map(take_slice).unwrap_or_default();
+            sent.short.extend(stretches.iter().map(Stretch::border));
+            let (partners, others) = (turn.me.relayers_to(anchor), others_at(turn, anchor));
+            let bare =
+                CrewSlice { precommit, seals: Vec::from_iter(seal.clone()), stretches: vec![] };
+            send(turn, partners, anchor, CrewSlice { stretches, ..bare.clone() });
+            send(turn, others, anchor, bare);
         }
     }
 
@@ -121,26 +185,54 @@ impl Dispatcher {
         while let Some(commit) = all.first().map(|(commit, _)| commit.clone()) {
             let place = commit.certificate.place(&commit.header);
             let of_block = all.extract_if(.., |(it, _)| it.certificate.place(&it.header) == place);
-            let precommit = commit.vote();
-            let send = |turn: &mut Turn, to: Recipients, anchor, mut rest: Vec<Stretch>| loop {
-                let (seals, stretches) = (commit.certificate.seals.clone(), take_slice(&mut rest));
-                let slice = CrewSlice { precommit, seals, stretches };
-                turn.outbox.send(to.clone(), anchor, Message::CrewSlice(slice));
+            self.send_block(turn, &commit, of_block);
+        }
+    }
+
+    /// Our partners get the certificate in any case, since a seal may have been lost or kept from them.
+    /// So do the other seats if our own seal has not left, because a quorum may then need a liar's.
+    fn send_block(
+        &self,
+        turn: &mut Turn,
+        any: &Commit,
+        parcels: impl Iterator<Item = (Arc<Commit>, Parcel)>,
+    ) {
+        let (precommit, nothing) = (any.vote(), SentAhead::default());
+        let sent =
+            self.ahead.iter().find(|it| Some(it.block) == precommit.value).unwrap_or(&nothing);
+        let is_unsealed = is_distant(turn) && self.last_precommit != Some(precommit);
+        let mut chains = BTreeMap::<RegionId, Vec<Stretch>>::new();
+        for (commit, parcel) in parcels {
+            let (border @ (_, to), anchor) =
+                (parcel.stretch.border(), anchor_of(turn, &parcel.stretch));
+            if parcel.is_short || is_unsealed || sent.short.contains(&border) {
+                chains.entry(anchor).or_default();
+            }
+            let slices = match parcel {
+                _ if sent.short.contains(&border) => continue,
+                // It follows the bytes on their way, and so shows whether they were lost.
+                _ if sent.long.contains(&border) => vec![parcel.into_end(&commit)],
+                Parcel { is_short: false, .. } => parcel.into_slices(&commit),
+                Parcel { stretch, .. } => {
+                    chains.entry(anchor).or_default().push(stretch);
+                    continue;
+                }
+            };
+            for slice in slices {
+                turn.outbox.send(turn.me.relayers_to(to), to, Message::StreamSlice(slice));
+            }
+        }
+        let bare = CrewSlice { precommit, seals: any.certificate.seals.clone(), stretches: vec![] };
+        for (anchor, mut rest) in chains {
+            loop {
+                let slice = CrewSlice { stretches: take_slice(&mut rest), ..bare.clone() };
+                send(turn, turn.me.relayers_to(anchor), anchor, slice);
                 if rest.is_empty() {
                     break;
                 }
-            };
-            for (anchor, stretches) in by_chain(turn, of_block.map(|(_, stretch)| stretch)) {
-                let mut partners = turn.me.relayers_to(anchor);
-                // The leader still gets the certificate, since a liar may have kept a seal from it.
-                if let Some(early) = self.sent_early.get(&anchor)
-                    && (early.precommit == precommit && partners.contains(&early.to))
-                {
-                    partners.retain(|partner| *partner != early.to);
-                    let new = stretches.iter().filter(|it| !early.borders.contains(&it.border()));
-                    send(turn, [early.to].into_iter().collect(), anchor, new.cloned().collect());
-                }
-                send(turn, partners, anchor, stretches);
+            }
+            if is_unsealed {
+                send(turn, others_at(turn, anchor), anchor, bare.clone());
             }
         }
     }

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use baton_protocol::{Commit, CrewSlice, Height, ProofError, ServerId, StreamSlice, encoded_len};
+use baton_protocol::{Commit, Height, ProofError, ServerId, StreamSlice, encoded_len};
 
 use super::state::{Session, State};
 use crate::{
-    courier,
     effect::Path,
     member::Role,
     message::{Decided, Message, PackedDecided},
@@ -28,16 +27,17 @@ impl State {
         match message {
             Message::Evidence(evidence) => self.on_evidence(turn, index, Some(evidence)),
             Message::Head { commit: Some(head), .. } if head.header.region != replica.region() => {
-                self.courier.leaders.note(turn, &head);
                 let fork =
                     replica.with(turn, |it, turn| it.forks.compare_neighbour(turn, from, head))?;
                 self.on_evidence(turn, index, fork)
             }
-            Message::StreamSlice(slice) => {
-                self.courier.leaders.note(turn, &slice.commit);
-                self.on_slice(turn, index, from, slice)
+            Message::StreamSlice(slice) => self.on_slice(turn, index, from, slice),
+            Message::CrewSlice(slice) => {
+                self.courier.receiver.on_crew_slice(turn, &mut self.patch, from, slice)
             }
-            Message::CrewSlice(slice) => self.on_crew_slice(turn, from, slice),
+            Message::Stretch(stretch) => {
+                self.courier.receiver.on_stretch(turn, &mut self.patch, from, stretch)
+            }
             Message::RetransmitRequest(request) => {
                 replica.if_running(turn, |it, turn| it.on_retransmit_request(turn, from, request));
                 Ok(())
@@ -61,28 +61,6 @@ impl State {
         }
     }
 
-    fn on_crew_slice(
-        &mut self,
-        turn: &mut Turn,
-        from: ServerId,
-        slice: CrewSlice,
-    ) -> Result<(), ProofError> {
-        let is_early = slice.is_early();
-        let whole = self.courier.collector.add(turn, (from, &self.patch.siblings), slice)?;
-        if let Some(collected) = whole.as_ref().filter(|_| is_early) {
-            self.courier.arrivals.note(collected);
-        }
-        let mut slices = whole.into_iter().flat_map(CrewSlice::into_slices).peekable();
-        slices.peek().into_iter().for_each(|first| self.courier.leaders.note(turn, &first.commit));
-        for slice in slices {
-            match self.patch.index_of(slice.to) {
-                Some(index) => self.on_slice(turn, index, from, slice)?,
-                None => courier::redirect(turn, slice)?,
-            }
-        }
-        Ok(())
-    }
-
     fn on_slice(
         &mut self,
         turn: &mut Turn,
@@ -90,10 +68,14 @@ impl State {
         from: ServerId,
         slice: StreamSlice,
     ) -> Result<(), ProofError> {
+        let (receiver, commit) = (&mut self.courier.receiver, slice.commit.clone());
+        receiver.on_commit(turn, &mut self.patch, &commit)?;
         let is_proposer =
             self.session.as_ref().is_some_and(|it| it.consensus.awaits_inputs_from(turn, from));
         let taken = self.patch.replicas[index]
             .if_running(turn, |it, turn| it.on_slice(turn, (from, is_proposer), slice));
+        // It may have filled a gap.
+        receiver.release(turn, &mut self.patch, commit.certificate.place(&commit.header).0);
         taken.unwrap_or(Ok(()))
     }
 

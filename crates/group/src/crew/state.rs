@@ -74,8 +74,7 @@ impl State {
             && consensus.send_due_precommits(turn)
         {
             if let Some((signed, block)) = consensus.take_untold() {
-                let Courier { dispatcher, leaders, .. } = &mut self.courier;
-                dispatcher.send_early(turn, (&self.patch, leaders), signed, block);
+                self.courier.dispatcher.on_precommit(turn, &self.patch, signed, block);
             }
             return turn.timer.wake_soon();
         }
@@ -98,8 +97,16 @@ impl State {
                 "we vote on the next block"
             );
             patch.await_adoption(turn);
-            let arrivals = &mut self.courier.arrivals;
-            consensus.advance(turn, &mut Parts { patch, pacemaker, arrivals });
+            let Courier { dispatcher, receiver } = &mut self.courier;
+            consensus.advance(turn, &mut Parts { patch, pacemaker, arrivals: &receiver.arrivals });
+            if let Some((prevote, block)) = consensus.last_prevote(patch) {
+                dispatcher.on_prevote(
+                    turn,
+                    patch,
+                    (prevote, prevote.height > consensus.height()),
+                    block,
+                );
+            }
             consensus.hold_to_account(turn, patch, pacemaker);
             pacemaker.measure(turn, patch.next_tick());
         } else if !self.patch.is_whole() {
@@ -196,6 +203,9 @@ impl State {
             return;
         };
         consensus.hold_to_account(turn, patch, pacemaker);
+        if consensus.holds(commit) {
+            self.courier.dispatcher.on_commit(turn, patch);
+        }
         patch.begin_height(turn);
         let ended = consensus.end_height(turn, commit);
         if pacemaker.on_commit(turn, ended, commit, patch.weight()) == Lead::IsLost {

@@ -25,6 +25,7 @@ const FETCHED: u64 = 9;
 const PAST: u64 = 10;
 const PLAIN: u64 = 11;
 const SLICE: u64 = 12;
+const STRETCH: u64 = 13;
 
 /// What an envelope adds to its message in Borsh.
 const ENVELOPE_BYTES: usize = 6;
@@ -36,6 +37,7 @@ impl Message {
         match self {
             Self::Vote(_) | Self::Outline(_) | Self::Polka { .. } | Self::StreamSlice(_) => true,
             Self::Commands(_) | Self::Head { .. } | Self::Past(_) | Self::CrewSlice(_) => true,
+            Self::Stretch(_) => true,
             Self::Wanted(wanted) => wanted.commands.whole().is_some(),
             Self::Block { header, inputs } => inputs.unpack(header).is_ok(),
             Self::Fetched { blocks, .. } => {
@@ -93,9 +95,10 @@ pub fn unpack_envelopes(from: &mut Unpacker, count_max: usize) -> Unpacked<Vec<E
     Ok(envelopes)
 }
 
-/// The source, the receiver and the end of the first envelope's slice, if it has one.
+/// The source, the receiver and the end of the first envelope's slice or stretch, if it has one.
 pub fn peek_at_slice(from: &mut Unpacker) -> Option<(RegionId, RegionId, u64)> {
-    (from.flag().ok()? && from.small().ok()? == SLICE).then(|| from.stream_end().ok())?
+    (from.flag().ok()? && matches!(from.small().ok()?, SLICE | STRETCH))
+        .then(|| from.stream_end().ok())?
 }
 
 /// The region that a message is nearly always for.
@@ -103,6 +106,7 @@ fn usual_region(message: &Message) -> Option<RegionId> {
     match message {
         Message::Vote(signed) => Some(signed.vote.region),
         Message::StreamSlice(slice) => Some(slice.to),
+        Message::Stretch(stretch) => Some(stretch.to),
         _ => None,
     }
 }
@@ -143,6 +147,10 @@ fn pack_message(to: &mut Packer, Envelope { region, message }: &Envelope) {
         Message::CrewSlice(slice) => {
             to.small(CREW_SLICE);
             slice.pack(to);
+        }
+        Message::Stretch(stretch) => {
+            to.small(STRETCH);
+            stretch.pack(to);
         }
         Message::Head { commit, ask } => {
             to.small(HEAD);
@@ -198,6 +206,7 @@ fn unpack_message(from: &mut Unpacker, tag: u64) -> Unpacked<Message> {
         VOTE => Message::Vote(Pack::unpack(from)?),
         SLICE => Message::StreamSlice(Pack::unpack(from)?),
         CREW_SLICE => Message::CrewSlice(Pack::unpack(from)?),
+        STRETCH => Message::Stretch(Pack::unpack(from)?),
         HEAD => Message::Head { commit: unpack_head(from)?, ask: from.flag()? },
         OUTLINE => Message::Outline(Arc::new(unpack_outline(from)?)),
         COMMANDS => Message::Commands(Pack::unpack(from)?),

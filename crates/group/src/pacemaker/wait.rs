@@ -212,6 +212,14 @@ impl ProposalWait {
         {
             return true;
         }
+        // The leader has lost a bet on the inputs that we lack.
+        if round == Round(0)
+            && self.has_awaited(round)
+            && !state.is_checked()
+            && state.has_leader_declined()
+        {
+            return true;
+        }
         let proposer = turn.me.proposer(state.leader(), round);
         let server = turn.me.server_at(proposer);
         // A silence is the proposer's own only if we can hear a quorum.

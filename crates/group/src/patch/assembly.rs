@@ -56,7 +56,7 @@ impl CrewAssembly {
             *part = assembly.complete(&running.mempool).map(Arc::new);
         }
         let parts = self.parts.iter().cloned().collect::<Option<_>>()?;
-        Some(CrewBlock { header: self.proposed.header.clone(), parts })
+        Some(CrewBlock { header: self.proposed.header.clone(), parts, bets: Vec::new() })
     }
 
     /// Takes a part whole, if it is one that we lack. A quorum must have voted for the block.

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use baton_protocol::{
-    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Hash, Moment, Seat, Tick,
+    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Hash, Moment, Round, Seat, Tick,
 };
 use baton_region::{InvalidBlock, Staged};
 
@@ -11,8 +11,9 @@ use super::Patch;
 use crate::{
     chain::Chain,
     crew_block::{CrewBlock, CrewHeader},
+    effect::Path,
     member::{Member, Recipients},
-    mempool::{Fairness, Uncommitted},
+    mempool::{Bet, Fairness, Uncommitted},
     probes::Probes,
     replica::Running,
     turn::{Turn, Weight},
@@ -23,10 +24,10 @@ impl Patch {
     pub fn build(
         &mut self,
         turn: &mut Turn,
-        leader: Seat,
+        (round, leader): (Round, Seat),
         last: Tick,
     ) -> Result<CrewBlock, InvalidBlock> {
-        self.build_on(turn, &[], leader, last)
+        self.build_on(turn, &[], (round, leader), last)
     }
 
     /// The same on top of a block that is staged, if every region can.
@@ -38,14 +39,14 @@ impl Patch {
         last: Tick,
     ) -> Option<CrewBlock> {
         let parents = self.pin(parent).then(|| self.uncommitted(parent))?;
-        self.build_on(turn, &parents, leader, last).ok()
+        self.build_on(turn, &parents, (Round(0), leader), last).ok()
     }
 
     fn build_on(
         &mut self,
         turn: &mut Turn,
         parents: &[Uncommitted],
-        leader: Seat,
+        (round, leader): (Round, Seat),
         last: Tick,
     ) -> Result<CrewBlock, InvalidBlock> {
         let ends = parents.iter().map(|it| it.block.header.last_tick.next());
@@ -61,13 +62,15 @@ impl Patch {
         let merge = turn.me.merge_after(self.replicas[0].edition()).filter(|_| adopts);
         let adopts = adopts && merge <= Some(last);
         let last = merge.map_or(last, |enacted| last.min(enacted.max(first)));
+        // A lost bet fails its round, so the later ones must do without.
+        let may_bet = round == Round(0) && self.may_bet(turn.me);
         let (mut bases, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
         self.each(turn, |Running { chain, mempool, .. }, turn| {
             let parent = bases.next();
             let first = parent.map_or(chain.next_tick(), |it| it.block.header.last_tick.next());
             let ticks = (first, last.min(first.plus(BLOCK_TICKS_MAX - 1)));
             let base = parent.map(|parent| (parent, chain.region().base_accounts()));
-            let mut inputs = mempool.build(turn, base, ticks);
+            let mut inputs = mempool.build(turn, base, ticks, may_bet);
             inputs.amending.take_if(|step| is_adoption(step) && !adopts);
             parts.push(match parent {
                 None => chain.build(turn.me, leader, inputs),
@@ -76,7 +79,29 @@ impl Patch {
             });
         });
         let parts = parts.into_iter().collect::<Result<_, _>>()?;
-        self.end_together(turn, parts, !parents.is_empty())
+        let block = self.end_together(turn, parts, !parents.is_empty())?;
+        let bets =
+            Vec::from_iter(self.with_parts(&block).flat_map(|(it, part)| it.mempool.bets_in(part)));
+        if !bets.is_empty() {
+            turn.outbox.took(Path::BetPlaced);
+        }
+        Ok(CrewBlock { bets, ..block })
+    }
+
+    /// Not while seats may be changing, nor in an edition whose lone locks would vouch for an unproven block.
+    pub fn may_bet(&self, me: &Member) -> bool {
+        let newest = me.world.edition();
+        self.replicas[0].edition() == newest.id() && newest.plays_format11()
+    }
+
+    /// When the last certificate should come that we have bet on in this block and still lack.
+    pub fn open_bet(&self, block: &CrewBlock) -> Option<Moment> {
+        let is_won = |bet: &Bet| {
+            let running =
+                self.index_of(bet.region).and_then(|it| self.replicas[it].state.running.as_ref());
+            running.is_some_and(|it| it.mempool.has_won(bet))
+        };
+        block.bets.iter().filter(|bet| !is_won(bet)).map(|bet| bet.expected).max()
     }
 
     /// Builds again, with fewer ticks, the parts that go beyond one that was full.

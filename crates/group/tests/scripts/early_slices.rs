@@ -1,14 +1,14 @@
-//! A neighbouring chain's leader is sent each precommit, and puts the certificate together itself.
+//! A neighbouring chain's seats are sent each precommit, and put the certificate together themselves.
 
 use baton_group::Message;
 use baton_protocol::{
-    Batch, CrewPath, CrewSlice, Hash, Hashed, Header, ProofError, Round, Seat, ServerId,
-    StreamSlice, Stretch, Vote, VoteKind, testing::Fixture,
+    Batch, CrewPath, CrewSlice, Hash, Hashed, ProofError, Round, Seat, ServerId, StreamSlice,
+    Stretch, Vote, VoteKind, testing::Fixture,
 };
 
 use crate::{
     borders::consumed,
-    harness::{A, B, Branch, C, D, DEPARTURE, EAST, F1, F2, HOME, Story, head, spoil, wire},
+    harness::{A, B, Branch, C, D, DEPARTURE, EAST, F1, F2, HOME, Letter, Story, spoil},
 };
 
 /// What a seat of `EAST` sends with its precommit at this height, if `HOME` has had nothing yet.
@@ -118,9 +118,11 @@ fn a_liar_cannot_push_out_anothers_slice_with_an_old_seal_of_that_ones() {
 }
 
 #[test]
-fn only_a_seats_last_slice_is_held() {
-    let slices = [early(&F1, 0, 1), early(&F1, 0, 2), seal(1), seal(2), seal(3)];
-    assert_eq!(give_all(&mut Story::group(), slices), [0; 5]);
+fn only_a_seats_last_three_blocks_are_held() {
+    for (blocks, taken) in [(3, 1), (4, 0)] {
+        let slices = (1..=blocks).map(|height| early(&F1, 0, height)).chain((1..4).map(seal));
+        assert_eq!(give_all(&mut Story::group(), slices).last(), Some(&taken));
+    }
 }
 
 #[test]
@@ -150,48 +152,48 @@ fn sent_to(story: &Story, seat: usize) -> [Vec<(usize, usize)>; 4] {
     })
 }
 
-/// The group takes itself for 30 ms apart, is shown this header of `EAST`, and commits its release.
-fn release_after(shown: impl FnOnce(&mut Story) -> Message) -> Story {
+/// The group takes itself for 30 ms apart, and commits its release. It never gets the letters that are `lost`.
+fn release_without(lost: fn(&Letter) -> bool) -> Story {
     let mut story = Story::group();
     [A, B, C, D].into_iter().for_each(|server| story.measure(server, |_| (30, 0)));
-    let shown = shown(&mut story);
-    story.say(story.server_of(EAST, 0), shown).unwrap();
+    story.hold(lost);
     story.run_until(|story| story[D].height() == DEPARTURE.0);
     story
 }
 
-fn led_by(seat: u8) -> Header {
-    Header { leader: Seat(seat), ..Header::clone(&early(&F1, 0, 1).stretches[0].header) }
+#[test]
+fn every_seat_next_door_gets_every_notice_and_precommit_and_no_batch_twice_from_one_sender() {
+    let story = release_without(|_| false);
+    for theirs in 0..4 {
+        let is_partner = |ours: usize| [ours, (ours + 1) % 4].contains(&theirs);
+        let expected = [0, 1, 2, 3].map(|ours| match is_partner(ours) {
+            true => vec![(0, 1), (1, 0), (3, 0)],
+            false => vec![(0, 0), (1, 0)],
+        });
+        assert_eq!(sent_to(&story, theirs), expected);
+    }
 }
 
 #[test]
-fn the_neighbours_leader_gets_every_precommit_and_no_batch_twice_from_one_sender() {
-    let story = release_after(|_| head(Some(F1.certify(led_by(3)).into())));
-    let (seal, both) = (vec![(1, 0)], vec![(1, 1), (3, 0)]);
-    assert_eq!(sent_to(&story, 3), [seal.clone(), seal, both.clone(), both]);
-    assert_eq!(sent_to(&story, 1), [vec![(3, 1)], vec![(3, 1)], vec![], vec![]]);
-}
-
-#[test]
-fn only_a_true_certificate_tells_us_who_leads_the_neighbour() {
-    let leaders = |story: Story| {
-        Vec::from_iter((0..4).filter(|it| sent_to(&story, *it)[0].iter().any(|it| it.0 == 1)))
+fn a_seat_that_commits_before_it_has_precommitted_shows_everybody_the_certificate() {
+    let story = release_without(|letter| {
+        let is_of_release = letter.vote().is_some_and(|it| it.height.0 == DEPARTURE.0);
+        letter.to == D && letter.is(VoteKind::Prevote) && is_of_release
+    });
+    for theirs in 0..4 {
+        assert!(matches!(sent_to(&story, theirs)[3].last(), Some((3, _))));
+    }
+    let shown = |ours: ServerId| {
+        story[ours].told(B).filter(|it| matches!(it, Message::Head { commit: Some(_), .. })).count()
     };
-    let mut forged = F1.certify(led_by(3));
-    spoil(&mut forged.certificate.seals[0].1);
-    let first = F1.world.edition().first_leader(EAST).index();
-    assert_eq!(leaders(release_after(|_| head(Some(forged.into())))), [first]);
-    assert_eq!(
-        leaders(release_after(|it| wire::slice(it.branch(EAST).grown(D, 1).slice(HOME, 0)))),
-        [3]
-    );
+    assert_eq!([A, C, D].map(shown), [0, 0, 1]);
 }
 
 #[test]
-fn the_neighbours_leader_gets_our_precommits_for_three_more_heights_and_then_nothing() {
-    let mut story = release_after(|_| head(Some(F1.certify(led_by(3)).into())));
+fn the_neighbour_gets_our_precommits_for_three_more_heights_and_then_nothing() {
+    let mut story = release_without(|_| false);
     story.run_ticks(10);
-    assert_eq!(sent_to(&story, 3)[0], [(1, 0); 4]);
+    assert_eq!(sent_to(&story, 3)[0], [(0, 0), (1, 0)].repeat(4));
 }
 
 /// The certificate of each block of `EAST` reaches the leader so many milliseconds after it would have

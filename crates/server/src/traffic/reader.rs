@@ -7,7 +7,7 @@ use std::{
     vec,
 };
 
-use baton_group::Envelope;
+use baton_group::{Envelope, Message};
 use baton_protocol::*;
 use bytes::Bytes;
 
@@ -22,6 +22,8 @@ use crate::{
 const FRAME_BYTES_LEAST: usize = 128;
 /// About how many times its length in Borsh a message takes in memory.
 const UNPACKED_GROWTH: usize = 3;
+/// A second copy comes within a tick of the first, and few of a server's borders have a crowd at once.
+const STRETCHES_KEPT: usize = 4;
 
 /// A frame, or what is left of one in the middle of which a turn ran out.
 pub(crate) enum Waiting {
@@ -57,12 +59,14 @@ pub(crate) struct Reader {
     bytes: BTreeMap<Payer, usize>,
     ignored_until: BTreeMap<Party, Moment>,
     unpackers: BTreeMap<(Link, Class), FrameUnpacker>,
+    /// The last few heavy frames that held a stretch, and what they were unpacked to.
+    stretches: VecDeque<(Bytes, PeerFrame)>,
 }
 
 impl Reader {
     pub fn new(world: Arc<World>) -> Self {
-        let (queues, bytes, ignored_until, unpackers) = Default::default();
-        Self { world, queues, bytes, ignored_until, unpackers }
+        let (queues, bytes, ignored_until, unpackers, stretches) = Default::default();
+        Self { world, queues, bytes, ignored_until, unpackers, stretches }
     }
 
     pub fn payer(&self, link: Link, class: Class) -> Payer {
@@ -125,14 +129,24 @@ impl Reader {
     pub fn unpack(
         &mut self,
         link: Link,
-        frame: &[u8],
+        frame: &Bytes,
         out: &mut dyn Outlet,
     ) -> (Unpacked<Option<PeerFrame>>, Work) {
+        // A stretch comes from f+1 servers in the very same bytes, and a crowd's takes milliseconds to unpack.
+        if let Some((_, unpacked)) = self.stretches.iter().find(|(seen, _)| seen == frame) {
+            return (Ok(Some(unpacked.clone())), Work::bytes(frame.len()));
+        }
         let unpacker = self.unpackers.entry((link, Class::of(link, frame))).or_default();
         let unpacked = PeerFrame::read_packed(&self.world, unpacker, frame);
         if unpacker.is_lost() {
             self.forget(link);
             out.close(link);
+        }
+        if let (Ok(Some(read)), true) = (&unpacked.0, stands_alone(frame))
+            && matches!(read.envelopes[..], [Envelope { message: Message::Stretch(_), .. }])
+        {
+            self.stretches.truncate(STRETCHES_KEPT - 1);
+            self.stretches.push_front((frame.clone(), read.clone()));
         }
         unpacked
     }

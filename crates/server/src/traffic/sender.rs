@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    mem,
+    mem, slice,
     sync::Arc,
 };
 
@@ -45,6 +45,8 @@ impl Queued {
         let kind = match MessageKind::from(&self.envelope.message) {
             // A probe's echo is the receipt for the inputs that were forwarded before it.
             Commands | StreamSlice | Evidence => Probe,
+            // Its certificate follows in a stream slice.
+            Stretch => Probe,
             other => other,
         };
         (self.envelope.region, kind as usize)
@@ -165,7 +167,8 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub fn new(world: Arc<World>) -> Self {
-        let framer = Framer { world, packers: BTreeMap::new(), frame: Vec::new() };
+        let framer =
+            Framer { world, packers: BTreeMap::new(), frame: Vec::new(), heavy: Vec::new() };
         Self { framer, peers: BTreeMap::new(), answering: None }
     }
 
@@ -188,6 +191,7 @@ impl Sender {
             (Message::StreamSlice(slice), _) => {
                 Some(Purpose::Streams(smallvec![(slice.source(), slice.to)]))
             }
+            (Message::Stretch(stretch), _) => Some(Purpose::Streams(smallvec![stretch.border()])),
             (Message::CrewSlice(slice), _) => {
                 Some(Purpose::Streams(slice.stretches.iter().map(Stretch::border).collect()))
             }
@@ -293,6 +297,7 @@ impl Sender {
                 next = now + BLOCKED_RETRY;
             }
         }
+        self.framer.heavy.clear();
         next
     }
 }
@@ -303,6 +308,8 @@ struct Framer {
     world: Arc<World>,
     packers: BTreeMap<(Link, Class), FramePacker>,
     frame: Vec<u8>,
+    /// The heavy messages that have been packed in this step. Several servers usually get each.
+    heavy: Vec<(Arc<Envelope>, Vec<u8>)>,
 }
 
 impl Framer {
@@ -312,16 +319,35 @@ impl Framer {
         is_packed: bool,
         remembered_by: Option<Link>,
         contents @ (class, heartbeat, envelopes): (Class, Option<Heartbeat>, &[Arc<Envelope>]),
-        send: impl FnMut(&[u8]),
+        mut send: impl FnMut(&[u8]),
     ) {
         if !is_packed {
             return peer_frame::write_plain(class, heartbeat, envelopes, &mut self.frame, send);
         }
-        let packer = match remembered_by {
-            Some(link) => self.packers.entry((link, class)).or_default(),
-            None => &mut FramePacker::without_memory(),
-        };
-        PeerFrame::write_packed(&self.world, packer, contents, &mut self.frame, send);
+        if let Some(link) = remembered_by {
+            let packer = self.packers.entry((link, class)).or_default();
+            return PeerFrame::write_packed(&self.world, packer, contents, &mut self.frame, send);
+        }
+        for envelope in envelopes {
+            if let Some((_, frame)) = self.heavy.iter().find(|(it, _)| Arc::ptr_eq(it, envelope)) {
+                send(frame);
+                continue;
+            }
+            let (packer, alone) = (&mut FramePacker::without_memory(), slice::from_ref(envelope));
+            PeerFrame::write_packed(
+                &self.world,
+                packer,
+                (class, None, alone),
+                &mut self.frame,
+                |it| {
+                    send(it);
+                    // Only the queues of the other servers can still hold it.
+                    if Arc::strong_count(envelope) > 2 {
+                        self.heavy.push((envelope.clone(), it.to_vec()));
+                    }
+                },
+            );
+        }
     }
 }
 

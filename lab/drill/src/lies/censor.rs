@@ -94,6 +94,7 @@ impl Strategy for Censor {
                     message,
                     Message::StreamSlice(_)
                         | Message::CrewSlice(_)
+                        | Message::Stretch(_)
                         | Message::Commands(_)
                         | Message::Wanted(_)
                 )

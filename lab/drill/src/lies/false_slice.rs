@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use baton_group::Message;
 use baton_protocol::*;
 use rand::seq::IteratorRandom;
 
@@ -63,7 +64,7 @@ pub(super) fn of_crew(
     check: Check,
     model: &Commit,
     to: RegionId,
-) -> (Forgery, CrewSlice) {
+) -> (Forgery, Message) {
     let count = if check == Check::CrewSliceLength { 600 } else { 4 };
     let mut slice = Theft::Duplicate.early_slice(scene, model, to, count);
     let Stretch { header, batches, .. } = &mut slice.stretches[0];
@@ -73,7 +74,7 @@ pub(super) fn of_crew(
                 scene.choose([Defect::RepeatedSigner, Defect::Impersonated, Defect::Borrowed]);
             slice.seals =
                 scene.signer.certificate(slice.precommit, &model.certificate, defect).seals;
-            return (check.with(defect), slice);
+            return (check.with(defect), Message::CrewSlice(slice));
         }
         Check::EarlySliceSeal => slice.seals[0].1.signature.0[0] ^= 1,
         Check::EarlySliceBatches => drop(batches.pop()),
@@ -86,5 +87,13 @@ pub(super) fn of_crew(
         }
         _ => {}
     }
-    (check.into(), slice)
+    // The same faults may come in a notice, and false batches also by themselves.
+    match (check, scene.roll(3)) {
+        (Check::EarlySliceBatches, 0) => {
+            return (check.into(), Message::Stretch(slice.stretches.remove(0)));
+        }
+        (Check::EarlySliceBatches | Check::EarlySliceBlock, 1) => slice.seals.clear(),
+        _ => {}
+    }
+    (check.into(), Message::CrewSlice(slice))
 }

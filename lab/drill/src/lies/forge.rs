@@ -205,8 +205,8 @@ impl Forge {
             _ if (Check::CrewSliceCertificate..=Check::EarlySliceBlock).contains(&check) => {
                 let siblings = scene.siblings(model.header.region);
                 let to = neighbours.filter(|to| !siblings.contains(to)).choose(scene.rng)?;
-                let (forgery, slice) = false_slice::of_crew(scene, check, model, to);
-                (to, forgery, vec![Message::CrewSlice(slice)])
+                let (forgery, message) = false_slice::of_crew(scene, check, model, to);
+                (to, forgery, vec![message])
             }
             Check::NeighbourHeadCertificate => {
                 let (defect, rival) = rival_of(scene, model);

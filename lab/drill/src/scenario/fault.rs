@@ -109,6 +109,7 @@ pub enum Lie {
     Relay,
     Trip,
     Lurk,
+    Tease,
 }
 
 impl Lie {

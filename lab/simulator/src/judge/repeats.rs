@@ -32,6 +32,7 @@ fn cargo(message: &Message) -> Vec<(Hash, usize)> {
             let batches = slice.stretches.iter().flat_map(|stretch| &stretch.batches);
             batches.map(|it| (it.hash(), it.size())).collect()
         }
+        Message::Stretch(it) => it.batches.iter().map(|it| (it.hash(), it.size())).collect(),
         Message::Commands(it) => vec![(it.commands.hash(), it.commands.size())],
         Message::Wanted(it) => vec![(it.commands.hash(), it.commands.size())],
         Message::Chunk(it) => vec![(Hash::of(Domain::Commands, &it.request), it.bytes.len())],
@@ -54,7 +55,10 @@ impl Repeats {
         let mut again = 0;
         for Envelope { message, .. } in envelopes {
             // A batch is meant to come from f+1 of the neighbour's servers, so that one is honest.
-            let meant = if matches!(message, Message::StreamSlice(_) | Message::CrewSlice(_)) {
+            let meant = if matches!(
+                message,
+                Message::StreamSlice(_) | Message::CrewSlice(_) | Message::Stretch(_)
+            ) {
                 self.f + 1
             } else {
                 1

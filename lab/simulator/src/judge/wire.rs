@@ -129,8 +129,13 @@ impl Wire {
                     self.on_commit(commit)?;
                 }
                 Message::CrewSlice(slice) if slice.is_early() => {
-                    let (seat, seal) = slice.seals[0].clone();
-                    self.on_vote(from, &SignedVote { vote: slice.precommit, seat, seal }, repute)?
+                    for (seat, seal) in slice.seals.iter().cloned() {
+                        self.on_vote(
+                            from,
+                            &SignedVote { vote: slice.precommit, seat, seal },
+                            repute,
+                        )?
+                    }
                 }
                 Message::CrewSlice(slice) => {
                     slice.clone().into_slices().try_for_each(|it| self.on_commit(&it.commit))?

@@ -12,6 +12,7 @@ use std::{
 use baton_drill::{
     faults::LieOrder,
     lies::{Insight, Interpreter, Kit, Liar},
+    scenario::Lie,
 };
 use baton_group::Path;
 use baton_protocol::*;
@@ -280,7 +281,10 @@ impl Server {
         let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) else {
             return;
         };
-        self.tally.add(Count::Acts(order.how), liar.take_acts().iter().map(|act| act.count).sum());
+        for act in liar.take_acts() {
+            let how = if act.fault == order.fault { order.how } else { Lie::Tease };
+            self.tally.add(Count::Acts(how), act.count);
+        }
         let forgeries = liar.take_forgeries().into_iter();
         network.forgeries.extend(forgeries.map(|(forgery, frame)| (frame.into(), forgery)));
         let client = (self.id.index(), self.stage.world.edition().agency_of(self.id));
@@ -356,7 +360,9 @@ impl Server {
             junk_bytes: JUNK_BYTES,
         };
         let mut liar = Liar::new(node, kit);
-        liar.obey(std::slice::from_ref(order));
+        let tease = LieOrder { how: Lie::Tease, fault: order.fault + 1, ..order.clone() };
+        let teases = order.fault & 4 == 0;
+        liar.obey(&Vec::from_iter([order.clone()].into_iter().chain(teases.then_some(tease))));
         Process::Liar(Box::new(liar))
     }
 

@@ -8,6 +8,7 @@
 //! things in one slot, sends or locks on a false proof, or refuses a message from another running replica.
 
 mod dice;
+pub mod east;
 mod forge;
 mod server;
 mod solo;

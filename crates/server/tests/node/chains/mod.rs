@@ -1,6 +1,7 @@
 //! Whole servers whose regions share a chain: how they stay level, and how chains split and merge.
 
 mod colluders;
+mod far_apart;
 mod level;
 mod long_batches;
 mod merging;

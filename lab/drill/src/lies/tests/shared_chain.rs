@@ -94,7 +94,9 @@ fn every_lie_of_a_follower_acts_and_deposes_nobody() {
     let needs_the_lead = |how: &Lie| {
         matches!(how, Lie::Announce | Lie::Splice | Lie::Smuggle) || how.aims_at_succession()
     };
-    for how in Lie::iter().filter(|how| !how.is_of_council() && !needs_the_lead(how)) {
+    // There is no other chain to tease.
+    let lies = Lie::iter().filter(|how| *how != Lie::Tease);
+    for how in lies.filter(|how| !how.is_of_council() && !needs_the_lead(how)) {
         let mut town = Town::sharing(0);
         town.aim(3, (how, 0), REGIONS[2]);
         town.run(40);

@@ -1,0 +1,68 @@
+# Batches ahead of their certificates, and bets on them
+
+## The problem
+
+At a round trip of 30 ms, a neighbour's certificate came 17 ms after the destination had built its next block. So 99% of the crossings between
+shards took two ticks, and they set `field`'s p99. A crowd's batch left only after its commit, and then waited a hop for its holders, so it took three.
+Only the neighbour's leader was sent early precommits, which would not do if the lead moved often.
+
+## What was built
+
+It is one mechanism, in `group/src/courier/`. A block's batches leave once, with the first of three messages, and always to the same f+1 partners.
+
+| when | to whom | what |
+| --- | --- | --- |
+| as a seat prevotes | every seat next door | a notice, which is a crew slice with no seal. A long stream's batches go beside it, in a `Stretch` |
+| as its precommit leaves | every seat | its seal |
+| as it commits | its partners, and every seat if its own seal has not left | the certificate |
+
+A stretch has its header and the path to the block's hash. So the precommit already names the bytes, and no second kind of name was needed.
+
+- **Room.** Each seat next door has room for three blocks and 4 MiB, and pushes out only its own. A sender goes ahead with at most half of that for one block, and sends a longer batch after the commit, as before.
+  The group decodes nothing before a certificate or all the notices. The link does unpack a packed frame of up to 1 MiB, at its sender's cost, as it always did. That keeps 1.6 ms off the certificate's path.
+- **Lost bytes.** A long stretch's certificate follows it in the same flow, so it shows the gap if the bytes were lost. A certified stretch behind a gap stays in its room, and the gap is asked for once the stream stands still.
+- **`Holds`** names early bytes by the hash of the stream that they end. A liar can cause three such messages each time that the true stream moves.
+- **Packing.** A heavy message is packed once for all its receivers. A stretch has no seal, so every sender's frame is the same, and the second is not unpacked. Skipping by place in the stream would have let a liar's junk hide the true bytes.
+- **The wait for neighbours** goes by how late their last three blocks came after their ticks. It went by the seat's own last proposal.
+- **A bet** needs all 3f+1 notices within 26 ms, an edition of format 11 that both chains have adopted, round 0, and a certificate that is expected at most 10 ms after our prevote time. `lab/spec/src/notices.rs` has a counter-example for most of those.
+  The builder's block carries its bets, and `consensus/bets.rs` keeps it from prevoting while one is open. It withdraws `leader_credit_ms` after the certificate was expected.
+- **Distrust.** The design banned a chain at every seat that lacked its batch, which a lying leader could frame. Here each seat goes only by notices and certificates that it has seen itself, whether or not anybody bet.
+  An overdue certificate stops bets for 1 s. That doubles each time, and halves with each calm minute. The design's 10 s would have let one hiccup set a run's p99.
+
+## Figures
+
+Twelve servers at a round trip of 30 ms, on twelve cores of a busy machine, with data folders in memory. Clients' previews are on in every row. Each figure is one audited run, with the steps turned off by temporary switches.
+The calm world is three of `field`'s shards with their full load, and the crowd is `field-stampede`'s with honest leaders. Times are ms, and a transfer is 50 more than its handoff.
+
+| | calm: handoff p50/p99 | cores | crowd: handoff p50/p99 | its bystanders' lag, p99 |
+| --- | --- | --- | --- | --- |
+| seals to every seat | 20/71 | 1.7 | 124/193 | 47 |
+| and batches ahead | 19/71 | 1.6 | **74/135** | 56 |
+| and bets on short batches | **19/28.5** | 1.6 | 76/173 | 85 |
+| and on long ones, while a quorum keeps up with their stream | | | 73/179 | 129 |
+
+Bets on long batches gained nothing, and were taken out in the commit after the one that added them. A crowd's block takes so long to execute that its notices and bytes miss the destination's proposal, which is itself made earlier for its weight.
+
+## Wrong guesses
+
+- The first version read "precommitted the parent" from the logged lock, which is dropped as the next height's first vote is logged. It placed 27 bets where 780 were due, and gained nothing. The vote set cannot tell either, since it drops votes beyond a quorum. The dispatcher now remembers the last precommit that it sent.
+- Seats that share a server with the source were at first sent no seals, since their own server has the certificate. But it sends none for a quiet block, so they took that for overdue. Every seat now gets every seal.
+- In made-up time, where work takes none, a round trip of 30 needs no bet. The tests use 36.
+
+## Promise 227
+
+It said: "A slow, halted or lying neighbour on another crew adds at most 10 ms to a tick." A neighbour that loses its quorum between its two votes now fails one round, so the promise allows that.
+A lost bet is charged to the leader like any failed round. Otherwise a lying leader could fail rounds for nothing.
+
+## Tests that were changed
+
+All are in `group/tests/scripts/early_slices.rs`.
+
+| before | now | why |
+| --- | --- | --- |
+| `only_a_seats_last_slice_is_held` | `only_a_seats_last_three_blocks_are_held` | Two blocks are under way, and a failed round makes three. It shows both sides of the bound. |
+| `the_neighbours_leader_gets_every_precommit_and_no_batch_twice_from_one_sender` | `every_seat_next_door_gets_every_notice_and_precommit_and_no_batch_twice_from_one_sender` | The same, for all four seats. |
+| `the_neighbours_leader_gets_our_precommits_for_three_more_heights_and_then_nothing` | `the_neighbour_gets_our_precommits_for_three_more_heights_and_then_nothing` | Each height has a notice too. |
+| `only_a_true_certificate_tells_us_who_leads_the_neighbour`, and its planted bug | deleted | Nobody keeps track of that leader, so no liar can divert our precommits. The second test above shows that every seat gets them. |
+
+The simulator's draws are the same. Half its liars tell the new lie `tease` besides their own (`every_lie_of_a_follower_acts_and_deposes_nobody` leaves it out, having only one chain), and the forger sends its false early slices as notices and stretches too.
