@@ -116,11 +116,11 @@ fn is_sealed_slice(message: &Message) -> bool {
 }
 
 #[test]
-fn a_crossing_takes_one_tick_once_the_neighbour_has_been_timed() {
-    for each_tick in [1, CROWD] {
+fn a_crossing_takes_one_tick_once_the_neighbour_has_been_timed_and_a_crowds_takes_two() {
+    for (each_tick, ticks) in [(1, 1), (CROWD, 2)] {
         let mut valley = Valley::with(each_tick);
         valley.run(2_300, |_, _, _| false);
-        assert_eq!(valley.ticks_taken()[2..], [1; TICKS - 2], "{each_tick} a tick");
+        assert_eq!(valley.ticks_taken()[2..], [ticks; TICKS - 2], "{each_tick} a tick");
         assert_eq!((valley.arrived(), valley.took(Path::RoundFailed)), (TICKS * each_tick, 0));
     }
 }
