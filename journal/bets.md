@@ -43,6 +43,39 @@ The calm world is three of `field`'s shards with their full load, and the crowd 
 
 Bets on long batches gained nothing, and were taken out in the commit after the one that added them. A crowd's block takes so long to execute that its notices and bytes miss the destination's proposal, which is itself made earlier for its weight.
 
+### Forty servers
+
+A quiet machine of 32 cores, three audited runs each, in turn, of 15 s and 18 s. Both have clients' previews, and neither has one-block terms.
+
+| | `d78a59d6` | with all the steps |
+| --- | --- | --- |
+| `field`: handoff p99 | 72.7, 72.3, 72.4 | **25.4, 24.5, 24.5** |
+| transfer p99 | 122.7, 122.3, 122.4 | 75.4, 74.5, 74.5 |
+| lag p99 | 24.1, 23.3, 23.5 | 25.3, 24.5, 24.5 |
+| cores; MB/s | 6.4, 6.0, 6.1; 27.6 | 7.0, 6.6, 6.9; 28.9 |
+| `field-stampede`: the crowd's p50 | 133, 128, 128 | **81, 81, 82** |
+| its p99 | 633, 609, 350 | 355, 385, 618 |
+| its bystanders' lag, p99 | 216, 158, 197 | 193, 187, 170 |
+
+The crowd's p99 did not clearly move, and is far from 200.
+
+### Bets off and on
+
+Single runs on a busy machine. The handoff's p99 in the calm world of twelve servers, for 5 s:
+
+| round trip | 10 | 20 | 40 | 50 | 70 | 150 |
+| --- | --- | --- | --- | --- | --- | --- |
+| off | 47 | 75 | 78 | 129 | 241 | 561 |
+| on | 24 | 18 | 84 | 127 | 214 | 549 |
+
+Nothing goes ahead at 10, so that pair shows the noise. Bets gain nothing clear from 40 on.
+
+- **A busy machine.** `field` on 16 shared cores gave a handoff of 29/84 without bets and 36/93 with them, long ones included. Starved servers lose the gain, and may pay for it.
+- **Three splits** of 30% of the servers, for 1 s each. Without bets no round failed, and the bystanders' worst lags were 48, 25 and 30. With bets the report counts 12 failed rounds, and they were **332**, 91 and 93.
+  The first is beyond promise 227, and was not traced. Each split healed within 0.61 s either way.
+
+Not tried: warming the borders' connections, checking a neighbour's seals together, and executing a block before its certificate comes.
+
 ## Wrong guesses
 
 - The first version read "precommitted the parent" from the logged lock, which is dropped as the next height's first vote is logged. It placed 27 bets where 780 were due, and gained nothing. The vote set cannot tell either, since it drops votes beyond a quorum. The dispatcher now remembers the last precommit that it sent.
