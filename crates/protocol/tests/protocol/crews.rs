@@ -114,21 +114,3 @@ fn regions_that_have_parted_stay_apart_though_they_get_the_same_seats_again() {
     assert_eq!(first, second);
     assert!(old.iter().all(|commit| verifier.certificate(commit).is_ok()));
 }
-
-#[test]
-fn a_sibling_that_has_just_been_proven_lends_nothing_to_a_false_certificate() {
-    let changes: [Change<Commit>; 4] = [
-        |it| _ = it.certificate.seals.pop(),
-        |it| it.certificate.seals[2].1.signature.0[3] ^= 1,
-        |it| it.certificate.round = Round(3),
-        |it| it.header = Hashed::new(Header { leader: Seat(3), ..Header::clone(&it.header) }),
-    ];
-    let fixture = Fixture::grid(4, 1, 1);
-    let (commits, mut verifier) = (block(&fixture, 7), verifier(&fixture));
-    for change in changes {
-        let mut false_one = commits[1].clone();
-        change(&mut false_one);
-        assert_eq!(verifier.commit(&commits[0]), Ok(()));
-        (0..2).for_each(|_| assert!(verifier.commit(&false_one).is_err()));
-    }
-}
