@@ -38,7 +38,8 @@ Lanes take equal runs of regions, in the order of their groups. A group that is 
 - One more link to each server for each lane that reads from it. A server takes 256 links of an agency.
 - A region that is both read and commanded sends its summaries as well as its blocks.
 - A reader's blocks no longer keep the commander's places up to date, as in a gateway that only feeds.
-- A fork is no longer noticed between a summary and a block, since different sessions get them.
+- Different sessions get a region's summaries and its blocks, so colluders could answer commands on one branch and show the mirror another. One session could not be split so.
+  Each lane therefore takes the main session's lock four times a second, and compares the newest height that both have of each region.
 
 ## Figures
 

@@ -84,6 +84,12 @@ impl Feeds {
         self.feeds.get_mut(&region).inspect(|_| self.alarms.touch(region))
     }
 
+    /// The forks that are shown by what these feeds and another session's have verified. Each is told once.
+    pub fn compare_with(&mut self, other: &Self) -> impl Iterator<Item = Evidence> {
+        let feeds = self.feeds.iter_mut();
+        feeds.filter_map(|(region, feed)| feed.compare_with(other.feeds.get(region)?))
+    }
+
     /// Returns a long block once it is whole.
     pub fn on_piece(
         &mut self,

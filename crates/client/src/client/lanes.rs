@@ -7,6 +7,7 @@
 //!
 //! The main session must not fall behind what a caller is shown. So before a lane hands anything over,
 //! it tells that session of the amendments, the closed rosters and the ticks that it has seen.
+//! It also compares their commits now and then, since each may have been shown another side of a fork.
 
 use std::sync::{
     Arc, Mutex,
@@ -14,13 +15,16 @@ use std::sync::{
 };
 
 use baton_protocol::*;
-use baton_transport::Waker;
+use baton_transport::{Waker, now};
 
 use super::{
     Client,
     worker::{Shared, lock},
 };
-use crate::{Error, Options, Session, tuning::LANE_REGIONS_MIN};
+use crate::{
+    Error, Options, Session,
+    tuning::{LANE_COMPARISON, LANE_REGIONS_MIN},
+};
 
 #[derive(Default)]
 pub(super) struct Lanes {
@@ -37,7 +41,7 @@ impl Lanes {
             // The main session saves each amendment, as soon as it is told of it.
             world.on_amendment(|_| {});
             let (shared, waker) = (main.shared.clone(), main.waker.clone());
-            let tie = Tie { shared, waker, bulletin, seen: None };
+            let tie = Tie { shared, waker, bulletin, seen: None, next_comparison: Moment(0) };
             Client::start(world, key, &[], Options { lanes: 0, ..options.clone() }, Some(tie))
         };
         let all = (0..count).map(start).collect::<Result<_, _>>()?;
@@ -85,6 +89,7 @@ pub(super) struct Tie {
     bulletin: Arc<Bulletin>,
     /// How much the main session and the lane had learnt when they last conferred.
     seen: Option<[u64; 2]>,
+    next_comparison: Moment,
 }
 
 impl Tie {
@@ -97,6 +102,14 @@ impl Tie {
             self.bulletin.consult(main);
             self.seen = Some([main.rosters_learnt(), lane.rosters_learnt()]);
             self.waker.wake();
+        }
+    }
+
+    pub fn compare(&mut self, lane: &mut Session) {
+        let now = now();
+        if now.steady >= self.next_comparison {
+            self.next_comparison = now.steady + LANE_COMPARISON;
+            lane.compare_with(now, &lock(&self.shared).session);
         }
     }
 }

@@ -45,9 +45,13 @@ impl Servers {
             tracing::warn!(%server, "not listening to a server for {} s: {why}", DROP.as_secs());
             self.shun(now, server, &why);
             let (known, until) = (&mut self.known[server.index()], now.steady + DROP);
-            (known.shunned_until, known.dropped_until) = (until, until);
+            (known.shunned_until, known.dropped_until, self.drops_end) = (until, until, until);
             out.close(Link::Server(server));
         }
+    }
+
+    pub fn has_dropped_any(&self, now: Now) -> bool {
+        now.steady < self.drops_end
     }
 
     /// Whether its link is not even to be read.

@@ -1,8 +1,9 @@
 //! What sessions of one client tell each other, since each has verified only what it has read itself.
 
-use baton_protocol::Tick;
+use baton_protocol::{Now, Tick};
 
 use super::Session;
+use crate::News;
 
 impl Session {
     /// Rises whenever it learns of an amendment, or that a roster is closed.
@@ -28,9 +29,27 @@ impl Session {
         }
     }
 
+    /// Tells of each region in which the two have followed different branches.
+    pub(crate) fn compare_with(&mut self, now: Now, other: &Self) {
+        for evidence in self.feeds.compare_with(&other.feeds) {
+            self.updates.push(now, News::Fork(evidence));
+        }
+    }
+
     #[cfg(test)]
     pub(crate) fn verifier(&mut self) -> &mut baton_protocol::Verifier {
         self.servers.verifier()
+    }
+
+    /// Has a feed take a block as if a server had sent it.
+    #[cfg(test)]
+    pub(crate) fn read(&mut self, now: Now, block: baton_protocol::CertifiedBlock) {
+        let (header, owner) = (block.header().clone(), crate::feed::Owner::Tracker);
+        self.feeds.add(header.region, owner, Some(header.first_tick));
+        let (feed, block) =
+            (self.feeds.of(header.region).unwrap(), baton_protocol::Delivery::Block(block));
+        feed.on_block(now, baton_protocol::ServerId(0), block, &mut self.servers).unwrap();
+        feed.remove(owner);
     }
 
     /// The last tick of any block that a stream has given.

@@ -57,3 +57,29 @@ fn the_main_session_knows_of_every_tick_that_a_lane_has_handed_over() {
     lane.dispatch();
     assert_eq!(lock(&client.shared).session.newest_block(), Tick(70));
 }
+
+#[test]
+fn a_fork_is_noticed_though_a_lane_has_read_one_side_and_the_main_session_the_other() {
+    let (fixture, client) = client_with_two_lanes();
+    let read = |reader: &Client, region, height, leader| {
+        let changes = encode(&vec![Vec::<Event>::new()]);
+        let header = Fixture::header(EditionId(0), region, height);
+        let header = Header { leader: Seat(leader), changes: hash_changes(&changes), ..header };
+        let block =
+            CertifiedBlock { commit: fixture.certify(header).into(), changes: changes.into() };
+        reader.request(|shared| shared.session.read(now(), block));
+    };
+    for (region, leader) in [(RegionId(1), 0), (REGION, 1)] {
+        read(&client, region, 5, leader);
+        (4..8).for_each(|height| read(client.reader_of(region), region, height, 0));
+    }
+    let deadline = now().steady + std::time::Duration::from_secs(60);
+    while client.forks().is_empty() {
+        assert!(now().steady < deadline, "the fork was not noticed");
+        client.reader_of(REGION).request(|_| ());
+        std::thread::sleep(LANE_COMPARISON / 5);
+    }
+    let [evidence] = &client.forks()[..] else { panic!("a sound region is said to have forked") };
+    assert_eq!(evidence.region(), REGION);
+    evidence.verify(&mut Verifier::new(fixture.world.clone())).unwrap();
+}

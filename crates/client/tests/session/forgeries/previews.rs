@@ -243,3 +243,29 @@ fn no_more_is_held_of_one_servers_previews_than_a_few_of_the_longest() {
     reader.certificate(0, &first.commit);
     assert_eq!(reader.bench.blocks(reader.ticket).count(), 1);
 }
+
+#[test]
+fn only_the_frame_that_completes_a_block_or_exposes_a_liar_needs_a_step() {
+    let mut reader = Reader::new();
+    let block = reader.block(101);
+    let (precommit, seals) = (block.commit.vote(), block.commit.certificate.seals.clone());
+    let mut forged = reader.signed(2, 101);
+    forged.seal.signature.0[3] ^= 1;
+    let frames = [
+        (0, Delivery::Block(block).sealed(Round(0), Vec::new()).into(), false),
+        (0, Response::Precommit(reader.signed(0, 101)), false),
+        (1, Response::Precommit(reader.signed(1, 101)), false),
+        (2, Response::Precommit(forged), true),
+        (3, Response::Precommit(reader.signed(3, 101)), true),
+        (0, Response::Certificate { precommit, seals }, false),
+    ];
+    for (server, response, is_needed) in frames {
+        let frame = LinkEvent::Frame(Link::Server(ServerId(server)), encode(&response).into());
+        reader.bench.ask(|session, now| {
+            let out = &mut crate::fake::Sent::default();
+            (0..2).for_each(|_| _ = session.step(now, out));
+            session.handle(now, frame, out);
+            assert_eq!(session.needs_step(), is_needed, "after {response:?}");
+        });
+    }
+}
