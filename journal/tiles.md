@@ -20,7 +20,7 @@ Only the last was built. The mirror already keeps each region's last ticks, with
 - **A new leg is given from where the last had got to,** which is nearly always two zeros.
 - **Those who are crossing are sent whole each time,** because who owns them depends on two regions. They are few, except in a stampede.
 - **All pages get the same tick,** from one roll call every 250 ms. Otherwise no two would need the same changes, and 2,000 roll calls a second would load the thread that sends commands.
-  The cost is that a region whose servers are slow to answer can hold every page back for a second.
+  At first a region whose servers were slow to answer held every page back, for up to a second each time. Pages that show a region which took over 200 ms now share a second, patient roll call.
 - **Names come with the entities,** so the page no longer asks for them.
 - **The page pays.** Making a view of 45,000 from their legs takes it 12 ms in Node, four times a second.
 
@@ -29,13 +29,15 @@ Only the last was built. The mirror already keeps each region's last ticks, with
 A sample is chosen by ranks within agency, kind, priority and sort. Changes need a rule that can be asked of one entity.
 A second, simpler sampler would have broken the promises of the first. So the real sample is taken every 30 s, and turned into the lowest hash that it left out of each group.
 A test shows that the rule keeps exactly the sample. In between, its size drifts. The screen is counted every 5 s, and sampled again at once if it has grown or shrunk by up to a quarter.
+A screen that stands still is counted at its very tick, or it would show an older count throughout a pause. Only the rule is ever old: those that it keeps are drawn as they are now.
 
 ## Status, the world and density
 
 - A status is encoded once. A page gets the regions that have news since its last, those whose lags are on its screen, and totals. "Unwell" would have sent 1,200 regions twice a second throughout a split.
 - `/v1/world` has an `ETag`. At 4,096 regions it was the largest thing that a page asked for.
 - Density is summed from one count of each region, which keeps its sums for squares of 1 m, 2 m, 4 m and so on. The mirror's regions are counted once for all pages, with a bounded share of a core.
-  So a `live` region may be two seconds old for each million entities in the mirror. The manual used to say only that "a region that is not `live` in the mirror is counted from its last checkpoint", and the others were counted at each request.
+  Those counts may be two seconds old for each million entities in the mirror, and at first they were given to all callers as `live`. That broke the manual's word, and at 40 million also its limit of a minute.
+  Now only a caller that gives `max_age_s` gets them, and they are not called `live`. The map does, and its legend gives their age.
 - Shapes, counts and searches are the same for many pages, so identical requests that allow it share an answer.
 - gzip is tower-http's, and the caches are moka's.
 
@@ -77,3 +79,6 @@ Those who let servers send less than a region will need three places. `Census::c
 | `view.test.ts` | Gone, with the page's reader of `BTV2`. `test_gis.py` still checks that layout, and `tiles.test.ts` the new one. |
 | `names.test.ts` | The same entities, as rows of a tile. |
 | `densities.rs`: live regions count everyone once | The same check, through `Count::of_each`. |
+| `test_tokens.py`: the proxy | It passed `Accept-Encoding` on and dropped `Content-Encoding`, which no real proxy does. It now passes both. |
+
+A second reader found these as strict as before, but for the dead group: no new gateway met a group with one living server any more. One now must show the entity as stale, before that server is killed.

@@ -156,6 +156,24 @@ def test_density_is_counted_from_checkpoints_and_mirrors_only_what_is_viewed(mak
         assert b"\nbaton_gateway_mirrors 1\n" in metrics.read()
 
 
+def test_a_live_density_has_every_command_and_one_that_may_be_older_is_not_called_live(make_world):
+    gateway = make_world("--grid", "1x1", "--population", 200_000).gateway()
+    eventually(lambda: view(gateway, "bbox_m=0,0,10,10"), "a mirror")
+    query, fires, were_live = "/v1/density?columns=1&rows=1", 0, 0
+    while were_live < 5:
+        assert fires < 100
+        gateway.json(f"{query}&max_age_s=60")
+        tick = gateway.json("/v1/command", {"spawn": {"kind": "fire", "at": {"x_m": 5, "y_m": 5}}})[
+            "tick"
+        ]
+        fires += 1
+        grid = gateway.json(query)
+        if grid["regions"][0]["live"]:
+            assert (grid["fire"], grid["regions"][0]["tick"] >= tick) == ([fires], True)
+            were_live += 1
+        assert not gateway.json(f"{query}&max_age_s=60")["regions"][0]["live"]
+
+
 def test_cursor_on_target_over_http_names_the_regions_that_it_cannot_reach(make_world):
     world = make_world("--grid", "2x1", "--servers", 8, "--population", 20)
     gateway = world.gateway("--timeout", 2)

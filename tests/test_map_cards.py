@@ -24,7 +24,10 @@ def test_an_entity_of_a_dead_group_has_its_name_and_is_called_stale(make_world, 
     expect(card).to_contain_text("Stale: as it was at")
     expect(card.locator("h3")).to_have_text("Engine 7")
 
-    # After two seconds, a new gateway would load the region from it.
+    page.goto(world.gateway("--web", MAP).map_link)
+    expect(open_card(page, "Engine")).to_contain_text("Stale: as it was at")
+
+    # After two seconds, a new gateway loads the region from it.
     world.servers[survivor["server"]].kill()
     page.goto(world.gateway("--web", MAP).map_link)
     expect(page.locator("footer output")).to_have_text("0 in view · 1 region unreachable")

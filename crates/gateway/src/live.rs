@@ -8,28 +8,23 @@ use crate::{
     api,
     density::Census,
     error::Result,
-    roll_call::RollCall,
+    frames::Frames,
     status::{Survey, Surveyor},
     watch::Timekeeper,
 };
-
-/// All maps are brought up to date together, this often, so that they need the same changes.
-const FRAME: Duration = Duration::from_millis(250);
-/// How long a map waits for the servers to say what is now. It shows what is late as stale.
-pub const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Live {
     pub client: Arc<Client>,
     pub census: Arc<Census>,
     pub timekeeper: Arc<Timekeeper>,
-    pub frames: Arc<RollCall>,
+    pub frames: Frames,
     surveyor: Surveyor,
 }
 
 impl Live {
     pub fn new(client: Arc<Client>, timeout: Duration) -> Arc<Self> {
         let timekeeper = Timekeeper::new(client.clone(), timeout);
-        let frames = RollCall::new(client.clone(), FRAME, VIEW_PATIENCE);
+        let frames = Frames::new(client.clone());
         let (census, surveyor) = Default::default();
         Arc::new(Self { client, timekeeper, frames, census, surveyor })
     }

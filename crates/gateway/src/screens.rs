@@ -49,6 +49,8 @@ const MARGIN_IN: i32 = 16;
 pub struct Screen {
     pub filter: Filter,
     pub limit: usize,
+    /// It will go on showing one tick, so a count from an earlier one would never be put right.
+    pub stands_still: bool,
     /// Stands for all of the filter but its area.
     query: Hash,
 }
@@ -118,7 +120,7 @@ impl Screens {
     /// `filter` was made from `given`.
     pub fn screen(&self, given: Option<api::Filter>, filter: Filter, limit: usize) -> Screen {
         let rest = api::Filter { area: None, ..given.unwrap_or_default() };
-        Screen { filter, limit, query: self.hash(&rest.encode_to_vec()) }
+        Screen { filter, limit, stands_still: false, query: self.hash(&rest.encode_to_vec()) }
     }
 
     fn hash(&self, bytes: &[u8]) -> Hash {
@@ -126,7 +128,7 @@ impl Screens {
     }
 
     pub fn changes(&self, picture: &Picture, screen: &Screen, known: Option<Known>) -> Changes {
-        let Screen { filter, limit, query } = screen;
+        let Screen { filter, limit, query, .. } = screen;
         let (area, (passed, sample)) = (widened(filter.area), self.sample(picture, screen).unzip());
         let sample = sample.flatten();
         let known = known.filter(|it| it.query == *query).and_then(|known| {
@@ -173,7 +175,7 @@ impl Screens {
 
     /// If too many pass the filter, how many do, and which of them to show.
     fn sample(&self, picture: &Picture, screen: &Screen) -> Option<(usize, Sample)> {
-        let Screen { filter, limit, query } = screen;
+        let Screen { filter, limit, stands_still, query } = screen;
         if picture.views(filter).map(View::population).sum::<usize>() <= *limit {
             return None;
         }
@@ -183,7 +185,9 @@ impl Screens {
         // Screens take their turns at different ticks.
         let offset = u32::from(screen.0[0]) * SAMPLE_S * tick_hz / 256;
         let turn = |seconds: u32| (screen, picture.tick().plus(offset).0 / (seconds * tick_hz));
-        let passed = self.counts.get_with(self.hash(&encode(&turn(COUNT_S))), || {
+        let exactly_at =
+            stands_still.then(|| Vec::from_iter(picture.views(filter).map(View::tick)));
+        let passed = self.counts.get_with(self.hash(&encode(&(turn(COUNT_S), exactly_at))), || {
             let mut passed = 0;
             picture.visit_passing(filter, |_| passed += 1);
             passed

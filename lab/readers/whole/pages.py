@@ -134,7 +134,7 @@ async def look(run: Run, page: Page, trust: ssl.SSLContext) -> Page:
     polls = [poll(1, world), poll(0.5, status), poll(1, asks("/v1/shapes.geojson?known=0", shared))]
     if page.screen == "world":
         cell_m = 2 ** math.ceil(math.log2((box.east - box.west) / SCREEN_PX * 6))
-        cells = f"cell_m={cell_m}" if run.sends_changes else "columns=229&rows=129"
+        cells = f"cell_m={cell_m}&max_age_s=60" if run.sends_changes else "columns=229&rows=129"
         polls.append(
             poll(1.5 if run.sends_changes else 1, asks(f"/v1/density?{box}&{cells}", shared))
         )

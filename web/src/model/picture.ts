@@ -37,6 +37,8 @@ const DENSITY_CELL_PX_MIN = 6;
 /** The gateway takes two more, for the cells at the edges. */
 const DENSITY_CELLS_MAX = 510;
 const DENSITY_CELL_M_MAX = 32_768;
+/** That of a checkpoint. The legend says how old the counts are. */
+const DENSITY_AGE_S_MAX = 60;
 const LOG_LINES = 100;
 
 export interface Camera {
@@ -225,7 +227,8 @@ export class Picture {
       const cellM = Math.min(2 ** Math.ceil(Math.log2(least)), DENSITY_CELL_M_MAX);
       // In whole cells, so that pages which show the same ask the same.
       const cells = box.map((side, n) => (n < 2 ? Math.floor : Math.ceil)(side / cellM) * cellM);
-      return getShared<Density>(`v1/density?bbox_m=${cells}&${filter}&cell_m=${cellM}`);
+      const query = `bbox_m=${cells}&${filter}&cell_m=${cellM}&max_age_s=${DENSITY_AGE_S_MAX}`;
+      return getShared<Density>(`v1/density?${query}`);
     };
     return this.followScreen(DENSITY_EVERY_MS, ask, (density) => {
       this.density.value = density;

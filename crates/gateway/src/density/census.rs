@@ -51,13 +51,15 @@ struct Entry {
 }
 
 impl Census {
-    /// The newest counts that it has of these regions. It goes on counting them for a while.
+    /// The newest counts that it has of these regions. It goes on counting them for a while. Those that are
+    /// from the mirror are shared by all readers, and at most `age_max` old.
     pub async fn counts(
         self: &Arc<Self>,
         (gateway, client): (&Arc<Gateway>, &Arc<Client>),
         regions: &[RegionId],
+        age_max: Duration,
     ) -> Counts {
-        let mirrored = self.count_mirror(gateway, client).await;
+        let mirrored = self.count_mirror(gateway, client, age_max).await;
         let others = regions.iter().copied().filter(|it| !mirrored.contains_key(it));
         let mut counts = self.want(client, others);
         counts.extend(regions.iter().filter_map(|it| Some((*it, mirrored.get(it)?.clone()))));
@@ -69,10 +71,11 @@ impl Census {
         self: &Arc<Self>,
         gateway: &Arc<Gateway>,
         client: &Arc<Client>,
+        age_max: Duration,
     ) -> Arc<Counts> {
         let wanted = Instant::now();
-        let recount = || self.clone().recount(wanted, gateway.clone(), client.clone());
-        let Some(last) = self.last().filter(|it| wanted < it.began + it.life) else {
+        let recount = || self.clone().recount((wanted, age_max), gateway.clone(), client.clone());
+        let Some(last) = self.last(age_max).filter(|it| wanted < it.began + it.life) else {
             return recount().await;
         };
         if wanted >= last.began + last.life / 2 && self.recounting.try_lock().is_ok() {
@@ -83,28 +86,32 @@ impl Census {
 
     async fn recount(
         self: Arc<Self>,
-        wanted: Instant,
+        (wanted, age_max): (Instant, Duration),
         gateway: Arc<Gateway>,
         client: Arc<Client>,
     ) -> Arc<Counts> {
         let _alone = self.recounting.lock().await;
-        if let Some(last) = self.last().filter(|it| wanted < it.began + it.life / 2) {
+        if let Some(last) = self.last(age_max).filter(|it| wanted < it.began + it.life / 2) {
             return last.counts;
         }
         let (began, everything) = (Instant::now(), Filter::all(gateway.world()));
         let picture = gateway.as_it_stands(&everything, &client.beat()).await;
-        let counts = Arc::new(blocking(move || Count::of_each(&picture, &everything)).await);
+        let mut counts = blocking(move || Count::of_each(&picture, &everything)).await;
+        counts.values_mut().filter_map(Arc::get_mut).for_each(|count| count.is_current = false);
+        let counts = Arc::new(counts);
         let entities: usize = counts.values().map(|count| count.dots.len()).sum();
         let new = Mirrored { began, life: LIFE_FOR_EACH * entities as u32, counts: counts.clone() };
         *self.mirrored.lock().expect("counting does not panic") = Some(new);
         counts
     }
 
-    fn last(&self) -> Option<Mirrored> {
-        self.mirrored.lock().expect("counting does not panic").clone()
+    fn last(&self, age_max: Duration) -> Option<Mirrored> {
+        let last = self.mirrored.lock().expect("counting does not panic").clone()?;
+        Some(Mirrored { life: last.life.min(age_max), ..last })
     }
 
-    fn want(
+    /// The same for regions that the mirror lacks.
+    pub fn want(
         self: &Arc<Self>,
         client: &Arc<Client>,
         regions: impl Iterator<Item = RegionId>,

@@ -18,7 +18,7 @@ type Sum = (Kind, Point, u32);
 
 pub struct Count {
     pub tick: Tick,
-    /// It was made from the mirror, which was not behind.
+    /// It was made for this reader from the mirror, which was not behind.
     pub is_current: bool,
     pub live: usize,
     pub closed: Kinds,

@@ -23,8 +23,8 @@ use crate::{
     density::{Count, Density, Grid},
     error::{Error, Result},
     filter::Filter,
+    frames::VIEW_PATIENCE,
     gateway::{Origin, Shared},
-    live::VIEW_PATIENCE,
     mirror::Picture,
     params::Params,
     question::Question,
@@ -41,6 +41,8 @@ const VIEW_LIMIT_MAX: u32 = 500_000;
 const CELLS_DEFAULT: u32 = 128;
 const CELLS_MAX: u32 = 512;
 const CELL_M_MAX: u32 = 32_768;
+/// A checkpoint is no older.
+const AGE_S_MAX: u32 = 60;
 /// The bit that is added to an entity's state when its region is stale.
 const STALE: u8 = 128;
 const BINARY: &str = "application/octet-stream";
@@ -199,12 +201,13 @@ pub async fn view_changes(State(gateway): Shared, mut params: Params) -> Result<
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     let sight = match &gateway.origin {
         Origin::Live(live) => {
-            let (present, now) = &*live.frames.join(&filter.regions).await;
+            let (present, now) = &*live.frames.next(&filter.regions).await;
             Sight::live(&gateway, &filter, present.as_ref().ok(), now).await
         }
         Origin::Replay(_) => Sight::of(&gateway, &filter, &vantage).await?,
     };
-    let (screen, owner) = (gateway.screens.screen(given, filter, limit), gateway.clone());
+    let (mut screen, owner) = (gateway.screens.screen(given, filter, limit), gateway.clone());
+    screen.stands_still = sight.speed == 0.0;
     let work = move || {
         let Changes { known, passed, parts } =
             owner.screens.changes(&sight.picture, &screen, known);
@@ -242,12 +245,18 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Respo
     }
     let at = params.at(gateway.world())?;
     let vantage = gateway.vantage(at, None)?;
+    let age_max = params.count("max_age_s", AGE_S_MAX)?.map(|it| Duration::from_secs(it.into()));
     params.finish()?;
-    let (mut counts, picture) = match &gateway.origin {
-        Origin::Live(live) => {
-            (live.census.counts((&gateway, &live.client), &filter.regions).await, None)
+    let (mut counts, picture) = match (&gateway.origin, age_max) {
+        (Origin::Live(live), Some(age_max)) => {
+            (live.census.counts((&gateway, &live.client), &filter.regions, age_max).await, None)
         }
-        Origin::Replay(replay) => {
+        (Origin::Live(live), None) => {
+            let picture = gateway.as_it_stands(&filter, &live.client.beat()).await;
+            let others = filter.regions.iter().copied().filter(|it| picture.view(*it).is_none());
+            (live.census.want(&live.client, others), Some(picture))
+        }
+        (Origin::Replay(replay), _) => {
             let wanted = (&filter.regions[..], vantage.time().tick);
             let survey = replay.survey(&gateway.mirror, wanted, gateway.timeout).await?;
             (survey.counts, Some(survey.picture))

@@ -164,3 +164,24 @@ fn a_thinning_keeps_just_those_that_its_sample_has() {
         assert!(ids(all) == ids(picture.entities(&filter, limit).0), "a limit of {limit}");
     }
 }
+
+#[test]
+fn a_page_that_stands_still_is_told_how_many_there_are_at_its_very_tick() {
+    let dice = &mut Dice::seed_from_u64(0);
+    let history = play_in(crowd_of(60, Quotas::LIFTED.motion_bytes_per_s), dice);
+    let (world, screens) = (&history.fixture.world, Screens::new());
+    let mut filter = Filter::new(world, None).unwrap();
+    filter.area.max.x = filter.area.max.x * 3 / 4;
+    let mut counts = BTreeSet::new();
+    with_stalls(&history, dice, |picture, _| {
+        let mut screen = screens.screen(None, filter.clone(), 1);
+        screens.changes(picture, &screen, None);
+        screen.stands_still = true;
+        if filter.regions.iter().all(|region| picture.is_current(*region)) {
+            let truth = picture.entities(&filter, 1).1;
+            assert_eq!(screens.changes(picture, &screen, None).passed, Some(truth));
+            counts.insert(truth);
+        }
+    });
+    assert!(counts.len() > 3);
+}
