@@ -60,8 +60,41 @@ Twelve servers with a crowd of 60,000 a second at one border, and honest leaders
 | previews | 121/184 | 171/234 | 19/44 | 130/193 | 2.73 | 0.51 | 20.2 |
 | before | 151/234 | 201/284 | 38/74 | 151/219 | 2.57 | 0.42 | 19.8 |
 
+## The clients' CPU
+
+A client gets six frames for each block in place of one, and took a whole step for each. Five of them complete nothing, so it now takes none for those. A turn also no longer visits every server of the world.
+These are the clients' cores on the same three groups, for 8 s, with one program whose parts were switched in turn. Handoffs took 20/72 ms and transfers 70/122 in every run with previews, and 39/92 and 89/142 without.
+
+| | three runs | over no previews |
+| --- | --- | --- |
+| no previews | 0.450, 0.437, 0.466 | |
+| previews, a step for each frame | 0.517, 0.539, 0.531 | 17% |
+| no step for a frame that completes nothing | 0.480, 0.491, 0.502 | 9% |
+| also, siblings' equal seals are checked once | 0.496, 0.485, 0.482 | 8% |
+
+The last gains less than the noise, so it was taken out again. It is the commit "Check the seals of siblings' certificates once". What is left is mostly waking, reading and decrypting each frame.
+The largest saving that remains is older than previews. A block's events are hashed and decoded as they are unpacked, again as they are verified, and decoded a third time for the reader. That is about a tenth of a client.
+
+## Under faults
+
+All are on real processes, with a round trip of 30 ms unless it says otherwise, and each passed its audit.
+
+| run | result |
+| --- | --- |
+| in turn: a misleader; leaders that equivocate, confide and stall; a pause; a split; two power losses of all servers | all 61,500 commands were acknowledged, and none was lost |
+| a crowd of 30,000 a second on links of 25 Mbit/s, one run each | p99 handoff 1.9 s and transfer 1.9 s, against 4.9 s for both at the start of this format. Clients were sent 7.8 MB/s against 7.4. Other changes are in that too |
+| round trips of 15 and 16 ms, with 3 ms of jitter | tick's lag 11/13 and 11/14 ms. Clients were sent 1.1 MB/s in both, so there was no storm of races |
+
+`tests/test_distance.py` puts a delay before each server, so previews, runs, lanes and tiles all meet kills, freezes, a pause, an outage, new keys and a replacement. It found no wrong answer.
+It failed twice as it was written. Once it started a gateway in the moment between a key's submission and its change, which is the stated limit for one that is cut off then.
+The other time, on cores that others shared, the gateways heard no quorum for 47 s during the replacement, while no server with a seat logged a stall. That did not come again, and was not traced.
+
 ## Tests that changed
 
 - The session's test bench counts requests for precommits apart, as it does questions about the time. `a_stall_causes_no_storm_and_its_end_is_heard_at_once` keeps its bound, and now also requires that only the first four were sent.
 - The fuzzer's round trip expects a block with no seals to come back as a preview.
 - Liars that forge, steal or replay whole blocks withhold their previews and precommits, so that they have whole blocks to lie about at any distance. A misleader does so in every other second, and falsifies them in the rest.
+- `remote_clients_are_a_hop_further` required two hops of lag. It now requires one, and more than the same world with near clients has: 83 ms against 32.
+- The session's bench steps only when the session says that it needs it, as the real loop does.
+
+A second reader found the first three as strict as before.

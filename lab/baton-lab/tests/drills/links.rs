@@ -22,7 +22,9 @@ fn remote_clients_are_a_hop_further_and_every_byte_is_accounted_for() {
     }
     let network = "[network]\nrtt_ms = 100\nclients_remote = true\nagency_mbit_s = 50\n";
     let report = Drill::new(network, &[]).pass(&[]);
-    assert!(report.figure("tick_lag_ms.p50") >= 100.0, "votes cross, and then the certificate");
+    let near = Drill::new(network, &["network.clients_remote=false"]).pass(&[]);
+    let [lag, lag_if_near] = [&report, &near].map(|it| it.figure("tick_lag_ms.p50"));
+    assert!(lag >= 50.0 && lag > lag_if_near, "precommits cross: {lag} against {lag_if_near}");
     let parts = ["between_servers", "to_clients", "from_clients"]
         .map(|part| report.figure(&format!("cost.net.{part}")));
     assert!(parts.iter().all(|part| *part > 0.0), "{parts:?}");
