@@ -266,6 +266,39 @@ fn followers_with_different_lone_locks_go_on_without_their_leader() {
     }
 }
 
+/// K41: the leader gave `C` and `D` different blocks, and `B` has lost the disk that could say which it backed.
+#[test]
+fn different_lone_locks_beside_a_lost_disk_end_once_its_operator_has_it_vote() {
+    for (accepts_loss, leader_is_back) in
+        [(true, false), (true, true), (false, true), (false, false)]
+    {
+        let mut story = Story::new(&FORMAT10);
+        for (holder, ticks) in [(C, 1), (D, 2)] {
+            let block = story.branch(HOME).draft(A, idle_for(ticks));
+            lock_alone(&mut story, holder, &block);
+        }
+        story.boot(B);
+        story[B]
+            .disk
+            .log
+            .extend((!accepts_loss).then_some(LogRecord::Fence(Fence::Trusted(Height(0)))));
+        story.sync(B);
+        story.hold(|letter| {
+            letter.from == A && letter.vote().is_some_and(|it| it.round == Round(0))
+        });
+        if !leader_is_back {
+            story.kill(A);
+        }
+        story.restart_all(&[A, B, C, D][usize::from(!leader_is_back)..]);
+        if accepts_loss || leader_is_back {
+            story.run_until(|story| story[C].height() > 0);
+        } else {
+            story.run_ms(10_000);
+            assert_eq!(story[C].height(), 0, "`B` may have backed either block");
+        }
+    }
+}
+
 #[test]
 fn a_lone_locks_block_is_proposed_again_however_long_the_height_is() {
     let (mut story, [block, ..]) = locked_alone();

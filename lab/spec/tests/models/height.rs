@@ -53,7 +53,7 @@ fn a_lost_bet_costs_only_its_round() {
 
 #[test]
 fn a_height_with_lone_locks_is_finished_over_three_rounds() {
-    for liar in [0, 3] {
+    for liar in [0, 1, 2, 3] {
         let model = Height { rounds: 3, ..upgraded(liar, None) };
         assert_sound(model, &[AGREEMENT, PROVEN, GOES_ON], &[CONSUMED]);
     }
