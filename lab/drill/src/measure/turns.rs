@@ -32,8 +32,7 @@ struct Handover {
     at_us: i64,
     /// When `from` lost its turns, if it did. In a rotation that is when its next would have come.
     lost_us: Option<i64>,
-    /// When there was a change of leader, if there was one.
-    change_us: Option<i64>,
+    is_planned: bool,
     is_in_rotation: bool,
 }
 
@@ -57,13 +56,7 @@ impl Turns {
                     true => after.get(lap).filter(|_| !is_back).map(|(_, it)| it.at_us),
                     false => Some(at_us).filter(|_| !(is_in_rotation && is_back)),
                 };
-                // All but one lose their turns when a rotation ends, and that too is by plan.
-                let change_us = if is_planned {
-                    lost_us.filter(|_| n + ABSENCE <= run.len())
-                } else {
-                    Some(at_us)
-                };
-                handovers.push(Handover { from, to, at_us, lost_us, change_us, is_in_rotation });
+                handovers.push(Handover { from, to, at_us, lost_us, is_planned, is_in_rotation });
             }
             start += run.len();
         }
@@ -72,7 +65,13 @@ impl Turns {
 
     /// When clients learnt of each change of leader.
     pub fn changes_us(&self) -> impl Iterator<Item = i64> {
-        self.handovers.iter().filter_map(|it| it.change_us)
+        self.handovers.iter().enumerate().filter_map(|(n, it)| {
+            // All but one lose their turns when a rotation ends, and that too is by plan. But a bad leader may
+            // itself interrupt the rotation, which then goes on without it.
+            let later = self.handovers[n..].iter().take_while(|later| later.to != it.from);
+            let is_left_out = || later.filter(|it| it.is_in_rotation).nth(ABSENCE - 1).is_some();
+            if it.is_planned { it.lost_us.filter(|_| is_left_out()) } else { Some(it.at_us) }
+        })
     }
 
     /// Each time that this server lost its turns.
@@ -127,6 +126,14 @@ mod tests {
         let turns = turns(&("bcda".repeat(10) + &"a".repeat(30)));
         assert_eq!(turns.changes_us().count(), 0);
         assert_eq!([turns.at(20), turns.at(60)], [servers([0, 1, 2, 3]), servers([0])]);
+    }
+
+    #[test]
+    fn a_server_that_is_left_out_when_a_rotation_goes_on_after_a_break_has_lost_its_turns() {
+        for (lap, changes) in [("bca", 1), ("bcda", 0)] {
+            let turns = turns(&("bcda".repeat(3) + &"a".repeat(10) + &lap.repeat(10)));
+            assert_eq!(turns.changes_us().count(), changes);
+        }
     }
 
     #[test]
