@@ -47,6 +47,7 @@ impl State {
         {
             self.deliver(turn);
             let mut pacemaker = Pacemaker::new(turn.me, turn.now, (tip.height, tip.leader));
+            pacemaker.on_crowds(self.patch.crowds(tip.height));
             let restored = self.patch.replicas.iter().filter_map(|it| it.restored).max();
             restored.into_iter().for_each(|restored| pacemaker.on_restart(restored));
             self.session = Some(Session { consensus: Consensus::new(turn, tip), pacemaker });
@@ -208,7 +209,8 @@ impl State {
         }
         patch.begin_height(turn);
         let ended = consensus.end_height(turn, commit);
-        if pacemaker.on_commit(turn, ended, commit, patch.weight()) == Lead::IsLost {
+        pacemaker.on_crowds(patch.crowds(ended.height));
+        if pacemaker.on_commit(turn, ended, commit) == Lead::IsLost {
             patch.replicas.iter_mut().for_each(|replica| replica.begin_term(turn.now));
         }
     }

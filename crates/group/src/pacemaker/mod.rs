@@ -4,11 +4,10 @@
 //! seat to name, or with a [`Refusal`]. To prevote for no block is always safe, so nothing here bears on safety.
 //!
 //! `wait` has the deadlines of one height, and `watch` the measures of patience that they are made of.
-//! `tenure` moves the lead, by its `accounts` and `complaints`, and after every block while `crowds` cross.
+//! `tenure` moves the lead, by its `accounts` and `complaints`, and after every block while [`Crowds`] cross.
 
 mod accounts;
 mod complaints;
-mod crowds;
 mod own_build;
 mod pauses;
 mod prompts;
@@ -29,13 +28,14 @@ use watch::LeaderWatch;
 
 use crate::{
     crew_block::CrewHeader,
+    crowds::Crowds,
     effect::Path,
     member::Member,
     mempool::Fairness,
     message::Complaint,
     probes::Probes,
     tuning::{RECOVERING, USUAL_TICK},
-    turn::{Timetable, Turn, Weight, longest_wait},
+    turn::{Timetable, Turn, longest_wait},
 };
 
 pub(crate) struct Pacemaker {
@@ -67,7 +67,14 @@ impl Pacemaker {
     /// Forgets what we held against those who have left the group. It would be held against the
     /// newcomers in their seats.
     pub fn on_new_mates(&mut self, me: &Member, now: Moment, (tip, leader): (Height, Seat)) {
+        let crowds = self.watch.tenure.crowds;
         self.watch = LeaderWatch::new(me, now, (tip, leader));
+        self.on_crowds(crowds);
+    }
+
+    /// Call it whenever the tip has moved, and before [`Pacemaker::on_commit`].
+    pub fn on_crowds(&mut self, crowds: Crowds) {
+        self.watch.tenure.crowds = crowds;
     }
 
     pub fn on_restart(&mut self, restarted: Moment) {
@@ -111,14 +118,8 @@ impl Pacemaker {
         self.watch.convict(height)
     }
 
-    /// Takes the height's block by any part's `commit` and the `weight` of all, and returns what becomes of the lead.
-    pub fn on_commit(
-        &mut self,
-        turn: &mut Turn,
-        ended: EndedHeight,
-        commit: &Commit,
-        weight: Weight,
-    ) -> Lead {
+    /// Takes the height's block by any part's `commit`, and returns what becomes of the lead.
+    pub fn on_commit(&mut self, turn: &mut Turn, ended: EndedHeight, commit: &Commit) -> Lead {
         // A leader can bring this about too, but it is charged all the same.
         let lag = turn.now - turn.timetable.due(commit.header.last_tick);
         if !ended.has_checked_a_block && lag > 2 * RECOVERING {
@@ -126,7 +127,6 @@ impl Pacemaker {
         }
         self.wait.begin_height(turn.now);
         self.watch.tenure.attendance = ended.attendance;
-        self.watch.tenure.crowds.on_commit(turn.me.world.limits(), ended.height, weight);
         self.watch.on_commit(turn, ended.height, commit)
     }
 

@@ -11,9 +11,10 @@ use std::{
 
 use baton_protocol::{Commit, Height, Moment, RegionId, Round, Seat, Tick};
 
-use super::{accounts::Accounts, complaints::Complaints, crowds::Crowds};
+use super::{accounts::Accounts, complaints::Complaints};
 use crate::{
     crew_block::CrewHeader,
+    crowds::Crowds,
     distances,
     effect::Path,
     member::Member,

@@ -19,6 +19,7 @@ use baton_region::Tip;
 use crate::{
     agreement::{LoggedVotes, LoneLock},
     crew_block::{CrewBlock, CrewHeader},
+    crowds::Crowds,
     effect::Fence,
     message::{Decided, Message},
     replica::{Replica, Running},
@@ -124,6 +125,12 @@ impl Patch {
         let allowed_ahead = self.running().all(|it| it.chain.allowed_ahead());
         (self.next_tick, self.weight, self.allowed_ahead) = (next_tick, weight, allowed_ahead);
         Some(tip)
+    }
+
+    /// What the blocks up to this height, which every replica has committed, say of the leaders' terms.
+    pub fn crowds(&self, tip: Height) -> Crowds {
+        let regions = self.running().zip(&self.heights);
+        Crowds::up_to(tip, regions.filter_map(|(it, height)| Some(((*height)?, it.chain.recent))))
     }
 
     /// Gives a replica's committed batches to the siblings that they are for. They need no proof.

@@ -143,6 +143,18 @@ fn in_a_crowd_a_block_that_names_its_builder_is_refused() {
     }
 }
 
+/// It would otherwise name itself when its own turn came, and be refused.
+#[test]
+fn a_seat_that_restarts_just_after_a_crowd_still_knows_that_terms_are_one_block() {
+    for (heir, is_prevoted) in [(A, false), (B, true)] {
+        let (mut story, mut chain) = after_a_crowd();
+        story.sync(D);
+        story.restart(D);
+        assert_eq!(story[D].height(), 3);
+        assert_eq!(names(&mut story, &mut chain, A, heir), is_prevoted);
+    }
+}
+
 #[test]
 fn in_a_crowd_the_last_clean_seat_keeps_the_lead() {
     let (mut story, mut chain) = after_a_crowd();
