@@ -2,9 +2,7 @@
 //!
 //! Every height is charged to its leader for how late it was, whatever the cause. Nobody can tell a slow
 //! leader from a slow network, and any excuse for an honest leader would serve a liar too. So there is
-//! none, and a leader that is over budget only has to hand over, which is cheap. But once
-//! several leaders in a row have been as late, and the mates are loaded too, it is plain that handing over
-//! does not help. A leader then answers only for being far later than they were.
+//! none, and a leader that is over budget only has to hand over, which is cheap.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,19 +13,14 @@ use std::{
 use baton_protocol::Seat;
 
 use crate::tuning::{
-    BUDGET_HEIGHTS, DELAYS_EXCUSED, FAILED_ROUND_COSTS, HANDOVERS_IN_VAIN_MAX, HICCUPS_OF_BUDGET,
-    LATENESS_MAX, OMISSION_COSTS, REPAYMENT, TOTALS_FADE, USUAL_OF_HEIGHTS, USUAL_TICK,
-    USUALS_EXCUSED,
+    BUDGET_HEIGHTS, FAILED_ROUND_COSTS, HICCUPS_OF_BUDGET, LATENESS_MAX, OMISSION_COSTS, REPAYMENT,
+    TOTALS_FADE, USUAL_OF_HEIGHTS, USUAL_TICK,
 };
 
 pub(super) struct Accounts {
     least_budget: Duration,
-    /// The group's queueing delay, which no f liars can raise.
-    delay: Duration,
     /// The longest that our own server has lately been held up.
     hiccup: Duration,
-    /// How many terms in a row have been late from start to end.
-    in_vain: u32,
     /// The seat that named the leader, during the leader's first height. It can make that height late, or
     /// fail, by keeping its own block from the heir. So it pays half as much as the heir does.
     namer: Option<Seat>,
@@ -47,22 +40,9 @@ pub(super) struct Accounts {
 
 impl Accounts {
     pub fn new(least_budget: Duration) -> Self {
-        let (delay, hiccup, in_vain, namer, totals, usual, owed, late, has_forfeited) =
-            Default::default();
+        let (hiccup, namer, totals, usual, owed, late, has_forfeited) = Default::default();
         let recent = [Duration::ZERO; USUAL_OF_HEIGHTS].into();
-        Self {
-            least_budget,
-            delay,
-            hiccup,
-            in_vain,
-            namer,
-            totals,
-            recent,
-            usual,
-            owed,
-            late,
-            has_forfeited,
-        }
+        Self { least_budget, hiccup, namer, totals, recent, usual, owed, late, has_forfeited }
     }
 
     /// If every leader is late, each gets some heights before the next is tried. And a leader probably has
@@ -71,8 +51,8 @@ impl Accounts {
         self.least_budget + HICCUPS_OF_BUDGET * self.hiccup + BUDGET_HEIGHTS * self.usual
     }
 
-    pub fn note_load(&mut self, delay: Duration, hiccup: Duration) {
-        (self.delay, self.hiccup) = (delay, hiccup);
+    pub fn note_hiccup(&mut self, hiccup: Duration) {
+        self.hiccup = hiccup;
     }
 
     /// How late the present height may be before the leader is over budget.
@@ -119,14 +99,10 @@ impl Accounts {
         self.charge_namer(late);
         self.namer = None;
         self.totals.values_mut().for_each(|total| *total -= *total / TOTALS_FADE);
-        let of_load = match self.in_vain < HANDOVERS_IN_VAIN_MAX {
-            true => Duration::ZERO,
-            false => (USUALS_EXCUSED * self.usual).min(DELAYS_EXCUSED * self.delay * ticks),
-        };
         self.owed = match cost {
             _ if has_forfeited => self.budget(),
-            Duration::ZERO => self.owed.saturating_sub(REPAYMENT + of_load),
-            _ => (self.owed + cost).saturating_sub(of_load).min(self.budget()),
+            Duration::ZERO => self.owed.saturating_sub(REPAYMENT),
+            _ => (self.owed + cost).min(self.budget()),
         };
     }
 
@@ -140,8 +116,6 @@ impl Accounts {
 
     /// The new leader has a `namer`, unless a round has failed.
     pub fn begin_term(&mut self, namer: Option<Seat>) {
-        let was_late = !self.usual.is_zero();
-        self.in_vain = if was_late { HANDOVERS_IN_VAIN_MAX.min(self.in_vain + 1) } else { 0 };
         (self.namer, self.usual, self.owed) = (namer, self.median(), Duration::ZERO);
     }
 

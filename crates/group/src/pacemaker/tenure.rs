@@ -88,7 +88,7 @@ impl Tenure {
             turn.me.rescheduling.retimed.map_or(Moment(0), |at| at + 2 * turn.timeouts.retry());
         let due = turn.timetable.due(tick).max(self.began).max(retimed);
         let par = due + turn.timeouts.usual_lag();
-        self.accounts.note_load(turn.timeouts.delay(), turn.peers.hiccup());
+        self.accounts.note_hiccup(turn.peers.hiccup());
         self.accounts.note_lateness(turn.now - par);
         turn.timer.wake_at(par + self.accounts.left());
     }

@@ -148,13 +148,10 @@ fn starved_groups_fail_no_round_and_are_punctual_again_afterwards() {
 }
 
 #[test]
-fn the_lead_settles_in_a_group_whose_servers_are_all_starved() {
+fn a_lasting_overload_is_no_excuse_for_a_leader_that_is_twice_as_slow_as_its_mates() {
     let mut patch = Patch::calm();
     patch.run([150; 4], 60 * SECOND);
-    let before = patch.leader_changes();
-    patch.run([150; 4], 100 * SECOND);
-    let changes = (patch.leader_changes() - before) / u64::from(REGIONS);
-    assert!(changes <= 1, "{changes} changes of leader");
+    assert_eq!(patch.starve_leader(300, 150), 0);
 }
 
 #[test]
