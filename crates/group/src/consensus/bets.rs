@@ -3,7 +3,7 @@
 //! A follower cannot put such a block together until it has them. Its builder has the block, and so must be
 //! kept from prevoting it here. `docs/design/protocol.md` says why bets are safe.
 
-use baton_protocol::Moment;
+use baton_protocol::{Moment, Round};
 
 use super::Consensus;
 use crate::{
@@ -34,6 +34,26 @@ impl Consensus {
             voter.give_up_on_proposal(turn, &self.vote_set);
         }
         false
+    }
+
+    /// Whether the leader has bet in good time, on notices that we had too, and the certificate is overdue here.
+    /// No liar can bring that about, so the round fails through no fault of the leader's.
+    pub(super) fn has_leader_lost_a_bet(&self, turn: &Turn, patch: &Patch) -> bool {
+        let Some(value) = self.vote_set.proposal(Round(0)).and_then(|it| it.vote.value) else {
+            return false;
+        };
+        let is_overdue = |expected| turn.now >= turn.bet_deadline(expected);
+        if let Some((block, _)) = self.vote_set.block(value) {
+            return patch.open_bet(block).is_some_and(is_overdue);
+        }
+        let Some((proposed, came)) = self.vote_set.outline(value) else { return false };
+        let sent = *came - turn.timeouts.round_trip() / 2;
+        proposed.parts.iter().zip(patch.running()).any(|(part, running)| {
+            let batches = part.outline.batches();
+            batches
+                .filter_map(|(from, batch)| running.mempool.announced(from, batch))
+                .any(|(expected, _)| is_overdue(expected) && sent < turn.bet_deadline(expected))
+        })
     }
 
     /// When the last certificate should come that a proposed block lacks, of the batches that we have notice of.

@@ -2,7 +2,7 @@
 //!
 //! Every height is charged to its leader for how late it was, whatever the cause. Nobody can tell a slow
 //! leader from a slow network, and any excuse for an honest leader would serve a liar too. So there is
-//! none, and a leader that is over budget only has to hand over, which is cheap.
+//! none but a bet that we have seen lost, and a leader that is over budget only has to hand over, which is cheap.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -74,11 +74,21 @@ impl Accounts {
         self.has_forfeited = true;
     }
 
-    /// The leader's round has failed, and so have those of these seats after it.
-    pub fn charge_failures(&mut self, leader: Seat, others: impl Iterator<Item = Seat>) {
+    /// Nothing that has happened at the present height is held against the leader, or whoever named it.
+    pub fn excuse(&mut self) {
+        (self.late, self.has_forfeited) = (Duration::ZERO, false);
+    }
+
+    /// The leader has let its round fail.
+    pub fn charge_fall(&mut self, leader: Seat) {
         self.forfeit();
-        others.chain([leader]).for_each(|seat| self.add(seat, FAILED_ROUND_COSTS));
+        self.charge_failure(leader);
         self.charge_namer(FAILED_ROUND_COSTS);
+    }
+
+    /// This seat has let its round fail.
+    pub fn charge_failure(&mut self, seat: Seat) {
+        self.add(seat, FAILED_ROUND_COSTS);
     }
 
     /// This seat has left a batch out of the one block of its term.

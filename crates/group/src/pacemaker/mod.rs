@@ -101,6 +101,11 @@ impl Pacemaker {
         self.wait.await_inputs(round, bytes);
     }
 
+    /// A neighbour has not certified a batch that the leader was right to propose.
+    pub fn on_lost_bet(&mut self) {
+        self.watch.tenure.has_lost_a_bet = true;
+    }
+
     pub fn on_echo(&mut self, turn: &Turn, lane: (Seat, RegionId), number: u64) {
         self.watch.probes.on_echo(turn, lane, number);
     }

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
@@ -57,6 +58,8 @@ pub(super) struct Tenure {
     failed: BTreeSet<Seat>,
     /// The height at which each seat last became the leader.
     led_from: BTreeMap<Seat, Height>,
+    /// Whether round 0 of this height has waited in vain for a neighbour's certificate.
+    pub has_lost_a_bet: bool,
     pub crowds: Crowds,
     pub accounts: Accounts,
     pub complaints: Complaints,
@@ -74,6 +77,7 @@ impl Tenure {
             attendance: Vec::new(),
             failed: BTreeSet::new(),
             led_from: [(leader, tip)].into(),
+            has_lost_a_bet: false,
             crowds: Crowds::default(),
             accounts: Accounts::new(CREDITS_OF_BUDGET * credit),
             complaints: Complaints::new(leader, tip),
@@ -220,11 +224,18 @@ impl Tenure {
         }
         let is_kept_over_pause =
             header.leader == self.leader && turn.timetable.pauses_after(header.last_tick);
+        let is_excused = mem::take(&mut self.has_lost_a_bet);
         if certificate.round > Round(0) && !is_kept_over_pause {
-            self.failed.insert(self.leader);
             let later = (1..certificate.round.0).take(turn.me.world.group_size() - 1);
             let others = later.map(|round| turn.me.proposer(self.leader, Round(round)));
-            self.accounts.charge_failures(self.leader, others);
+            others.for_each(|seat| self.accounts.charge_failure(seat));
+            if !is_excused {
+                self.failed.insert(self.leader);
+                self.accounts.charge_fall(self.leader);
+            }
+        }
+        if is_excused {
+            self.accounts.excuse();
         }
         let span = turn.timetable.due(header.last_tick) - turn.timetable.due(header.first_tick);
         self.accounts.charge(self.leader, span);

@@ -5,8 +5,9 @@ use baton_protocol::testing::Fixture;
 use crate::{
     borders::consumed,
     harness::{
-        A, B, C, CrewSlice, Cursor, D, EAST, EditionId, F1, FORMAT10, Fence, Hash, Hashed, Header,
-        Height, Message, Path, Round, Seat, ServerId, Story, Vote, VoteKind, east, spoil,
+        A, B, C, Complaint, CrewSlice, Cursor, D, EAST, EditionId, F1, FORMAT10, Fence, Hash,
+        Hashed, Header, Height, Message, Path, Round, Seat, ServerId, Story, Vote, VoteKind, east,
+        spoil,
     },
 };
 
@@ -150,6 +151,34 @@ fn a_lost_bet_fails_one_round_and_its_batch_is_never_committed() {
     story.run_ticks(20);
     assert_eq!((prevoters(&story, 3), consumed(&story).len()), (0, 1));
     assert_eq!(story[B].took(Path::RoundFailed), 1);
+}
+
+/// Its mates are then complained of in turn. They name it again only if they hold nothing against it.
+#[test]
+fn a_lost_bet_is_not_held_against_the_leader_and_a_round_that_fails_beside_a_won_bet_is() {
+    for is_lost in [true, false] {
+        let (mut story, [second, ..]) = after_a_gap_of(&F1, 25);
+        run_to(&mut story, 2, 20);
+        story.hear_east(0..4, &second);
+        story.hold(move |letter| {
+            !is_lost && letter.from == A && letter.vote().is_some_and(|it| it.height == Height(3))
+        });
+        run_to(&mut story, 2, 45);
+        story.seal_east(if is_lost { 0..0 } else { 0..3 }, &second);
+        story.run_ticks(10);
+        assert_eq!((story[A].took(Path::BetPlaced), story[B].took(Path::RoundFailed)), (1, 1));
+        let mut leaders = Vec::new();
+        for _ in 0..4 {
+            let (leader, height) = (story[B].leader(), Height(story[B].height() + 1));
+            let complaint = Message::Complaint(Complaint { leader: Seat(leader.0 as u8), height });
+            for mate in ALL.into_iter().filter(|it| *it != leader) {
+                story.say(mate, complaint.clone()).unwrap();
+            }
+            story.run_ticks(6);
+            leaders.push(story[B].leader());
+        }
+        assert_eq!(leaders.contains(&A), is_lost, "{leaders:?}");
+    }
 }
 
 #[test]
