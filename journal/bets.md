@@ -85,7 +85,7 @@ Not tried: warming the borders' connections, checking a neighbour's seals togeth
 ## Promise 227
 
 It said: "A slow, halted or lying neighbour on another crew adds at most 10 ms to a tick." A neighbour that loses its quorum between its two votes now fails one round, so the promise allows that.
-A lost bet is charged to the leader like any failed round. Otherwise a lying leader could fail rounds for nothing.
+A lost bet is [not charged to the leader](terms.md#the-rules), by replicas that have seen it lost themselves.
 
 ## Tests that were changed
 

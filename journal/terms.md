@@ -64,13 +64,15 @@ These are the changes to [the accounts](accounts.md#the-rules-at-format-10). Non
 
 - **A crowd** is a block in which one region judges `open_releases`/128 entities a tick, which was 512 in the runs above, and is 1,024 by default. For 20 heights from the second after it, a block of round 0 that names its own builder is refused.
   A later round's block still names its proposer. A leader with no clean mate to name stays.
+  Each region keeps these facts for the blocks that it plays, replays or fetches. The pacemaker kept them at first, and so forgot them in a restart. A seat that has just loaded a checkpoint can still lack them, and fail one round.
 - **A block of several ticks** suspends that for 10 heights.
 - **In such a term** a block is late from 17 ms after its prevote time, and leaving out a batch that has had time to arrive costs 200 ms at once. That only ranks the seats, so nobody needs proof.
 - **Heirs** that have cost the same, in whole ticks, take turns. A seat that has missed four heights comes after the tardy ones for four more, since it may have restarted and would decline its round.
 - **Whoever names an heir** pays half of what that heir's first height costs.
 - **Totals fade** by half in 700 heights, so a liar cannot save up, and a seat wins its turns back.
 - **A budget** also allows for two hiccups as long as the replica's own.
-- **After three late terms in a row,** a height is free up to three times the usual cost, and at most 20 queueing delays for each tick. The price is that in a lasting overload a liar may be that late too, and stay.
+- **A lost bet** is charged to nobody, by a replica that had the notices itself and finds the certificate overdue. The block must have been sent before that, or a liar could name a stale batch at each of its turns.
+  A replica that a liar next door has kept a notice from still charges it.
 - **A seat that has ignored an earlier round's probes** is not waited for afresh ([O83](bugs/O83-seven-rounds-failed-under-attack.md)).
 
 ## What failed
@@ -82,7 +84,31 @@ These are the changes to [the accounts](accounts.md#the-rules-at-format-10). Non
 ## Promise 62
 
 It read: "In a calm world the lead does not move." It now reads: "In a calm world the lead moves only by plan, while a crowd crosses." Its second sentence is unchanged.
-Promise 230 read "Its lead moves about every twenty heights", and now adds that it settles.
+Promise 228 only gained a clause: a censored input waits one block for each censor in a crowd. Promises 229 and 230 are as they were.
+
+## Settling in an overload, which was taken out
+
+The commit "Make a term one block while a crowd crosses" also had this rule. After three late terms in a row, a height was free up to three times the usual cost, and at most 20 queueing delays for each tick.
+A second reader found that it weakened two promises that no issue names. A liar's lateness had no bound any more (229), and the lead no longer avoided a starved seat (230).
+
+In made-up time, all four servers waited up to 150 ms for each step, for a minute. Then the leader waited longer, for another minute. Each cell has how long it kept the lead, and the mean lag in ticks.
+
+| the leader waits up to | with the rule | without |
+| --- | --- | --- |
+| 150 ms, like its mates | for good, 13.0 | 11 changes a minute, 12.8 |
+| 225 | for good, 14.3 | under 20 s, 13.4 |
+| 300 | **for good,** 15.3 | under 10 s, 14.0 |
+| 450 | under 20 s, 15.0 | under 10 s, 14.3 |
+
+So it saved handovers and no time. On real servers it did not even settle. `starved`'s world was held to so many cores a server for 38 s, on a busy machine, once each way:
+
+| cores | with the rule: changes, p99 lag | without |
+| --- | --- | --- |
+| 0.07 | 113, 12.7 s | 116, 16.5 s |
+| 0.11 | 97, 1.4 s | 122, 2.3 s |
+
+Both pairs favour the rule, but the runs without it were a third to a half further behind after 10 s already, about when it could first have acted. Under a growing backlog a height's lateness is its term's age, which outgrows any excuse.
+So a deep overload moves the lead every 3 to 13 blocks, which is more often than promise 230 says.
 
 ## Changed tests
 
@@ -94,3 +120,6 @@ Each keeps its faults and its load. They await a second reader.
 | `control_a_leader_whose_own_commands_must_be_asked_for_keeps_time_in_a_stampede` | Its honest leader no longer refuses to hand over. It still allows no change of leader. Its commands now ride in that server's turns only. |
 | the map's `a death, a new leader and a lie are each told once` | The new leader's status also counts a change. |
 | `every_lie_of_a_follower_acts_and_deposes_nobody` | It leaves out the four new lies, which need the lead. |
+| `the_lead_settles_in_a_group_whose_servers_are_all_starved` | It went with its rule, without which it failed with 18 changes. `a_lasting_overload_is_no_excuse_for_a_leader_that_is_twice_as_slow_as_its_mates` has the same load. |
+
+**A second reader** compared the two tests of `streams.rs`, which are as strict: a deposed leader still fails them.

@@ -80,7 +80,17 @@ Each flaw gives a counter-example. It has one height and no clock, and its progr
 | `lab/planted/one-vote.toml` | `lone-locks.toml` has those whose rules remain. |
 
 **A second reader** compared the tests of a final pause, and those in `random_*.rs`, `pauses.rs`, `restarts.rs`, `traffic.rs`, `vote_set.rs`, `measured.rs`, `slow_disks.rs` and `outages.rs`. Each is as strict for two votes, and `random_heights.rs` is stricter.
-`lone_locks.rs` and `doubts.rs` were not compared. No test of a final pause, old or new, had a change of members, and that hid [M1260](bugs/M1260-a-new-roster-plays-past-a-final-pause.md).
+`doubts.rs` was not compared. No test of a final pause, old or new, had a change of members, and that hid [M1260](bugs/M1260-a-new-roster-plays-past-a-final-pause.md).
+
+**Another second reader** compared `height.rs` and `lone_locks.rs` with the model of the one vote at `e46d6d56`, case by case and flaw by flaw. **Against forks they are as strict,** once the first gap below was closed.
+They are stricter in that a mishap may strike any seat, and a doubtful disk may have any prefix of its log. Each old flaw whose rule remains has a flaw or a script. **For progress they are not quite,** because the rules themselves give less.
+
+| the old model | now |
+| --- | --- |
+| Over three rounds anything could be proposed beside a lying follower. | That follower had been seat 3, which never proposes. Seats 1 and 2 are added, and are sound. |
+| With rival locks, a lost disk and the lying leader gone for good, a trusted disk let the three go on. | The model asks only whether they go on unaided. The new script `different_lone_locks_beside_a_lost_disk_end_once_its_operator_has_it_vote` shows that **they now stand** until the leader is back or the operator accepts a loss. A trusted disk follows two mates that agree, and its prevote for no block no longer ends a lock. That is the safer side of K41, since it may have backed either block. |
+| A pause could be levelled with every lock. | Given up for K30, as said above. |
+| Any one of four seats could be silent beside a trusted disk. | Only the last is, whose disk is lost too. |
 
 ## Trial runs
 
