@@ -122,4 +122,5 @@ Each keeps its faults and its load. They await a second reader.
 | `every_lie_of_a_follower_acts_and_deposes_nobody` | It leaves out the four new lies, which need the lead. |
 | `the_lead_settles_in_a_group_whose_servers_are_all_starved` | It went with its rule, without which it failed with 18 changes. `a_lasting_overload_is_no_excuse_for_a_leader_that_is_twice_as_slow_as_its_mates` has the same load. |
 
-**A second reader** compared the two tests of `streams.rs`, which are as strict: a deposed leader still fails them.
+**A second reader** compared the two tests of `streams.rs`, which are as strict: a deposed leader still fails them. So are the map's test and the list of lies.
+The control in `clinging.rs` was not, and neither was `a_leader_that_keeps_one_mate_waiting_in_a_stampede_is_replaced`, whose liar was now refused before it could act. Both now run with long terms too.
