@@ -79,3 +79,6 @@ The commit must follow the region to its thread. Checking commands and unpacking
 | `each_block_can_be_staged_before_the_last_is_committed`, `two_staged_blocks_are_undone_without_a_trace` | Every block must now be pinned, and the checkpoints' bytes must still be the same |
 | `a_sweep_lists_the_same_keys_in_order_whatever_the_salt` | Renamed with its method |
 | The planted bug "a block that takes a checkpoint is pinned" | Replaced by two: a checkpoint taken with the next block staged, and a block that is staged without vouching |
+
+**A second reader's verdict.** Each of those is as strict as before, and the list lacks only a change of type in `trimming.rs`. Six tests in `extremes.rs` failed, because their twins staged a block that had to vouch for the pinned one. They now allow that refusal only where the limits call for it, and throw their dice as before.
+The property tests have no keys or uploads, so `rounds_that_fail_around_checkpoints_change_nothing_while_keys_and_uploads_expire` was added. It found nothing. The 29 stored worlds of formats 8, 9 and 10 open whole.

@@ -8,6 +8,7 @@ mod commands;
 mod credit;
 mod crowd;
 mod edges;
+mod failed_rounds;
 mod handoff;
 mod honest_loads;
 mod hostile;
