@@ -19,6 +19,7 @@ pub mod recorders;
 pub mod rejoin;
 pub mod reseat;
 pub mod rot;
+pub mod second_store;
 pub mod takeover;
 pub mod trust;
 pub mod trust_rounds;

@@ -4,6 +4,7 @@ use baton_spec::{
     counter::{self, Counter},
     late_init::{self, LateInit},
     rot::{self, Rot},
+    second_store::{self, SecondStore},
     trust::{self, Trust},
     trust_rounds::{self, TrustRounds},
 };
@@ -46,6 +47,19 @@ fn no_operators_word_or_rename_hides_an_old_disk_from_its_counter() {
     assert_sound(&checker, &[counter::WHOLE], &[counter::VOUCHED]);
     for flaw in [OperatorCountsOn, FollowsRename, FollowsRenameUnlessOvertaken] {
         counter_example(Counter { flaw: Some(flaw) }, counter::WHOLE);
+    }
+}
+
+#[test]
+fn a_second_store_that_is_synced_beside_the_log_exposes_an_old_disk_and_no_other() {
+    use second_store::{COMPLETED, Flaw::*, NO_ALARM, WHOLE};
+    let checker = SecondStore { flaw: None }.checker().spawn_dfs().join();
+    assert_sound(&checker, &[WHOLE, NO_ALARM], &[COMPLETED]);
+    for flaw in [SignsOnceTheLogHasIt, CopyFollowsAnyFlush, OneSlot] {
+        counter_example(SecondStore { flaw: Some(flaw) }, WHOLE);
+    }
+    for flaw in [LongFlushIsCountedAtOnce, OperatorIgnoresTheCopy] {
+        counter_example(SecondStore { flaw: Some(flaw) }, NO_ALARM);
     }
 }
 
