@@ -79,6 +79,9 @@ impl Command {
     }
 
     pub fn run(self) -> Result<ExitCode> {
+        if matches!(self, Self::Serve(_) | Self::Gateway(_) | Self::Bridge(_) | Self::Record(_)) {
+            baton_console::never_wait_for_readers()?;
+        }
         match self {
             Self::Init(command) => command.run(),
             Self::Up(command) => command.run(),

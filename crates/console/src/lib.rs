@@ -4,10 +4,13 @@
 mod logs;
 pub mod output;
 pub mod stop;
+mod stream;
 
-use std::{fmt, process::ExitCode};
+use std::{fmt, io::Write, process::ExitCode};
 
 pub use logs::Logs;
+use stream::Stream;
+pub use stream::never_wait_for_readers;
 use tracing::level_filters::LevelFilter;
 
 /// An error, or an error's context, which says that what was asked may have been done or may yet be.
@@ -34,8 +37,10 @@ pub fn run(
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
-    command().unwrap_or_else(|error| {
+    let code = command().unwrap_or_else(|error| {
         logs.last_words(&error);
         ExitCode::from(if error.is::<OutcomeUnknown>() { 3 } else { 2 })
-    })
+    });
+    _ = Stream::Errors.flush();
+    code
 }

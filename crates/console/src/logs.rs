@@ -1,9 +1,9 @@
 //! Logs, on standard error.
 
-use std::io::{self, Write};
-
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+
+use crate::{output::remark, stream::Stream};
 
 /// All that it logs is that a seat has equivocated, and it says that of every honest seat that is
 /// doubtful. A group finds and proves true equivocation by itself.
@@ -26,7 +26,7 @@ impl Logs {
         let filter = filter.with_target(VOTE_KEEPER, LevelFilter::OFF);
         // Ignore failures to write the log. It may be on the very disk that is full, and reporting
         // that would panic.
-        let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        let lines = fmt::layer().with_writer(|| Stream::Errors).log_internal_errors(false);
         let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
         tracing_subscriber::registry().with(lines).with(filter).init();
     }
@@ -37,7 +37,7 @@ impl Logs {
         if self.log_json && tracing::enabled!(tracing::Level::ERROR) {
             tracing::error!("{error:#}");
         } else {
-            _ = writeln!(io::stderr(), "error: {error:#}");
+            remark(format_args!("error: {error:#}"));
         }
     }
 }

@@ -9,6 +9,8 @@ use std::{
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+use crate::stream::Stream;
+
 #[derive(clap::Args)]
 pub struct Output {
     /// Print JSON, one value on each line
@@ -40,12 +42,15 @@ impl Output {
 
 /// A line of news from a command that has no result to show.
 pub fn say(line: impl Display) -> io::Result<()> {
-    was_read(writeln!(io::stdout(), "{line}")).map(drop)
+    // Whoever reads it may look for what was logged before.
+    Stream::Errors.flush()?;
+    was_read(Stream::Output.write_all(format!("{line}\n").as_bytes()))?;
+    Stream::Output.flush()
 }
 
 /// A line for standard error. `eprintln!` would panic if that is full, or its terminal has gone.
 pub fn remark(line: impl Display) {
-    _ = writeln!(io::stderr(), "{line}");
+    _ = Stream::Errors.write_all(format!("{line}\n").as_bytes());
 }
 
 /// A reader that has gone, as `head` does, is no failure, and must not change what a command does.

@@ -11,6 +11,7 @@ mod cues;
 mod edited_lists;
 mod exercise;
 mod gateways;
+mod hosts;
 mod injects;
 mod late_recorders;
 mod leavers;
