@@ -8,7 +8,6 @@ mod link;
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 
@@ -45,10 +44,13 @@ pub fn start(bridge: &Bridge, settings: Settings) -> Result<(), StartError> {
     let Settings { host, port, certified_name, tls, authority, memory, sends, filter } = settings;
     let _inside = bridge.enter();
     let name = certified_name.unwrap_or_else(|| host.clone());
+    tls.client_config(&authority)?;
     let link = Link {
         address: (host, port),
         name: ServerName::try_from(name.clone()).map_err(|_| StartError::Host(name))?,
-        connector: Arc::new(tls.client_config(&authority)?).into(),
+        tls,
+        authority,
+        answers_pings: Default::default(),
         feed: CotFeed::from(bridge.outgoing(&filter)?),
         sends,
         intake: memory.map(|path| open_intake(bridge, &path)).transpose()?,

@@ -142,10 +142,11 @@ impl Feed {
         self.kept_alive(self.clone().bare_rounds(), events::pong)
     }
 
-    /// The stream for a server, which pings it when there is nothing else to send.
+    /// The stream for a server, which pings it between the rounds, since only a ping is answered.
     pub fn for_a_server(self, has_rounds: bool) -> impl Stream<Item = String> {
         let rounds = stream::iter(has_rounds.then(|| self.clone().bare_rounds())).flatten();
-        self.kept_alive(rounds.chain(stream::pending()), events::ping)
+        let stopped = self.selection.gateway.stopping.clone().cancelled_owned();
+        stream::select(rounds.take_until(stopped), self.kept_alive(stream::pending(), events::ping))
     }
 
     /// It ends when the gateway stops.

@@ -4,7 +4,8 @@ use std::{
     fs, io,
     net::IpAddr,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
@@ -12,10 +13,14 @@ use rustls::{
     CertificateError, ClientConfig, RootCertStore, ServerConfig,
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    server::WebPkiClientVerifier,
+    server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
+    sign::CertifiedKey,
 };
 
 use crate::{StartError, private_file};
+
+/// How often handshakes have the files read again.
+const READ_EVERY: Duration = Duration::from_secs(1);
 
 /// A certificate chain and its key, as PEM files.
 #[derive(Clone, Debug)]
@@ -60,12 +65,22 @@ impl Tls {
                 builder.build().map_err(StartError::about(path))?
             }
         };
-        ServerConfig::builder_with_provider(provider())
+        let served = Served { key: self.load()?, read: Instant::now(), problem: None };
+        Ok(ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .expect("ring has the default versions")
             .with_client_cert_verifier(clients)
-            .with_single_cert(certificates(&self.certificate)?, private_key(&self.key)?)
-            .map_err(|error| StartError::about(&self.certificate)(in_plain_words(&error)))
+            .with_cert_resolver(Arc::new(Renewing { files: self.clone(), served: served.into() })))
+    }
+
+    fn load(&self) -> Result<Arc<CertifiedKey>, StartError> {
+        CertifiedKey::from_der(
+            certificates(&self.certificate)?,
+            private_key(&self.key)?,
+            &provider(),
+        )
+        .map(Arc::new)
+        .map_err(|error| StartError::about(&self.certificate)(in_plain_words(&error)))
     }
 
     /// For dialling, with this certificate, a server whose own was issued by `server_ca`.
@@ -76,6 +91,49 @@ impl Tls {
             .with_root_certificates(roots(server_ca)?)
             .with_client_auth_cert(certificates(&self.certificate)?, private_key(&self.key)?)
             .map_err(|error| StartError::about(&self.certificate)(in_plain_words(&error)))
+    }
+}
+
+/// Serves what the files hold now. While they are unusable, as in the middle of a renewal, it serves the
+/// last pair that was not.
+#[derive(Debug)]
+struct Renewing {
+    files: Tls,
+    served: Mutex<Served>,
+}
+
+#[derive(Debug)]
+struct Served {
+    key: Arc<CertifiedKey>,
+    read: Instant,
+    /// What was last logged as wrong with the files.
+    problem: Option<String>,
+}
+
+impl ResolvesServerCert for Renewing {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.current())
+    }
+}
+
+impl Renewing {
+    fn current(&self) -> Arc<CertifiedKey> {
+        let mut served = self.served.lock().expect("nothing panics with the lock");
+        if served.read.elapsed() >= READ_EVERY {
+            let loaded = self.files.load().map_err(|error| error.to_string());
+            match &loaded {
+                Ok(key) if key.cert != served.key.cert => {
+                    tracing::info!("a new certificate is being served");
+                    served.key = key.clone();
+                }
+                Err(error) if served.problem.as_ref() != Some(error) => {
+                    tracing::warn!(%error, "the certificate that was read earlier is still served");
+                }
+                _ => {}
+            }
+            (served.read, served.problem) = (Instant::now(), loaded.err());
+        }
+        served.key.clone()
     }
 }
 
@@ -130,5 +188,28 @@ fn in_plain_words(error: &rustls::Error) -> String {
         }
         rustls::Error::InconsistentKeys(_) => "it is not the certificate of that key".to_owned(),
         other => other.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renewed_pair_is_served_once_both_of_its_files_are_there() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [old, new] = folders
+            .each_ref()
+            .map(|it| Tls::self_signed(it.path(), [127, 0, 0, 1].into()).unwrap());
+        let [before, after] = [&old, &new].map(|it| it.load().unwrap());
+        let served = Served { key: before.clone(), read: Instant::now(), problem: None };
+        let renewing = Renewing { files: old.clone(), served: served.into() };
+        for (from, to, expected) in
+            [(new.certificate, old.certificate, before), (new.key, old.key, after)]
+        {
+            fs::copy(from, to).unwrap();
+            renewing.served.lock().unwrap().read -= READ_EVERY;
+            assert_eq!(renewing.current().cert, expected.cert);
+        }
     }
 }
