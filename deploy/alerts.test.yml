@@ -426,3 +426,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: e }
             exp_annotations: { summary: The disk of the recorder at e will be full within two hours, runbook: a-recorder-that-is-behind }
+
+  - name: a gateway that is short of memory, beside one that is not
+    interval: 10s
+    input_series:
+      - { series: 'baton_gateway_regions_without_memory{instance="a"}', values: 3x9 }
+      - { series: 'baton_gateway_regions_without_memory{instance="well"}', values: 0x9 }
+    alert_rule_test:
+      - alertname: BatonGatewayShortOfMemory
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: a has no memory for 3 regions, runbook: late-ticks-and-held-borders }

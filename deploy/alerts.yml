@@ -203,6 +203,14 @@ groups:
           summary: "{{ $labels.instance }} is behind with what the servers send, and cannot tell how they are"
           runbook: late-ticks-and-held-borders
 
+      - alert: BatonGatewayShortOfMemory
+        expr: baton_gateway_regions_without_memory > 0
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no memory for {{ $value }} regions"
+          runbook: late-ticks-and-held-borders
+
   - name: baton-recorder
     rules:
       # One that is stuck on its disk still answers.

@@ -35,6 +35,8 @@ const GLANCE: Duration = Duration::from_millis(20);
 pub struct Headroom {
     /// It has a clone for each region that is loading.
     loading: Arc<()>,
+    /// It has a clone for each reservation that would not fit even if nothing else were loading.
+    starved: Arc<()>,
     queue: Mutex<()>,
     /// The bytes of entities that blocks have brought.
     growth: AtomicU64,
@@ -52,6 +54,19 @@ impl Headroom {
             || memory::left() >= FLOOR_BYTES
     }
 
+    /// How many regions and watches wait for memory that the gateway does not have.
+    pub fn starved(&self) -> usize {
+        Arc::strong_count(&self.starved) - 1
+    }
+
+    fn starve(&self) -> Arc<()> {
+        if self.starved() == 0 {
+            let left_mib = memory::left() >> 20;
+            tracing::warn!(left_mib, "memory is short, so regions or watches are waiting for it");
+        }
+        self.starved.clone()
+    }
+
     /// Waits while those that are loading may need the room. Most take far less than they may, so one
     /// that is alone is let in if anything is to spare.
     pub async fn reserve(&self, regions: usize) -> Reservation {
@@ -61,10 +76,12 @@ impl Headroom {
             unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + needed)
                 && resident_left() >= 2 * FLOOR_BYTES + needed.min(DECODED_AT_ONCE * REGION_BYTES)
         };
+        let mut starved = None;
         // A busy gateway takes seconds to pass a thousand through the queue, so it is only for a limit.
         let is_limited = getrlimit(Resource::As).current.is_some();
         let _first = if is_limited { Some(self.queue.lock().await) } else { None };
         while !fits() {
+            starved = (!fits_alone(0)).then(|| starved.unwrap_or_else(|| self.starve()));
             sleep(GLANCE).await;
         }
         Reservation { _regions: vec![self.loading.clone(); regions] }
@@ -75,13 +92,11 @@ impl Headroom {
     pub async fn reserve_for_checkpoint(&self, bytes: u64) -> (Reservation, u64) {
         let regions = bytes * GROWTH / REGION_BYTES + 1;
         let needed = (regions - 1) * REGION_BYTES;
-        let fits = || {
-            unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + needed)
-                && resident_left() >= 2 * FLOOR_BYTES + needed
-        };
+        let (fits, mut starved) = (|| fits_alone(needed), None);
         loop {
             // It waits outside the queue, where it would hold up smaller regions.
-            if fits() {
+            starved = (!fits()).then(|| starved.unwrap_or_else(|| self.starve()));
+            if starved.is_none() {
                 let room = self.reserve(regions as usize).await;
                 if fits() {
                     let bytes_max = |_| regions * REGION_BYTES / GROWTH;
@@ -96,6 +111,11 @@ impl Headroom {
     }
 }
 
+fn fits_alone(needed: u64) -> bool {
+    unused_address_space().is_none_or(|unused| unused >= SPARE_BYTES + needed)
+        && resident_left() >= 2 * FLOOR_BYTES + needed
+}
+
 /// Under a limit on address space, starts this program anew with allocators that reserve little of it.
 /// Otherwise glibc's takes 64 MiB for each thread, and mimalloc 1 GiB at a time, which then looks used.
 /// Call it before anything is done.
@@ -106,4 +126,21 @@ pub fn fit_address_space() -> io::Result<()> {
         return Ok(());
     }
     Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).envs(settings).exec())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_region_that_does_not_fit_is_counted_for_as_long_as_it_waits() {
+        let headroom = Headroom::default();
+        let mut waiting = Box::pin(headroom.reserve_for_checkpoint(1 << 50));
+        assert!((&mut waiting).now_or_never().is_none());
+        assert_eq!(headroom.starved(), 1);
+        drop(waiting);
+        assert_eq!(headroom.starved(), 0);
+    }
 }

@@ -13,6 +13,9 @@ use rustix::process::{Resource, getrlimit};
 pub const SPARE_BYTES: u64 = 256 << 20;
 /// For how long a reading of the machine and the control group is used.
 const READING_LASTS: Duration = Duration::from_millis(20);
+/// What counts against a control group's limit and does not give way, as cached files do.
+const KEPT: [&str; 7] =
+    ["anon", "shmem", "sock", "kernel_stack", "pagetables", "percpu", "slab_unreclaimable"];
 
 /// The least that any limit leaves.
 pub fn left() -> u64 {
@@ -29,7 +32,7 @@ pub fn unused_address_space() -> Option<u64> {
     Some(limit.saturating_sub(bytes("VmSize:")?.min(bytes("VmPeak:")?.saturating_sub(freed))))
 }
 
-/// What the machine and our control groups have left before the kernel ends a process.
+/// What the machine and our control groups have left before the kernel ends or throttles a process.
 pub fn resident_left() -> u64 {
     static LAST: Mutex<Option<(Instant, u64)>> = Mutex::new(None);
     let mut last = LAST.lock().expect("reading does not panic");
@@ -40,18 +43,23 @@ pub fn resident_left() -> u64 {
 fn resident_left_under(root: &Path) -> u64 {
     let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
     let machine = read("proc/meminfo".as_ref());
-    let swap = field(&machine, "SwapFree:").unwrap_or(0);
-    let machine = field(&machine, "MemAvailable:").map(|kib| (kib + swap) << 10);
     let groups = read("proc/self/cgroup".as_ref());
     let own = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let file = |group: &Path, name: &str| read(&Path::new("sys/fs/cgroup").join(group).join(name));
+    let number = |group: &Path, name: &str| file(group, name).trim().parse::<u64>().ok();
+    let swap_left = |group| {
+        let limit = number(group, "memory.swap.max")?;
+        Some(limit.saturating_sub(number(group, "memory.swap.current").unwrap_or(0)))
+    };
+    let free_swap = field(&machine, "SwapFree:").unwrap_or(0) << 10;
+    let swap = Path::new(own).ancestors().filter_map(swap_left).fold(free_swap, u64::min);
+    let machine = field(&machine, "MemAvailable:").map(|kib| (kib << 10) + swap);
     let groups = Path::new(own).ancestors().filter_map(|group| {
-        let file = |name| read(&Path::new("sys/fs/cgroup").join(group).join(name));
-        let limit: u64 = file("memory.max").trim().parse().ok()?;
-        // Cached files count against the limit too, but give way.
-        let used = file("memory.stat");
-        Some(limit.saturating_sub(
-            ["anon", "shmem", "sock"].iter().filter_map(|it| field(&used, it)).sum(),
-        ))
+        // Beyond `memory.high` the kernel all but stops a process, and nothing starts it again.
+        let limit =
+            ["memory.max", "memory.high"].iter().filter_map(|it| number(group, it)).min()?;
+        let used = file(group, "memory.stat");
+        Some(limit.saturating_sub(KEPT.iter().filter_map(|it| field(&used, it)).sum()))
     });
     groups.chain(machine).min().unwrap_or(u64::MAX)
 }
@@ -80,5 +88,10 @@ mod tests {
         assert_eq!(left_with("sys/fs/cgroup/slice/unit/memory.max", "max\n"), 9 << 10);
         left_with("sys/fs/cgroup/slice/memory.stat", "anon 1000\nfile 4000\nanon_thp 7\n");
         assert_eq!(left_with("sys/fs/cgroup/slice/memory.max", "5000\n"), 4_000);
+        assert_eq!(left_with("sys/fs/cgroup/slice/memory.high", "3000\n"), 2_000);
+        let stat = "anon 1000\npagetables 200\nslab_reclaimable 900\nslab_unreclaimable 300\n";
+        assert_eq!(left_with("sys/fs/cgroup/slice/memory.stat", stat), 1_500);
+        assert_eq!(left_with("proc/meminfo", "MemAvailable: 1 kB\nSwapFree: 9 kB\n"), 1_500);
+        assert_eq!(left_with("sys/fs/cgroup/slice/unit/memory.swap.max", "6\n"), 1_030);
     }
 }

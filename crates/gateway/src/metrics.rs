@@ -81,6 +81,7 @@ pub struct Reads {
     pub past_mirrors: usize,
     pub watched_regions: usize,
     pub searches: usize,
+    pub starved: usize,
 }
 
 /// The gauges are made anew each time, so that a figure which is no longer
@@ -109,6 +110,7 @@ pub fn gather(metrics: &Metrics, reads: Reads, status: &api::Status) -> Result<R
         ),
         ("watched_regions", "Regions, summed over the open watches", reads.watched_regions),
         ("searches", "Finds that are asking the servers", reads.searches),
+        ("regions_without_memory", "Regions that wait for memory to load in", reads.starved),
         (
             "unwell_regions",
             "Regions that are late or out of reach",

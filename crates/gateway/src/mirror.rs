@@ -108,6 +108,11 @@ impl Mirror {
         Arc::new(Self { source, regions: Mutex::default(), headroom: Arc::default(), retention })
     }
 
+    /// How many regions wait for memory that the gateway does not have.
+    pub fn starved(&self) -> usize {
+        self.headroom.starved()
+    }
+
     pub fn world(&self) -> &Arc<World> {
         self.source.world()
     }

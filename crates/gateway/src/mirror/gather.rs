@@ -11,7 +11,10 @@ use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnorde
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Mirror, Picture, View};
-use crate::{error::Result, filter::Filter};
+use crate::{
+    error::{Code, Result},
+    filter::Filter,
+};
 
 /// How long a reader that can show a region as stale waits for one that is late. It is enough for a
 /// change of leader, and too short for the map to look frozen.
@@ -60,7 +63,7 @@ impl Picture {
         let verdicts = awaited
             .into_iter()
             .map(|(to, numbers)| (to, await_view(mirror, to, at, Some(numbers))));
-        Ok(picture.with(all(verdicts.collect(), wait).await?))
+        Ok(picture.with(all(mirror, verdicts.collect(), wait).await?))
     }
 
     /// These regions alone, all at `tick`.
@@ -105,7 +108,8 @@ impl Picture {
 }
 
 async fn views(mirror: &Mirror, regions: &[RegionId], at: At, wait: Wait) -> Result<Vec<View>> {
-    all(regions.iter().map(|it| (*it, await_view(mirror, *it, at, None))).collect(), wait).await
+    all(mirror, regions.iter().map(|it| (*it, await_view(mirror, *it, at, None))).collect(), wait)
+        .await
 }
 
 /// The region at the tick, or at an earlier one by which it has given the verdicts that are `awaited`.
@@ -152,7 +156,7 @@ pub async fn preload(
             Ok(feed)
         })
     });
-    Ok(!all(loads.collect(), Wait::ForEach(patience)).await?.is_empty())
+    Ok(!all(mirror, loads.collect(), Wait::ForEach(patience)).await?.is_empty())
 }
 
 #[derive(Clone, Copy)]
@@ -163,6 +167,7 @@ enum Wait {
 }
 
 async fn all<T>(
+    mirror: &Mirror,
     regions: BTreeMap<RegionId, impl Future<Output = Result<T>>>,
     wait: Wait,
 ) -> Result<Vec<T>> {
@@ -177,8 +182,12 @@ async fn all<T>(
         missing.remove(&region);
         all.push(result?);
     }
-    match missing.is_empty() {
-        true => Ok(all),
-        false => Err(Error::TimedOut(missing.into_iter().collect()).into()),
+    if missing.is_empty() {
+        return Ok(all);
     }
+    let late = Error::TimedOut(missing.into_iter().collect());
+    Err(match mirror.starved() {
+        0 => late.into(),
+        _ => Code::Unavailable.because(format!("the gateway is short of memory, and {late}")),
+    })
 }
