@@ -36,7 +36,8 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [proven-liars](proven-liars.md): the rotation of leaders stays, and replicas vote for no block in a proven liar's round.
 - [lost-disks](lost-disks.md): when a group has lost k disks, and k is over f, operators trust only k − f of them.
 - [old-disks](old-disks.md): a counter off the volume exposes a snapshot, and without it a vote counts only among 2f+2.
-- [second-store](second-store.md): a second store keeps a copy of the last flush, so it is synced at the same time as the log.
+- [second-store](second-store.md): a second store keeps a copy of the last flush, so it is synced at the same time as the log. The service has one.
+- [real-hosts](real-hosts.md): a log that nobody reads, SIGHUP, renewed certificates, control groups and a silent TAK server.
 - [editions](editions.md): a world is split into what never changes, an edition and a schedule, with one format number.
 - [clock](clock.md): pauses and speeds are signed schedules that servers gossip; how an outage of everything is told from one's own.
 - [unlock](unlock.md): a quorum of the council says that it holds no lock, so an overdue change is kept only if it may have been certified.

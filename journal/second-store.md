@@ -27,7 +27,7 @@ So the third row need not tell a torn write from a snapshot: either way, the log
 A flush of over 512 KiB is counted after the log's sync, as before. The look for a machine that was put back with its memory still comes before each write, on the store's own thread.
 
 **The price.** The store takes as many bytes as the log, about 0.4 MB/s in `field.toml`, in a file of 1 MiB that now holds some of the world's data.
-An operator's command that writes to the log does not read the store. If one is run between such a power cut and the next start, the disk counts as old, and rejoins.
+An operator's command must read the store before it writes to the log, which [at first it did not](bugs/R1520-an-operators-command-made-a-whole-disk-old.md).
 A copy that rots cannot be told from a torn one. So that, together with a snapshot from exactly one flush before, would go unnoticed.
 
 ## Figures
@@ -53,4 +53,29 @@ The first pair's host kept the cores waiting for 20 s. The old program's runs th
 ## Tests
 
 No test was changed. The simulator's second stores now keep copies of flushes up to 8 KiB, and when a sync of the log fails, the store has been the quicker three times in four. Seeds with the default settings keep none.
-The new tests cut the power at every write of a flush, tear a slot, and put a disk back by one flush and by two. `lab/spec` does not model the copy.
+The new tests cut the power at every write of a flush, tear a slot, and put a disk back by one flush and by two.
+
+## A second look
+
+**The copy stays.** [A model](../lab/spec/src/second_store.rs) with torn slots, long flushes, snapshots and operators' commands finds no signed vote lost and no whole disk called old, and a counter-example for each of five flaws.
+Taking it out would put a second sync back into every vote, just as the store becomes the ordinary installation. Its gain on a slow disk is still not measured.
+Two faults were found and fixed: [R1520](bugs/R1520-an-operators-command-made-a-whole-disk-old.md) and [R1521](bugs/R1521-a-stale-counter-in-memory-vouched.md).
+
+These ran on real servers, with the store in memory. A power cut was SIGKILL and an emptied run folder, and a script then damaged the log's end.
+
+| trial | result |
+| --- | --- |
+| Blackouts of three servers beside a dead one, under spawns. Each log was left whole, lost or tore its last flush, with or without `trust-disk --moved` afterwards, or was renamed | Before the fix, the first blackout halted the group. After it, 28 of 28 healed, with all 790 acknowledged entities and no evidence |
+| A log that lacks two flushes; a store that is lost in a power cut | Old; doubtful. Each rejoined |
+| Stores that format 10 wrote, after a blackout with one server dead | The group served after 1.1 s |
+| A store that is full at the start, or on the data's volume | Status 2, with the cause |
+
+Flushes of over 512 KiB were tried only in the model, in the counter's tests and, at 8 KiB, in the simulator.
+
+## The ordinary installation
+
+The service sets `BATON_SECOND_STORE`, and refuses to start while the folder is on the data's volume. Falling back with a warning was rejected: a volume that failed to mount would then quietly bring the halts back.
+`baton serve` by hand still has none by default, since it cannot name a second volume. `baton status` lists the servers that have none, and its exit code is unchanged, because restarting one of them is still safe.
+
+With a store, each of these bad days healed with no operator, in one run each: a restart, a reboot or a power cut beside a dead mate; a site's outage beside one; a short blackout, also with one server lost for good;
+and in a pause a reboot of all, a reboot and then a death, a server that fails to boot, and a new disk beside a reboot.

@@ -28,3 +28,5 @@ This is a choice, and no proof: a tester noted that a folder which keeps its pat
 **A third look,** with nothing built. `limits.md` lists every old disk that nothing can expose, and a renamed original is not among them. So either attempt would lengthen that list.
 A file whose time of access shows that nobody has copied the folder was also weighed. A snapshot of the volume reads no file, and many volumes record no such time.
 After a clean stop there is no doubt if `--counter` is on another volume, since that file is not named by the data's path.
+
+**With a second store,** which the service now has, a renamed folder halts nothing even after a kill: `with_a_second_store_a_renamed_folder_halts_nothing_and_the_status_names_who_has_none`. The bug is open only without one.

@@ -834,6 +834,8 @@ open at format 10.
 - [R1208](R1208-a-region-that-is-called-halted-fills-its-disks.md): A running region that its recorders call halted fills its servers' disks
 - [R1390](R1390-a-cut-off-recorder-lost-its-place-unannounced.md): A recorder that was cut off from one region lost its place there, and status did not say so
 - [R1391](R1391-each-receipt-lifts-the-hold-of-other-regions.md): A receipt for one region lifts the hold of the others
+- [R1520](R1520-an-operators-command-made-a-whole-disk-old.md): An operator's command after a power cut made a whole disk old
+- [R1521](R1521-a-stale-counter-in-memory-vouched.md): A counter that a second store had left behind vouched for an old disk
 - [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
 - [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client

@@ -25,6 +25,8 @@ pub struct Report {
     pub false_evidence: usize,
     /// The links that it says are full, unproven.
     pub full_links: FullLinks,
+    /// See [`ServerStatus::has_second_store`]. Unproven.
+    pub has_second_store: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +93,7 @@ impl Report {
             replicas: status.replicas,
             council: status.council,
             caught_up_ticks: status.caught_up_ticks,
+            has_second_store: status.has_second_store,
             false_evidence,
             convictions,
             lapsed,
@@ -120,6 +123,7 @@ mod tests {
             replicas,
             council: None,
             caught_up_ticks: 0,
+            has_second_store: true,
             evidence: Vec::new(),
             full_links: Vec::new(),
         };
@@ -145,6 +149,7 @@ mod tests {
             replicas,
             council: None,
             caught_up_ticks: 0,
+            has_second_store: true,
             evidence,
             full_links,
         };
@@ -161,6 +166,7 @@ mod tests {
             replicas,
             council: None,
             caught_up_ticks: 0,
+            has_second_store: true,
             evidence,
             full_links,
         };

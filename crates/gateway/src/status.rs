@@ -208,6 +208,7 @@ mod tests {
         Some(Report {
             council: Some(Standing::Voting),
             caught_up_ticks: 0,
+            has_second_store: true,
             replicas: vec![replica; 3],
             convictions: Vec::new(),
             false_evidence: 0,

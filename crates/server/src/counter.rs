@@ -9,6 +9,7 @@
 
 mod cell;
 mod files;
+mod signpost;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,8 @@ use std::{io, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use files::{CounterFolders, FileCounter};
+pub use signpost::note_second_store;
+pub(crate) use signpost::second_stores_copy;
 
 pub type SyncLog<'a> = &'a dyn Fn() -> io::Result<()>;
 

@@ -18,7 +18,9 @@ pub mod testing;
 mod traffic;
 mod tuning;
 
-pub use counter::{Counter, CounterFolders, FileCounter, LogEnd, Reading, SyncLog, Verdict};
+pub use counter::{
+    Counter, CounterFolders, FileCounter, LogEnd, Reading, SyncLog, Verdict, note_second_store,
+};
 pub use disk::{Disk, Folder};
 pub use error::ServerError;
 pub use node::{Config, Node};

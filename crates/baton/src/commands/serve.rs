@@ -14,7 +14,9 @@ use std::{
 use anyhow::{Context, Result};
 use baton_protocol::World;
 use baton_region::StandardRules;
-use baton_server::{Config, CounterFolders, FileCounter, Node, SEGMENT_BYTES, ServerError};
+use baton_server::{
+    Config, CounterFolders, FileCounter, Node, SEGMENT_BYTES, ServerError, note_second_store,
+};
 use baton_setup::{FileError, WorldFolder};
 use baton_transport::{Endpoint, now};
 use signal_hook::consts::SIGXFSZ;
@@ -64,9 +66,9 @@ pub struct Serve {
     run_folder: Option<PathBuf>,
     // With this a power cut leaves no doubt, so a group goes on by itself though a mate stays dead.
     // It is off because it takes a second device, which only an operator can name. Turn it on wherever
-    // there is one. See journal/second-store.md.
-    /// Sync the counter at each flush, so that it outlasts a power cut. Its folder must be on another
-    /// volume than the data
+    // there is one, as deploy/baton-server.service does. See journal/second-store.md.
+    /// Sync each write of the log in the --counter folder too, so that a power cut needs no operator.
+    /// That folder must be on another volume than the data. Use it in any real exercise
     #[arg(long, env = "BATON_SECOND_STORE")]
     second_store: bool,
     // It is only read so that a service which still has it starts after an upgrade, and is told.
@@ -118,6 +120,7 @@ impl Serve {
         let (mut node, counter) = server.with_disk(|disk| {
             let opened = FileCounter::open(world, server.id, &counter_folders);
             let opened = Arc::new(opened.map_err(ServerError::SecondStore)?);
+            opened.second_store().map(|store| note_second_store(&*disk, store)).transpose()?;
             let (world, key, rules) = (world.clone(), server.key.clone(), Arc::new(StandardRules));
             let (counter, entropy, segment_bytes) = (opened.clone(), rand::random(), SEGMENT_BYTES);
             let (disk, history_bytes) = (monitor.watch_disk(disk), self.history.bytes());

@@ -126,6 +126,33 @@ fn with_a_second_store_a_power_cut_needs_no_operator() {
     await_progress(&shell);
 }
 
+#[test]
+fn with_a_second_store_a_renamed_folder_halts_nothing_and_the_status_names_who_has_none() {
+    let mut shell = world();
+    let _other_volume = move_counter(&mut shell);
+    let with_store = |server| format!("{} --second-store", key(server));
+    let mut servers = Servers::start(&shell, 4);
+    assert!(shell.ok("status").contains("no second store: server 0 (agency-0), server 1"));
+    for server in ALIVE {
+        servers.stop(server);
+        servers.serve_with(server, &with_store(server));
+    }
+    assert_eq!(
+        all_voting(&shell)["without_second_store"],
+        json!([{"server": 3, "agency": "agency-3"}])
+    );
+    servers.stop(3);
+    await_progress(&shell);
+    kill(&mut servers);
+    fs::rename(shell.path("data"), shell.path("renamed")).unwrap();
+    for server in ALIVE {
+        servers
+            .serve_with(server, &format!("{} --data renamed/server-{server}", with_store(server)));
+    }
+    await_progress(&shell);
+    assert!(!shell.run("status").out.contains("no second store"));
+}
+
 fn files(shell: &Shell) -> Vec<PathBuf> {
     let entries = fs::read_dir(shell.path("data/server-0")).unwrap();
     entries.map(|entry| entry.unwrap().path()).collect()

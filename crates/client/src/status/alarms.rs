@@ -75,6 +75,7 @@ mod tests {
                 replicas,
                 council: None,
                 caught_up_ticks: 0,
+                has_second_store: true,
                 convictions: Vec::new(),
                 false_evidence: 0,
                 lapsed: Vec::new(),

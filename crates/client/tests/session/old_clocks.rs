@@ -35,8 +35,15 @@ fn trouble_at(mut bench: Bench, tick: u32) -> Option<String> {
     bench.run_ms(5);
     let (server, replicas) = (ServerId(0), vec![replica_status(tick, 0)]);
     let (council, evidence, full_links) = Default::default();
-    let status =
-        ServerStatus { server, replicas, council, caught_up_ticks: 0, evidence, full_links };
+    let status = ServerStatus {
+        server,
+        replicas,
+        council,
+        caught_up_ticks: 0,
+        has_second_store: true,
+        evidence,
+        full_links,
+    };
     bench.inject(server, &Response::Status(Box::new(status)));
     let News::Status(_, reports) = bench.wait_for(ticket) else { panic!("no status") };
     reports[0].1.as_ref().unwrap().replicas[0].trouble(1).map(|it| it.to_string())

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 
 use super::Reading;
-use crate::disk::PAGE;
+use crate::disk::{PAGE, timed};
 
 /// Enough for a flush of a stampede. A longer one is counted after the log's sync.
 pub(super) const SLOT_BYTES: usize = 512 << 10;
@@ -54,14 +54,14 @@ impl Cell {
         let (mut at_start, labels) = read_records(&file)?;
         let (mut copy, mut slot) = (Bytes::new(), 0);
         for (index, label) in labels.into_iter().enumerate().filter(|(_, it)| it.len > 0) {
-            let mut bytes = vec![0; SLOT_BYTES.min(label.len as usize)];
-            file.read_at(&mut bytes, offset_of(index))?;
-            if Label::of(label.sequence, &bytes) != label {
+            let Some(bytes) = read_copy(&file, index, label)? else {
                 // Nothing was signed for it, so it must not seem to be ahead of the next run.
                 file.write_all_at(&record(&Label::default()), label_offset_of(index))?;
-            } else if label.sequence >= at_start.sequence {
+                continue;
+            };
+            if label.sequence >= at_start.sequence {
                 at_start = Reading { sequence: label.sequence, is_last: true };
-                (copy, slot) = (bytes.into(), index);
+                (copy, slot) = (bytes, index);
             }
         }
         // This takes the file's room now, when a full volume can still be done without.
@@ -106,8 +106,24 @@ impl Cell {
             self.file.write_all_at(&record(&Label::of(sequence, copy)), label_offset_of(slot))?;
             self.file.sync_data()
         };
-        save().map_err(|error| naming(&self.path, error))
+        timed("sync", "the second store", save).map_err(|error| naming(&self.path, error))
     }
+}
+
+/// The newest whole copy in a file, which is left as it is.
+pub(super) fn peek_at_copy(path: &Path) -> io::Result<Bytes> {
+    let file = File::open(path)?;
+    let (_, labels) = read_records(&file)?;
+    let newer = usize::from(labels[1].sequence > labels[0].sequence);
+    let older = read_copy(&file, 1 - newer, labels[1 - newer])?;
+    Ok(read_copy(&file, newer, labels[newer])?.or(older).unwrap_or_default())
+}
+
+/// `None` if it is torn.
+fn read_copy(file: &File, slot: usize, label: Label) -> io::Result<Option<Bytes>> {
+    let mut bytes = vec![0; SLOT_BYTES.min(label.len as usize)];
+    file.read_at(&mut bytes, offset_of(slot))?;
+    Ok((Label::of(label.sequence, &bytes) == label).then(|| bytes.into()))
 }
 
 pub(super) fn offset_of(slot: usize) -> u64 {

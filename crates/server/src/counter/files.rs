@@ -10,7 +10,7 @@ use std::{
     fs::{self, DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, SyncSender},
@@ -128,6 +128,20 @@ impl FileCounter {
         self.lasting.iter().try_for_each(|cell| cell.save(Reading { sequence, is_last: true }))
     }
 
+    /// Where its second store is, if it has one.
+    pub fn second_store(&self) -> Option<&Path> {
+        self.lasting.as_deref().filter(|_| self.is_second_store).map(|cell| &*cell.path)
+    }
+
+    /// The counter in memory is kept beside a second store too. Otherwise it would still vouch for the
+    /// disk as an earlier run left it, to a start that has another `--counter`.
+    fn note_counted(&self, run: &mut Run, sequence: u64) -> io::Result<()> {
+        let reading = Reading { sequence, is_last: true };
+        self.volatile.iter().try_for_each(|cell| cell.write(reading))?;
+        run.counted = Some(sequence);
+        Ok(())
+    }
+
     fn run(&self) -> MutexGuard<'_, Run> {
         self.run.lock().expect("nothing panics while holding the lock")
     }
@@ -140,12 +154,10 @@ impl Counter for FileCounter {
 
     fn catch_up(&self, sequence: u64) -> io::Result<()> {
         let reading = Reading { sequence, is_last: true };
-        match self.is_second_store {
-            true => self.lasting.iter().try_for_each(|cell| cell.save(reading))?,
-            false => self.volatile.iter().try_for_each(|cell| cell.write(reading))?,
+        if self.is_second_store {
+            self.lasting.iter().try_for_each(|cell| cell.save(reading))?;
         }
-        self.run().counted = Some(sequence);
-        Ok(())
+        self.note_counted(&mut self.run(), sequence)
     }
 
     fn advance(&self, sequence: u64) -> io::Result<()> {
@@ -169,12 +181,12 @@ impl Counter for FileCounter {
 
     fn advance_beside(&self, sequence: u64, copy: &Bytes, sync_log: SyncLog) -> io::Result<()> {
         const RUNS: &str = "the thread runs for as long as it can be given orders";
-        let Run { counted, copier, .. } = &mut *self.run();
-        let copier = copier.as_ref().expect("only a second store takes copies");
-        copier.orders.send(Order { counted: *counted, sequence, copy: copy.clone() }).expect(RUNS);
+        let mut run = self.run();
+        let copier = run.copier.as_ref().expect("only a second store takes copies");
+        let order = Order { counted: run.counted, sequence, copy: copy.clone() };
+        copier.orders.send(order).expect(RUNS);
         sync_log().and(copier.results.recv().expect(RUNS))?;
-        *counted = Some(sequence);
-        Ok(())
+        self.note_counted(&mut run, sequence)
     }
 
     fn copy(&self) -> Bytes {
@@ -214,7 +226,8 @@ fn open_lasting(folders: &CounterFolders, name: &str) -> io::Result<Cell> {
         let is_beside_data = folder.metadata()?.dev() == folders.data.metadata()?.dev();
         if folders.is_second_store && is_beside_data {
             return Err(io::Error::other(
-                "it is on the data's own volume, and a second store must not be rolled back with that",
+                "it is on the data's own volume, and a second store must not be rolled back with that. \
+                 Mount another volume there, or do without by setting BATON_SECOND_STORE=false",
             ));
         }
         let mut cell = Cell::open(folder.join(name))?;

@@ -233,3 +233,53 @@ fn the_counter_in_memory_follows_a_renamed_folder_and_exposes_what_takes_its_pla
     machine.folders.data = third;
     assert_eq!(machine.judge(9), Verdict::Old(11));
 }
+
+#[test]
+fn a_run_with_a_second_store_elsewhere_exposes_the_disk_as_the_run_before_left_it() {
+    let mut machine = Machine::new();
+    machine.run(&[5, 6]).close().unwrap();
+    let first = machine.folders.clone();
+    machine.folders.lasting = machine.root.path().join("store");
+    machine.folders.is_second_store = true;
+    machine.run_with_copies(&[20, 21]);
+    machine.folders = first;
+    assert_eq!([6, 21].map(|last| machine.judge(last)), [Verdict::Old(21), Verdict::Whole]);
+}
+
+#[test]
+fn a_second_store_that_is_lost_leaves_a_doubt_only_with_a_reboot() {
+    let machine = with_second_store();
+    machine.run_with_copies(&[5, 6, 7]);
+    fs::remove_file(machine.lasting_file()).unwrap();
+    assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Whole]);
+    machine.reboot();
+    assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Unknown; 2]);
+}
+
+#[test]
+fn a_flush_that_is_too_long_for_a_copy_counts_and_outdates_the_copies() {
+    let machine = with_second_store();
+    machine.run_with_copies(&[5, 6]).advance(7).unwrap();
+    machine.reboot();
+    assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Whole]);
+    assert!(machine.open().copy().is_empty());
+    let longest = Bytes::from(vec![8; machine.open().copy_bytes_max()]);
+    let counter = machine.open();
+    for sequence in [8, 9] {
+        counter.advance_beside(sequence, &longest, &|| Ok(())).unwrap();
+    }
+    machine.reboot();
+    assert_eq!((machine.judge(8), machine.open().copy()), (Verdict::Old(9), longest));
+}
+
+#[test]
+fn a_second_store_of_format_10_still_judges_and_then_takes_copies() {
+    let machine = with_second_store();
+    drop(machine.open());
+    let reading = [&7_u64.to_le_bytes()[..], &[1]].concat();
+    let check = crc32fast::hash(&reading).to_le_bytes();
+    fs::write(machine.lasting_file(), [&reading[..], &check].concat()).unwrap();
+    assert_eq!([6, 7].map(|last| machine.judge(last)), [Verdict::Old(7), Verdict::Whole]);
+    machine.run_with_copies(&[8]);
+    assert_eq!(machine.open().copy(), copy_of(8));
+}

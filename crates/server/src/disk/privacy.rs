@@ -8,7 +8,7 @@ use std::{
 };
 
 /// How the names of a server's files begin.
-const OURS: [&str; 9] = [
+const OURS: [&str; 10] = [
     "amendment-",
     "anchor",
     "checkpoint-",
@@ -17,6 +17,7 @@ const OURS: [&str; 9] = [
     "identity",
     "last-flush",
     "log-",
+    "second-store",
     "unfinished",
 ];
 

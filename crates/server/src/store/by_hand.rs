@@ -12,7 +12,7 @@ use super::{
     log::{entry::Entry, segment_files::segment_number},
     votes::doubt::{FIRST_FLUSH, doubt_if_copied},
 };
-use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
+use crate::{Disk, ServerError, counter::second_stores_copy, tuning::SEGMENT_BYTES};
 
 /// Makes a disk that may vote from the start. Do it once, before the server has ever run.
 pub fn init(
@@ -40,7 +40,7 @@ pub fn init_late(
     genesis: impl FnMut(RegionId) -> io::Result<Vec<u8>>,
     now: Now,
 ) -> Result<(), ServerError> {
-    let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
+    let mut store = open_whole(world, key, disk)?;
     let is_unstarted =
         |it: &Arc<CertifiedEntry>| it.entry.leased.max(it.entry.level_max) == world.first_tick();
     if store.votes.is_blank()
@@ -59,6 +59,16 @@ pub fn init_late(
     }
     begin_regions(&mut store, server_with(world, key)?, genesis)?;
     Ok(store.flush_by_hand(now)?)
+}
+
+/// Opens the store with any last flush that a power cut has left in the second store alone.
+fn open_whole(
+    world: &Arc<World>,
+    key: &SecretKey,
+    disk: Arc<dyn Disk>,
+) -> Result<Store, ServerError> {
+    let copy = second_stores_copy(&*disk);
+    Ok(Store::open_with(world.clone(), key, (disk, &copy), SEGMENT_BYTES)?.0)
 }
 
 fn begin_regions(
@@ -112,7 +122,7 @@ pub fn trust_disk(
     trust: Trust,
     now: Now,
 ) -> Result<Vec<Height>, ServerError> {
-    let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
+    let mut store = open_whole(world, key, disk)?;
     doubt_if_copied(&mut store.votes, &mut store.log, &*store.disk)?;
     store.votes.replace_fences(&mut store.log, |it| {
         if matches!(it, Fence::Copied(_)) { Fence::Forgotten } else { it }
@@ -155,7 +165,7 @@ pub fn trust_moved_disk(
     disk: Arc<dyn Disk>,
     now: Now,
 ) -> Result<Vec<RegionId>, ServerError> {
-    let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
+    let mut store = open_whole(world, key, disk)?;
     store.votes.replace_fences(&mut store.log, |fence| match fence {
         Fence::Copied(height) | Fence::Doubted(height) => Fence::Above(height),
         other => other,

@@ -69,6 +69,7 @@ mod tests {
                     replicas,
                     council: Some(Standing::Voting),
                     caught_up_ticks: 0,
+                    has_second_store: true,
                     convictions,
                     false_evidence: 0,
                     lapsed: Vec::new(),

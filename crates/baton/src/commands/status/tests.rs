@@ -9,6 +9,7 @@ fn report(standing: Standing, tick: u32, held: u64) -> Report {
         replicas: vec![replica],
         council: Some(Standing::Voting),
         caught_up_ticks: 0,
+        has_second_store: true,
         convictions: Vec::new(),
         false_evidence: 0,
         lapsed: Vec::new(),

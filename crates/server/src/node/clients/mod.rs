@@ -176,6 +176,7 @@ impl ClientService {
             caught_up_ticks: control.clock().caught_up_ticks,
             evidence: services.store.proofs.evidence().cloned().collect(),
             full_links: self.full_links.clone(),
+            has_second_store: services.store.log.has_second_store(),
         }
     }
 }

@@ -133,6 +133,10 @@ impl Log {
         self.disk.is_slow() || self.counter.as_ref().is_some_and(|counter| counter.is_slow())
     }
 
+    pub fn has_second_store(&self) -> bool {
+        self.counter.as_ref().is_some_and(|counter| counter.copy_bytes_max() > 0)
+    }
+
     /// Whether a job is still at work on the sync, so that ending the flush would wait for it.
     pub fn is_syncing(&self) -> bool {
         self.flushing.as_ref().is_some_and(|it| it.is_taken && !it.sync.is_done())

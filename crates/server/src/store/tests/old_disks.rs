@@ -6,7 +6,7 @@ use baton_group::Fence;
 
 use super::*;
 use crate::{
-    Folder,
+    CounterFolders, FileCounter, Folder, note_second_store,
     testing::{MemoryCounter, at},
 };
 
@@ -56,6 +56,34 @@ fn a_second_stores_copy_completes_a_log_that_lacks_its_last_flush_and_no_older_o
         rig.store.finish_jobs().unwrap();
     }
     assert!(rig.store.log.end().segment > 2);
+}
+
+#[test]
+fn an_operators_command_keeps_the_flush_that_a_power_cut_left_in_the_second_store_alone() {
+    for lost in [1, 2] {
+        let (mut rig, folder) = (Rig::new(), tempfile::tempdir().unwrap());
+        let fixture = rig.fixture.clone();
+        let Fixture { world, server_keys, .. } = &*fixture;
+        let boot = |name: &str| {
+            // The data folder is only looked at, and this one is sure to be on another volume.
+            let folders = CounterFolders::new("/proc", folder.path().join("store"));
+            let volatile = Some(folder.path().join(name));
+            let folders = CounterFolders { volatile, is_second_store: true, ..folders };
+            Arc::new(FileCounter::open(world, ServerId(0), &folders).unwrap())
+        };
+        let counter = boot("first");
+        note_second_store(&*rig.disk, counter.second_store().unwrap()).unwrap();
+        rig.store.judge(counter).unwrap();
+        let cut = rig.disk.after_power_loss();
+        for height in 1..=lost {
+            rig.store.append(WEST, &LogRecord::Vote(vote(WEST, height, 0, VoteKind::Prevote)));
+            rig.store.flush(rig.store.log.sequence() + 1).unwrap();
+        }
+        trust_moved_disk(world, &server_keys[0], cut.clone(), at(world, Moment(0))).unwrap();
+        let mut rig = rig.on(cut.after_power_loss());
+        assert_eq!(rig.store.judge(boot("second")).unwrap().is_old, lost == 2);
+        assert!(lost == 2 || rig.logged_votes[&WEST].height() == Height(1));
+    }
 }
 
 fn copy(from: &Path, to: &Path) {
