@@ -64,6 +64,27 @@ The rest ran on a machine that was shared with builds, before and after the same
 The quota pays for about 30,000, so that collapse had been mended already. The times of the cut and of the feed follow the machine's other load, and show no clear gain.
 Four times that feed is what one gateway must carry. By these figures that is about 1.9 cores, but **1.2 of one thread,** so it does not fit yet.
 
+## Searches of the whole world
+
+`lab.readers.whole --parts feed` once left 90% of a second gateway's commands `unknown`. The benchmark drew new places for the same 83,000 keys, so their entities raced across the map, and the next report for each had to search for it.
+That was mended in the benchmark, but the fault was the client's ([G1541](bugs/G1541-lost-reports-held-up-commands.md)).
+
+A server gives an agency's questions 150 ms in a second, answers them in order, and stops reading a link on which 64 KiB of ids wait. There it had 85 regions, so it could look for 7,000 ids a second.
+The pace bounded how often the world was asked, and not how much. A search that timed out after 2 s was made again while the servers still held the first. Commands' own cheap searches waited behind those, timed out too, and then asked the whole world.
+
+A search of the world now takes a server 10 ms at most, and each seeker has two under way. The other ids wait in the client, in turn.
+With the old draw put back, on a quarter of the world and 12 busy cores, the second gateway had these figures. The runs were in turn, but for the first of each.
+
+| | before | after |
+| --- | --- | --- |
+| seconds for its first 33,000 commands | 25.0; 53.0; 60.0 | 1.8; 1.7; 1.6 |
+| of those, `unknown` | 0; 537; 29,612 | 0; 0; 0 |
+| p99 of single commands meanwhile, ms | 2,715; 6,672; 5,379 | 297; 230; 197 |
+| seconds until the first two rounds of reports had ended | 45; 55; 62 | 30; 33; 33 |
+
+Reports are still seconds late until every entity has been found, and the timed part now begins before that. In the three runs after the change, 2,030, 0 and 6 rows failed there.
+A search that times out is still made again, so more than f servers that stay connected and answer nothing are sent two questions every 2 s.
+
 ## What lost
 
 **Running the lab's commanders before its servers** (`988b944f`, removed by `3ec2ae08`). With their priority raised, the cut's p99 command fell from 8,361 to 485 ms, or to 857 with the old client.
