@@ -55,6 +55,48 @@ Python remembers the greatest last tick in doubt for each run, and gives a call 
 
 **What is left** is in [the limits](../docs/limits.md#calls-that-are-given-up): a caller that is killed tells nobody its last tick. `a_session_has_signed_nothing_until_a_server_may_have_its_command` now asks `signed_until`, and is otherwise unchanged.
 
+## The lease under test
+
+All was on real processes, with four servers.
+
+**A feed stood still after a restart of its gateway.** [The documented loop](../docs/reports.md) sent 2,000 rows and a removal for each tick, and its gateway was killed three times. These are the seconds until the next step was confirmed. The third kill fell between two calls.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| rows with ticks, before | 15.3 | 15.3 | 0.8 |
+| rows with ticks, after | 0.8 | 0.8 | 0.7 |
+| rows with no tick, after | 15.3 | 15.2 | 0.8 |
+
+Regions keep a key's newest row whichever comes first, so a table whose ticks are no older than those in doubt no longer waits (`doubts.py`). That is the client's own rule in `precedence.rs`, and `baton-sumo` dates all its rows.
+A removal beats a report of the same tick, and the loop sends both again with one tick. So the keys of the newest removals are kept too.
+
+- *Rows with no tick still wait.* The old gateway dates such a row when it gets it, which may be after the later one. A header that caps the date would shorten the wait to some seconds, but a wrong cap would lose a row in silence, where a wrong last tick only refuses it. Not built.
+- *Commands still wait,* whatever their entities. Python cannot tell which key an id has, or who is aboard what.
+
+**Faults found.**
+
+- [A faster speed ended leases](bugs/G1540-a-faster-speed-ended-a-call.md). A lease now follows the planned speeds.
+- A table that came after its last tick, as when its program was frozen, raised a bare `BatonError`. That ended a program written to format 10's loop. It is now `UnavailableError`.
+- By reading, a prolongation would wait in its caller behind 200 open calls. [More connections](python-behind-proxies.md) end that.
+
+**What held.** A load of 80,000 commands for 500 entities, of 20 MB, met each fault in turn. Each entity's last value was then checked against the answers, and none was wrong.
+
+| fault | applied | unknown | not sent |
+| --- | --- | --- | --- |
+| speeds 0.1, 10, 0.2, 5 and 1 | 80,000 | 0 | 0 |
+| a pause of 18 s | 80,000 | 0 | 0 |
+| all servers killed for 20 s | 80,000 | 0 | 0 |
+| the gateway frozen for 8 s, and then for 17 s, when gRPC hung up | 21,263 | 1,933 | 56,804 |
+
+**The witness,** for 60 s on four cores that other tests shared. Seed 120631 gave up 84 calls, and every promise held. Seed 120632 gave up 109, and none undid anything, but it broke promises 15, 16, 31 and 45.
+That was in `cut_the_power_with_f_dead`, after four amendments: groups stayed halted in doubt, the world was interrupted, and the round got stuck. It has not been traced.
+
+**A test that changed.** `test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped` now starts its clock once the servers run. On a busy machine its world was interrupted before the first command, presumably by their slow start. It checks all that it did.
+
+**A limit that was not written down.** A last tick that is in doubt takes longer than 15 s to come if the clock is then slowed, or set back after an outage. The old gateway could still sign until that tick, so the wait is needed.
+
+**A second reader's verdict.** `a_session_has_signed_nothing_until_a_server_may_have_its_command` and the test of a Ctrl-C are as strict as before.
+
 ## One queue for an entity
 
 The client ordered each pair of kinds by code of its own: a report against an abandoned command (`make_way_for_report`), a command against an abandoned row (`steps.rs`, `put_behind`), and a spawn against a removal (`doomed`).

@@ -202,8 +202,10 @@ def test_taks_markers_are_not_dated_back_to_the_pause_when_the_world_resumes(mak
 
 
 def test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped(make_world):
-    world = make_world("--outage", 5, "--grid", "1x1")
+    # It waits, since servers that took five seconds to start would be an outage already.
+    world = make_world("--outage", 5, "--grid", "1x1", waits=True)
     gateway, director = directed(world)
+    director.clock.start()
     truck = director.send(TRUCK).id
     watch = director.watch()
     gateway.json("/v1/entities.geojson")

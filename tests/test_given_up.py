@@ -12,6 +12,7 @@ import baton
 import grpc
 import pytest
 from baton import Metres, Set
+from baton.doubts import DatedRows, Doubts
 
 from conftest import eventually, free_ports
 
@@ -78,6 +79,76 @@ def test_a_delayed_removal_does_not_undo_a_command_through_another_run(
                 remove(table, metadata=metadata, timeout=60, wait_for_ready=True)
             assert new.find(truck).attributes == b"later"
             assert tick > int(dict(metadata)["baton-last-tick"])
+
+
+def test_only_a_write_that_could_be_undone_waits_for_another_runs_doubts():
+    doubts = Doubts()
+    doubts.note(300, DatedRows(5, 10, removed=["old"]))
+    doubts.note(200, DatedRows(20, 20, removed=["bus"]))
+    doubts.note(100, DatedRows(20, 20, reported=["car"]))
+    spared = [
+        DatedRows(21, 30, reported=["bus"]),
+        DatedRows(20, 20, reported=["car", "old"]),
+        DatedRows(20, 20, removed=["bus", "car"]),
+    ]
+    undone = [None, DatedRows(19, 30, reported=["car"]), DatedRows(20, 30, reported=["bus"])]
+    assert [doubts.first_safe_tick(it) for it in spared + undone] == [0] * 3 + [301] * 3
+    doubts.note(50, None)
+    assert [doubts.first_safe_tick(it) for it in spared + undone] == [51] * 3 + [301] * 3
+
+
+@pytest.mark.parametrize("removes", [False, True])
+@pytest.mark.parametrize("tolerance_m", [0, 50])
+def test_a_dated_feed_goes_on_at_once_through_another_run_and_is_not_undone(
+    make_world, monkeypatch, removes, tolerance_m
+):
+    world = make_world()
+    with (
+        baton.connect(world.gateway().address) as old,
+        baton.connect(world.gateway().address) as new,
+    ):
+        tick = old.clock.wait(5).tick
+        new.report(key="bus", x_m=5, y_m=5, tick=tick)
+        name = "Remove" if removes else "Report"
+        method, delayed = getattr(old._line.stub, name), []
+
+        def interrupted(table, metadata):
+            if not table.key:
+                return method.future(table, metadata=metadata)
+            delayed.append((table, metadata))
+            raise KeyboardInterrupt
+
+        monkeypatch.setattr(old._line.stub, name, SimpleNamespace(future=interrupted))
+        with pytest.raises(KeyboardInterrupt):
+            if removes:
+                old.remove("bus", tick=tick + 1)
+            else:
+                old.report(key="bus", x_m=900, y_m=5, tick=tick + 2)
+        [(table, metadata)] = delayed
+        new.clock.wait(tick + 2)
+        new.report(key="bus", x_m=6, y_m=5, tick=tick + 2, tolerance_m=tolerance_m)
+        # It would be refused, had the later one waited for its last tick.
+        assert not method(table, metadata=metadata, timeout=60).failures
+        assert new.snapshot().set_index("key").x_m["bus"] < 7
+
+
+def test_a_call_outlasts_a_change_from_the_slowest_speed_to_the_fastest(make_world):
+    world = make_world("--grid", "2x1")
+    world.run("clock", "speed", 0.1)
+    with baton.connect(world.gateway().address) as ours, ours._line.begin_call() as call:
+        world.run("clock", "speed", 10)
+        for _ in range(100):
+            assert ours.tick_due() < int(dict(call.headers)["baton-last-tick"])
+            time.sleep(0.03)
+        call.is_answered = True
+
+
+def test_a_table_that_comes_after_its_last_tick_fails_as_the_documented_loop_expects(
+    gateway, monkeypatch
+):
+    monkeypatch.setattr(baton.calls.Call, "headers", (("baton-last-tick", "1"),))
+    with baton.connect(gateway.address) as ours, pytest.raises(baton.UnavailableError):
+        ours.report(key="late", x_m=5, y_m=5, tick=ours.clock.wait(5).tick)
 
 
 def test_a_call_that_is_still_waited_for_outlasts_its_first_last_tick(make_world):

@@ -35,7 +35,7 @@ class Call:
 
 def watch_of(*calls):
     coming = iter(calls)
-    line = SimpleNamespace(auth=(), address="here")
+    line = SimpleNamespace(auth=(), is_closed=False, address="here")
     line.stub = SimpleNamespace(Watch=lambda *_, **__: next(coming))
     return Watch(line, gateway_pb2.WatchRequest(), patience_s=30)
 

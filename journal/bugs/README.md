@@ -484,6 +484,8 @@ open at format 10.
 - [G1321](G1321-a-long-file-held-up-other-commands.md): A long file held up its gateway's other commands
 - [G1322](G1322-a-crs-in-a-geometry-was-ignored.md): A coordinate system in a shape's geometry was ignored
 - [G1323](G1323-one-agency-took-away-the-maps-counts.md): One agency's shapes took away all of the map's counts
+- [G1540](G1540-a-faster-speed-ended-a-call.md): A faster speed ended the calls that were under way
+- [G1541](G1541-lost-reports-held-up-commands.md): Reports for many lost entities held up their gateway's commands
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

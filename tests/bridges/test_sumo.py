@@ -462,7 +462,7 @@ def test_a_busy_gateway_is_outlasted_and_one_of_another_world_is_not():
     server.start()
     try:
         with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
-            clock = Clock(Line(channel, address, None), TICK_HZ)
+            clock = Clock(Line(lambda: channel, address, None), TICK_HZ)
             with pytest.raises(ImpossibleError, match="FAILED_PRECONDITION"):
                 outlasting_a_gateway(clock.time)
     finally:

@@ -9,6 +9,7 @@ use axum::{
     response::Response,
 };
 use baton_client::Time;
+use baton_protocol::{Schedule, Tick};
 use tokio::{sync::OwnedSemaphorePermit, time::sleep};
 
 use crate::{
@@ -63,14 +64,23 @@ async fn await_first_tick(gateway: &Gateway, headers: &HeaderMap) -> Result<()> 
 fn with_ticks(gateway: &Gateway, mut response: Response) -> Response {
     let Ok(client) = gateway.client() else { return response };
     if let Some(time) = Some(client.time()).filter(Time::is_confirmed) {
-        // Counted in ticks, so that a pause takes none of it away.
-        let speed = client.schedule().speed_at(time.tick.next()).as_f64();
-        let lease = LEASE.as_secs_f64() * speed * f64::from(gateway.world().tick_hz());
-        let last = time.tick.next().plus(lease.ceil() as u32);
+        let last = lease_ends(&client.schedule(), time.unix_us, gateway.world().tick_hz());
         response.headers_mut().insert(TICK_HEADER, time.tick.0.into());
         response.headers_mut().insert(LAST_TICK_HEADER, last.0.into());
     }
     response
+}
+
+/// It follows the changes of speed that are planned, and no pause takes any of it away.
+fn lease_ends(schedule: &Schedule, now_us: i64, tick_hz: u32) -> Tick {
+    let end_us = now_us + LEASE.as_micros() as i64;
+    let planned = schedule.tick_at(end_us).next();
+    if [now_us, end_us].iter().all(|at_us| schedule.phase_at(*at_us).is_running()) {
+        return planned;
+    }
+    let next = schedule.tick_at(now_us).next();
+    let ticks = LEASE.as_secs_f64() * schedule.speed_at(next).as_f64() * f64::from(tick_hz);
+    planned.max(next.plus(ticks.ceil() as u32))
 }
 
 fn check(gateway: &Gateway, role: Role, request: &Request) -> Result<OwnedSemaphorePermit> {

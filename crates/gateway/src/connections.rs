@@ -100,6 +100,8 @@ async fn converse(
     builder
         .http2()
         .max_concurrent_streams(CALLS_MAX)
+        // A caller may cancel all its calls while we stand still. The default hangs up after 20.
+        .max_pending_accept_reset_streams(CALLS_MAX as usize)
         .initial_stream_window_size(call)
         .initial_connection_window_size(all);
     let app = AddExtension::new(AddExtension::new(router, badge), channel);

@@ -16,6 +16,9 @@ pub const CODE_HEADER: &str = "baton-code";
 
 const TICKET_HEADER: &str = "baton-ticket";
 
+/// A status is a header, in which a byte may take three. nginx takes 4 KiB of headers, and gRPC 8.
+const STATUS_BYTES_MAX: usize = 1_000;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -100,7 +103,7 @@ impl Error {
 
     /// The status that ends a stream, of which earlier parts may have had their effect.
     pub fn in_mid_stream(self) -> tonic::Status {
-        tonic::Status::new(self.code.forms().2, self.message)
+        tonic::Status::new(self.code.forms().2, shortened(self.message))
     }
 
     pub fn json(&self) -> serde_json::Value {
@@ -110,6 +113,16 @@ impl Error {
         }
         json!({"error": error})
     }
+}
+
+/// Leaves out the middle, since a message begins with its field and often ends with its cause.
+fn shortened(mut message: String) -> String {
+    if message.len() > STATUS_BYTES_MAX {
+        let from = message.floor_char_boundary(STATUS_BYTES_MAX / 2);
+        let to = message.ceil_char_boundary(message.len() - STATUS_BYTES_MAX / 2);
+        message.replace_range(from..to, " ... ");
+    }
+    message
 }
 
 impl From<baton_client::Error> for Error {

@@ -6,7 +6,8 @@ gateway it goes through, and offers a last tick some seconds off, which it prolo
 
 A call that leaves a write in doubt is remembered for all of the process's connections to that
 agency's gateways. Before the next write through the same run, it is fenced: an empty call with its
-id and generation 1 must be answered. A write through any other run waits for its last tick to pass.
+id and generation 1 must be answered. A write through any other run waits for its last tick to pass,
+if it could be undone.
 """
 
 import secrets
@@ -15,12 +16,14 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
+from .doubts import DatedRows, Doubts
 from .errors import Metadata
 
 RUN_HEADER = "baton-run"
 FIRST_TICK_HEADER = "baton-first-tick"
 LAST_TICK_HEADER = "baton-last-tick"
-PROLONG_EVERY_S = 1
+# An offer is taken up with the next ping, and both must fit in the 2 s before a change of speed.
+PROLONG_EVERY_S = 0.5
 
 Greeting = Callable[[Metadata], Metadata]
 """Makes a call that writes nothing with these headers, and returns the headers of its answer."""
@@ -58,25 +61,20 @@ class Call:
 
 
 @dataclass
-class _Doubts:
-    """What may yet take effect through one run of a gateway."""
-
-    # Only the greatest counts. Threads share this with no lock, which a fork could copy while held.
-    last_ticks: set[int] = field(default_factory=set)
+class _Run:
+    doubts: Doubts = field(default_factory=Doubts)
     # It is emptied before each call, so it never has more than were under way at once.
     unfenced: set[str] = field(default_factory=set)
-
-    def note(self, last_tick: int) -> None:
-        self.last_ticks.add(last_tick)
-        self.last_ticks.difference_update(sorted(self.last_ticks.copy())[:-1])
 
 
 class Calls:
     def __init__(self) -> None:
-        self._by_run: dict[str, _Doubts] = {}
+        self._by_run: dict[str, _Run] = {}
 
     @contextmanager
-    def begin(self, greet: Greeting, fence: Greeting, ping: Greeting) -> Iterator[Call]:
+    def begin(
+        self, greet: Greeting, fence: Greeting, ping: Greeting, rows: DatedRows | None
+    ) -> Iterator[Call]:
         """If a greeting fails, this raises its error, and the call has not begun.
 
         `fence` must go by a route that writes. The other two may read.
@@ -84,12 +82,13 @@ class Calls:
         caller = secrets.token_hex(16)
         told = dict(greet((*_naming(caller, 0), (FIRST_TICK_HEADER, "0"))))
         run = told.get(RUN_HEADER, "")
-        doubts, to_run = self._by_run.setdefault(run, _Doubts()), _given(RUN_HEADER, run)
-        for old in doubts.unfenced.copy():
+        ours, to_run = self._by_run.setdefault(run, _Run()), _given(RUN_HEADER, run)
+        for old in ours.unfenced.copy():
             fence(_naming(old, 1) + to_run)
             # Not before, or another thread's write could pass the fence.
-            doubts.unfenced.discard(old)
-        first_tick = self._first_tick(run)
+            ours.unfenced.discard(old)
+        others = (it.doubts for name, it in self._by_run.copy().items() if name != run)
+        first_tick = max((it.first_safe_tick(rows) for it in others), default=0)
         headers = (*_naming(caller, 0), *to_run, (FIRST_TICK_HEADER, str(first_tick)))
         if first_tick > int(told.get("baton-tick", first_tick)):
             # The gateway answers when that tick has come.
@@ -101,14 +100,10 @@ class Calls:
             yield call
         finally:
             if not call.is_answered:
-                doubts.unfenced.add(caller)
+                ours.unfenced.add(caller)
             last_tick = call.end()
             if call.has_unknown or not call.is_answered:
-                doubts.note(last_tick)
-
-    def _first_tick(self, run: str) -> int:
-        others = (doubts for its, doubts in self._by_run.copy().items() if its != run)
-        return max((last + 1 for it in others for last in it.last_ticks.copy()), default=0)
+                ours.doubts.note(last_tick, rows)
 
 
 _by_agency: dict[tuple[str, str | None], Calls] = {}

@@ -6,13 +6,15 @@ from dataclasses import KW_ONLY, dataclass
 from .entities import Kind, encode_kind
 from .errors import BatonError, InvalidError, OutcomeUnknownError, error_for
 from .labels import Priority, as_list, encode_priority
+from .line import UPLOAD_BYTES_MAX
 from .places import Place, encode_place
 from .plans import Plan, Stop, encode_plan
 from .v1 import command_pb2 as wire
 
 # Well inside the gateway's limits for one message, and small enough to be worked on side by side.
 BATCH_COMMANDS = 2_000
-BATCH_BYTES = 1 << 20
+# A batch ends with the command that fills it, and must then still fit in one call.
+BATCH_BYTES = UPLOAD_BYTES_MAX // 2
 
 
 @dataclass(frozen=True)
@@ -240,16 +242,29 @@ def encode_batches(commands: Iterable[Command]) -> Iterator[wire.Commands]:
         except (TypeError, ValueError, OverflowError) as error:
             raise InvalidError(f"{type(command).__name__}: {error}") from None
         # The gateway would end the call unread, and leave the fate of all the others unknown.
-        if encoded.ByteSize() > BATCH_BYTES:
-            problem = f"{encoded.ByteSize():,} bytes are far more than any command may take"
+        if (its_size := encoded.ByteSize()) > BATCH_BYTES:
+            problem = f"{its_size:,} bytes are far more than any command may take"
             raise InvalidError(f"{type(command).__name__}: {problem}")
         batch.commands.append(encoded)
-        size += encoded.ByteSize()
+        size += its_size
         if len(batch.commands) == BATCH_COMMANDS or size >= BATCH_BYTES:
             yield batch
             batch, size = wire.Commands(), 0
     if batch.commands:
         yield batch
+
+
+def in_uploads(batches: Iterable[wire.Commands]) -> list[list[wire.Commands]]:
+    """The batches for each call."""
+    uploads: list[list[wire.Commands]] = []
+    size = 0
+    for batch in batches:
+        size += (its_size := batch.ByteSize())
+        if not uploads or size > UPLOAD_BYTES_MAX:
+            uploads.append([])
+            size = its_size
+        uploads[-1].append(batch)
+    return uploads
 
 
 def decode_answer(answer: wire.Answer) -> Answer:

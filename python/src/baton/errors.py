@@ -52,12 +52,14 @@ _KINDS: dict[type[BatonError], tuple[str | grpc.StatusCode, ...]] = {
     NotFoundError: ("not_found", "retired", _Status.NOT_FOUND),
     ImpossibleError: (
         *("impossible", "expired", "exhausted"),
-        *(_Status.RESOURCE_EXHAUSTED, _Status.FAILED_PRECONDITION),
+        *(_Status.RESOURCE_EXHAUSTED, _Status.FAILED_PRECONDITION, _Status.ABORTED),
     ),
     NotRunningError: ("not_started", "paused", "interrupted"),
     UnavailableError: ("unavailable", _Status.UNAVAILABLE),
     OutcomeUnknownError: ("unknown", _Status.DEADLINE_EXCEEDED),
 }
+# What gRPC makes of a proxy that resets a call, or answers it with a page of its own.
+_OF_A_BROKEN_LINE = (_Status.INTERNAL, _Status.UNKNOWN, _Status.CANCELLED)
 
 
 def error_for(code: str | grpc.StatusCode, message: str) -> BatonError:
@@ -74,8 +76,17 @@ def is_gateways_word(error: grpc.RpcError) -> bool:
     return said_with(error, "baton-code") is not None
 
 
+def cause_of(error: grpc.RpcError) -> str:
+    cause = error.details() or error.code().name
+    if "status: 413" in cause:
+        return f"a proxy refused its size, so raise its limit (client_max_body_size): {cause}"
+    return cause
+
+
 def from_call(error: grpc.RpcError, address: str) -> BatonError:
-    code, message = error.code(), error.details() or error.code().name
+    code, message = error.code(), cause_of(error)
+    if code in _OF_A_BROKEN_LINE and not is_gateways_word(error):
+        code = _Status.UNAVAILABLE
     if code == _Status.UNAVAILABLE:
         message = f"the gateway at {address} cannot serve this: {message}"
     return error_for(code, message)

@@ -1,5 +1,6 @@
 """The line to a gateway: a channel over TLS, and what each call bears."""
 
+import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -9,6 +10,7 @@ from typing import Any, TypeVar, cast
 import grpc
 
 from .calls import Call, Calls, Greeting, calls_of
+from .doubts import DatedRows
 from .errors import Metadata
 from .v1.command_pb2 import Commands
 from .v1.gateway_pb2 import GetTimeRequest
@@ -19,27 +21,44 @@ WORLD_HEADER = "baton-world"
 RECONNECT_S = 2
 RETRY_S = 0.1
 PING_TIMEOUT_S = 5
+# The most that one call sends, unless it cannot be split. By default nginx cuts one off at 1 MiB.
+UPLOAD_BYTES_MAX = 1_000_000
 
 T = TypeVar("T")
 
 
 class Line:
-    def __init__(self, channel: grpc.Channel, address: str, token: str | None) -> None:
-        self._channel, self.stub, self.address = channel, GatewayStub(channel), address
+    def __init__(self, dial: Callable[[], grpc.Channel], address: str, token: str | None) -> None:
+        self._dial, self.address, self.is_closed = dial, address, False
+        # By process. A fork must leave its parent's alone, since they share the socket.
+        self._ends: dict[int, tuple[grpc.Channel, GatewayStub]] = {}
         self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self.metadata: Metadata = self.auth
         self._calls = Calls()
 
+    @property
+    def stub(self) -> GatewayStub:
+        if (process := os.getpid()) not in self._ends:
+            channel = self._dial()
+            self._ends.setdefault(process, (channel, GatewayStub(channel)))
+            if self.is_closed:
+                self.close()
+        return self._ends[process][1]
+
     def close(self) -> None:
-        self._channel.close()
+        self.is_closed = True
+        if own := self._ends.get(os.getpid()):
+            own[0].close()
 
     def keep_to(self, world: str, agency: str | None) -> None:
         """Has a gateway of any other world refuse `metadata`. A branch's has the same tokens."""
         self.metadata = (*self.auth, (WORLD_HEADER, world))
         self._calls = calls_of(world, agency)
 
-    def begin_call(self, greet: Greeting | None = None) -> AbstractContextManager[Call]:
-        return self._calls.begin(greet or self._greet, greet or self._fence, self._ping)
+    def begin_call(
+        self, greet: Greeting | None = None, rows: DatedRows | None = None
+    ) -> AbstractContextManager[Call]:
+        return self._calls.begin(greet or self._greet, greet or self._fence, self._ping, rows)
 
     def _greet(self, headers: Metadata) -> Metadata:
         return _once_connected(lambda: self._ask_time(headers, None))

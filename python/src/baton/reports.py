@@ -8,12 +8,15 @@ import grpc
 import numpy as np
 from numpy.typing import NDArray
 
+from .doubts import DatedRows
 from .entities import encode_kind
 from .errors import (
     BatonError,
     InvalidError,
     Metadata,
     OutcomeUnknownError,
+    UnavailableError,
+    cause_of,
     encoding,
     error_for,
     from_call,
@@ -21,7 +24,7 @@ from .errors import (
     plainly,
 )
 from .labels import encode_priority
-from .line import Line
+from .line import UPLOAD_BYTES_MAX, Line
 from .tally import Failure, Tally
 from .v1 import report_pb2 as wire
 
@@ -29,11 +32,10 @@ NUMBERS = ("x_m", "y_m", "lon", "lat", "vx_mps", "vy_mps", "altitude_m", "headin
 TEXTS = ("name", "type", "tags")
 OF_A_NEW_ENTITY = ("kind", "attributes", "priority", *TEXTS)
 COLUMNS = ("key", "tick", *NUMBERS, *OF_A_NEW_ENTITY)
-# Well inside the gateway's limits for one message, and small enough to be worked on side by side.
-PART_BYTES = 2 << 20
+PART_BYTES = UPLOAD_BYTES_MAX
 # The most that a row takes, apart from its attributes and the text of its label.
 ROW_BYTES = 225
-PARTS_UNANSWERED_MAX = 24
+PARTS_UNANSWERED_MAX = 48
 LENGTH_DELIMITED = 2
 
 Message = wire.Reports | wire.Removals
@@ -76,7 +78,7 @@ def send(line: Line, method: Any, blank: Callable[[], Message], given: Mapping[s
 
     # Parts race, and a key's first row makes its entity.
     is_ordered = any(len(columns.get(name, ())) > 1 for name in OF_A_NEW_ENTITY)
-    with line.begin_call(greet) as call:
+    with line.begin_call(greet, _dated(columns, isinstance(blank(), wire.Removals))) as call:
 
         def send_part(part: Message) -> Any:
             return method.future(part, metadata=line.metadata + call.headers)
@@ -89,6 +91,14 @@ def send(line: Line, method: Any, blank: Callable[[], Message], given: Mapping[s
         call.has_unknown = any(isinstance(it.error, OutcomeUnknownError) for it in tally.failures)
         call.is_answered = True
     return tally
+
+
+def _dated(columns: Mapping[str, Any], are_removals: bool) -> DatedRows | None:
+    if not (ticks := columns.get("tick")):
+        return None
+    if are_removals:
+        return DatedRows(min(ticks), max(ticks), removed=columns["key"])
+    return DatedRows(min(ticks), max(ticks), reported=columns["key"])
 
 
 def _send_parts(
@@ -119,10 +129,13 @@ def _send_parts(
     except grpc.RpcError as error:
         # The refusal of one part says nothing of the others.
         if is_gateways_word(error) and len(parts) == 1:
+            if error.code() == grpc.StatusCode.ABORTED:
+                late = f"the rows reached the gateway at {address} too late: {cause_of(error)}"
+                raise UnavailableError(late) from None
             raise from_call(error, address) from None
         raise OutcomeUnknownError(
             f"the gateway at {address} has not answered for every row, so they may have "
-            f"taken effect, or may yet. Sending them again is safe: {error.details()}"
+            f"taken effect, or may yet. Sending them again is safe: {cause_of(error)}"
         ) from None
     finally:
         for _, future in unanswered:

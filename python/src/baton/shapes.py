@@ -7,7 +7,7 @@ from typing import Any
 
 import grpc
 
-from .errors import OutcomeUnknownError, encoding, is_gateways_word, plainly, said_with
+from .errors import OutcomeUnknownError, cause_of, encoding, is_gateways_word, plainly, said_with
 from .labels import as_list
 from .line import Line
 from .places import Inside, encode_choice
@@ -96,7 +96,7 @@ class Shapes:
                     raise
                 raise OutcomeUnknownError(
                     f"the gateway at {line.address} gave no answer, "
-                    f"so the shapes may have changed: {error.details()}"
+                    f"so the shapes may have changed: {cause_of(error)}"
                 ) from None
             call.is_answered = True
         return Revision(answer.tick, tuple(answer.names))

@@ -1,11 +1,12 @@
 """Following part of the world: a snapshot and then changes, kept as a table by id."""
 
+import os
 import threading
 import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from types import MappingProxyType
-from typing import Self
+from typing import Any, Self
 
 import grpc
 
@@ -56,10 +57,20 @@ class Watch:
         self._missing: set[int] = set()
         self._stale: dict[int, int | None] = {}
         self._closed = threading.Event()
+        # By process. A fork must leave its parent's alone.
+        self._calls: dict[int, Any] = {}
         self._open()
 
+    @property
+    def _call(self) -> Any:
+        return self._calls[os.getpid()]
+
+    def _cancel(self) -> None:
+        if os.getpid() in self._calls:
+            self._call.cancel()
+
     def _open(self) -> None:
-        self._call = self._line.stub.Watch(self._request, metadata=self._line.auth)
+        self._calls[os.getpid()] = self._line.stub.Watch(self._request, metadata=self._line.auth)
         self._is_mid_tick = False
 
     def __enter__(self) -> Self:
@@ -71,15 +82,15 @@ class Watch:
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
         self._closed.set()
-        self._call.cancel()
+        self._cancel()
 
     def __iter__(self) -> Iterator[Update]:
         return self
 
     def __next__(self) -> Update:
         # After a Ctrl-C some parts of a tick may be lost, and gRPC is still waiting for the next.
-        if self._is_mid_tick and not self._closed.is_set():
-            self._call.cancel()
+        if (self._is_mid_tick or os.getpid() not in self._calls) and not self._closed.is_set():
+            self._cancel()
             self._open()
         give_up = None
         while not self._closed.is_set():
@@ -96,13 +107,13 @@ class Watch:
                 failure = UnavailableError(f"the gateway at {self._line.address} ended the watch")
             if give_up is None or is_taken_up(self._call):
                 give_up = time.monotonic() + self._patience_s
-            is_passing = isinstance(failure, UnavailableError)
+            is_passing = isinstance(failure, UnavailableError) and not self._line.is_closed
             is_late = time.monotonic() >= give_up
             if (is_late or not is_passing) and not self._closed.is_set():
                 raise failure
             if not self._closed.wait(RETRY_S):
                 self._open()
-        self._call.cancel()
+        self._cancel()
         raise StopIteration
 
     def _read_tick(self) -> list[wire.Update]:
