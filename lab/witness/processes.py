@@ -153,7 +153,7 @@ class Server(Process):
 
     def standings(self):
         """Each replica's: `catching_up`, `rejoining`, `doubtful`, `restoring` or `voting`."""
-        return re.findall(r'region_standing\{.*standing="(\w+)"\} 1', self.page("metrics"))
+        return re.findall(r'region_standing\{.*standing="(\w+)"\} 1', self.page("metrics/all"))
 
     def is_healthy(self):
         return self.page("healthz").startswith("ok")
