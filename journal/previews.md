@@ -89,6 +89,9 @@ All are on real processes, with a round trip of 30 ms unless it says otherwise, 
 It failed twice as it was written. Once it started a gateway in the moment between a key's submission and its change, which is the stated limit for one that is cut off then.
 The other time, on cores that others shared, the gateways heard no quorum for 47 s during the replacement, while no server with a seat logged a stall. That did not come again, and was not traced.
 
+With previews forced on at any distance, two runs of the witness held, and so did 359 of 360 new seeds with amendments, outages and siblings. Seed 20000010000881116 fails with previews off too: an honest server hands a calm region over.
+All 28 planted bugs of previews, runs, lanes and tiles were built into one program and switched on in turn. Each test failed with its bug, and passed without.
+
 ## Tests that changed
 
 - The session's test bench counts requests for precommits apart, as it does questions about the time. `a_stall_causes_no_storm_and_its_end_is_heard_at_once` keeps its bound, and now also requires that only the first four were sent.

@@ -38,6 +38,9 @@ Each figure is one run on a busy machine. The new gateway also has lanes, so the
 **The limit is now the servers' share for downloads,** which is 10 MB/s for each server and agency. Twelve servers give 120 MB/s, or 13 s for this load, and it got 82. A larger world has more servers.
 The gateway's largest costs are looking up entities in the mirror's tree, at 14%, and filing them in its index, at 8%. Sending ten million rows to Python takes longer than loading them, and was not worked on.
 
+**On a slow link.** A new gateway loaded 16 regions, 30 s old, through 230 KB/s in all. These are single runs, against the start of this format.
+With 12,000 entities it was live after 16 s, and then took 48 KB/s. The older one kept the link full, and was still behind after 43 s. With 60,000, neither was live after 72 s.
+
 ## Tests that changed
 
 The simulator's roaming client asks for a run whenever it asks for a checkpoint. A new judge requires that all clients are given the same events for a tick, and misleaders falsify runs.
