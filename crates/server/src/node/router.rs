@@ -152,6 +152,12 @@ impl Router {
         Envelope { region, message }: Envelope,
         out: &mut dyn Outlet,
     ) -> Result<(), ProofError> {
+        // A standby has links to many servers, and no other business with them.
+        if self.services.world.edition().is_standby(from)
+            && !matches!(message, Message::Editions(_) | Message::Council(CouncilMessage::Bill(_)))
+        {
+            return Ok(());
+        }
         if let Message::Vote(signed) = &message {
             self.heartbeats.note_stamp(&self.services.world, from, signed);
         }
