@@ -16,11 +16,11 @@ pub(crate) struct Adherence<'a> {
 }
 
 /// Asks every server how far it has voted. Returns whether all that can be reached have said so since
-/// they heard of the last motion.
+/// they heard of the last motion. A standby has no vote, and never hears of one.
 pub(crate) fn canvass(now: Now, servers: &mut Servers, roll_call: &mut RollCall) -> bool {
     let (world, motions) = (servers.world().clone(), servers.clock.agreement.entry().motions);
     let (query, mut is_complete) = (roll_call.begin_lately(now), true);
-    for server in world.edition().active_servers() {
+    for server in world.edition().active_servers().filter(|it| !world.edition().is_standby(*it)) {
         roll_call.ask(now, server, query, servers);
         is_complete &=
             has_heard(servers, roll_call, server, motions) || servers.is_lost(now, server);
