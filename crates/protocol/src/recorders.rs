@@ -43,8 +43,9 @@ pub struct Recorders {
     /// R5: the region that is proven to be furthest beyond its recorders, and the tick that it has played.
     /// Only the worst region ends the lease, so one is enough. It takes the same room when there is none.
     unrecorded: (RegionId, Tick),
-    /// When a receipt last made that less bad, or 0 once the next worst header has had time to come.
-    eased_us: i64,
+    /// When a receipt last made that less bad, and where the lease ended before it. The time is 0 once the
+    /// next worst header has had time to come.
+    eased: (i64, Tick),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -203,25 +204,27 @@ impl Recorders {
     }
 
     /// R5: only the worst region's header is brought. So when a receipt eases that region, another that is
-    /// called halted may be just as bad, and no lease is renewed until its header has had time to come.
+    /// called halted may be just as bad, and the old limit stands until its header has had time to come.
     pub(crate) fn note_easing(
         &mut self,
         world: &World,
         least_ticks: u32,
         last: &Self,
-        time_us: i64,
+        (reached, time_us): (Tick, i64),
     ) {
         let worst = |it: &Self| it.parts_unrecorded(world, least_ticks, it.unrecorded);
         let halted = || self.named().flat_map(|it| &it.progress).flat_map(|it| it.halted.keys());
         let is_another_halted = halted().any(|region| *region != last.unrecorded.0);
-        if self.awaits_header() && self.eased_us.abs_diff(time_us) < HEADER_AWAITED_US {
-            return;
+        if is_another_halted && worst(self) < worst(last) {
+            let limit = last.proven_limit(world, least_ticks, reached);
+            self.eased = (time_us, limit.unwrap_or(Tick::NEVER));
+        } else if self.eased.0.abs_diff(time_us) >= HEADER_AWAITED_US {
+            self.eased = Default::default();
         }
-        self.eased_us = if is_another_halted && worst(self) < worst(last) { time_us } else { 0 };
     }
 
     pub fn awaits_header(&self) -> bool {
-        self.eased_us != 0
+        self.eased.0 != 0
     }
 
     /// The tick from which a recorder's hold is counted in this region.
@@ -235,11 +238,17 @@ impl Recorders {
 
     /// R4: the last tick that may be leased, if no hold is taken to be shorter than `least_ticks`.
     pub(crate) fn limit(&self, world: &World, least_ticks: u32, reached: Tick) -> Option<Tick> {
+        let limit = self.proven_limit(world, least_ticks, reached)?;
+        Some(if self.awaits_header() { limit.min(self.eased.1) } else { limit })
+    }
+
+    /// The same by the receipts and the header that the entry has.
+    fn proven_limit(&self, world: &World, least_ticks: u32, reached: Tick) -> Option<Tick> {
         let allows = |it: &ListedRecorder, region| {
             self.counted_from(it, region, reached).plus(it.terms.hold_ticks(world).max(least_ticks))
         };
         let best = |region| self.of(region).map(|it| allows(it, region)).max();
-        world.region_ids().filter_map(best).chain(self.awaits_header().then_some(reached)).min()
+        world.region_ids().filter_map(best).min()
     }
 
     /// Whether some region has recorders, and all of them are at risk in it.

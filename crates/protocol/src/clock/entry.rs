@@ -167,7 +167,8 @@ impl ClockEntry {
         let played = agenda.frontier.iter().chain(&agenda.unrecorded).map(Frontier::played);
         let lease_ticks = next.lease_ticks(world);
         next.annex.recorders.note_played(world, lease_ticks, played);
-        next.annex.recorders.note_easing(world, lease_ticks, &self.annex.recorders, time_us);
+        let (last, reached) = (&self.annex.recorders, next.reached);
+        next.annex.recorders.note_easing(world, lease_ticks, last, (reached, time_us));
         if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
             next.decide(world, signed);
         }
@@ -283,6 +284,10 @@ impl ClockEntry {
             // The missed ticks would all count as reached, however far beyond the hold.
             if self.held_at(world).is_some_and(|tick| tick <= self.reached) {
                 return Err(ScheduleError::Held);
+            }
+            // The order takes no number, so it may have given up the missed ticks since this was signed.
+            if self.annex.standing_order.is_some() && stop.is_none() {
+                return Err(ScheduleError::NotInterrupted);
             }
             let schedule = self.schedule.changed(change, at_us)?;
             return Ok(Self { schedule, catch_up_us: at_us, ..self.clone() });

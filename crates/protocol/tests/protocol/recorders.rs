@@ -345,6 +345,47 @@ fn a_region_that_has_really_halted_holds_the_world_only_until_its_header_has_had
     assert!(enter(HOUR + 40, &[EAST]) > HOUR + 1_000);
 }
 
+impl Log {
+    /// An entry for this tick, in which a recorder calls both regions halted at these. Returns its lease.
+    fn excuse_both(&mut self, tick: u32, id: RecorderId, has: [u32; 2], east: bool) -> u32 {
+        let halted = [WEST, EAST].into_iter().zip(has.map(Tick)).collect();
+        let receipt = Filing::Receipt(id, RecorderProgress { tick: Tick(tick), halted });
+        let (filings, header) =
+            (vec![self.fixture.filed(receipt, &[0])], self.header(EAST, Tick(tick)));
+        self.enter_agenda(
+            tick,
+            Agenda { filings, unrecorded: east.then_some(header), ..Agenda::default() },
+        );
+        self.entry.leased.0
+    }
+}
+
+#[test]
+fn receipts_that_keep_easing_a_region_cost_no_lease_while_the_hold_is_far_off() {
+    let mut log = Log::new();
+    let (id, behind) = (log.name(0, &[WEST, EAST]).id(), 17_000);
+    let leases = (0..=behind).step_by(1_000).map(|it| log.excuse_both(it, id, [0; 2], false));
+    let lease = leases.last().unwrap() - behind;
+    for step in 1..=6 {
+        let tick = behind + 40 * step;
+        let leased = log.excuse_both(tick, id, [2_500 * step; 2], false);
+        assert_eq!((leased - tick, log.held_at()), (lease, None));
+    }
+}
+
+#[test]
+fn a_receipt_just_before_the_wait_for_a_header_ends_lifts_no_hold() {
+    let mut log = Log::new();
+    let id = log.name(0, &[WEST, EAST]).id();
+    (0..=HOUR).step_by(1_000).for_each(|tick| _ = log.excuse_both(tick, id, [0; 2], false));
+    // The west is eased, the east's header comes, and the east is eased 1.9 s after the west.
+    let eased = [(0, [0, 0], false), (1, [2_400, 0], false), (10, [2_400, 0], true)];
+    for (after, has, east) in eased.into_iter().chain([(39, [2_400, HOUR], false)]) {
+        assert_eq!(log.excuse_both(HOUR + after, id, has, east), HOUR);
+    }
+    assert_eq!(log.excuse_both(HOUR + 45, id, [2_400, HOUR], false), HOUR);
+}
+
 #[test]
 fn no_proposer_lifts_a_hold_by_an_old_header_or_none_and_the_recorders_receipt_does() {
     let mut log = Log::new();
