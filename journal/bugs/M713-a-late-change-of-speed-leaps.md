@@ -1,6 +1,6 @@
 # M713. A change of speed that the council finishes late takes effect in the past
 
-**State:** fixed where a quorum can show that no certificate exists, and otherwise a limit
+**State:** fixed where the seats can show that no certificate exists, and otherwise a limit
 
 **Found by.** A tester with liars, though it takes none.
 
@@ -8,10 +8,10 @@
 
 **Cause.** An entry dates its change, and one that had a polka was committed however old it was.
 
-**Fix.** A seat that is not locked on it sets aside an entry whose start, resume, step or speed began over a second ago. A seat that holds no lock says so in its precommit, and a quorum of those [ends the entry and every lock on it](../unlock.md).
-A fresh entry then dates the change anew or refuses it as late. A seat gives way only when rounds have ended for 2 s with no such quorum (`council/overdue.rs`). A certified entry never moves.
+**Fix.** A seat that is not locked on it sets aside an entry whose start, resume, step or speed began over a second ago. A seat that holds no lock says so in its precommit, and enough of those [end the entry and every lock on it](../unlock.md).
+A fresh entry then dates the change anew or refuses it as late. A seat gives way only when rounds have ended for 2 s with too few (`council/overdue.rs`). A certified entry never moves.
 
-**Left.** The change keeps its time if some seat has locked on it or says so, and those that are unlocked and answer are no quorum. Among four, that is two locked, or one locked and another silent.
+**Left.** The change keeps its time if some seat has locked on it or says so, and those that are unlocked and answer are too few to rule out a certificate. Among four, that is two locked, or one locked and another silent.
 
 **Why no protocol removes all of that.** Take the first moment at which any honest server or client has a change in force, for time T. Delay every message between it, the council and another group from then until long after T.
 That group plays on by the old schedule, as its lease promises. Afterwards the change either keeps T, which is in that group's past, or moves, though it was confirmed.

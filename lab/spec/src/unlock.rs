@@ -1,7 +1,8 @@
 //! The rounds of one height of the council, in which a seat that holds no lock precommits `Unlocked` in
-//! place of nothing. A quorum of those ends the locks of that round and before.
+//! place of nothing. Three of those end the locks of that round and before.
 //!
-//! There are four seats, with one liar or with two that may lose their disks and be trusted. A liar has
+//! There are four seats or five, of which all but one are a quorum. Five stand for the councils of 8 and 11,
+//! whose unlock is smaller than their quorum. One lies, or two may lose their disks and be trusted. A liar has
 //! signed everything. Other votes for nothing are left out, since a seat may skip any step.
 
 use stateright::{Model, Property};
@@ -11,12 +12,12 @@ pub const TRUTHFUL: &str = "no entry is certified in the round of an unlock or b
 pub const FREED: &str = "an unlock ends a lock, and another entry is certified";
 
 const STEPS: u8 = 6;
-/// Seats 0 and 1, as bits. They keep their disks.
-const GUIDES: u8 = 0b11;
-const LIAR: u8 = 0b1000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Unlocking {
+    pub seats: usize,
+    /// At most three.
+    pub rounds: u8,
     pub faults: Faults,
     pub flaw: Option<Flaw>,
 }
@@ -33,6 +34,8 @@ pub enum Flaw {
     TrustedSeatSaysUnlocked,
     EarlierUnlockEndsLock,
     TwoSeatsUnlock,
+    /// Every quorum of five seats has one of them, and some unlock has none.
+    TwoGuides,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,7 +55,7 @@ struct Disk {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    disks: [Disk; 4],
+    disks: [Disk; 5],
     /// The seats that have voted, as bits, by step and value.
     signers: [[u8; 3]; STEPS as usize],
     /// The entry whose lock an unlock has last ended.
@@ -74,14 +77,6 @@ impl State {
     fn signers(&self, step: u8, value: Value) -> u8 {
         self.signers[usize::from(step)][value as usize]
     }
-
-    fn has_quorum(&self, step: u8, value: Value) -> bool {
-        self.signers(step, value).count_ones() >= 3
-    }
-
-    fn certified_at(&self, value: Value) -> Option<u8> {
-        precommits().find(|step| self.has_quorum(*step, value))
-    }
 }
 
 impl Unlocking {
@@ -89,8 +84,31 @@ impl Unlocking {
         self.flaw == Some(flaw)
     }
 
+    /// The seats that keep their disks, as bits.
+    fn guides(&self) -> u8 {
+        if self.has(Flaw::TwoGuides) { 0b11 } else { (1 << (self.seats - 2)) - 1 }
+    }
+
+    fn liar(&self) -> u8 {
+        1 << (self.seats - 1)
+    }
+
+    fn has_enough(&self, state: &State, step: u8, value: Value) -> bool {
+        let needed = match value {
+            Value::Unlocked if self.has(Flaw::TwoSeatsUnlock) => 2,
+            Value::Unlocked => 3,
+            _ => self.seats - 1,
+        };
+        state.signers(step, value).count_ones() as usize >= needed
+    }
+
+    fn certified_at(&self, state: &State, value: Value) -> Option<u8> {
+        precommits().find(|step| self.has_enough(state, *step, value))
+    }
+
     fn may_vote(&self, state: &State, disk: Disk, step: u8, value: Value) -> bool {
-        let is_led = !disk.is_trusted || state.signers(step, value) & GUIDES == GUIDES;
+        let is_led =
+            !disk.is_trusted || state.signers(step, value) & self.guides() == self.guides();
         match (step % 2, value) {
             (0, Value::Unlocked) => false,
             (0, _) => is_led && disk.lock.is_none_or(|(_, locked)| locked == value),
@@ -98,20 +116,20 @@ impl Unlocking {
                 (disk.lock.is_none() || self.has(Flaw::LockedSeatSaysUnlocked))
                     && (!disk.is_trusted || self.has(Flaw::TrustedSeatSaysUnlocked))
             }
-            _ => is_led && state.has_quorum(step - 1, value),
+            _ => is_led && self.has_enough(state, step - 1, value),
         }
     }
 
     fn end_lock(&self, state: &State, seat: usize) -> Option<State> {
         let mut next = state.clone();
         let (since, locked) = next.disks[seat].lock.take()?;
-        let needed = if self.has(Flaw::TwoSeatsUnlock) { 2 } else { 3 };
         let is_unlocked = precommits().any(|step| {
             (step >= since || self.has(Flaw::EarlierUnlockEndsLock))
-                && state.signers(step, Value::Unlocked).count_ones() >= needed
+                && self.has_enough(state, step, Value::Unlocked)
         });
         let rival = if locked == Value::A { Value::B } else { Value::A };
-        let is_outvoted = (since + 1..STEPS).step_by(2).any(|step| state.has_quorum(step, rival));
+        let is_outvoted =
+            (since + 1..STEPS).step_by(2).any(|step| self.has_enough(state, step, rival));
         next.freed_from = if is_outvoted { next.freed_from } else { Some(locked) };
         (is_unlocked || is_outvoted).then_some(next)
     }
@@ -122,19 +140,22 @@ impl Model for Unlocking {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let lies = if self.faults == Faults::Liar { LIAR } else { 0 };
+        let lies = if self.faults == Faults::Liar { self.liar() } else { 0 };
         vec![State { signers: [[lies; 3]; STEPS as usize], ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
-        let (honest, steps) = if self.faults == Faults::Liar { (3, STEPS) } else { (4, 4) };
+        let (honest, steps) =
+            (self.seats - usize::from(self.faults == Faults::Liar), 2 * self.rounds);
         for (seat, disk) in state.disks.iter().enumerate().take(honest) {
             for step in disk.next..steps {
                 let values = [Value::A, Value::B, Value::Unlocked];
                 actions.extend(values.map(|value| (seat, Action::Vote { step, value })));
             }
             actions.push((seat, Action::EndLock));
-            if self.faults == Faults::TrustedDisks && GUIDES & (1 << seat) == 0 && !disk.is_trusted
+            if self.faults == Faults::TrustedDisks
+                && self.guides() & (1 << seat) == 0
+                && !disk.is_trusted
             {
                 actions.push((seat, Action::WipeAndTrust));
             }
@@ -154,9 +175,9 @@ impl Model for Unlocking {
                 *signers |= 1 << seat;
                 // Beside a liar the honest seats are alike, so only their number matters.
                 if self.faults == Faults::Liar {
-                    let honest = (state.signers(step, value) & 0b111) << 1 | 1;
-                    *signers = LIAR | (honest & 0b11);
-                    next.disks[..3].sort();
+                    let honest = (state.signers(step, value) & !self.liar()) << 1 | 1;
+                    *signers = self.liar() | (honest & (self.liar() / 2 - 1));
+                    next.disks[..self.seats - 1].sort();
                 }
             }
             Action::Vote { .. } => return None,
@@ -166,17 +187,17 @@ impl Model for Unlocking {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(AGREEMENT, |_, state| {
-                state.certified_at(Value::A).is_none() || state.certified_at(Value::B).is_none()
+            Property::<Self>::always(AGREEMENT, |model, state| {
+                [Value::A, Value::B].iter().any(|it| model.certified_at(state, *it).is_none())
             }),
-            Property::<Self>::always(TRUTHFUL, |_, state| {
+            Property::<Self>::always(TRUTHFUL, |model, state| {
                 let unlock =
-                    precommits().filter(|it| state.has_quorum(*it, Value::Unlocked)).last();
-                let certified = [Value::A, Value::B].map(|it| state.certified_at(it));
+                    precommits().filter(|it| model.has_enough(state, *it, Value::Unlocked)).last();
+                let certified = [Value::A, Value::B].map(|it| model.certified_at(state, it));
                 certified.into_iter().flatten().all(|step| Some(step) > unlock)
             }),
-            Property::<Self>::sometimes(FREED, |_, state| {
-                state.freed_from == Some(Value::A) && state.certified_at(Value::B).is_some()
+            Property::<Self>::sometimes(FREED, |model, state| {
+                state.freed_from == Some(Value::A) && model.certified_at(state, Value::B).is_some()
             }),
         ]
     }

@@ -13,6 +13,15 @@ use super::{Polka, UNLOCKED, Unlock};
 /// A step of a round. Proposals, prevotes and precommits come in that order.
 type Step = (Round, VoteKind);
 
+/// Whether these seals, of different seats, make a polka, a certificate or an unlock of this vote.
+pub(super) fn are_enough(council: &Council, vote: &Vote, seals: &[(Seat, Seal)]) -> bool {
+    let doubts = seals.iter().map(|(_, seal)| seal.is_doubtful());
+    match vote.value {
+        Some(UNLOCKED) => council.count_unlocked(doubts).is_met(),
+        _ => council.count(doubts).is_met(),
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Ballots {
     /// At most one for each seat, round and kind.
@@ -119,7 +128,7 @@ impl Ballots {
         self.alike(council, kind).into_iter().filter_map(whole).collect()
     }
 
-    /// The votes of this kind that a quorum has cast, by round, with their seals in order.
+    /// The votes of this kind that enough seats have cast, by round, with their seals in order.
     fn alike(&self, council: &Council, kind: VoteKind) -> Vec<(Vote, Vec<(Seat, Seal)>)> {
         let mut alike = BTreeMap::new();
         for (SignedVote { vote, seat, seal }, _) in &self.votes {
@@ -129,10 +138,7 @@ impl Ballots {
                 seals.sort();
             }
         }
-        let is_quorum = |(_, seals): &(Vote, Vec<(Seat, Seal)>)| {
-            council.count(seals.iter().map(|(_, seal)| seal.is_doubtful())).is_met()
-        };
-        alike.into_values().filter(is_quorum).collect()
+        alike.into_values().filter(|(vote, seals)| are_enough(council, vote, seals)).collect()
     }
 
     pub fn has_taken(&self, seat: Seat, step: Step) -> bool {

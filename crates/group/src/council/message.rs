@@ -73,7 +73,7 @@ pub struct Polka {
 /// What a seat that holds no lock precommits in place of nothing. No entry has this hash.
 pub const UNLOCKED: Hash = Hash([0xff; 32]);
 
-/// A quorum's precommits for [`UNLOCKED`]. An entry that is certified leaves an honest seat of every quorum
+/// Precommits for [`UNLOCKED`], of so many seats that a certified entry would leave an honest one of them
 /// locked. So none was in this round or before, or ever can be, and those rounds' locks bind no longer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Unlock {

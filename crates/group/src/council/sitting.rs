@@ -12,7 +12,9 @@ use baton_protocol::{
 
 use super::{
     Chamber, CouncilEffect, CouncilMessage, CouncilVotes, Polka, UNLOCKED, Unlock,
-    ballots::Ballots, docket::Docket, overdue::Overdue,
+    ballots::{Ballots, are_enough},
+    docket::Docket,
+    overdue::Overdue,
 };
 use crate::{
     agreement::{Driver, Guidance, Poll, is_proposal},
@@ -151,8 +153,7 @@ impl Sitting {
         {
             return Ok(());
         }
-        let quorum = chamber.council().count(seals.iter().map(|(_, seal)| seal.is_doubtful()));
-        if !quorum.is_met() || !seals.is_sorted_by(|a, b| a.0 < b.0) {
+        if !are_enough(chamber.council(), &vote, seals) || !seals.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(ProofError::WrongContent);
         }
         for (seat, seal) in seals.iter().cloned() {

@@ -89,13 +89,20 @@ impl Council {
         (self.servers.len() + self.faults()) / 2 + 1
     }
 
-    /// Every quorum has one of any so many seats. That can be two more than may lie.
+    /// The fewest honest seats that a quorum has. That can be two more than may lie. Every quorum and every
+    /// unlock has one of any so many seats.
     pub fn witnesses(&self) -> usize {
-        self.servers.len() - self.quorum() + 1
+        self.quorum() - self.faults()
     }
 
     /// Counts seats. Each item says whether its seat is doubtful.
     pub fn count(&self, doubts: impl IntoIterator<Item = bool>) -> Quorum {
         Quorum::count_to(self.quorum(), doubts)
+    }
+
+    /// Counts the seats that say that they hold no lock. They are enough once the rest and the liars are no
+    /// quorum. That takes a quorum, except in a council of 8, 11 and so on, where it takes one seat fewer.
+    pub fn count_unlocked(&self, doubts: impl IntoIterator<Item = bool>) -> Quorum {
+        Quorum::count_to(self.servers.len() - self.witnesses() + 1, doubts)
     }
 }

@@ -284,6 +284,10 @@ fn the_council_bears_f_faults_in_each_of_its_groups_and_two_quorums_share_an_hon
         let groups = std::collections::BTreeSet::from_iter(groups).len();
         assert!(faults >= usize::from(f) * groups && seats <= COUNCIL_SEATS_MAX, "{agencies}");
         assert!(2 * quorum > seats + faults && quorum + faults <= seats, "{agencies}");
+        // An unlock is just enough to rule out a certificate, and it and each quorum have one of the witnesses.
+        let unlock = council.count_unlocked([]).needed();
+        assert_eq!(seats - unlock + faults, quorum - 1, "{agencies}");
+        assert!(unlock <= quorum && unlock + council.witnesses() > seats, "{agencies}");
     }
     let seats =
         [4, 5, 6, 7, 8, 9, 10, 12].map(|agencies| council_of(agencies, 1, 30).servers().len());

@@ -64,10 +64,22 @@ impl Crews {
     /// Twelve agencies, and a row of five regions. Servers 4r to 4r+3 host region r, and server n is
     /// agency n mod 12's. The council is on regions 0, 2 and 4.
     pub fn of_twelve(adjust: impl FnOnce(&mut Charter)) -> Self {
+        Self::in_a_row(12, 5, adjust)
+    }
+
+    /// A council of so many seats, on as few regions as can be.
+    pub fn with_council_of(seats: u8) -> Self {
+        let crews = Self::in_a_row(seats, seats.div_ceil(4), |_| {});
+        assert_eq!(crews.fixture.world.edition().council().servers().len(), usize::from(seats));
+        crews
+    }
+
+    fn in_a_row(agencies: u8, regions: u8, adjust: impl FnOnce(&mut Charter)) -> Self {
         let keys = |first: u8, count| (first..first + count).map(|n| SecretKey::from_seed([n; 32]));
-        let [server_keys, agency_keys] = [keys(0, 20), keys(100, 12)].map(Vec::from_iter);
+        let [server_keys, agency_keys] =
+            [keys(0, 4 * regions), keys(100, agencies)].map(Vec::from_iter);
         let fixture = Fixture::with(
-            5,
+            regions.into(),
             1,
             1,
             |_, _| Vec::new(),
@@ -78,7 +90,11 @@ impl Crews {
                 }
                 for (key, n) in server_keys.iter().zip(0..).skip(4) {
                     let (key, address) = (key.public(), format!("127.0.0.1:{n}"));
-                    charter.servers.push(Server { agency: AgencyId(n % 12), key, address });
+                    charter.servers.push(Server {
+                        agency: AgencyId(n % u16::from(agencies)),
+                        key,
+                        address,
+                    });
                 }
                 for (region, n) in charter.regions.iter_mut().zip(0..) {
                     region.servers = (4 * n..4 * n + 4).map(ServerId).collect();
@@ -86,7 +102,7 @@ impl Crews {
                 adjust(charter);
             },
         );
-        Self::start(Fixture { server_keys, agency_keys, ..fixture }, 20)
+        Self::start(Fixture { server_keys, agency_keys, ..fixture }, 4 * u16::from(regions))
     }
 
     /// Switches on the first so many servers.

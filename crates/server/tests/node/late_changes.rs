@@ -69,6 +69,20 @@ fn an_overdue_change_is_dated_afresh_or_refused_if_a_quorum_has_not_locked_on_it
 }
 
 #[test]
+fn an_overdue_change_keeps_its_time_only_if_the_locked_seats_and_the_liars_are_a_quorum() {
+    for seats in [7, 8, 10, 11, 12] {
+        for fewer in [1, 0] {
+            let mut crews = Crews::with_council_of(seats);
+            let council = crews.fixture.world.edition().council().clone();
+            let locked = council.servers().iter().take(council.quorum() - council.faults() - fewer);
+            let locked = Vec::from_iter(locked.map(|it| it.0));
+            halt_with_locks(&mut crews, FASTER, &locked, 3_000);
+            assert_eq!(changes_the_past(&mut crews), fewer == 0, "{locked:?} of {seats}");
+        }
+    }
+}
+
+#[test]
 fn a_resume_on_which_one_seat_locked_before_a_power_cut_does_not_begin_in_it() {
     for locked in 0..4 {
         let mut crews = Crews::new();
