@@ -17,6 +17,9 @@ It is off until signed, since the exercise may otherwise restart while its peopl
 
 It takes no motion's number, and a pause that was drafted in the outage can still be signed afterwards. It takes effect 6 s after its entry's time, which is more than a lying proposer can misdate one.
 
+A pause or step that was drafted in the outage and is carried within those 6 s calls the resume off. Later, a pause stops the world where it then is, and a step is refused.
+A catch-up is refused while an order stands and the world is not interrupted. At first it was confirmed, and played nothing, since the order had given up its ticks and had left its number free.
+
 ## Options
 
 Neither was built.
@@ -28,4 +31,8 @@ Neither was built.
 
 ## Checks
 
-`crates/server/tests/node/standing_order.rs` has two outages in a row, four kinds of hidden pause, the withdrawal, and a pause that is signed across the resume. The clock's model and the simulator do not play it.
+`crates/server/tests/node/standing_order.rs` has two outages in a row, four kinds of hidden pause, the withdrawal, and a pause, a step and a catch-up that race the resume.
+
+[The clock's model](../lab/spec/src/clock.rs) lets the order fire in any entry, and lets motions from the outage come afterwards. It finds a counter-example if the order ignores a pause or a planned catch-up, if it does not raise the mark, or if an overtaken catch-up is carried.
+It has two motions in the plain case, and one with plans, delays, colluders or a slow crew: with two, the search had not ended after 100 s of CPU. It has no steps, which are pauses to the order.
+The simulator's seeds from 3.5×10^12 give the order in long storms, and its judge demands that no pause, step or catch-up was still to come when the order fires.

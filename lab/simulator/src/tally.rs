@@ -64,6 +64,7 @@ pub(crate) enum Seen {
     MotionsUnsigned,
     MotionsRefused,
     Interruptions,
+    ResumesByOrder,
     ClockLevelled,
     PausesCalledFinal,
     ChecksOfGroupsOnTheirLease,

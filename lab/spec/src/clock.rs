@@ -34,6 +34,8 @@ pub const RENEWS: &str = "a crew that has kept playing can have its lease renewe
 pub const LEVELLED: &str = "a crew runs past a pause, and the clock leaps to it";
 pub const PLAYED_ON: &str = "a crew plays on while the council takes the world for interrupted";
 pub const INTERRUPTED: &str = "a total outage is long";
+pub const RACED: &str =
+    "a pause that was signed in an outage is carried after the standing order has resumed";
 pub const OVERRULED: &str = "a motion is refused";
 
 /// In ticks a step.
@@ -78,6 +80,11 @@ pub enum Flaw {
     CouncilIgnoresSightings,
     /// A crew that plays up to an interruption says that the world moves.
     SightingsWhileInterrupted,
+    OrderIgnoresPauses,
+    OrderIgnoresCatchUp,
+    OrderLeavesMark,
+    /// A catch-up is carried though the standing order may have ended its outage.
+    CatchUpAfterOrder,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +101,8 @@ pub struct Clock {
     pub slow: bool,
     /// Whether some other crew has over f liars, and so a frontier for every tick.
     pub colluders: bool,
+    /// Whether the agencies have ordered that the world resume by itself after an outage.
+    pub has_order: bool,
     /// What the crew's clock adds to the time, and what the council's may add for any entry.
     pub crew_error: i8,
     pub council_errors: &'static [i8],
@@ -179,12 +188,13 @@ impl Clock {
         let decided = &state.history.verdicts;
         let mut motions = Vec::from_iter(decided.iter().map(|it| Some(it.motion)).chain([None]));
         if decided.len() < self.motions.into() {
-            let (number, follows_outage) =
-                (state.newest.motions + 1, self.seen_stop(state).is_some());
-            for at in state.now..=state.now + self.plans {
-                motions.extend(
-                    Change::ALL.map(|change| Some(Motion { number, change, at, follows_outage })),
-                );
+            let (number, is_seen) = (state.newest.motions + 1, self.seen_stop(state).is_some());
+            let outages = std::iter::once(is_seen).chain(state.history.is_racing.then_some(true));
+            for follows_outage in outages {
+                for at in state.now..=state.now + self.plans {
+                    let motion = |change| Some(Motion { number, change, at, follows_outage });
+                    motions.extend(Change::ALL.map(motion));
+                }
             }
         }
         motions
@@ -192,7 +202,7 @@ impl Clock {
 
     fn commit(&self, state: &mut State, agenda: Agenda) {
         let outcome = state.newest.next(self, agenda);
-        let stop = self.seen_stop(state).unwrap_or(Tick::MAX);
+        let is_interrupted = state.newest.lapse(self, 0, agenda.time).is_some();
         let history = &mut state.history;
         let mut is_asked = false;
         if let Some(motion) = agenda.motion {
@@ -201,14 +211,21 @@ impl Clock {
                 history.has_carried_refused |= is_carried && !earlier.is_carried;
             } else {
                 // A change that is not planned ahead, or follows an outage, may rely on levelling.
-                let is_planned = motion.at > agenda.time && stop == Tick::MAX;
+                let is_planned = motion.at > agenda.time && !motion.follows_outage;
                 let after = if is_planned { state.newest.schedule.tick_at(motion.at) } else { 0 };
                 history.verdicts.push(Verdict { motion, is_carried, after });
                 is_asked = is_carried;
                 let is_to_go_on = motion.follows_outage && motion.change != Change::CatchUp;
+                let is_overtaken = std::mem::take(&mut history.is_racing) && !is_interrupted;
+                history.has_lost_catch_up |=
+                    is_carried && is_overtaken && motion.follows_outage && !is_to_go_on;
                 history.has_stayed_interrupted |=
                     is_carried && is_to_go_on && outcome.entry.renewed.is_none();
             }
+        }
+        if outcome.has_resumed {
+            history.on_resume(state.now);
+            is_asked = true;
         }
         history.on_entry(state.now, &outcome, state.crew.tick, is_asked, self.colluders);
         state.newest = outcome.entry;
@@ -230,6 +247,7 @@ impl Clock {
             history.catch_up() != Some(*now) || newest.lapse(self, 0, *now).is_none();
         history.is_kept_by(newest, now + self.skew())
             && !history.has_stayed_interrupted
+            && !history.has_lost_catch_up
             && crew.entry.motions == history.motions_heard
             && (has_caught_up || self.skew() > 0)
     }
@@ -241,7 +259,7 @@ impl Clock {
         self.hear(&mut state, newest);
         let frontier =
             self.frontiers(&state, &newest, state.now).filter(|it| *it <= state.crew.tick).last();
-        let agenda = Agenda { time: state.now, frontier, sighted: 0, motion: None };
+        let agenda = Agenda { time: state.now, frontier, sighted: 0, motion: None, has_sat: false };
         let next = newest.next(self, agenda).entry;
         let due = next.schedule.tick_at(state.now + self.skew());
         let stop = next.lapse(self, 0, state.now).filter(|_| self.skew() == 0);
@@ -260,7 +278,8 @@ impl Clock {
     fn can_renew(&self, State { now, newest, crew, .. }: &State) -> bool {
         let has_lease = newest.renewed.is_some_and(|renewed| *now <= renewed + self.lease);
         let (frontier, sighted) = (Some(crew.tick), crew.sighted);
-        let next = newest.next(self, Agenda { time: *now, frontier, sighted, motion: None }).entry;
+        let agenda = Agenda { time: *now, frontier, sighted, motion: None, has_sat: false };
+        let next = newest.next(self, agenda).entry;
         !(has_lease && sighted + 1 >= *now) || next.renewed == Some(*now)
     }
 
@@ -297,8 +316,11 @@ impl Model for Clock {
         for time in self.council_errors.iter().map(|it| state.now.saturating_add_signed(*it)) {
             for frontier in self.frontiers(state, &state.newest, time).map(Some).chain([None]) {
                 for sighted in self.sightings(state) {
-                    let agenda = |motion: &_| Agenda { time, frontier, sighted, motion: *motion };
-                    steps.extend(motions.iter().map(agenda).map(Step::Commit));
+                    for has_sat in std::iter::once(false).chain(self.has_order.then_some(true)) {
+                        let agenda =
+                            |&motion: &_| Agenda { time, frontier, sighted, motion, has_sat };
+                        steps.extend(motions.iter().map(agenda).map(Step::Commit));
+                    }
                 }
             }
         }
@@ -331,7 +353,7 @@ impl Model for Clock {
                 if self.slow && (is_running || self.has(Flaw::SightingsWhileInterrupted)) {
                     state.crew.sighted = time;
                 }
-                state.history.on_play(now, tick, crew.entry.motions < newest.motions);
+                state.history.on_play(now, tick, crew.entry.changes() < newest.changes());
             }
         }
         (state != *before).then_some(state)
@@ -353,8 +375,8 @@ impl Model for Clock {
                 state.history.unasked <= with_colluders || model.skew() > 0
             }),
             Property::<Self>::always(RACE, |model, state| {
-                let changes =
-                    state.history.verdicts.iter().filter(|it| it.is_carried).count() as u8;
+                let carried = state.history.verdicts.iter().filter(|it| it.is_carried);
+                let changes = carried.count() as u8 + state.newest.resumes;
                 state.history.raced
                     <= if model.colluders { changes * model.lease_ticks() } else { 0 }
             }),
@@ -370,6 +392,12 @@ impl Model for Clock {
                     && model.seen_stop(state).is_none()
             }),
             Property::<Self>::sometimes(INTERRUPTED, |_, state| state.history.outage.is_some()),
+            Property::<Self>::sometimes(RACED, |_, State { newest, history, .. }| {
+                let is_it = |it: &Verdict| {
+                    it.is_carried && it.motion.follows_outage && it.motion.change == Change::Pause
+                };
+                newest.resumes > 0 && history.verdicts.first().is_some_and(is_it)
+            }),
             Property::<Self>::sometimes(OVERRULED, |_, state| {
                 state.history.verdicts.iter().any(|it| !it.is_carried)
             }),

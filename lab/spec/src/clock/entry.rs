@@ -42,6 +42,8 @@ pub struct Agenda {
     pub frontier: Option<Tick>,
     pub sighted: Time,
     pub motion: Option<Motion>,
+    /// Whether the council has sat for long enough to obey a standing order.
+    pub has_sat: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,6 +55,8 @@ pub(super) struct Entry {
     pub leased: Tick,
     pub mark: Tick,
     pub motions: u8,
+    /// How often the standing order has been obeyed.
+    pub resumes: u8,
     /// When a lease was last given under this schedule. Only the invariants read it.
     pub renewed: Option<Time>,
 }
@@ -64,6 +68,7 @@ pub(super) struct Outcome {
     pub leap: u8,
     pub frontier: Tick,
     pub is_carried: bool,
+    pub has_resumed: bool,
     pub has_moved: bool,
 }
 
@@ -78,8 +83,13 @@ impl Entry {
             leased,
             mark: 0,
             motions: 0,
+            resumes: 0,
             renewed: Some(0),
         }
+    }
+
+    pub fn changes(&self) -> u8 {
+        self.motions + self.resumes
     }
 
     /// Without what only the council reads, so that the search has fewer states.
@@ -93,7 +103,7 @@ impl Entry {
     }
 
     pub fn next(mut self, model: &Clock, agenda: Agenda) -> Outcome {
-        let Agenda { time, frontier, sighted, motion } = agenda;
+        let Agenda { time, frontier, sighted, motion, has_sat } = agenda;
         let seen = self.having_seen(sighted.min(time));
         let is_sighted = seen != self && !model.has(Flaw::CouncilIgnoresSightings);
         if is_sighted {
@@ -106,15 +116,32 @@ impl Entry {
             self.count_as_reached(model, time, has_moved);
         }
         let is_carried = motion.is_some_and(|motion| self.decide(model, motion, time));
+        let has_resumed = has_sat && self.obey_order(model, time);
         match self.lapse(model, self.reached, time).filter(|_| !model.has(Flaw::NoLapse)) {
-            None => self.renew(model, time, is_carried),
+            None => self.renew(model, time, is_carried || has_resumed),
             Some(stop) if model.has(Flaw::InterruptionStored) => {
                 self.schedule = self.schedule.stopped_at(stop);
             }
             Some(_) => {}
         }
         let has_moved = has_moved || is_sighted;
-        Outcome { entry: self, leap, frontier: frontier.unwrap_or(0), is_carried, has_moved }
+        let frontier = frontier.unwrap_or(0);
+        Outcome { entry: self, leap, frontier, is_carried, has_resumed, has_moved }
+    }
+
+    /// Returns whether the standing order has resumed the world.
+    fn obey_order(&mut self, model: &Clock, time: Time) -> bool {
+        let Some(stop) = self.lapse(model, self.reached, time) else { return false };
+        if (self.schedule.pauses_after(stop) && !model.has(Flaw::OrderIgnoresPauses))
+            || (self.catch_up > time && !model.has(Flaw::OrderIgnoresCatchUp))
+        {
+            return false;
+        }
+        (self.schedule, self.catch_up) = (self.schedule.resumed(stop, time), 0);
+        self.mark =
+            if model.has(Flaw::OrderLeavesMark) { self.mark } else { self.mark.max(self.leased) };
+        self.resumes += 1;
+        true
     }
 
     /// Whether an honest crew could have reached this tick by now.
@@ -159,7 +186,10 @@ impl Entry {
             _ => self.mark.max(self.leased),
         };
         let Some(speed) = motion.change.speed() else {
-            return Some(Self { catch_up: at, mark, ..*self });
+            let may_be_overtaken =
+                model.has_order && self.lapse(model, self.reached, time).is_none();
+            let fits = !may_be_overtaken || model.has(Flaw::CatchUpAfterOrder);
+            return fits.then_some(Self { catch_up: at, mark, ..*self });
         };
         let stopped = stop.map_or(self.schedule, |stop| self.schedule.stopped_at(stop));
         let fits = match motion.change {

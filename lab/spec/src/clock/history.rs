@@ -26,6 +26,10 @@ pub(super) struct History {
     pub has_carried_refused: bool,
     /// Whether a change that was to end an interruption has been carried, and has not ended it.
     pub has_stayed_interrupted: bool,
+    /// Whether the standing order has resumed since the last motion, so that one from before may yet come.
+    pub is_racing: bool,
+    /// Whether it has given up the ticks of a catch-up that was confirmed, before or afterwards.
+    pub has_lost_catch_up: bool,
     /// The most motions of any entry that the crew has held.
     pub motions_heard: u8,
     /// The last time at which the crew played, or colluders made it seem that theirs had.
@@ -69,9 +73,17 @@ impl History {
         let is_long = [newest, held].iter().all(|it| it.schedule.tick_at(now - 1) > began);
         if self.verdicts.iter().any(|it| it.is_catch_up() && it.motion.at == now) {
             (self.outage, self.last_alive) = (None, now);
-        } else if is_long && held.motions == newest.motions {
+        } else if is_long && held.changes() == newest.changes() {
             self.outage.get_or_insert(began);
         }
+    }
+
+    /// The standing order gives up time, as a resume does. That may put off a planned speed, and no pause.
+    pub fn on_resume(&mut self, now: Time) {
+        self.has_lost_catch_up |= self.catch_up() > Some(now);
+        self.is_racing = true;
+        let goes_on = |it: &&mut Verdict| it.motion.change != Change::Pause;
+        self.verdicts.iter_mut().filter(goes_on).for_each(|it| it.after = 0);
     }
 
     pub fn on_play(&mut self, now: Time, tick: Tick, is_unaware: bool) {

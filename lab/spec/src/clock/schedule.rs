@@ -38,6 +38,17 @@ impl Schedule {
         Self::from_fn(|time| self.tick_at(time.min(at)) + speed * time.saturating_sub(at))
     }
 
+    /// Whether it stands still at some tick after this one.
+    pub fn pauses_after(&self, tick: Tick) -> bool {
+        (0..Self::END).any(|time| self.speed_after(time) == 0 && self.tick_at(time) > tick)
+    }
+
+    /// It goes on from `stop` at `at`, at the speeds that were planned and with no pause.
+    pub fn resumed(&self, stop: Tick, at: Time) -> Self {
+        let played = |time| (at..time).map(|it| self.speed_after(it).max(1)).sum::<u8>();
+        Self::from_fn(|time| self.tick_at(time).min(stop) + played(time))
+    }
+
     /// Every tick up to `tick` is due by `now`. A planned pause stays at its tick, unless that is
     /// passed, and a planned resume at its time.
     pub fn levelled(&self, tick: Tick, now: Time) -> Self {

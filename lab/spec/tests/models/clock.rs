@@ -2,7 +2,7 @@
 
 use baton_spec::clock::{
     Clock, Flaw, INTERRUPTED, KEPT, LEVEL, LEVELLED, NEAR, OUTAGE, OVERRULED, PLAYED_ON, PLAYS,
-    RACE, REFUSED, RENEWS,
+    RACE, RACED, REFUSED, RENEWS,
 };
 use stateright::{Checker, Model};
 
@@ -16,6 +16,7 @@ const PLAIN: Clock = Clock {
     delays: false,
     slow: false,
     colluders: false,
+    has_order: false,
     crew_error: 0,
     council_errors: &[0],
     flaw: None,
@@ -125,4 +126,19 @@ fn each_rule_of_a_sighting_is_needed() {
     assert_breaks(Flaw::ServersIgnoreSightings, SLOW, PLAYS);
     assert_breaks(Flaw::CouncilIgnoresSightings, SLOW, RENEWS);
     assert_breaks(Flaw::SightingsWhileInterrupted, SLOW, OUTAGE);
+}
+
+#[test]
+fn a_standing_order_overrides_no_pause_or_catch_up_and_each_of_its_rules_is_needed() {
+    let ordered = |model| Clock { has_order: true, ..model };
+    let with_one_motion = [PLANNED, DELAYED, COLLUDERS, SLOW].map(|it| Clock { motions: 1, ..it });
+    for model in with_one_motion.into_iter().chain([PLAIN]).map(ordered) {
+        let checker = model.checker().threads(2).spawn_dfs().join();
+        let invariants = [KEPT, REFUSED, NEAR, LEVEL, OUTAGE, RACE, PLAYS, RENEWS];
+        search::assert_sound(&checker, &invariants, &[RACED]);
+    }
+    assert_breaks(Flaw::OrderIgnoresPauses, ordered(PLAIN), KEPT);
+    assert_breaks(Flaw::OrderIgnoresCatchUp, ordered(PLANNED), KEPT);
+    assert_breaks(Flaw::CatchUpAfterOrder, ordered(PLAIN), KEPT);
+    assert_breaks(Flaw::OrderLeavesMark, ordered(PLAIN), LEVEL);
 }
