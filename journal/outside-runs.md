@@ -593,6 +593,7 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 61b41b80, with G1230 to G1232 mended | witness | 110002 | `--seconds 120`, on a busy machine; the liar was built at 66a12daa | **reported 73 broken** twice, for the same reason. The same record then holds: 5 rounds, 225 calls given up |
 | 75078135 | witness | 110003 | `--seconds 25 --only none --only nothing --only quitters` | held, 6 rounds, 87 calls given up |
 | 32770cc, with the fixes of `previews.md` | witness | 120611, 120612 | `--seconds 90`, with previews forced on at any distance | held, 5 and 6 rounds |
+| 32770cc6 | witness | 130000 | `--seconds 70 --only leave_to_a_standby` | held, 3 rounds, each with a takeover |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.

@@ -43,6 +43,8 @@ None of these was built.
 - An agency with one server cannot tell its site's outage from a death, and an agency with four dead servers is taken for dark.
 - A server that sends heartbeats and does not vote is not replaced.
 - A mate or standby that restarts begins its wait again.
+- A retired server that returns is turned away by all, so it never learns that it is retired. Its `/healthz` says that it is cut off. A standby's says `it knows of no seat`, and never `ok`.
+- `move`, `relocate` and `expel` choose the idlest servers, which are the standbys. A spare of format 10 was added for just that, so they still do, and the signers are shown each standby that is used up.
 
 ## Not done
 
@@ -55,3 +57,18 @@ That makes two editions of each replacement, and retires a leaked key only once 
 [The model](../lab/spec/src/takeover.rs) finds a counter-example for each of seven rules that is left out. It is sound in 87,808 states, and in 97,776 with a stolen key. `crates/server/tests/node/standbys.rs` plays them on servers in made-up time, and the simulator's seeds from 2.5×10^12 play takeovers in storms.
 
 On real processes, with a wait of 8 s, a dead server was followed by a mate's reboot, a mate's power cut, or a power cut of another agency's whole site. Each had halted a group until `trust-disk`. Every group now served within 0.4 s of the restart, in one run of each.
+
+## A second reader's trials
+
+| trial | result |
+| --- | --- |
+| A standby sends evidence, votes or news of the clock to a server that it watches | **It was served like a neighbour,** where a server with no seat had got nothing done. Now only its greetings and bills are read. |
+| `baton clock` with a standby running | **Each change waited a second in vain** for the standby to hear of it. It is no longer asked. |
+| `amend draft FILE add-server AGENCY ADDRESS --agency NAME` | **The option was refused,** and is now taken. |
+| An expulsion is proposed, and the expelled agency's standby takes over before it is approved | It was enacted on real processes, and every group became whole. **It used up three other agencies' standbys without a word,** and now says so. |
+| A world of format 10 with a running spare is upgraded, and a region is then moved to the spare | It was shown as a standby, took nothing unasked, and got the seat. |
+| A standby dies as its takeover is enacted, in or outside the council | The next amendment is enacted within 35 s, and its group adopts both after `newcomer_ticks`. Until then that group's members cannot be changed (C621). |
+| A draft of three steps with a takeover before any of them; a server that was only cut off and returns; f = 2 beside another dead server | All held, in made-up time. |
+
+The cost with 800 servers and 72 standbys was worked out, and not measured. Each server sends its agency's six standbys a heartbeat every 193 ms, which is 31 a second, and each seat of the council sends 370.
+While standbys hear no quorum of the council they dial all 800, so each server then turns away up to 36 handshakes a second.

@@ -23,6 +23,7 @@ from . import (
     record,
     splits,
     stalls,
+    standbys,
     strains,
     verdict,
 )
@@ -80,7 +81,8 @@ def play(
 
 def main():
     kinds = operations, hardships, strains, mishaps, errands, pileups, splits, power_cuts, stalls
-    names = [it.__name__ for rounds in (*kinds, agencies, disturbances) for it in rounds.WEIGHTS]
+    kinds += agencies, standbys, disturbances
+    names = [it.__name__ for rounds in kinds for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(
         "folder", type=Path, help="a new folder for the world, its logs and the record"

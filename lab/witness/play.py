@@ -26,6 +26,7 @@ from . import (
     reporters,
     splits,
     stalls,
+    standbys,
     strains,
 )
 from .processes import HANG_S, Process
@@ -53,7 +54,9 @@ class Play:
             seconds,
             only,
         )
-        self.world = World(baton, SHAPES[seed % len(SHAPES)], first_port, crowd, self.rng("world"))
+        self.has_standbys = are_drawn(standbys, seed, only)
+        shape, standby_s = SHAPES[seed % len(SHAPES)], self.has_standbys and standbys.WAIT_S
+        self.world = World(baton, shape, first_port, crowd, self.rng("world"), standby_s)
         self.stage = Stage(self.world, self.record)
         self.subscribers, self.users, self.failures = [], [], []
 
@@ -189,6 +192,9 @@ class Play:
             weights.pop(hardships.fill_the_disks, None)
         for rounds in (strains, mishaps, errands, pileups, splits, power_cuts, agencies, stalls):
             weights |= rounds.WEIGHTS if are_drawn(rounds, self.seed, self.only) else {}
+        if self.has_standbys:  # its server would stand by, and might take over unasked
+            del weights[operations.add_a_server]
+            weights |= standbys.WEIGHTS
         return weights
 
     def disturb(self, disturbance, delay, number):

@@ -49,14 +49,14 @@ LIMITS = [
 class World:
     """The folder `operator` has every key and learns of amendments. Clients have only `first`."""
 
-    def __init__(self, baton, shape, first_port, crowd, rng):
+    def __init__(self, baton, shape, first_port, crowd, rng, standby_s=None):
         self.baton, self.shape, self.folder = baton, shape, baton.folder
         self.regions = range(shape.columns * shape.rows)
         self.agencies = [f"agency-{it}" for it in range(shape.agencies)]
         self.ports = itertools.count(first_port)
         self._parties = iter(network.PARTIES)
         self._servers = []
-        self._assemble(rng)
+        self._assemble(rng, standby_s)
         self._load(crowd, rng)
         self._make_servers()
         self.command_line_party = next(self._parties)
@@ -81,7 +81,7 @@ class World:
     def enlist(self, server):
         self._servers.append(server)
 
-    def _assemble(self, rng):
+    def _assemble(self, rng, standby_s):
         shape, ports = self.shape, [next(self.ports) for _ in range(self.shape.servers)]
         for at, agency in enumerate(self.agencies):
             servers = " ".join(f"--server 127.0.0.1:{it}" for it in ports[at :: shape.agencies])
@@ -92,6 +92,7 @@ class World:
         cards = " ".join(f"{it}/{it}.card.toml" for it in self.agencies)
         grid = f"{shape.columns}x{shape.rows}"
         times = f"--outage {OUTAGE_S} --lease {LEASE_S}"
+        times += f" --standby-after {standby_s}" if standby_s else ""
         self.baton.must(f"assemble {cards} --out operator -f {shape.f} --grid {grid} {times}")
         limits, file = rng.choice(LIMITS), self.folder / "operator/world.toml"
         for name, value in limits.items():

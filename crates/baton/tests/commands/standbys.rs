@@ -16,6 +16,9 @@ fn a_standby_is_shown_takes_over_and_voids_no_draft() {
     assert!(shell.ok("status").contains("standbys: server 4 (agency-0)"));
     assert!(list(&shell.json("clock auto-resume")["dissenting"]).is_empty());
     let file = signed(&shell, "quota agency-2 --entities-max 7", &[1, 2, 3]);
+    shell.ok("amend draft more.toml add-server agency-1 127.0.0.1:9 --agency agency-1");
+    let moved = shell.ok("amend draft move.toml move 0 --from 0 --to 4");
+    assert!(moved.contains("uses up the standby server 4 (agency-0)"), "{moved}");
 
     servers.stop(0);
     let is_taken_over = || {

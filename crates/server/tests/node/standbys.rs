@@ -186,3 +186,99 @@ fn a_draft_that_was_signed_before_a_takeover_is_enacted_after_it_and_only_once()
         [Some(draft.amendment.hash()); 2]
     );
 }
+
+/// Has these agencies' draft enacted on the newest edition, and returns whether it was within this time.
+fn enacts(crews: &mut Crews, bill: &Bill, ms: u64) -> bool {
+    let world = crews.fixture.world.clone();
+    let amendment = Hashed::new(bill.amendment.upon(world.edition()));
+    crews.submit(&Request::Bill(Arc::new(Bill { amendment, ..bill.clone() })));
+    crews.run_ms(ms);
+    bill.amendment.taker(&world) == Some(bill.amendment.hash())
+}
+
+fn steward(edition: &Edition, agency: u16) -> Amendment {
+    Amendment::to(edition, vec![Clause::Steward { region: HOME, agency: AgencyId(agency) }])
+}
+
+#[test]
+fn a_standby_that_dies_as_its_takeover_is_enacted_blocks_no_later_amendment() {
+    for (dead, region, mate) in [(DEAD, ABROAD, 5), (AT_HOME, HOME, 1)] {
+        let mut crews = Crews::with(|charter| {
+            (charter.limits.standby_s, charter.limits.newcomer_ticks) = (10, 1_200);
+        });
+        crews.switch_on(SPARE);
+        crews.switch_off(dead);
+        let is_enacted = (0..2 * WAIT_MS).any(|_| {
+            crews.run_ms(1);
+            epoch(&crews) == 1
+        });
+        assert!(is_enacted);
+        crews.switch_off(SPARE);
+        let world = crews.fixture.world.clone();
+        let bill = crews.fixture.bill(steward(world.edition(), 2), &[1, 2, 3]);
+        assert!(enacts(&mut crews, &bill, 35_000));
+        crews.run_ms(30_000);
+        assert_eq!(crews.replica(mate, region).edition, EditionId(2), "its seats can change again");
+        crews.assert_level();
+    }
+}
+
+#[test]
+fn a_draft_of_three_steps_outlasts_a_takeover_before_any_of_them() {
+    for before in 0..3 {
+        let mut crews = with_standby();
+        let mut edition = crews.fixture.world.edition().clone();
+        let steps = [1, 2, 3].map(|agency| {
+            let amendment = steward(&edition, agency);
+            edition = edition.amended(&amendment, 1).unwrap();
+            amendment
+        });
+        for (step, amendment) in steps.into_iter().enumerate() {
+            if step == before {
+                crews.switch_off(DEAD);
+                crews.run_ms(WAIT_MS + 8_000);
+            }
+            let seal = |agency: u16| {
+                let key = &crews.fixture.agency_keys[usize::from(agency)];
+                let seals = Seal::all(key, crews.fixture.world.id(), 1, &[amendment.hash()]);
+                (AgencyId(agency), seals[0].clone())
+            };
+            let (seals, closings) = ([1, 2, 3].map(seal).into(), Vec::new());
+            let bill = Bill { amendment: Hashed::new(amendment), seals, closings };
+            assert!(
+                enacts(&mut crews, &bill, 3_000),
+                "step {step}, with a takeover before {before}"
+            );
+        }
+        assert_eq!((epoch(&crews), crews.fixture.world.edition().steward(HOME)), (4, AgencyId(3)));
+    }
+}
+
+#[test]
+fn a_server_that_was_only_cut_off_does_no_harm_when_it_returns_retired() {
+    for (away, region, mate) in [(DEAD, ABROAD, 5), (AT_HOME, HOME, 1)] {
+        let mut crews = with_standby();
+        crews.run_linking(WAIT_MS + 8_000, |from, to| from != away && to != away);
+        assert_votes(&crews, SPARE, region);
+        crews.switch_off(mate);
+        crews.run_ms(10_000);
+        assert!(crews.node(2).status().evidence.is_empty());
+        crews.switch_off(away);
+        crews.assert_level();
+    }
+}
+
+#[test]
+fn in_a_group_of_seven_it_takes_three_witnesses_and_works_beside_another_dead_server() {
+    let (standby, dead) = (14, 7);
+    for (hearing, takeovers) in [(11..14, 0), (12..14, 1)] {
+        let mut crews = Crews::bearing(2, |charter| charter.limits.standby_s = 10);
+        crews.switch_on(standby);
+        crews.switch_off(8);
+        crews.run_linking(WAIT_MS + 8_000, |from, to| from != dead || hearing.contains(&to));
+        assert_eq!(epoch(&crews), takeovers);
+        if takeovers > 0 {
+            assert_votes(&crews, standby, ABROAD);
+        }
+    }
+}

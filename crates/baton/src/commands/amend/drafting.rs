@@ -24,7 +24,8 @@ pub enum Drafting {
     },
     /// Add a standby of your own, which takes the place of a server of yours that dies
     AddServer {
-        agency: String,
+        #[arg(value_name = "AGENCY")]
+        name: String,
         #[arg(value_name = "HOST:PORT")]
         address: Address,
     },
@@ -121,8 +122,8 @@ impl Drafting {
                 };
                 Change::Replace(servers.iter().zip(addresses).map(newcomer).collect::<Result<_>>()?)
             }
-            Self::AddServer { agency, address } => {
-                Change::AddServer(named(agency)?, keys.for_server(named(agency)?, address)?)
+            Self::AddServer { name, address } => {
+                Change::AddServer(named(name)?, keys.for_server(named(name)?, address)?)
             }
             Self::Address { server, address } => Change::Address(*server, address.to_string()),
             Self::Move { regions, from, to } => {

@@ -121,6 +121,8 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
             in_ranges(&regions)
         )
     }));
+    let seated = before.standbys().filter(|it| after.hosted_by(*it).next().is_some());
+    lines.extend(seated.map(|server| format!("uses up the standby {}", name(server))));
     let mut stewards = BTreeMap::<_, Vec<_>>::new();
     for region in world.region_ids().filter(|it| before.steward(*it) != after.steward(*it)) {
         stewards.entry([before.steward(region), after.steward(region)]).or_default().push(region);
