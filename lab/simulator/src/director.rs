@@ -22,8 +22,6 @@ use crate::{
 
 /// The seeds from this one up to the towns' have a director.
 pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
-/// The long storms from this seed on have a director who orders the world to resume by itself.
-pub const FIRST_ORDER_SEED: u64 = 3_500_000_000_000;
 /// Time for the council to carry a motion and for all to hear of it, while nothing is wrong.
 const NOTICE: Duration = ms(600);
 /// The clock leaps to a region that is further ahead than this.
@@ -38,7 +36,6 @@ pub struct Director {
     next: Moment,
     heals: Moment,
     is_long: bool,
-    gives_order: bool,
     /// Motions that were signed, and are being held back.
     withheld: Vec<Arc<SignedMotion>>,
     /// Those that enough agencies have signed, until the judge is told of them.
@@ -73,11 +70,11 @@ impl Director {
         plot: Plot,
         mut dice: Dice,
         heals: Moment,
-        (is_long, gives_order): (bool, bool),
+        is_long: bool,
     ) -> Self {
         let next = Moment(0) + ms(400) + dice.up_to(ms(1_000));
         let (withheld, signed, tally) = Default::default();
-        Self { stage, plot, dice, next, heals, is_long, gives_order, withheld, signed, tally }
+        Self { stage, plot, dice, next, heals, is_long, withheld, signed, tally }
     }
 
     pub fn meddle(&mut self, now: Moment, servers: &[Server], network: &mut Network) {
@@ -125,16 +122,6 @@ impl Director {
             Phase::Running { .. } => dice.among([Pause, ClockChange::Speed(speed)]),
             Phase::Paused { .. } => dice.among([Resume(None), Resume(Some(speed)), step]),
             Phase::Interrupted => dice.among([Resume(Some(speed)), Pause, CatchUp]),
-        };
-        let entry = clock.entry(world);
-        let stands = entry.annex.standing_order.is_some();
-        let change = match self.gives_order {
-            true if dice.percent(if stands { 2 } else { 80 }) => {
-                ClockChange::ResumeAfterOutages(!stands)
-            }
-            // An outage is mostly left to the order, so that what is still drafted races it.
-            true if phase == Phase::Interrupted && dice.percent(90) => return None,
-            _ => change,
         };
         self.tally.saw(Seen::Pauses, change == Pause);
         self.tally.saw(Seen::ChangesOfSpeed, matches!(change, ClockChange::Speed(_)));

@@ -28,7 +28,7 @@ mod town;
 pub use chains::{CREW_SEEDS, MERGING_SEEDS, SOLO_SEEDS};
 pub use clients::reporter::FIRST_REPORTING_SEED;
 pub use defaults::DEFAULT_SEEDS;
-pub use director::{FIRST_CLOCK_SEED, FIRST_ORDER_SEED};
+pub use director::FIRST_CLOCK_SEED;
 pub use faults::{
     FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_STALLED_LINKS_SEED,
     FIRST_STALLED_SEED, Plot,

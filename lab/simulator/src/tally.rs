@@ -64,7 +64,6 @@ pub(crate) enum Seen {
     MotionsUnsigned,
     MotionsRefused,
     Interruptions,
-    ResumesByOrder,
     ClockLevelled,
     PausesCalledFinal,
     ChecksOfGroupsOnTheirLease,

@@ -4,9 +4,8 @@ use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
     CONSORTIUM_SEEDS, CREW_SEEDS, DEFAULT_SEEDS, FIRST_AMENDED_SEED, FIRST_CLOCK_SEED,
-    FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_ORDER_SEED,
-    FIRST_REPORTING_SEED, FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, FIRST_STANDBY_SEED,
-    FIRST_TOWN_SEED,
+    FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED,
+    FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, FIRST_STANDBY_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDeclared, AsDemanded, AsDrawn},
     MERGING_SEEDS, Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
@@ -433,13 +432,6 @@ fn agencies_come_and_go_and_change_their_keys_and_quotas_in_storms() {
 fn standbys_take_over_in_storms() {
     let counts = BTreeMap::from_iter(pass((FIRST_STANDBY_SEED..).take(30)).tally.counts());
     assert!(counts["seen.Takeovers"] > 0);
-}
-
-#[test]
-fn a_standing_order_resumes_after_outages_and_overrides_no_pause() {
-    // Few storms have an outage that ends early enough, so more are run until one has.
-    let mut summaries = (0..10).map(|twenty| pass((FIRST_ORDER_SEED + 20 * twenty..).take(20)));
-    assert!(summaries.any(|it| BTreeMap::from_iter(it.tally.counts())["seen.ResumesByOrder"] > 0));
 }
 
 #[test]

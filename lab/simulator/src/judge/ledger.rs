@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    ClockChange, ClockEntry, ClockMotion, Decision, Hash, Hashable, Hashed, Height, Moment,
-    RegionId, Tick, World,
+    ClockEntry, ClockMotion, Decision, Hash, Hashable, Hashed, Height, Moment, RegionId, Tick,
+    World,
 };
 
 use super::{Failure, clock::CLOCK_ERROR, require};
@@ -75,9 +75,6 @@ impl Ledger {
         if let Some((_, (after, _))) = self.entries.range(height..).next() {
             self.check_step(entry, after)?;
         }
-        let has_resumed =
-            entry.motions == before.motions && entry.schedule.number() > before.schedule.number();
-        self.tally.saw(Seen::ResumesByOrder, has_resumed);
         self.tally.saw(Seen::ClockLevelled, leaps(entry) > leaps(before));
         self.tally
             .saw(Seen::CouncilsChanged, before.council(&self.world) != entry.council(&self.world));
@@ -121,27 +118,21 @@ impl Ledger {
         }
         let decided = next.decision.filter(|_| next.motions > last.motions);
         let carried = decided.filter(|it| it.refusal.is_none()).map(|it| self.motions[&it.motion]);
-        let changes = new.number() - old.number();
-        let is_by_order =
-            last.annex.standing_order.is_some() && changes > u64::from(carried.is_some());
-        require!(
-            !is_by_order || may_resume_by_order(last, next, carried),
-            "entry {height} resumes by the standing order, against the agencies' later word"
-        );
         require!(
             next.motions - last.motions == u64::from(decided.is_some())
-                && changes == u64::from(carried.is_some()) + u64::from(is_by_order),
+                && new.number() - old.number() == u64::from(carried.is_some()),
             "entry {height} does not change the clock just as its motion was decided"
         );
         // Without a motion the clock may only leap, and no further than a region may have played.
         let (due, is_due) = (old.tick_at(next.time_us), new.tick_at(next.time_us));
         let has_leapt = due < is_due && is_due <= self.leased_before(height);
         require!(
-            changes > 0 || (next.catch_up_us == last.catch_up_us && (old == new || has_leapt)),
+            carried.is_some()
+                || (next.catch_up_us == last.catch_up_us && (old == new || has_leapt)),
             "entry {height} changes the clock, and carries no motion"
         );
         let outage_us = i64::from(self.world.limits().outage_s) * 1_000_000;
-        let gives_up = (is_by_order || carried.is_some_and(|motion| motion.follows_outage))
+        let gives_up = carried.is_some_and(|motion| motion.follows_outage)
             && next.time_us - old.due_us(is_due.next()) > outage_us;
         let kept = if gives_up { is_due.max(last.reached.min(due)) } else { due };
         let retimed = (1..=kept.0).map(Tick).find(|tick| old.due_us(*tick) != new.due_us(*tick));
@@ -203,23 +194,13 @@ impl Ledger {
     }
 }
 
-/// Whether no pause, step or catch-up was still to come, and the entry carries none.
-fn may_resume_by_order(last: &ClockEntry, next: &ClockEntry, carried: Option<ClockMotion>) -> bool {
-    let old = &last.schedule;
-    let pauses = old.spans().windows(2).filter(|it| it[1].from_us > old.due_us(it[0].last));
-    pauses.map(|it| it[0].last).max() <= Some(next.reached)
-        && old.last_tick().is_none()
-        && last.catch_up_us <= next.time_us
-        && carried.is_none_or(|it| matches!(it.change, ClockChange::Speed(_)))
-}
-
 fn leaps(entry: &ClockEntry) -> usize {
     entry.schedule.spans().iter().filter(|span| span.is_leap()).count()
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::{Agenda, Charter, ScheduleError, testing::Fixture};
+    use baton_protocol::{Agenda, Charter, ClockChange, ScheduleError, testing::Fixture};
 
     use super::*;
 
