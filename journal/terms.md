@@ -81,6 +81,48 @@ These are the changes to [the accounts](accounts.md#the-rules-at-format-10). Non
 - **Eight queueing delays in the budget, and an excuse that grew from the first vain handover.** Late leaders then stayed among overloaded mates, and two tests of `measured.rs` failed. Those tests are unchanged.
 - **Counting a block's arrivals, and not a tick's.** A trickle passed for a crowd wherever blocks had two ticks.
 
+## What sets a stampede's p99
+
+A second reader logged when each block was built, checked and committed. The runs had 16 cores at a high priority, but the machine's load was 100 to 300, so execution was slow and no figure here is a quiet one. Every audit passed.
+
+**It is execution, once the chain is near its limit.** In the traced run of 60,000 a second, a tick's batch took some 25 to 35 ms to execute, first in the leader and then in its mates.
+The chain fell behind twelve ticks into the crowd, and only 19 heights had terms of one block. So all three liars met long terms, and each left a backlog that drained for seconds.
+The run of 2,270 ms above was probably the same, and not the fault of one-block terms, but it was not reproduced. With 26,000 a second, nearly every height had such a term, and a liar's failed round made its block 70 to 90 ms late.
+
+| `field-stampede`: the crowd's p50/p99, and its bystanders' p99 lag, in ms | before bets | with bets |
+| --- | --- | --- |
+| 60,000 a second | 559/1,036, 922 (traced) | 556/1,106, 869; 344/766, 420; 256/661, 370 |
+| 26,000 a second, in turn | 139/241, 141; 167/311, 169 | 101/208, 154; 130/255, 177 |
+
+A transfer took up to 50 ms more. **The aims of 200 and 125 are missed,** and no change to the pacemaker was found that would meet them. The traces show two costs that are left in it:
+
+- If the next round's proposer has just led, it is passed over, and that took 115 ms once. A leader could prefer an heir whose successor is not itself. But among real servers costs decide before any tie, and a rule above them would favour liars.
+- After a failed round, the new leader cannot build ahead, and it stood idle for 190 ms.
+
+By reading, an honest namer's half of a failed round ranks it behind a censor for 25 of that censor's turns. Each still costs a crowd one block. Raising `OMISSION_COSTS` was not tried, since a leader that is slow to build leaves batches out too.
+
+## Trial runs
+
+All are single runs on that busy machine, with audits passing.
+
+| run | result, in ms |
+| --- | --- |
+| `field-one-down`, with bets | p99 handoff **91** for an aim of 80, and transfer 141 |
+| `field-rogue`, with bets | **174** for 105, and transfer 224. Ten lies stalled a region for under 270, but **`forge` for 1,067**. That was not traced |
+| `bad-days`, before bets | Every bound is met but one: under 1% loss the p99 is **285** for 200 |
+| `split` | It healed in 609 and **2,381** before bets, and in 382 and **1,558** with them. The aim is 1,000 |
+| 26,000 a second, and the leader is killed and restarted | A stall of 76, and a p99 of 109 |
+| the same run, as the region is moved and a server is killed again | A stall of 758, and seven failed rounds in the whole run. The move took 37 s |
+| O83's two scripts, three times each | Two silent seats cost 4,500 to 4,600, and two wiped ones 3,600 to 4,400. Neither script shows its bug |
+| 850 new seeds from 3×10^13, with clocks, amendments and shards | All passed |
+
+**A group that cannot keep up** does make fewer, larger blocks: at 0.07 cores it made about three a second, of about five ticks. A region's move took 39 to 47 s in the four starved runs.
+So each ended some 10 s after the overload had, and it is not shown that one would end within it.
+
+**In both runs at 0.11 cores, commands nearly stopped** for as long as the servers were starved, though ticks were only 1 to 3 s behind. Over 128,000 had no answer at the end, and none was lost. Starving began 3 s after the start. It was not traced.
+
+`faults.0.leader_changes` could be 0 because a late leader interrupts the rotation, and the report took its lost turns for the rotation's end. They now count if the lead later goes round without it. It was at least 1 in the five runs since.
+
 ## Promise 62
 
 It read: "In a calm world the lead does not move." It now reads: "In a calm world the lead moves only by plan, while a crowd crosses." Its second sentence is unchanged.
