@@ -89,7 +89,7 @@ A removal beats a report of the same tick, and the loop sends both again with on
 | the gateway frozen for 8 s, and then for 17 s, when gRPC hung up | 21,263 | 1,933 | 56,804 |
 
 **The witness,** for 60 s on four cores that other tests shared. Seed 120631 gave up 84 calls, and every promise held. Seed 120632 gave up 109, and none undid anything, but it broke promises 15, 16, 31 and 45.
-That was in `cut_the_power_with_f_dead`, after four amendments: groups stayed halted in doubt, the world was interrupted, and the round got stuck. It has not been traced.
+That was in `cut_the_power_with_f_dead`, after four amendments: groups stayed halted in doubt, the world was interrupted, and the round got stuck. The fault was the witness's, which read standings from the summed `/metrics`.
 
 **A test that changed.** `test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped` now starts its clock once the servers run. On a busy machine its world was interrupted before the first command, presumably by their slow start. It checks all that it did.
 
