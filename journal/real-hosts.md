@@ -35,3 +35,6 @@ A gateway still holds the feed of a TAK client whose relay swallows its bytes, s
 Each script now passes on real processes. The bridge dialled again after 45 s of silence. In a terminal, a server outlived SIGHUP and stopped cleanly when the terminal was closed.
 
 One slow clock shows in `clock_error_seconds` and its alert, but `baton status` still does not name that server, even when a second one halts the group.
+
+Two tests failed on four overloaded cores, and neither was changed. `test_under_a_limit_on_address_space_watches_that_do_not_fit_are_refused` failed twice, and the one failure that was kept is its own wait for the refusal running out. By itself it passes in 65 s, before and after these changes.
+`now_has_every_acknowledged_write_while_servers_return_from_an_outage` failed twice, and passed by itself. One failure was its `clock start` coming too late. The other's message was not kept.
