@@ -35,5 +35,5 @@ Neither was built.
 
 [The clock's model](../lab/spec/src/clock.rs) lets the order fire in any entry, and lets motions from the outage come afterwards. It finds a counter-example if the order ignores a pause or a planned catch-up, if it does not raise the mark, or if an overtaken catch-up is carried.
 It has two motions in the plain case, and one with plans, delays, colluders or a slow crew: with two, the search had not ended after 100 s of CPU. It has no steps, which are pauses to the order.
-The simulator does not play it. A director that gave the order in long storms was tried in the commit before this note, and taken out unfinished: the order fired in none of 40 seeds that were counted.
-In seed 3500000000026 the simulator's client failed the run because a change was refused as not interrupted, which the new rule for a catch-up can cause. That was not traced.
+The simulator does not play it. A director that gave the order in long storms is in the history, just before "Take the standing order out of the simulator again". It is unfinished: the order fired in none of 40 seeds that were counted.
+In seed 3500000000026 it did fire, and the next entry rightly refused an overtaken catch-up. The simulator's client failed the run, since its `on_error` does not yet expect that refusal.
