@@ -18,6 +18,8 @@ Three constants also capped a border: a first allowance of 78,000 people a secon
 - **The backstop.** The credit falls only when settlements take over 18 ticks. It falls towards what the border carries in that time, and never below 26,000 people. The least window was 2,200.
 - **A delay never becomes usual while a crowd crosses.** That exception was the window's way out of its own collapse.
 
+The backstop has since been split in two: see [telling a link from lateness](link-or-lateness.md). The figures below are from before that.
+
 ## The designs
 
 The commit "Trial: a border's credit, with switches for its designs" has all four behind `BATON_X`. Its backstop rises by a full quarter of the difference. The last design takes a settlement of several ticks' batches at once for a late neighbour, and so shrinks only on a link.
@@ -92,6 +94,8 @@ In the smaller world's profile, a crossing cost each server of its two groups 2 
 - **Credit from the smallest declared link** would not reach a stored world, or a link that shrinks.
 
 ## Tests that changed
+
+**A second reader's verdict.** The list agrees with the diff. Two of its tests were weaker: the queue on a shrunken link, and the full link's later start. Both [have their old numbers again](link-or-lateness.md). The others are as strict.
 
 | test | change |
 | --- | --- |

@@ -10,6 +10,6 @@
 
 **Fix.** From format 11 a border has [credit](../border-credit.md), so a source that is 363 ms late no longer throttles itself.
 
-**What is left.** The scenario still has a p99 of 4.6 to 11 s. The destination now [falls behind first](../border-credit.md#what-is-left), before anyone is held.
+**What is left.** The scenario still has a p99 of 4.6 to 11 s. Votes and batches [wait for heavy blocks to be executed](../heavy-blocks.md).
 
 **Tests.** `a_lasting_delay_shrinks_nothing_until_it_is_twice_the_credit_and_never_shuts_the_border`. The bound on speed is the scenario's.

@@ -52,6 +52,8 @@ open at format 10.
 - [L61](L61-halted-for-a-mate-on-a-small-link.md): A group with f liars halted until a mate on a small link had caught up
 - [L404](L404-a-pause-in-the-middle-of-a-merge.md): A pause in the middle of a merge leaves some regions short of it
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands
+- [L1631](L1631-a-large-link-queues-for-a-second.md): A large link that a crowd fills queues for a second
+- [L1632](L1632-a-crowd-is-slower-on-a-small-link.md): A crowd has become slower on a very small link
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
@@ -562,6 +564,7 @@ open at format 10.
 - [L561](L561-two-liars-take-turns-to-lead.md): Two liars that follow each other in the succession can keep the lead
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
 - [L1462](L1462-two-liars-name-each-other-ahead.md): Two liars of seven censored for good by naming each other
+- [L1630](L1630-credit-fills-a-small-link.md): A border's credit fills a small link
 - [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
 - [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
 - [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated

@@ -31,8 +31,8 @@ pub struct Demand {
 #[derive(Default)]
 pub struct Pacing {
     pub pace: Option<Pace>,
-    /// What this tick has settled, and the age of the last of it.
-    settled: Option<(Amount, u32)>,
+    /// What this tick has settled, and the ages of the first and the last of it.
+    settled: Option<(Amount, [u32; 2])>,
 }
 
 /// What one edition of the world says of every border.
@@ -40,6 +40,7 @@ pub struct Pacing {
 pub struct PaceRule<'a> {
     first: u32,
     queue_ticks: u32,
+    open_ticks: u32,
     edition: &'a Edition,
 }
 
@@ -48,6 +49,7 @@ impl<'a> PaceRule<'a> {
         Self {
             first: world.limits().border_bytes_per_s.div_ceil(world.tick_hz()),
             queue_ticks: world.limits().queue_ticks,
+            open_ticks: world.limits().open_ticks,
             edition: world.edition_named(edition).expect("the block has been verified"),
         }
     }
@@ -68,7 +70,7 @@ impl Pacing {
         }
         let (allowance, usual) =
             self.pace.map_or((rule.first, 0), |it| (it.allowance, it.usual_ticks));
-        let allowance = u64::from(allowance.max(rule.least()));
+        let allowance = u64::from(allowance);
         let [own, open] = demand.open.map(Amount::size);
         let [own_now, now] = demand.this_tick.map(Amount::size);
         let is_over = u128::from(own + open)
@@ -79,14 +81,15 @@ impl Pacing {
     }
 
     pub fn on_settled(&mut self, held: usize, age_ticks: u32) {
-        let (before, _) = self.settled.unwrap_or_default();
-        self.settled = Some((before.plus(Amount { releases: 1, held }), age_ticks.max(1)));
+        let age = age_ticks.max(1);
+        let (before, [oldest, _]) = self.settled.unwrap_or((Amount::default(), [age; 2]));
+        self.settled = Some((before.plus(Amount { releases: 1, held }), [oldest, age]));
     }
 
     pub fn end_tick(&mut self, rule: PaceRule, now: Tick, open: Amount) {
-        let Some((settled, took)) = self.settled.take() else { return };
+        let Some((settled, ages @ [_, took])) = self.settled.take() else { return };
         let moved = self.pace.and_then(|pace| match rule.edition.plays_format11() {
-            true => moved(pace, rule, now, (settled, took), open),
+            true => moved(pace, rule, now, (settled, ages), open),
             false => format10::moved(pace, rule, now, (settled, took), open),
         });
         let (allowance, usual_ticks) = moved.unwrap_or((rule.first, took));
@@ -99,21 +102,30 @@ fn moved(
     pace: Pace,
     rule: PaceRule,
     now: Tick,
-    (settled, took): (Amount, u32),
+    (settled, [oldest, took]): (Amount, [u32; 2]),
     open: Amount,
 ) -> Option<(u32, u32)> {
-    let (allowance, usual) = (pace.allowance.max(rule.least()), pace.usual_ticks.min(took));
-    let ticks = now.since(pace.settled_at).max(1);
-    let goal = u64::from(PACE_HEADROOM) * settled.size() / u64::from(ticks);
-    let goal = goal.min(BATCH_BYTES_FULL as u64) as u32;
-    let step = allowance.abs_diff(goal);
-    let (took, late) = (u64::from(took), u64::from(PACE_HEADROOM) * rule.depth(usual));
-    let allowance = match (took > late, goal < allowance) {
-        (true, true) => rule.least().max(allowance - step / PACE_SMOOTHING),
-        (false, false) => {
-            allowance + (u64::from(step) * (late - took) / late) as u32 / PACE_SMOOTHING
-        }
-        _ => allowance,
+    let (usual, was_overdue) = (pace.usual_ticks.min(took), took >= rule.open_ticks);
+    let is_lump = oldest != took && settled.size() >= pace.allowance.into();
+    let [allowance, took, gap, headroom, smoothing] =
+        [pace.allowance, took, now.since(pace.settled_at).max(1), PACE_HEADROOM, PACE_SMOOTHING]
+            .map(u128::from);
+    let [settled, open, depth] = [settled.size(), open.size(), rule.depth(usual)].map(u128::from);
+    let goal = (headroom * settled / gap).min(BATCH_BYTES_FULL as u128);
+    let patience = if is_lump { headroom * depth } else { depth };
+    let is_even = gap >= 2 && 2 * settled * took > open * gap && 4 * open >= allowance * depth;
+    let is_link =
+        was_overdue || pace.allowance < rule.first || (is_even && took > headroom * depth);
+    let (target, parts, least) = match is_lump {
+        true => (goal, smoothing, rule.least()),
+        false => (settled / gap, 2, rule.first.div_ceil(PACE_LINK_LEAST_DIVISOR)),
     };
-    (2 * open.size() >= rule.least().into()).then_some((allowance, usual))
+    let moved = if took <= patience {
+        allowance + goal.saturating_sub(allowance) * (patience - took) / patience / smoothing
+    } else if (is_link || is_lump) && allowance > target.max(least.into()) {
+        (allowance - (allowance - target) / parts).max(least.into())
+    } else {
+        allowance
+    };
+    (was_overdue || 2 * open >= rule.least().into()).then_some((moved as u32, usual))
 }

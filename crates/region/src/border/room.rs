@@ -33,6 +33,8 @@ pub(super) struct Settled {
     /// The age of the newest of them. A backlog that is cleared at once, as after a change of
     /// leader, therefore does not look like a queue.
     pub took_ticks: u32,
+    /// Whether they were released in more than one tick.
+    pub is_of_several_ticks: bool,
 }
 
 /// Some of this tick's releases.

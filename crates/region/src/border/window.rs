@@ -40,7 +40,7 @@ impl Window {
 
     /// The window grows by what is settled, times the share of the target that is unused. So it grows
     /// under any delay short of the target, and slows down as a queue forms.
-    fn growth(&self, Settled { load, took_ticks }: Settled, usual_ticks: u32) -> u64 {
+    fn growth(&self, Settled { load, took_ticks, .. }: Settled, usual_ticks: u32) -> u64 {
         let bytes = load.bytes;
         let target = self.target_ticks(usual_ticks);
         if self.is_format8 {

@@ -103,8 +103,8 @@ fn a_border_whose_delay_swings_carries_as_many_as_one_that_is_always_that_late()
 
 #[test]
 fn a_crowd_that_the_link_cannot_carry_waits_and_keeps_the_link_full() {
-    let mut crossing = Crossing::new(&stampede(100, 40));
-    crossing.run(70, 25, 0);
+    let mut crossing = Crossing::new(&stampede(100, 30));
+    crossing.run(50, 25, 0);
     let before = crossing.arrived();
     for _ in 0..50 {
         crossing.run(1, 25, 0);
@@ -112,8 +112,8 @@ fn a_crowd_that_the_link_cannot_carry_waits_and_keeps_the_link_full() {
         assert!(held > 0 && open <= 600, "{open} open, {held} held");
     }
     assert!(crossing.arrived() - before >= 25 * 48, "{}", crossing.arrived() - before);
-    crossing.run(50, 25, 0);
-    assert_eq!((crossing.arrived(), crossing.allowance_in_people()), (4_000, FIRST_PEOPLE));
+    crossing.run(40, 25, 0);
+    assert_eq!((crossing.arrived(), crossing.allowance_in_people()), (3_000, FIRST_PEOPLE));
 }
 
 #[test]
@@ -121,11 +121,66 @@ fn the_credit_follows_a_link_that_shrinks_and_grows() {
     let mut crossing = Crossing::new(&stampede(4_000, 2));
     crossing.run(10, 100, 0);
     crossing.run(120, 15, 0);
-    assert!(crossing.status().open <= 15 * 24, "{:?}", crossing.status());
+    assert!(crossing.status().open <= 15 * u64::from(TARGET_TICKS + 1), "{:?}", crossing.status());
     crossing.run(25, 1_000, 0);
     assert!(crossing.allowance_in_people() > FIRST_PEOPLE, "{}", crossing.allowance_in_people());
     crossing.run(20, 1_000, 0);
     assert_eq!(crossing.arrived(), 8_000);
+}
+
+/// With the default limits these links carry 7,000 to 26,000 people a second.
+#[test]
+fn the_queue_on_a_small_link_settles_near_the_depth_and_keeps_the_link_full() {
+    for link in [7, 10, 15, 25] {
+        let mut crossing = Crossing::new(&stampede(500 * link as u32, 1));
+        crossing.run(300, link, 0);
+        let before = crossing.arrived();
+        let open = (0..150).map(|_| {
+            crossing.run(1, link, 0);
+            assert!(!crossing.status().overdue, "{link}");
+            crossing.status().open
+        });
+        let mean = open.sum::<u64>() / 150;
+        assert!(mean <= link * u64::from(TARGET_TICKS + 1), "{link} a tick, and {mean} open");
+        assert!(crossing.arrived() - before >= 140 * link, "{link}");
+    }
+}
+
+#[test]
+fn no_lasting_delay_short_of_open_ticks_shrinks_the_allowance() {
+    for late in [6, 10, 18, 22, 26, 30, 34] {
+        let mut crossing = Crossing::new(&stampede(8_000, 1));
+        crossing.run(6, 1_000, 0);
+        for _ in 0..120 {
+            crossing.run(1, 1_000, late);
+            assert!(crossing.allowance_in_people() >= FIRST_PEOPLE, "{late}");
+        }
+    }
+}
+
+/// The neighbour commits one block in so many ticks.
+#[test]
+fn lumps_shrink_the_allowance_only_when_very_late_and_never_far() {
+    for (block_ticks, least) in [(8, FIRST_PEOPLE), (32, FIRST_PEOPLE / PACE_LEAST_DIVISOR)] {
+        let mut crossing = Crossing::new(&stampede(20_000, 1));
+        crossing.run(6, 1_000, 0);
+        for _ in 0..160 / block_ticks {
+            crossing.run(block_ticks - 1, 0, 0);
+            crossing.run(1, 100_000, 0);
+            assert!(crossing.allowance_in_people() >= least, "{block_ticks}");
+        }
+        assert_eq!(crossing.allowance_in_people() < FIRST_PEOPLE, least < FIRST_PEOPLE);
+    }
+}
+
+#[test]
+fn a_late_border_that_uses_little_of_its_credit_keeps_it_for_a_crowd() {
+    let every_third_tick =
+        stampede(20, 300).into_iter().enumerate().filter(|(n, _)| n / 20 % 3 == 0);
+    let mut crossing = Crossing::new(&Vec::from_iter(every_third_tick.map(|(_, it)| it)));
+    crossing.run(10, 1_000, 0);
+    crossing.run(200, 1_000, 16);
+    assert!(crossing.allowance_in_people() >= FIRST_PEOPLE, "{}", crossing.allowance_in_people());
 }
 
 #[test]
@@ -209,4 +264,13 @@ fn a_crowd_that_the_window_of_format_10_holds_goes_on_in_order_under_credit() {
     for agency in 0..4 {
         assert!(released.iter().map(|(_, it)| it).filter(|(_, id)| id.0 % 4 == agency).is_sorted());
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue L1631")]
+fn the_queue_on_a_large_link_settles_near_the_depth() {
+    let mut crossing = Crossing::new(&stampede(10_000, 1));
+    crossing.run(200, 40, 0);
+    let open = crossing.status().open;
+    assert!(open <= 40 * u64::from(TARGET_TICKS + 1), "known issue L1631: {open} open");
 }

@@ -6,8 +6,8 @@ use baton_protocol::World;
 pub struct Credit {
     /// The allowance and the usual ticks.
     pace: Option<(i64, i64)>,
-    /// The size that this tick has settled, and what the last of it took.
-    settled: Option<(i64, i64)>,
+    /// The size that this tick has settled, and what the first and the last of it took.
+    settled: Option<(i64, i64, i64)>,
     /// The ticks since the last one that settled anything.
     gap: i64,
 }
@@ -40,26 +40,37 @@ impl Credit {
     }
 
     pub fn settle(&mut self, size: i64, took: u32) {
-        self.settled =
-            Some((size + self.settled.map_or(0, |(before, _)| before), took.max(1).into()));
+        let took = took.max(1).into();
+        let (before, oldest, _) = self.settled.unwrap_or((0, took, took));
+        self.settled = Some((before + size, oldest, took));
     }
 
     pub fn end_tick(&mut self, world: &World, open: impl FnOnce() -> i64) {
         self.gap += 1;
-        let Some((settled, took)) = self.settled.take() else { return };
+        let Some((settled, oldest, took)) = self.settled.take() else { return };
         let gap = std::mem::take(&mut self.gap);
         let (open, least) = (open(), divided_up(first(world), 4));
+        let was_overdue = took >= world.limits().open_ticks.into();
         self.pace = Some(match self.pace {
-            Some((allowance, usual)) if 2 * open >= least => {
+            Some((allowance, usual)) if 2 * open >= least || was_overdue => {
                 let usual = usual.min(took);
-                let late = 2 * depth(world, usual);
-                let step = (2 * settled / gap).min(2 << 20) - allowance;
-                let step = if took > late {
-                    step.min(0) / 4
+                let (depth, is_lump) =
+                    (depth(world, usual), oldest != took && settled >= allowance);
+                let patience = if is_lump { 2 * depth } else { depth };
+                let to_goal = (2 * settled / gap).min(2 << 20) - allowance;
+                let is_even =
+                    gap > 1 && 2 * settled * took > open * gap && 4 * open >= allowance * depth;
+                let fall = |step: i64, least: i64| step.max(least - allowance).min(0);
+                let step = if took <= patience {
+                    to_goal.max(0) * (patience - took) / (4 * patience)
+                } else if is_lump {
+                    fall(to_goal / 4, least)
+                } else if allowance < first(world) || was_overdue || is_even && took > 2 * depth {
+                    fall((settled / gap - allowance) / 2, divided_up(first(world), 16))
                 } else {
-                    step.max(0) * (late - took) / (4 * late)
+                    0
                 };
-                (least.max(allowance + step), usual)
+                (allowance + step, usual)
             }
             _ => (first(world), took),
         });

@@ -1,0 +1,11 @@
+# L1632. A crowd has become slower on a very small link
+
+**State:** open
+
+**Found by.** A tester, on real processes with links of 4 and 8 Mbit/s.
+
+**How it showed.** The p99 of a crowd of 80,000 went from 15 s to 38, and from 6 s to 10, between builds before and after [bets](../bets.md). [The runs](../link-or-lateness.md#on-real-servers) are few.
+
+**Cause.** It was not traced. The builds differ in more than bets. The later ones sent 30 to 45% more bytes between servers, so notices and early copies of batches are suspected.
+
+**Tests.** None yet.
