@@ -57,7 +57,7 @@ impl Stage {
     pub fn draw(
         dice: &mut Dice,
         (plot, chains): (Plot, Chains),
-        (has_town, is_crowded): (bool, bool),
+        (has_town, is_crowded, has_bets): (bool, bool, bool),
         is_directed: bool,
         (spares, changes_agencies, has_standbys): (usize, bool, bool),
         has_reports: bool,
@@ -74,7 +74,7 @@ impl Stage {
         let servers = size + dice.among([0, 0, 1, 1, 2, 4]).max(collusion.into());
         let agencies = dice.roll(size + u16::from(collusion)..=servers);
         let (servers, agencies) =
-            if plot == Plot::Stalls { (2 * size, size) } else { (servers, agencies) };
+            if plot == Plot::Stalls || has_bets { (2 * size, size) } else { (servers, agencies) };
         let mut keys =
             |count| Vec::from_iter((0..count).map(|_| SecretKey::from_seed(dice.bytes())));
         let (mut server_keys, mut agency_keys) =
@@ -82,12 +82,15 @@ impl Stage {
         let count = if f == 1 { dice.among([2, 2, 3, 3, 4, 5]) } else { 2 };
         let count = count + if chains.has_large_crews() { dice.roll(2..=4) } else { 0 };
         let (rects, tick_hz) = (tiling(dice, count), dice.among([10, 20, 20]));
+        let tick_hz = if has_bets { 20 } else { tick_hz };
         let (mut regions, mut genesis) = (Vec::new(), Vec::new());
         for (bounds, region) in rects.iter().zip((0..).map(RegionId)) {
             let has_town = has_town && region == town::REGION;
             let town = if has_town { town::founders(dice, *bounds, tick_hz) } else { Vec::new() };
+            let shuttles = if has_bets { shuttles(dice, &rects, *bounds, tick_hz) } else { vec![] };
             let founders = (0..dice.roll(2..9)).map(|_| founder(dice, &rects, *bounds, tick_hz));
-            let checkpoint = Checkpoint::genesis(region, town.into_iter().chain(founders));
+            let checkpoint =
+                Checkpoint::genesis(region, town.into_iter().chain(founders).chain(shuttles));
             let seated = match region.0 {
                 _ if !collusion => dice.shuffled(0..agencies),
                 0 => (0..agencies).collect(),
@@ -108,7 +111,7 @@ impl Stage {
         if chains.has_large_crews() {
             gather(dice, &mut regions[usize::from(collusion)..]);
         }
-        if plot == Plot::Stalls {
+        if plot == Plot::Stalls || (has_bets && dice.percent(70)) {
             for (region, first) in regions.iter_mut().zip([0, size].into_iter().cycle()) {
                 region.servers = (first..first + size).map(ServerId).collect();
             }
@@ -146,6 +149,10 @@ impl Stage {
                 keep_ticks,
                 ..Limits::default()
             };
+        }
+        if has_bets {
+            charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::DEFAULT);
+            charter.limits.border_bytes_per_s = Limits::default().border_bytes_per_s;
         }
         if has_reports {
             let quotas = &mut charter.agencies[reporter::AGENCY.index()].quotas;
@@ -208,7 +215,7 @@ impl Stage {
             has_reports,
             has_defaults: false,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
-            latency: dice.micros(200..=20_000),
+            latency: dice.micros(if has_bets { 10_000..=14_000 } else { 200..=20_000 }),
         }
     }
 
@@ -318,6 +325,18 @@ fn founder(dice: &mut Dice, rects: &[Rect], home: Rect, tick_hz: u32) -> Entity 
     let agency = AgencyId(dice.roll(0..COMMANDING_AGENCIES));
     let entity = Entity { speed, plan, attributes, ..Entity::still(kind, agency, at) };
     StandardRules::set_off(entity, Tick(0), tick_hz)
+}
+
+/// Those that drive to and fro between the middle of their home and of another region.
+fn shuttles(dice: &mut Dice, rects: &[Rect], home: Rect, tick_hz: u32) -> Vec<Entity> {
+    let middle = |Rect { min, max }| Point { x: (min.x + max.x) / 2, y: (min.y + max.y) / 2 };
+    let shuttle = |_| {
+        let abroad = dice.pick(rects.iter().filter(|it| **it != home)).expect("there are two");
+        let plan = Plan::Patrol(middle(home), middle(*abroad));
+        let still = Entity::still(Kind::Vehicle, AgencyId(0), place(dice, home));
+        StandardRules::set_off(Entity { speed: SPEED_MOST, plan, ..still }, Tick(0), tick_hz)
+    };
+    (0..8).map(shuttle).collect()
 }
 
 pub fn newcomer(dice: &mut Dice, rects: &[Rect], home: Rect) -> Spawn {

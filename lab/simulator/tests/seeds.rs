@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
-    CONSORTIUM_SEEDS, CREW_SEEDS, DEFAULT_SEEDS, FIRST_AMENDED_SEED, FIRST_CLOCK_SEED,
-    FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED, FIRST_REPORTING_SEED,
-    FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, FIRST_STANDBY_SEED, FIRST_TOWN_SEED,
+    CONSORTIUM_SEEDS, CREW_SEEDS, DEFAULT_SEEDS, FIRST_AMENDED_SEED, FIRST_BETTING_SEED,
+    FIRST_CLOCK_SEED, FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED,
+    FIRST_REPORTING_SEED, FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, FIRST_STANDBY_SEED,
+    FIRST_TOWN_SEED,
     LinkSizes::{self, AsDeclared, AsDemanded, AsDrawn},
     MERGING_SEEDS, Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
@@ -385,6 +386,17 @@ fn liars_that_plan_for_terms_of_one_block_neither_fork_nor_halt_a_group() {
     let seeds = kinds.into_iter().flat_map(|(it, count)| (FIRST_CROWDED_SEED + it..).take(count));
     let counts = BTreeMap::from_iter(pass(seeds).tally.counts());
     for name in ["lie.Skim", "lie.Relay", "lie.Trip", "lie.Lurk", "path.LeaderClung"] {
+        assert!(counts[name] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn bets_are_lost_beside_liars_pauses_amendments_and_lost_disks() {
+    let kinds = [(0, 30), (FIRST_CLOCK_SEED, 10), (FIRST_AMENDED_SEED, 10), (CREW_SEEDS, 10)];
+    let seeds = kinds.into_iter().flat_map(|(it, count)| (FIRST_BETTING_SEED + it..).take(count));
+    let counts = BTreeMap::from_iter(pass(seeds).tally.counts());
+    assert!(counts["path.BetLost"] > 10, "bets were hardly ever lost");
+    for name in ["lie.Tease", "seen.Ambushes", "seen.Pauses", "seen.Amendments"] {
         assert!(counts[name] > 0, "{name} never happened");
     }
 }

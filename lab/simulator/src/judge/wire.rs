@@ -15,7 +15,7 @@ use baton_protocol::*;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{Failure, precommits::Precommits, repeats::Repeats, require};
+use super::{Failure, notices::Notices, precommits::Precommits, repeats::Repeats, require};
 use crate::server::Repute;
 
 /// One step of one round, in which an honest server signs at most one vote.
@@ -44,6 +44,7 @@ pub struct Wire {
     unwatched: BTreeSet<ServerId>,
     interpreters: BTreeMap<ServerId, Interpreter>,
     pub precommits: Precommits,
+    pub notices: Notices,
     /// They are counted from the healing on.
     pub repeats: Option<Repeats>,
     /// The replicas that have voted for a block since the healing.
@@ -62,6 +63,7 @@ impl Wire {
             unwatched,
             interpreters,
             precommits: Precommits::default(),
+            notices: Notices::default(),
             repeats: None,
             voters: BTreeSet::new(),
         }
@@ -129,6 +131,9 @@ impl Wire {
                     self.on_commit(commit)?;
                 }
                 Message::CrewSlice(slice) if slice.is_early() => {
+                    let seats = group_for(&self.world, &slice.precommit).iter();
+                    let honest = seats.filter(|it| !self.precommits.liars.contains(it));
+                    self.notices.on_slice(from, slice, honest.count());
                     for (seat, seal) in slice.seals.iter().cloned() {
                         self.on_vote(
                             from,
