@@ -72,7 +72,7 @@ Nothing goes ahead at 10, so that pair shows the noise. Bets gain nothing clear 
 
 - **A busy machine.** `field` on 16 shared cores gave a handoff of 29/84 without bets and 36/93 with them, long ones included. Starved servers lose the gain, and may pay for it.
 - **Three splits** of 30% of the servers, for 1 s each. Without bets no round failed, and the bystanders' worst lags were 48, 25 and 30. With bets the report counts 12 failed rounds, and they were **332**, 91 and 93.
-  The first is beyond promise 227, and was not traced. Each split healed within 0.61 s either way.
+  The first is beyond promise 227, and is [traced below](#the-second-reading). Each split healed within 0.61 s either way.
 
 Not tried: warming the borders' connections, checking a neighbour's seals together, and executing a block before its certificate comes.
 
@@ -99,3 +99,31 @@ All are in `group/tests/scripts/early_slices.rs`.
 | `only_a_true_certificate_tells_us_who_leads_the_neighbour`, and its planted bug | deleted | Nobody keeps track of that leader, so no liar can divert our precommits. The second test above shows that every seat gets them. |
 
 The simulator's draws are the same. Half its liars tell the new lie `tease` besides their own (`every_lie_of_a_follower_acts_and_deposes_nobody` leaves it out, having only one chain), and the forger sends its false early slices as notices and stretches too.
+
+## The second reading
+
+Each changed test is as strict as the one that it replaces. By reading, no path lets a seat prevote, lock on or build on an unproven batch. Only a block's builder ever holds such a block without a polka, and a restart drops it.
+
+**The slow split.** A split that takes a neighbour's quorum may take our next proposer too. The lost bet then fails round 0, and round 1 waited its full time for a seat that had not yet missed four heartbeats.
+Now, after a bet that it has itself seen lost, a seat waits only its usual allowance for a proposer that has cast no vote at that height. A lying leader cannot use that to skip an honest seat, since it cannot make a bet lose.
+These are the worst lags in ms, over 13 moments of a tick, in made-up time at a round trip of 36 ms. The split lost a bet at 8 of those moments, unless it took the leader.
+
+| our seat that is cut off | none | the leader | the next proposer | another |
+| --- | --- | --- | --- | --- |
+| before | 74 | 129 | **268** | 74 |
+| after | 74 | 129 | **129** | 74 |
+
+The logs of the real run that gave 332 ms were not kept, so it is likely and not proven that this was its cause. One more run of the same splits before the mend, on four shared cores, gave 132, 39 and 89 ms. They were not run after it.
+
+**Early bytes.** Every round's block sent its long batches ahead, though each later block is longer and may fail too. Now those of later rounds leave with the precommit, and so only with a polka.
+
+**Starved servers.** A group whose heartbeats wait in queues sends no notices and places no bets. A certificate was expected by the median of the last eight gaps, so a neighbour that was late half the time was still bet on.
+It is now expected by the second slowest. Both rules are tested in made-up time, and neither has been timed on real servers.
+
+**Planted bugs.** Fourteen were planted by hand: those of safety, of the rooms' bounds, and the bet on a quorum's notices. Two were missed, and their tests now catch them.
+The test of proposing on an open bet ended while the leader still waited for its neighbour. In that of a rival batch, the mates ended the round before the leader's time to prevote, so a new test keeps their votes from it.
+
+**The simulator** lost no bet, since few of its worlds are distant with busy borders, and a fault must come between a block's two votes. The seeds from 4×10^13 aim at that moment.
+The first 840 that were run placed 50,563 bets and lost 1,205, beside liars, 848 pauses, 1,647 amendments and 129 spoilt disks. All passed.
+
+**A limit.** A notice leaves before its prevote is synced. So a liar that withholds its precommit, beside an honest mate whose disk is slower than the leader's credit, should be able to lose a bet. That was not tried. Distrust would bound how often.

@@ -64,6 +64,10 @@ impl RoundState for OpenRound<'_> {
         self.votes().count(&self.votes().vote(self.round(), VoteKind::Prevote, None))
     }
 
+    fn has_voted(&self, seat: Seat) -> bool {
+        self.votes().votes.iter().any(|held| held.seat == seat)
+    }
+
     fn has_leader_declined(&self) -> bool {
         let nil = self.votes().vote(Round(0), VoteKind::Prevote, None);
         self.votes().votes.iter().any(|held| (held.seat, held.vote) == (self.leader(), nil))

@@ -87,7 +87,13 @@ impl Dispatcher {
         (prevote, is_ahead): (Vote, bool),
         block: &CrewBlock,
     ) {
-        if self.last_prevote.replace(prevote) == Some(prevote) || !is_distant(turn) {
+        // Each later round may have a longer block, which may fail too. And a group that has queues gains
+        // nothing by more messages, nor could a neighbour count on it.
+        if self.last_prevote.replace(prevote) == Some(prevote)
+            || !is_distant(turn)
+            || prevote.round > Round(0)
+            || turn.timeouts.has_queues()
+        {
             return;
         }
         let index = self.prepare(turn, patch, block);
@@ -96,7 +102,6 @@ impl Dispatcher {
         // If every seat gives notice on these terms, no liar can keep the block from its certificate.
         // We prevote ahead only on a lock of round 0.
         if (is_ahead || self.last_precommit == Some(Vote { height, value, ..precommit }))
-            && prevote.round == Round(0)
             && prevote.edition == turn.me.world.edition().id()
             && patch.replicas.iter().all(|it| it.standing() == Standing::Voting)
             && patch.guides().is_none()

@@ -39,8 +39,9 @@ impl Record {
             gaps.sort();
             // No precommit leaves before its tick is due.
             let least = last.map(|it| turn.timetable.due(it) + turn.timeouts.round_trip() / 2);
+            // One long gap is a hiccup. Two show a neighbour that is unsteady, and not worth waiting for.
             let expected = gaps
-                .get(gaps.len() / 2)
+                .get(gaps.len().saturating_sub(2))
                 .map(|gap| (turn.now + *gap).max(least.unwrap_or_default()));
             self.open.truncate(EARLY_BLOCKS_MAX - 1);
             self.open.push_front(Open { block, noticed: turn.now, expected });

@@ -21,6 +21,8 @@ pub(crate) trait RoundState {
     fn is_undecided(&self) -> bool;
     /// How many seats have prevoted for no block in this round.
     fn refusals(&self) -> usize;
+    /// Whether this seat has cast any vote at this height.
+    fn has_voted(&self, seat: Seat) -> bool;
     /// Whether the leader has prevoted for no block in round 0.
     fn has_leader_declined(&self) -> bool;
 

@@ -123,6 +123,16 @@ impl ProposalWait {
         {
             return Some(Refusal::ProposalDeadline);
         }
+        let proposer = turn.me.proposer(state.leader(), round);
+        // What has cut off the neighbour may have cut off the next proposer, which would have voted by now.
+        if watch.tenure.has_lost_a_bet
+            && (1..=turn.me.world.f()).contains(&(round.0 as usize))
+            && proposer != turn.me.seat
+            && !state.has_voted(proposer)
+            && turn.timer.wait_until(state.began() + watch.allowance(turn))
+        {
+            return Some(Refusal::Hopeless);
+        }
         self.is_silent(turn, watch, state, expected).then_some(Refusal::PromptsDeadline)
     }
 

@@ -62,8 +62,8 @@ impl Patch {
         let merge = turn.me.merge_after(self.replicas[0].edition()).filter(|_| adopts);
         let adopts = adopts && merge <= Some(last);
         let last = merge.map_or(last, |enacted| last.min(enacted.max(first)));
-        // A lost bet fails its round, so the later ones must do without.
-        let may_bet = round == Round(0) && self.may_bet(turn.me);
+        // A lost bet fails its round, so the later ones must do without. Queues would delay its certificate.
+        let may_bet = round == Round(0) && self.may_bet(turn.me) && !turn.timeouts.has_queues();
         let (mut bases, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
         self.each(turn, |Running { chain, mempool, .. }, turn| {
             let parent = bases.next();

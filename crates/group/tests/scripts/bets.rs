@@ -111,6 +111,24 @@ fn a_certificate_that_is_too_far_off_or_overdue_is_not_bet_on() {
 }
 
 #[test]
+fn a_neighbour_is_bet_on_after_one_slow_certificate_and_not_after_two() {
+    for (gaps, bets) in [([25, 25, 25, 25, 40], 1), ([25, 25, 25, 40, 40], 0)] {
+        let (mut story, [earlier @ .., last]) = (Story::group(), east::notices([0; 6]));
+        for ((notice, gap), tick) in earlier.iter().zip(gaps).zip(1..) {
+            run_to(&mut story, tick, 20);
+            story.hear_east(0..4, notice);
+            story.run_ms(gap);
+            story.seal_east(0..3, notice);
+        }
+        run_to(&mut story, 6, 20);
+        let before = story[A].took(Path::BetPlaced);
+        story.hear_east(0..4, &last);
+        run_to(&mut story, 6, 49);
+        assert_eq!(story[A].took(Path::BetPlaced) - before, bets, "{gaps:?}");
+    }
+}
+
+#[test]
 fn a_block_that_ends_no_sooner_than_ours_is_not_bet_on() {
     let (mut story, [second, ..]) = after_a_gap_of(&F1, 25);
     let mut stretch = second.stretches[0].clone();
@@ -197,6 +215,18 @@ fn neither_a_false_seal_nor_another_blocks_certificate_wins_a_bet() {
     assert_eq!(consumed(&story)[1], rival.stretches[0].batches[0].unpack().unwrap());
 }
 
+/// Its mates would refuse the block at once, so it does not hear them.
+#[test]
+fn a_leader_does_not_take_another_batch_in_the_same_place_for_the_one_that_it_has_bet_on() {
+    let (mut story, [second, ..]) = with_a_bet();
+    story.hold(|letter| letter.vote().is_some());
+    let rival = east::notice(2, second.stretches[0].start, 100);
+    story.hear_east([0], &rival);
+    story.seal_east(0..3, &rival);
+    run_to(&mut story, 3, 26);
+    assert_eq!((prevoters(&story, 3), story[A].took(Path::BetLost)), (0, 1));
+}
+
 #[test]
 fn a_leader_that_restarts_does_not_prevote_its_bet() {
     let (mut story, _) = with_a_bet();
@@ -226,7 +256,8 @@ fn a_bet_is_not_prevoted_ahead_either_until_it_is_won() {
 fn nothing_is_proposed_on_top_of_an_open_bet() {
     let (mut story, _) = with_a_bet();
     story.hold(|letter| letter.vote().is_some());
-    run_to(&mut story, 3, 45);
+    // It would wait for the neighbour's next block until 49.
+    run_to(&mut story, 3, 55);
     assert_eq!(story[A].took(Path::ProposedAhead), 0);
 }
 
@@ -308,4 +339,30 @@ fn a_doubtful_seat_sends_no_notice() {
     story.run_ticks(8);
     assert!(has_backed(&story, D, VoteKind::Precommit, 4) && prevoters(&story, 5) == 4);
     assert_eq!(noticed(&story), [vec![5, 6], vec![5, 6], vec![5, 6], vec![]]);
+}
+
+#[test]
+fn a_group_that_has_queues_sends_no_notices() {
+    let mut story = distant();
+    for ms in [50, 100] {
+        story.run_ms(ms);
+        ALL.into_iter().for_each(|server| story.measure(server, |_| (90, 0)));
+    }
+    story.run_ticks(6);
+    assert!(story[B].height() > 6 && noticed(&story).iter().all(Vec::is_empty));
+}
+
+#[test]
+fn a_group_that_has_queues_places_no_bet() {
+    for (queue_ms, bets) in [(20, 1), (60, 0)] {
+        let (mut story, [second, ..]) = after_a_gap_of(&F1, 25);
+        story.measure(A, |_| (0, 0));
+        for tick in [2, 4] {
+            run_to(&mut story, tick, 20);
+            story.measure(A, |_| (queue_ms, 0));
+        }
+        story.hear_east(0..4, &east::notice(4, second.stretches[0].start, 0));
+        run_to(&mut story, 5, 1);
+        assert_eq!(story[A].took(Path::BetPlaced), bets, "queues of {queue_ms} ms");
+    }
 }

@@ -26,6 +26,8 @@ const CROWD: usize = 600;
 struct Valley {
     net: TestNet<Node>,
     counted: mpsc::Receiver<Crossings>,
+    /// The destination's server whose lag counts.
+    watched: usize,
 }
 
 impl Valley {
@@ -62,7 +64,7 @@ impl Valley {
         net.one_way = Duration::from_millis(18);
         let (count, counted) = mpsc::channel();
         net.machines[1].count_crossings_with(move |it| _ = count.send(it));
-        let mut valley = Self { net, counted };
+        let mut valley = Self { net, counted, watched: 1 };
         valley.run(900, |_, _, _| false);
         valley
     }
@@ -78,7 +80,7 @@ impl Valley {
                 frame.envelopes.retain(|it| !is_lost(from.0, to.0, &it.message));
                 *bytes = encode(&frame).into();
             });
-            let next = self.net.machines[1].status().replicas[0].tick.next();
+            let next = self.net.machines[self.watched].status().replicas[0].tick.next();
             worst = worst.max((self.net.now.0 / 1_000).saturating_sub(50 * u64::from(next.0)));
         }
         worst
@@ -158,6 +160,21 @@ fn a_neighbour_that_loses_its_quorum_between_its_votes_fails_one_round_of_ours()
     assert_eq!((valley.arrived(), valley.took(Path::RoundFailed)), (TICKS, 4));
 }
 
+/// The seat is the leader, the next proposer or another, and the split comes before or after the notices.
+#[test]
+fn a_split_that_takes_the_neighbours_quorum_and_a_seat_of_ours_delays_no_tick_beyond_150_ms() {
+    let mut lost = 0;
+    for (ours, at) in (0..4).flat_map(|ours| [0, 12, 36].map(|at| (ours, at))) {
+        let mut valley = Valley { watched: usize::from(ours + 1) % 4, ..Valley::with(1) };
+        valley.run(550 + at, |_, _, _| false);
+        let is_cut_off = |it| [ours, 4, 5].contains(&it);
+        let lag = valley.run(600, |from, to, _| is_cut_off(from) != is_cut_off(to));
+        assert!(lag <= 150, "without server {ours} from {at} ms on, a tick was {lag} ms late");
+        lost += valley.took(Path::BetLost);
+    }
+    assert!(lost > 0, "no bet was lost");
+}
+
 #[test]
 fn each_seat_gets_a_long_batch_from_two_senders_and_from_nobody_else() {
     let (mut valley, copies) = (Valley::with(CROWD), Cell::new(0));
@@ -166,6 +183,24 @@ fn each_seat_gets_a_long_batch_from_two_senders_and_from_nobody_else() {
         false
     });
     assert_eq!((copies.get(), valley.arrived()), (2 * 4 * TICKS, TICKS * CROWD));
+}
+
+/// Each of the source's proposers shows its block to one mate, so rounds keep failing.
+#[test]
+fn the_long_batches_of_later_rounds_do_not_go_ahead() {
+    let (mut valley, copies) = (Valley::with(CROWD), Cell::new(0));
+    valley.run(400, |_, _, _| false);
+    let is_kept = |from: u16, to: u16, it: &Message| {
+        from >= 4 && to >= 4 && from / 2 != to / 2 && matches!(it, Message::Outline(_))
+    };
+    valley.run(200, is_kept);
+    valley.run(1_500, |from, to, it| {
+        copies.update(|count| count + usize::from(matches!(it, Message::Stretch(_))));
+        is_kept(from, to, it)
+    });
+    assert_eq!(copies.get(), 0);
+    valley.run(5_000, |_, _, _| false);
+    assert_eq!(valley.arrived(), TICKS * CROWD);
 }
 
 #[test]
