@@ -46,6 +46,10 @@ fn unequal_regions_carry_every_motion_and_the_recording_can_be_audited_again() {
 
 #[test]
 fn a_slow_network_really_delays_every_tick() {
-    let report = Drill::new("[network]\nrtt_ms = 60\njitter_ms = 10\n", &[]).pass(&[]);
-    assert!(report.figure("tick_lag_ms.p50") >= 30.0, "a quorum's votes must cross the network");
+    let drill = |keys| Drill::new("[network]\nrtt_ms = 60\njitter_ms = 10\n", keys).pass(&[]);
+    let remote = drill(&["network.clients_remote=true"]);
+    assert!(remote.figure("tick_lag_ms.p50") >= 30.0, "a quorum's votes must cross the network");
+    // A client beside every server gets their precommits at once. It sees the delay only in its commands.
+    let far = drill(&["network.rtt_ms=400"]);
+    assert!(far.figure("command_ms.p50") >= 400.0, "a proposal crosses, and then the prevotes");
 }
