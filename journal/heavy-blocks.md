@@ -6,7 +6,7 @@ With [credit](border-credit.md), `one-border` still had a p99 of 4.6 to 11 s, ag
 
 ## The trace
 
-The eight servers of the two groups logged every message, commit and long step. All runs here are audited, on 16 cores of a busy Xeon, with no LTO and the data in memory. The trace is the commit "Trial: trace a server's steps", which was never on the main branch.
+The eight servers of the two groups logged every message, commit and long step. All runs here are audited, on 16 cores of a busy Xeon, with no LTO and the data in memory. The trace is the commit `7434b0a3`, which was never in the product.
 
 **A hot server waits for a core about as long as it runs.** In 8 s each ran for 2.5 to 3.5 s, and was runnable but waiting for 2.2 to 3.8 s. The 40 servers take 7 cores, and the lab's verifying clients over 5 more. So every time below is about twice its CPU.
 
@@ -46,7 +46,7 @@ So today's main gets the crowd across sooner than the last release, and **its by
 
 ## What is done and left
 
-The respite is on the branch `heavy-blocks`, and passed 200 simulator seeds. It is not on main. The server's tests have not been run with it, and it may cost bystanders something. Two of the group's 532 scripts fail:
+The respite is the commit `32ee8264`, and passed 200 simulator seeds. It is not on main. The server's tests have not been run with it, and it may cost bystanders something. Two of the group's 532 scripts fail:
 its own new one, and `after_a_heavy_block_a_leader_that_is_behind_takes_fewer_ticks_at_a_time`, which lets no time pass for a respite.
 
 What is left, in order:

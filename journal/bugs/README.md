@@ -54,6 +54,10 @@ open at format 10.
 - [L531](L531-a-handover-to-the-mate-that-has-the-commands.md): A liar adds lag by driving the lead to the mate that alone has its commands
 - [L1631](L1631-a-large-link-queues-for-a-second.md): A large link that a crowd fills queues for a second
 - [L1632](L1632-a-crowd-is-slower-on-a-small-link.md): A crowd has become slower on a very small link
+- [L1700](L1700-commands-stop-on-starved-servers.md): Commands nearly stop while every server is starved
+- [L1701](L1701-a-forger-stalls-a-region-for-a-second.md): A forging leader stalled a region for a second
+- [L1702](L1702-a-bet-can-cost-more-than-is-promised.md): A bet may cost more than promise 227 allows
+- [L1703](L1703-a-seed-hands-a-calm-region-over.md): A seed hands a calm region over
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up

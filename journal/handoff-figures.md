@@ -1,0 +1,45 @@
+# The handoff with everything together
+
+[Previews](previews.md), [bets](bets.md), [one-block terms](terms.md) and [credit](border-credit.md) each have their own gain in their entry. This is all of them against `e46d6d56`, the release of format 10.
+
+A quiet AMD EPYC of 32 cores ran the two in turn, three times each, with default settings and the profile `release`. Every audit passed, and every command was answered. Times are ms.
+
+| | `e46d6d56` | `2aabbd4e` | aim |
+| --- | --- | --- | --- |
+| `field`, 20 s: handoff p50 | 42, 41, 41 | 20, 20, 21 | |
+| handoff p99 | 97, 95, 95 | **25, 25, 26** | 35 |
+| transfer p99 | 147, 145, 145 | 75, 75, 76 | 85 |
+| command p99 | 185, 184, 189 | 166, 168, 168 | 150, missed |
+| cores | 6.5, 5.8, 5.9 | 7.0, 6.9, 7.2 | 3.8, missed |
+| MB/s | 26 | 29 | 20, missed |
+| `field-stampede`: the crowd's p50 | 205, 189, 159 | 82, 81, 81 | 100 |
+| the crowd's p99 | 507, 583, 543 | **148, 169, 153** | 200 |
+| transfer p99, of all handoffs | 543, 583, 557 | 197, 218, 198 | |
+| its bystanders' lag, p99 | 288, 250, 256 | 81, 83, 93 | 125 |
+| `field-f2`, 15 s: handoff p99 | 108, 110, 115 | 93, 96, 94 | 55, missed |
+| transfer p99 | 158, 160, 165 | 143, 146, 144 | |
+| cores | 9.8, 9.7, 9.1 | **13.1, 13.2, 13.1** | 7.5, missed |
+| MB/s | 40 | 49 to 50 | |
+
+Neither bets nor one-block terms moved the crowd's p99 clearly by itself. Together they did.
+
+**The cost went up.** Groups of four take a sixth more CPU, and groups of seven over a third more for little gain, since each seat now sends a notice and a seal to every seat next door.
+Want of CPU is what overloads the full size, so these gains may not hold there. On a machine that was busy with other work, the crowd's p99 was 661 to 1,106.
+
+**A wrong guess.** We expected the server's cost to fall by a third once the group's block was the unit. [It fell by 2%](group-cost.md).
+
+## Figures of `e46d6d56` that have no newer run
+
+An AMD EPYC of 32 cores ran 2 million entities on 40 servers, with the clients and the audit: `baton-lab run scenarios/NAME.toml --set duration_s=25`. The `field` scenarios imitate links of 30 ms.
+
+| scenario | runs | handoff | transfer | command | cores |
+| --- | --- | --- | --- | --- | --- |
+| `field` | 3 | 95 to 96 | 145 to 146 | 181 to 190 | 6.0 to 6.6 |
+| `field-stampede`, in the stampede | 3 | 443 to 574 | up to 50 more | | |
+| `field-f2`, with groups of seven, for 15 s | 3 | 108 to 109 | 158 to 159 | | 9.2 to 9.7 |
+| `field-far`, with distant agencies, for 20 s | 1 | 306 | 356 | 368 | 6.1 |
+| `evacuation`, with no delay, for 20 s | 1 | 10 | 60 | 80 | 6.5 |
+| `evacuation-x4`, which overloads the machine, for 20 s | 1 | 4,247 | up to 50 more | 55,333 | 19.1 |
+
+`evacuation-x4` left 29,605 commands unanswered.
+
