@@ -8,6 +8,7 @@
 mod answers;
 mod borders;
 mod budgets;
+mod index;
 mod motion;
 mod pace;
 mod population;
@@ -147,6 +148,8 @@ impl Replay {
         }
         checkpoint.borders.iter().for_each(|border| replay.restore_border(border));
         replay.open_budgets(&checkpoint.accounts);
+        replay.set_aside.iter().for_each(|entity| replay.live.names.count(entity, 1));
+        replay.live.names.end_tick();
         replay
     }
 
@@ -242,6 +245,7 @@ impl Replay {
         }
         self.end_tick_at_borders();
         self.end_tick_for_budgets();
+        self.live.names.end_tick();
     }
 
     /// The same, and returns each entity that it has released or retired, as that last was.
@@ -285,6 +289,7 @@ impl Replay {
             // This cannot be checked. It depends on the size of the commands, which a block does
             // not show to clients.
             Event::Throttled { budget: Budget::Commands, .. } => {}
+            Event::Unacknowledged { by, refusals } => self.unacknowledged(by, refusals),
             Event::Lent { agency, .. } => {
                 let message = format_args!("agency {agency} was lent budget out of turn");
                 self.report(Breach::WrongHold, None, message);

@@ -1,7 +1,12 @@
 //! Finding the shapes that a question names, and then the regions under them, all at one tick.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    mem,
+    time::{Duration, Instant},
+};
 
+use baton_client::Client;
 use baton_protocol::{RegionId, Tick};
 
 use crate::{
@@ -9,10 +14,13 @@ use crate::{
     atlases::Kept,
     error::Result,
     filter::Filter,
-    mirror::{At, Picture},
+    mirror::{At, Picture, preload},
     question::{Glance, Question},
     vantage::Vantage,
 };
+
+/// After a load that takes longer, the first regions may have forgotten the tick, so it is asked for again.
+const LONG_LOAD: Duration = Duration::from_secs(1);
 
 impl Gateway {
     /// A question's regions and its shapes, all at one tick: that one, or else now.
@@ -21,7 +29,28 @@ impl Gateway {
         question: &Question,
         tick: Option<Tick>,
     ) -> Result<(Picture, Filter)> {
-        self.answer_without(&Kept::default(), question, tick).await
+        let is_by_name = !question.filter.names().is_empty() && !question.names_shapes();
+        match (self.client(), tick) {
+            (Ok(client), None) if is_by_name => self.answer_by_name(client, &question.filter).await,
+            _ => self.answer_without(&Kept::default(), question, tick).await,
+        }
+    }
+
+    /// It reads only the regions that do not prove that they lack the names now.
+    async fn answer_by_name(&self, client: &Client, wanted: &Filter) -> Result<(Picture, Filter)> {
+        let (mut filter, mut has_waited) = (wanted.clone(), false);
+        loop {
+            let turn = self.lookups.take(1, self.timeout).await?;
+            let now = client.confirm_tick(&wanted.regions, self.timeout).await?;
+            filter.regions = client.narrow(&wanted.regions, wanted.names(), now).await?;
+            drop(turn);
+            let began = Instant::now();
+            preload(&self.mirror, &filter.regions, now, self.timeout).await?;
+            if began.elapsed() < LONG_LOAD || mem::replace(&mut has_waited, true) {
+                let picture = self.picture_at(&filter, At::Now(now)).await?;
+                return Ok((picture, filter));
+            }
+        }
     }
 
     /// The same, but it does not wait for the `late` homes, and takes their shapes as they are given.

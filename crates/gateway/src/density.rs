@@ -1,9 +1,10 @@
 //! How many entities are where, over an area too large to show them one by one.
 //!
 //! A grid is made from each region's [`Count`], which all readers share. A running world's come from its
-//! [`Census`], and a recording's from a survey.
+//! [`Census`], and a recording's from a survey. A wide grid needs only the squares that are [`Certified`].
 
 mod census;
+mod certified;
 mod count;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -11,6 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 pub use census::Census;
+pub use certified::{Certified, Owned};
 pub use count::Count;
 use serde::Serialize;
 
@@ -47,6 +49,24 @@ impl Grid {
             .then_some(side)
     }
 
+    /// Whether no cell is smaller than a square of any of these regions.
+    pub fn is_coarse(&self, world: &World, regions: &[RegionId]) -> bool {
+        let Rect { min, max } = self.area;
+        let side = ((max.x - min.x) / self.columns as i32).min((max.y - min.y) / self.rows as i32);
+        regions.iter().all(|region| Squares::of(world.region(*region).bounds).side() <= side)
+    }
+
+    /// Shares out so many in a part of the world, which is no larger than a cell, by how much of it each cell has.
+    fn share_out(&self, part: Rect, entities: u32, mut add: impl FnMut(usize, u32)) {
+        let Rect { min, max } = self.area;
+        let (across, up) = ((part.min.x, part.max.x), (part.min.y, part.max.y));
+        for (row, entities) in split(entities, up, (min.y, max.y), self.rows) {
+            for (column, entities) in split(entities, across, (min.x, max.x), self.columns) {
+                add(row * self.columns as usize + column, entities);
+            }
+        }
+    }
+
     fn cell_at(&self, point: Point) -> Option<usize> {
         let Rect { min, max } = self.area;
         let cell = |at: i32, min: i32, max: i32, cells: u32| {
@@ -57,6 +77,24 @@ impl Grid {
                 + cell(point.x, min.x, max.x, self.columns)
         })
     }
+}
+
+/// Splits a number between the two cells of a line that a stretch may touch. What is beyond the line is left out.
+fn split(
+    number: u32,
+    (from, to): (i32, i32),
+    (min, max): (i32, i32),
+    cells: u32,
+) -> impl Iterator<Item = (usize, u32)> {
+    let [from, to, length] = [from, to, max].map(|at| i64::from(at) - i64::from(min));
+    let cells = i64::from(cells);
+    let first = (from * cells).div_euclid(length);
+    let edge = ((first + 1) * length + cells - 1).div_euclid(cells);
+    let beyond = (i64::from(number) * (to - edge).max(0) + (to - from) / 2) / (to - from);
+    let shares = [(first, number - beyond as u32), (first + 1, beyond as u32)].into_iter();
+    shares
+        .filter(move |(cell, share)| *share > 0 && (0..cells).contains(cell))
+        .map(|(cell, share)| (cell as usize, share))
 }
 
 #[derive(Serialize)]
@@ -76,6 +114,9 @@ struct Source {
     region: RegionId,
     tick: Tick,
     live: bool,
+    /// If it is counted by squares, their side.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    square_m: Option<i32>,
 }
 
 impl Density {
@@ -97,9 +138,39 @@ impl Density {
                     (if kind == Kind::Fire { &mut fire } else { &mut counts })[cell] += entities;
                 }
             });
-            regions.push(Source { region, tick: count.tick, live: count.is_current });
+            regions.push(Source {
+                region,
+                tick: count.tick,
+                live: count.is_current,
+                square_m: None,
+            });
         }
         let (bbox_m, bbox) = ([min.x, min.y, max.x, max.y].map(metres), [west, south, east, north]);
         Self { bbox_m, bbox, columns, rows, counts, fire, regions, loading }
+    }
+
+    /// Adds the squares of the regions that had no count. The grid must be [coarse](Grid::is_coarse) for them.
+    pub fn filled(mut self, world: &World, kinds: Kinds, grid: Grid, all: &Owned) -> Self {
+        let Self { counts, fire, regions, loading, .. } = &mut self;
+        for region in loading.extract_if(.., |region| all.contains_key(region)) {
+            let ((tick, squares), layout) =
+                (&all[&region], Squares::of(world.region(region).bounds));
+            for (square, by_kind) in squares.iter().enumerate() {
+                for (cells, is_fire) in [(&mut *counts, false), (&mut *fire, true)] {
+                    let wanted = kinds.iter().filter(|kind| (*kind == Kind::Fire) == is_fire);
+                    let entities =
+                        wanted.map(|kind| by_kind[kind as usize]).fold(0, u32::saturating_add);
+                    if entities > 0 {
+                        let add =
+                            |cell: usize, more| cells[cell] = cells[cell].saturating_add(more);
+                        grid.share_out(layout.area(square), entities, add);
+                    }
+                }
+            }
+            let square_m = Some(layout.side() / 1_000);
+            regions.push(Source { region, tick: *tick, live: false, square_m });
+        }
+        regions.sort_unstable_by_key(|source| source.region);
+        self
     }
 }

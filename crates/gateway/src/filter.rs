@@ -113,6 +113,11 @@ impl Filter {
         !self.label.is_empty()
     }
 
+    /// It passes only entities with one of these names, if there are any.
+    pub fn names(&self) -> &[Name] {
+        &self.label.names
+    }
+
     pub fn reads(&self, region: RegionId) -> bool {
         self.regions.binary_search(&region).is_ok()
     }

@@ -101,6 +101,12 @@ pub fn requests() -> Vec<Request> {
         Request::Time { asked_us: 0 },
         Request::Drafts,
         Request::Petitions,
+        Request::Index { query: 1, regions: vec![region], lookup: IndexLookup::Counts(Tick::NEVER) },
+        Request::Index {
+            query: 2,
+            regions: vec![region],
+            lookup: IndexLookup::Names(Tick(2), vec![NameKey(0)]),
+        },
         Request::Reach { query: 1 },
         Request::Await { region, tick: Tick(2) },
         Request::Window { region: RegionId(1), blocks: 1 },

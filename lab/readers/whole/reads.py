@@ -1,8 +1,11 @@
 """Reads of the whole world, each from a gateway that has just started."""
 
+import json
 import random
+import subprocess
 import time
 from collections.abc import Callable
+from statistics import mean
 from urllib.parse import quote
 
 import baton
@@ -32,19 +35,24 @@ def until_answered(gateway: Gateway, ask: Callable[[], object]) -> Figures:
 
 def density(gateway: Gateway, world: World, seconds: int) -> Figures:
     get = gateway.caller()
+    exact: list[bool] = []
 
     def is_whole() -> bool:
         grid = get("/v1/density?columns=240&rows=135")
-        # Regions are counted at different ticks, so those who cross count twice or not at all.
-        error = abs(sum(grid["counts"]) / world.entities - 1)
-        check(grid["loading"] or error < 0.02, f"the density is out by {error:.1%}")
+        error = abs(sum(grid["counts"]) - world.entities)
+        # If regions are counted at different ticks, those who cross count twice or not at all.
+        is_exact = len({it["tick"] for it in grid["regions"]}) == 1
+        exact.append(is_exact and not grid["loading"])
+        most = 0 if is_exact else 0.02 * world.entities
+        check(grid["loading"] or error <= most, f"the density is out by {error}")
         return not grid["loading"]
 
     first, meter, times = until_answered(gateway, is_whole), Meter(gateway), []
     for _ in range(seconds):
         times.append(1e3 * timed_s(is_whole)[0])
         time.sleep(1)
-    return {"first": first, "after": meter.read(), "again_ms": spread(times)}
+    after = meter.read()
+    return {"first": first, "after": after, "again_ms": spread(times), "exact": mean(exact)}
 
 
 def snapshot(gateway: Gateway, world: World, seconds: int) -> Figures:
@@ -67,15 +75,31 @@ def snapshot(gateway: Gateway, world: World, seconds: int) -> Figures:
 def name(gateway: Gateway, world: World, _: int) -> Figures:
     get, ids = gateway.caller(), world.ids()
 
-    def find() -> bool:
-        number = random.randrange(0, len(ids), ENGINE_IN)
+    def find(number: int | None = None) -> bool:
+        number = random.randrange(0, len(ids), ENGINE_IN) if number is None else number
         found = get(f"/v1/entity?handoffs=0&name={quote(f'Engine 0-{number}')}")
         check(found["entity"]["id"] == ids[number], f"engine {number} is another")
         return True
 
+    def miss() -> None:
+        found = get("/v1/snapshot?name=Nobody")["entities"]
+        check(not found, "an entity has a name that was never given")
+
     first = until_answered(gateway, find)
     again = [] if "failed" in first else [1e3 * timed_s(find)[0] for _ in range(5)]
-    return {"first": first, "again_ms": spread(again)}
+
+    def where() -> None:
+        number = random.randrange(0, len(ids), ENGINE_IN)
+        ask = [world.program, "where", f"engine 0-{number}", "--handoffs=0", "--json"]
+        said = subprocess.run([*ask, f"--world={world.folder}"], check=True, capture_output=True)
+        found = json.loads(said.stdout)["entity"]["id"]
+        check(found == ids[number], f"`baton where` has another engine {number}")
+
+    wheres = [1e3 * timed_s(where)[0] for _ in range(5)]
+    misses = [1e3 * timed_s(miss)[0] for _ in range(10)]
+    loaded = [1e3 * timed_s(lambda: find(0))[0] for _ in range(11)][1:]
+    times = {"again_ms": again, "where_ms": wheres, "absent_ms": misses, "loaded_ms": loaded}
+    return {"first": first} | {key: spread(each) for key, each in times.items()}
 
 
 def watch(gateway: Gateway, world: World, seconds: int) -> Figures:

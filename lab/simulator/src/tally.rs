@@ -32,6 +32,8 @@ pub(crate) enum Seen {
     CheckpointsAudited,
     SnapshotsAudited,
     RunsRead,
+    CountsChecked,
+    SearchesNarrowed,
     StreamsTrimmed,
     TornWrites,
     StopsOnDiskError,

@@ -62,15 +62,18 @@ impl Client {
     }
 
     /// Every entity of these regions whose label passes, from one snapshot of "now". It waits for no
-    /// neighbour that only other entities are bound for.
+    /// neighbour that only other entities are bound for, and reads no region that proves that it lacks the names.
     pub fn find_labelled(
         &self,
         filter: &LabelFilter,
         regions: &[RegionId],
         timeout: Duration,
     ) -> Result<(Tick, Vec<Found>), Error> {
-        let what = (regions, Scope::Labelled(filter.clone()));
-        let ask = |it: &mut Session| it.take_snapshot(now(), what, None, timeout);
+        let patience = Patience::from(timeout);
+        let tick = self.confirm_tick(regions, timeout).wait()?;
+        let regions = self.narrow(regions, &filter.names, tick).wait()?;
+        let what = (&regions[..], Scope::Labelled(filter.clone()));
+        let ask = |it: &mut Session| it.take_snapshot(now(), what, Some(tick), patience.left());
         let snapshot = self.ask::<_, Error>(ask, snapshot_in).wait()?;
         let mut found = Vec::new();
         for (region, listed) in &snapshot.regions {

@@ -56,7 +56,7 @@ impl<const MOST: usize, const LISTED: bool> Line<MOST, LISTED> {
 impl Name {
     /// These bytes, if they are text: on one line, and shortened if they are long.
     pub fn in_bytes(bytes: &[u8]) -> Option<Self> {
-        let is_text = |text: &&str| text.chars().all(|c| c.is_whitespace() || !Self::forbids(c));
+        let is_text = |text: &&str| text.chars().all(|c| is_space(c) || !Self::forbids(c));
         let text = str::from_utf8(bytes).ok().filter(is_text)?;
         match text.parse() {
             Err(LabelError::Length { most, given: 1.. }) => {
@@ -67,9 +67,16 @@ impl Name {
     }
 }
 
+/// White space as Unicode 16 has it. Replicas index the names that attributes spell, so this is frozen.
+fn is_space(c: char) -> bool {
+    matches!(c, '\t'..='\r' | ' ' | '\u{85}' | '\u{a0}' | '\u{1680}' | '\u{2000}'..='\u{200a}')
+        || matches!(c, '\u{2028}' | '\u{2029}' | '\u{202f}' | '\u{205f}' | '\u{3000}')
+}
+
 fn on_one_line(text: &str) -> String {
+    let words = text.split(is_space).filter(|word| !word.is_empty());
     let mut line = String::with_capacity(text.len());
-    line.extend(text.split_whitespace().flat_map(|word| [" ", word]).skip(1));
+    line.extend(words.flat_map(|word| [" ", word]).skip(1));
     line
 }
 
