@@ -8,6 +8,7 @@ mod charters;
 mod clock;
 mod crews;
 mod evidence;
+mod group_commands;
 mod hashes;
 mod labels;
 mod packed;
