@@ -18,6 +18,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [given-up-calls](given-up-calls.md): a hang-up or a higher generation gives a call up, and its writes then undo no later one.
 - [python-behind-proxies](python-behind-proxies.md): loads that fit a proxy, watches that outlast its resets, more connections and forks.
 - [command-tail](command-tail.md): commands are late when the client's thread is short of a core, and what a backlog used to add to its work.
+- [group-lists](group-lists.md): what one list of commands for each group would save, and what is left to build.
 - [chase](chase.md): one rule for catching an entity that keeps crossing was built, and failed the simulator.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
 - [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.
