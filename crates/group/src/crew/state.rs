@@ -62,6 +62,7 @@ impl State {
 
     pub fn advance(&mut self, turn: &mut Turn) {
         self.patch.stride.begin_turn(turn.now);
+        self.patch.respite.begin_turn(turn);
         self.take_turn(turn);
         let awaited = self.patch.next_tick();
         self.patch.stride.end_turn(turn, awaited);
@@ -208,6 +209,7 @@ impl State {
             self.courier.dispatcher.on_commit(turn, patch);
         }
         patch.begin_height(turn);
+        patch.make_way(turn);
         let ended = consensus.end_height(turn, commit);
         pacemaker.on_crowds(patch.crowds(ended.height));
         if pacemaker.on_commit(turn, ended, commit) == Lead::IsLost {

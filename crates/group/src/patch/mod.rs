@@ -23,7 +23,9 @@ use crate::{
     effect::Fence,
     message::{Decided, Message},
     replica::{Replica, Running},
+    respite::Respite,
     stride::Stride,
+    tuning::RESPITE_FROM_BYTES,
     turn::{Turn, Weight},
 };
 
@@ -38,6 +40,7 @@ pub(crate) struct Patch {
     weight: Weight,
     allowed_ahead: bool,
     pub stride: Stride,
+    pub respite: Respite,
 }
 
 impl Patch {
@@ -46,10 +49,27 @@ impl Patch {
         replicas.sort_by_key(Replica::region);
         let siblings = replicas[0].siblings().to_vec();
         let (heights, next_tick, weight, allowed_ahead, stride) = Default::default();
-        let mut patch =
-            Self { replicas, siblings, heights, next_tick, weight, allowed_ahead, stride };
+        let mut patch = Self {
+            replicas,
+            siblings,
+            heights,
+            next_tick,
+            weight,
+            allowed_ahead,
+            stride,
+            respite: Default::default(),
+        };
         patch.find_heights();
         patch
+    }
+
+    /// Call it after work whose results are yet to leave the server. If blocks are heavy, none is executed
+    /// until they have had time to.
+    pub fn make_way(&mut self, turn: &mut Turn) {
+        let staged = self.running().map(|it| it.chain.uncommitted_bytes()).sum();
+        if self.weight.bytes.max(staged) >= RESPITE_FROM_BYTES {
+            self.respite.begin(turn);
+        }
     }
 
     pub fn index_of(&self, region: RegionId) -> Option<usize> {
