@@ -30,4 +30,3 @@ pub use store::{
     Job, StoppedStore, Trust, init, init_late, is_log_file, trust_disk, trust_moved_disk,
 };
 pub use tuning::{HISTORY_BUDGET, SEGMENT_BYTES, SLOW_SYNC};
-mod trace;

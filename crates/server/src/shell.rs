@@ -93,7 +93,7 @@ fn run(
         next_step = machine.step(now(), endpoint)?;
         // The jobs go first, so that the log is synced while the frames are sent.
         iter::from_fn(|| machine.take_job()).for_each(&hand_over);
-        { let _s = crate::trace::span("sockets", 0); endpoint.lock().flush(); }
+        endpoint.lock().flush();
         let edition = endpoint.lock().world().edition().id();
         if edition != connected.0 || (edition > EditionId::FIRST && arrived.steady > connected.1) {
             connect(&machine, &mut endpoint.lock());
@@ -102,7 +102,6 @@ fn run(
         let done = now().steady;
         // `overslept` is how long after its alarm the operating system woke us.
         let (took, overslept) = (done - arrived.steady, arrived.steady - due);
-        if took.as_millis() >= 3 { crate::trace::log(format_args!("step {}", took.as_micros())); }
         if took + overslept > SLOW {
             tracing::debug!(?took, ?overslept, "the server was held up");
         }

@@ -75,7 +75,7 @@ impl Intake<'_> {
                 self.out.close(link);
             }
             LinkEvent::Frame(link, _) if self.router.clients.visitors.is_dismissed(link) => {}
-            LinkEvent::Frame(link, frame) => { if frame.len() > 20000 { crate::trace::log(format_args!("frame {link:?} {}", frame.len())); }
+            LinkEvent::Frame(link, frame) => {
                 self.take_in((link, Class::of(link, &frame)), Waiting::Frame(frame))
             }
             LinkEvent::Up(link) => self.router.on_up(self.now, link, self.out),
@@ -222,8 +222,8 @@ impl Intake<'_> {
             }
             // Even a sender that is ignored is unpacked, to keep up with its connection's memory.
             Waiting::Frame(frame) if is_packed(&frame) => {
-                let (frame, unpacking) = { let _s = crate::trace::span("unpack", from.0 as u32);
-                    self.inbox.reader.unpack(Link::Server(from), &frame, self.out) };
+                let (frame, unpacking) =
+                    self.inbox.reader.unpack(Link::Server(from), &frame, self.out);
                 *work = *work + Work::micros(5) + unpacking;
                 let frame = frame.map_err(|_| Offence::Undecodable)?.filter(|_| is_heeded);
                 let Some(PeerFrame { heartbeat, envelopes }) = frame else { return Ok(None) };

@@ -158,7 +158,6 @@ impl Router {
         {
             return Ok(());
         }
-        crate::trace::message("in", &[from], region, &message); let _s = crate::trace::span("msg", region.0 as u32);
         if let Message::Vote(signed) = &message {
             self.heartbeats.note_stamp(&self.services.world, from, signed);
         }
@@ -240,7 +239,6 @@ impl Router {
     /// Sends the heartbeats, and does all else that is done as often.
     pub fn heartbeat(&mut self, now: Now, out: &mut dyn Outlet) -> Result<(), ServerError> {
         let Self { services, crews, control, .. } = self;
-        crate::trace::log(format_args!("sched {}", crate::trace::sched())); let _s = crate::trace::span("heartbeat", 0);
         services.store.collect_jobs()?;
         services.store.age(now.steady);
         self.heartbeats.send_all(now, services, control, out);

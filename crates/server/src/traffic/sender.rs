@@ -135,7 +135,7 @@ impl Peer {
             let (is_packed, is_heavy) = (out.carries_packed(to), part[0].is_heavy());
             let remembered_by = (!is_heavy).then_some(to);
             framer.write(is_packed, remembered_by, (Class::Bulk, None, &envelopes), |frame| {
-                self.handed += frame.len(); if frame.len() > 20000 { crate::trace::log(format_args!("handed {to:?} R{} {} waiting {}", part[0].flow().0.0, frame.len(), self.bulk_bytes)); }
+                self.handed += frame.len();
                 if is_heavy {
                     let (flow, mark) = (part[0].flow(), self.lane.send(to, frame, out));
                     let rest = self.bulk.extract_if(.., |it| it.flow() == flow).collect();
