@@ -164,3 +164,5 @@ On real processes, 40 callers each gave up one of seven writes, and sent one of 
 - Not tried on real processes: a distant gateway, and JSON over HTTP/2.
 
 The witness now gives calls up too. In 15 calm seconds on format 10's last release, it found 10 of 52 undone.
+
+Promise 274 said: "No write takes effect after its call's last tick." A caller may now give a later one, so it speaks of the last tick that the caller has given.

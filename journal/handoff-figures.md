@@ -43,3 +43,4 @@ An AMD EPYC of 32 cores ran 2 million entities on 40 servers, with the clients a
 
 `evacuation-x4` left 29,605 commands unanswered.
 
+The whole exercise missed its aims too. The load causes that, and not the number of servers: with a twentieth of the entities and commands, the same servers took 107 ms, and 338 ms in the same stampede.

@@ -101,3 +101,6 @@ All 28 planted bugs of previews, runs, lanes and tiles were built into one progr
 - The session's bench steps only when the session says that it needs it, as the real loop does.
 
 A second reader found the first three as strict as before.
+
+**Two drills showed a slow network by a tick's lag,** which previews shorten by a hop. A second reader found the first restatement of each too weak, since the client's own hop met the bound.
+`remote_clients_are_a_hop_further…` now asks for 65 ms where that hop is 50. `a_slow_network_really_delays_every_tick` asks for a median lag of 75 ms at a round trip of 400, which votes cannot hide, where it asked for 30 at 60. The lag is 151 to 157 there, 18 at 60, and 1.5 with no delay. A first guess of 200 failed. It also asks for two hops in a command. Both follow that reader's advice. The bench's new way of stepping is as strict.

@@ -154,7 +154,7 @@ So a deep overload moves the lead every 3 to 13 blocks, which is more often than
 
 ## Changed tests
 
-Each keeps its faults and its load. They await a second reader.
+Each keeps its faults and its load.
 
 | test | change |
 | --- | --- |
@@ -166,3 +166,5 @@ Each keeps its faults and its load. They await a second reader.
 
 **A second reader** compared the two tests of `streams.rs`, which are as strict: a deposed leader still fails them. So are the map's test and the list of lies.
 The control in `clinging.rs` was not, and neither was `a_leader_that_keeps_one_mate_waiting_in_a_stampede_is_replaced`, whose liar was now refused before it could act. Both now run with long terms too.
+
+**The report's blind spot.** A second reader found that the drill takes any eight handovers in a row for a rotation, with or without a crowd. So a calm world whose lead moved at every block would show no `leader_changes`. That is not mended.

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use baton_protocol::{
-    Block, Certificate, Commands, CrewPath, Hash, Hashed, Header, Height, MerkleTree, RegionId,
-    Seat, Tick,
+    Block, Certificate, Commands, CrewPath, Cursor, Hash, Hashed, Header, Height, MerkleTree,
+    Moment, RegionId, Seat, Tick,
 };
-
-use crate::mempool::Bet;
 
 /// What the parts' headers come to. It is never sent, since anyone who has them can work it out.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +63,15 @@ pub(crate) struct CrewBlock {
     pub parts: Vec<Arc<Block>>,
     /// Only a block that we have built has any. Any other is made of proven inputs, or has a polka.
     pub bets: Vec<Bet>,
+}
+
+/// A block's use of announced batches. It is won once the stream is certified up to `end`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bet {
+    pub region: RegionId,
+    pub neighbour: RegionId,
+    pub end: Cursor,
+    pub expected: Moment,
 }
 
 impl CrewBlock {

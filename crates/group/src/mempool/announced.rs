@@ -3,7 +3,7 @@
 //! A proposer may *bet* on them, by naming them in its block. Nothing else reads them: they enter no inbox,
 //! complete no mate's block, and are never passed on.
 
-use baton_protocol::{Batch, Cursor, Hash, Hashed, Moment, RegionId, Stretch, Tick};
+use baton_protocol::{Batch, Cursor, Hash, Hashed, Moment, Stretch, Tick};
 
 use crate::{
     tuning::{EARLY_BATCHES_MAX, EARLY_BYTES_MAX, NEIGHBOUR_WAIT_MAX},
@@ -20,15 +20,6 @@ struct Entry {
     /// Those of its block.
     last_tick: Tick,
     expected: Moment,
-}
-
-/// A block's use of announced batches. It is won once the stream is certified up to `end`.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Bet {
-    pub region: RegionId,
-    pub neighbour: RegionId,
-    pub end: Cursor,
-    pub expected: Moment,
 }
 
 impl Announced {

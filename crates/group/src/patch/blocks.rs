@@ -10,10 +10,10 @@ use baton_region::{InvalidBlock, Staged};
 use super::Patch;
 use crate::{
     chain::Chain,
-    crew_block::{CrewBlock, CrewHeader},
+    crew_block::{Bet, CrewBlock, CrewHeader},
     effect::Path,
     member::{Member, Recipients},
-    mempool::{Bet, Fairness, Uncommitted},
+    mempool::{Fairness, Uncommitted},
     probes::Probes,
     replica::Running,
     turn::{Turn, Weight},

@@ -24,7 +24,8 @@ fn remote_clients_are_a_hop_further_and_every_byte_is_accounted_for() {
     let report = Drill::new(network, &[]).pass(&[]);
     let near = Drill::new(network, &["network.clients_remote=false"]).pass(&[]);
     let [lag, lag_if_near] = [&report, &near].map(|it| it.figure("tick_lag_ms.p50"));
-    assert!(lag >= 50.0 && lag > lag_if_near, "precommits cross: {lag} against {lag_if_near}");
+    // The client's own hop is 50, and the servers' votes add the rest.
+    assert!(lag >= 65.0 && lag > lag_if_near, "precommits cross: {lag} against {lag_if_near}");
     let parts = ["between_servers", "to_clients", "from_clients"]
         .map(|part| report.figure(&format!("cost.net.{part}")));
     assert!(parts.iter().all(|part| *part > 0.0), "{parts:?}");
