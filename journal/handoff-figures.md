@@ -28,6 +28,24 @@ Want of CPU is what overloads the full size, so these gains may not hold there. 
 
 **A wrong guess.** We expected the server's cost to fall by a third once the group's block was the unit. [It fell by 2%](group-cost.md).
 
+## After the testers' fixes
+
+The same again, with `fd703d30`. All audits passed. The machine waited long for its host in the old code's second and third runs (380 and 350 s), and in the new code's second (91 s).
+
+| p99 | `e46d6d56` | `fd703d30` | aim |
+| --- | --- | --- | --- |
+| `field`, 20 s: handoff | 96, 95, 179 | **25, 26, 25** | 35 |
+| transfer | 146, 145, 229 | 75, 76, 75 | 85 |
+| command | 184, 180, 319 | 168, 169, 167 | 150, missed |
+| `field-stampede`: the crowd | 509, 455, 544 | 163, **231**, 164 | 200, missed once |
+| transfer, of all handoffs | 554, 505, 544 | 208, 238, 203 | |
+| its bystanders' lag | 304, 262, 277 | 113, **177**, 93 | 125, missed once |
+| the same under `taskset -c 0-11`: the crowd | 4,101, 49,135, 7,618 | **1,281, 26,440, 5,359** | 500, missed |
+| transfer, of all handoffs | 4,072, 49,117, 7,613 | 1,330, 26,398, 5,259 | |
+| its bystanders' lag | 764, 3,549, 646 | 842, 3,549, 1,380 | |
+
+**So the collapse on short CPU is not cured.** The crowd crosses sooner in each pair, but still waits for seconds, and the bystanders are no better off. The manual has these runs, and `field-f2`'s above.
+
 ## Figures of `e46d6d56` that have no newer run
 
 An AMD EPYC of 32 cores ran 2 million entities on 40 servers, with the clients and the audit: `baton-lab run scenarios/NAME.toml --set duration_s=25`. The `field` scenarios imitate links of 30 ms.
