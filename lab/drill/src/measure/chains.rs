@@ -57,6 +57,11 @@ impl Chains {
         turns.map(|it| it.changes_us().filter(|at_us| window.holds(*at_us)).count() as u64).sum()
     }
 
+    /// Each chain's regions, of which it has at least one.
+    pub fn regions(&self) -> impl Iterator<Item = Vec<RegionId>> {
+        self.0.values().map(|chain| chain.regions.iter().copied().collect())
+    }
+
     /// Rounds count from 0, so a height's round is how many failed before it.
     pub fn failed_rounds(&self) -> u64 {
         let heights = self.0.values().flat_map(|chain| chain.heights.values());

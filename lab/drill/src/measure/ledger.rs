@@ -34,6 +34,8 @@ pub(super) struct Crossing {
     pub reached: Tick,
     /// `None` while it is held.
     pub released: Option<Tick>,
+    /// When a client came to hold that release.
+    pub seen_us: Option<i64>,
     /// Since when it has waited because the other side was closed to it, and to which of its kinds.
     pub barred: Option<(Tick, Kinds)>,
     pub ending: Ending,
@@ -47,7 +49,7 @@ impl Crossing {
         reached: Tick,
         ending: Ending,
     ) -> Self {
-        Self { from, to, id, reached, released: None, barred: None, ending }
+        Self { from, to, id, reached, released: None, seen_us: None, barred: None, ending }
     }
 }
 
@@ -348,7 +350,16 @@ impl Ledger {
             Some(since) => Some((since, kinds.unwrap_or_else(any_kind))),
             None => kinds.filter(was_held_for).map(|kinds| (reached, kinds)),
         };
-        Crossing { from, to, id, reached, released: Some(released), barred, ending }
+        Crossing {
+            from,
+            to,
+            id,
+            reached,
+            released: Some(released),
+            seen_us: Some(at_us),
+            barred,
+            ending,
+        }
     }
 
     fn unreleased(&self, from: RegionId) -> impl Iterator<Item = Crossing> {

@@ -10,6 +10,7 @@ mod closures;
 mod fault;
 mod feeds;
 mod ledger;
+mod phases;
 mod sieges;
 mod stampede;
 #[cfg(test)]

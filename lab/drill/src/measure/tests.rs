@@ -255,3 +255,21 @@ fn a_poor_server_hits_every_region_that_it_sits_in_and_takes_no_quorum() {
         }
     }
 }
+
+#[test]
+fn phases_name_the_slow_step_and_the_last_group() {
+    let mut story = Story::new();
+    story.calm(WEST, 3, 0);
+    story.block(WEST, 4, 0, 207, &[released(MIDDLE, 1, 2)]);
+    story.calm(MIDDLE, 3, 1);
+    story.block(MIDDLE, 4, 1, 230, &[arrived(WEST)]);
+    story.calm(EAST, 4, 2);
+    let phases = story.measure().phases(window(0, 200), |_| false);
+    let steps = phases.background;
+    let steps_ms = [steps.held_ms, steps.release_ms, steps.verdict_ms].map(|it| it.max);
+    assert_eq!(steps_ms, [100.0, 7.0, 23.0].map(Some));
+    assert_eq!(phases.stampede.held_ms.count, 0);
+    assert_eq!([phases.ticks.half_ms.max, phases.ticks.all_ms.max], [7.0, 30.0].map(Some));
+    let groups = phases.groups.iter().map(|it| (it.tick_lag_ms.max, it.crossings));
+    assert_eq!(Vec::from_iter(groups), [(Some(7.0), 0), (Some(30.0), 1), (Some(5.0), 0)]);
+}

@@ -2,6 +2,7 @@
 
 mod feeds;
 mod latency;
+mod phases;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use baton_audit::CommandCounts;
 pub use feeds::{FeedReport, ReportCounts};
 pub use latency::Latency;
+pub use phases::{GroupReport, HandoffSteps, Phases, TickSpread};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -29,6 +31,7 @@ pub struct Report {
     #[serde(flatten)]
     pub flow: Flow,
     pub stampede_bystander_tick_lag_ms: Latency,
+    pub phases: Phases,
     pub commands: CommandCounts,
     pub command_ms: Latency,
     #[serde(flatten)]

@@ -70,6 +70,7 @@ pub(super) fn report(
         ticks_checked: findings.ticks_checked.into(),
         flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
         stampede_bystander_tick_lag_ms: measure.stampede_bystander_tick_lag_ms(stage),
+        phases: measure.phases(stage.timed(), |id| stage.census.in_stampede(id)),
         commands: CommandCounts {
             lost: findings.commands.sent.lost,
             unchecked: findings.commands.sent.unchecked,
