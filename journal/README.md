@@ -17,6 +17,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [one-copy](one-copy.md): a command has one copy outstanding, pinned to one stay of its entity, which replaced recalls, permits and set-backs.
 - [given-up-calls](given-up-calls.md): a hang-up or a higher generation gives a call up, and its writes then undo no later one.
 - [python-behind-proxies](python-behind-proxies.md): loads that fit a proxy, watches that outlast its resets, more connections and forks.
+- [where-the-time-goes](where-the-time-goes.md): the whole exercise on many machines, against the hardware's limit.
 - [command-tail](command-tail.md): commands are late when the client's thread is short of a core, and what a backlog used to add to its work.
 - [chase](chase.md): one rule for catching an entity that keeps crossing was built, and failed the simulator.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
