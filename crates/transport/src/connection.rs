@@ -132,6 +132,8 @@ pub struct Connection {
     /// Whether the connection is in the endpoint's queue for reading, and in its queue for writing.
     pub in_read_line: bool,
     pub in_write_line: bool,
+    /// Whether its handshake has just been paid for, so that its next turn comes before all others.
+    pub is_finishing: bool,
     /// When the kernel got the end of what was last read, if that is known.
     arrived: Option<Moment>,
     records: Records,
@@ -182,6 +184,7 @@ impl Connection {
             knock: None,
             in_read_line: false,
             in_write_line: false,
+            is_finishing: false,
             records: Records::default(),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
@@ -204,6 +207,14 @@ impl Connection {
 
     pub fn has_begun(&self) -> bool {
         self.began
+    }
+
+    /// Whether it is a caller that has gone, or will have before its handshake could end.
+    pub fn has_waited_in_vain(&self) -> bool {
+        let is_late = self.silent_sweeps + bounds::HANDSHAKE_SWEEPS >= bounds::HANDSHAKE_SWEEPS_MAX;
+        matches!(self.phase, Phase::Stranger { caller: Some(Party::Agency(_)) })
+            && !self.began
+            && (self.hung_up || is_late)
     }
 
     pub fn records_read(&self) -> u64 {

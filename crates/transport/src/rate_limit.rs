@@ -118,11 +118,17 @@ impl RateLimits {
         account.line.insert((*place, token));
     }
 
+    /// Puts a connection ahead of all that have joined the line in the usual way.
+    pub fn join_first(&mut self, payer: Payer, token: Token) {
+        let account = self.0.entry(payer).or_default();
+        account.line.insert((Place(account.front.0.saturating_sub(1)), token));
+    }
+
     /// Takes the first connection out of the payer's line, unless the payer is in debt.
     pub fn next_turn(&mut self, payer: Payer, now: Moment) -> Option<Token> {
         let account = self.0.get_mut(&payer).filter(|it| it.solvent_at(payer.share()) <= now)?;
         let (place, token) = account.line.pop_first()?;
-        account.front = place;
+        account.front = account.front.max(place);
         Some(token)
     }
 

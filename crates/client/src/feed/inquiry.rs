@@ -5,6 +5,9 @@
 //! are asked again and again how far they are. In a stall none is ahead of the stream, and in an overload
 //! the answers are as slow as the blocks. The stream's source is left only if f+1 of them, and so an
 //! honest one, have said several times that they have what it does not send.
+//!
+//! A replica *trails* if by its own word it lacks what f+1 had before it was asked. That says nothing of
+//! the link, so it gets no long turn, and the others are turned to first.
 
 use std::{
     cmp::Reverse,
@@ -48,6 +51,9 @@ struct Witness {
     reached: Option<Tick>,
     /// How many answers in a row left it open that it has the stream's next block.
     times_ahead: u32,
+    /// What an honest replica had reached before it was last asked.
+    expected: Tick,
+    trails: bool,
 }
 
 /// What the group had at one moment, and the stream had not.
@@ -152,7 +158,7 @@ impl Inquiry {
         if self.accusers() <= world.f() {
             return self.lone_claim(reading, allowed);
         }
-        let has_gained = self.has_gained(now, debt, reading.next, vouched, world);
+        let has_gained = self.has_gained(now, debt, reading, vouched, world);
         if now.steady - debt.since < self.turn(debt, reading, world.f()) {
             return self.trial(now, debt, reading, world, allowed).filter(|_| !has_gained);
         }
@@ -161,7 +167,13 @@ impl Inquiry {
             self.open_debt(now, reading, vouched);
             return None;
         }
-        self.change(now, reading, world, allowed).inspect(|_| self.changes.push_back(now.steady))
+        let change = self.change(now, reading, world, allowed)?;
+        match self.trails(reading.source) {
+            // Its other regions are no better, and races are not to begin with it.
+            true => servers.suspect(now, reading.source),
+            false => self.changes.push_back(now.steady),
+        }
+        Some(change)
     }
 
     /// Whom to ask when the source has refused or is lost, if seats are taking turns. To go back to the
@@ -218,7 +230,14 @@ impl Inquiry {
     ) -> impl Iterator<Item = ServerId> {
         let has_next = move |it| self.witnesses.get(&it).is_some_and(|it| it.reached >= Some(next));
         let in_turn = seats_after(source, region, world);
-        in_turn.filter(move |it| *it != source && has_next(*it) && allowed(*it))
+        let mut all =
+            Vec::from_iter(in_turn.filter(|it| *it != source && has_next(*it) && allowed(*it)));
+        all.sort_by_key(|it| self.trails(*it));
+        all.into_iter()
+    }
+
+    fn trails(&self, server: ServerId) -> bool {
+        self.witnesses.get(&server).is_some_and(|it| it.trails)
     }
 
     /// Takes in the answers that have come, and asks those replicas again.
@@ -226,16 +245,20 @@ impl Inquiry {
         let Reading { region, next, .. } = reading;
         let query = roll_call.begin_lately(now);
         for server in servers.world().edition().group(region) {
-            let unasked = Witness { asked: query, reached: None, times_ahead: 0 };
+            let (reached, times_ahead, expected, trails) = Default::default();
+            let unasked = Witness { asked: query, reached, times_ahead, expected, trails };
             self.witnesses.entry(*server).or_insert(unasked);
         }
         self.witnesses.retain(|server, _| servers.may_serve(now, region, *server));
+        // The shared question may have left a moment ago, which is less than `RECENT_TICKS`.
+        let expected = roll_call.vouched(region, servers.world());
         for (server, witness) in &mut self.witnesses {
             if witness.asked < query && roll_call.has_answered(*server, witness.asked) {
                 let reached = roll_call.reached(region, *server);
                 let is_ahead = reached.is_none_or(|tick| tick >= next);
                 let times_ahead = if is_ahead { witness.times_ahead + 1 } else { 0 };
-                *witness = Witness { asked: query, reached, times_ahead };
+                let trails = reached.unwrap_or_default().plus(RECENT_TICKS) < witness.expected;
+                *witness = Witness { asked: query, reached, times_ahead, expected, trails };
             }
             if !roll_call.has_answered(*server, witness.asked) {
                 roll_call.ask(now, *server, witness.asked, servers);
@@ -268,6 +291,9 @@ impl Inquiry {
 
     /// How long a source has to pay a debt, or to gain on the group.
     fn turn(&self, debt: Debt, reading: Reading, f: usize) -> Duration {
+        if self.trails(reading.source) {
+            return reading.patience;
+        }
         // A new source's first block is behind those of the last, if they are still coming.
         let is_queued = reading.is_new && reading.next > debt.from;
         if is_queued || self.blames_link(f) {
@@ -277,9 +303,16 @@ impl Inquiry {
     }
 
     /// A source must catch up briskly, unless that has lately proved too much for an honest one.
-    fn has_gained(&self, now: Now, debt: Debt, next: Tick, vouched: Tick, world: &World) -> bool {
-        let (read, committed) = (next.since(debt.from), vouched.since(debt.to));
-        if self.blames_link(world.f()) {
+    fn has_gained(
+        &self,
+        now: Now,
+        debt: Debt,
+        reading: Reading,
+        vouched: Tick,
+        world: &World,
+    ) -> bool {
+        let (read, committed) = (reading.next.since(debt.from), vouched.since(debt.to));
+        if self.blames_link(world.f()) && !self.trails(reading.source) {
             return read > committed;
         }
         let elapsed = ((now.steady - debt.since) * world.tick_hz()).as_secs() as u32;

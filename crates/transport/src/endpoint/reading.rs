@@ -115,6 +115,12 @@ impl Endpoint {
             self.identify(token).unwrap_or_else(|ending| self.end(token, ending));
             return 0;
         }
+        // Otherwise a long line would spend its whole share on callers that have given up, and who
+        // meanwhile stand at its end again.
+        if self.connections[&token].has_waited_in_vain() {
+            self.end(token, Ending::SlowHandshake);
+            return 0;
+        }
         let limit = self.limits.turn_limit(payer, now);
         let mut cost = price::TURN;
         loop {
@@ -130,8 +136,7 @@ impl Endpoint {
             }
         }
         if let Phase::Up(link) = phase {
-            // Only a link moves back in line by what it cost. A handshake keeps its place, or one
-            // that had begun would wait behind all the new ones.
+            // Only a link moves back in line by what it cost.
             self.connections.entry(token).and_modify(|it| it.place = it.place.after(cost));
             if let Link::Server(server) = link {
                 self.passive.note_read(server, bytes, steady);
@@ -164,7 +169,10 @@ impl Endpoint {
         let (began, records, events) =
             (connection.has_begun(), connection.records_read(), self.events.len());
         let wire = connection.read(scratch)?;
-        *cost += u64::from(!began && !wire.is_empty()) * price::HANDSHAKE;
+        if !began && !wire.is_empty() {
+            *cost += price::HANDSHAKE;
+            connection.is_finishing = matches!(connection.phase, Phase::Stranger { .. });
+        }
         let taken = self.take_in(token, wire);
         let connection = &self.connections[&token];
         if let Some(link) = connection.link() {
