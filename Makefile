@@ -66,10 +66,10 @@ test-lints: test-venv
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo clippy --package baton --locked -- -D warnings
 	@if test -e .venv/installed; then set -ex; \
-		.venv/bin/ruff check deploy tests python lab/witness lab/suite lab/readers; \
-		.venv/bin/ruff format --check deploy tests python lab/witness lab/suite lab/readers; \
+		.venv/bin/ruff check deploy tests python lab/witness lab/suite lab/readers lab/rehearsal; \
+		.venv/bin/ruff format --check deploy tests python lab/witness lab/suite lab/readers lab/rehearsal; \
 		.venv/bin/mypy --strict --explicit-package-bases lab/suite deploy; \
-		.venv/bin/mypy --strict --explicit-package-bases --ignore-missing-imports lab/readers; \
+		.venv/bin/mypy --strict --explicit-package-bases --ignore-missing-imports lab/readers lab/rehearsal; \
 		cd python; ../.venv/bin/mypy; \
 	fi
 

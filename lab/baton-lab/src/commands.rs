@@ -3,6 +3,7 @@
 mod demo;
 mod drill_server;
 mod drive;
+mod folder;
 mod run;
 mod share;
 mod simulate;
@@ -18,6 +19,7 @@ pub enum Command {
     Run(run::Run),
     Share(share::Share),
     Drive(drive::Drive),
+    Folder(folder::Folder),
     Simulate(simulate::Simulate),
     #[command(hide = true)]
     DrillServer(drill_server::DrillServer),
@@ -35,6 +37,7 @@ impl Command {
             Self::Run(command) => command.run(),
             Self::Share(command) => command.run(),
             Self::Drive(command) => command.run(),
+            Self::Folder(command) => command.run(),
             Self::Simulate(command) => command.run(),
             Self::DrillServer(command) => command.run(),
         }

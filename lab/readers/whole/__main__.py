@@ -17,7 +17,7 @@ from itertools import product
 from pathlib import Path
 
 from .. import stage
-from ..questions import Figures
+from ..questions import Figures, check
 from . import pages, reads, world, writes
 
 
@@ -77,6 +77,7 @@ def main() -> None:
                 ):
                     figures |= PARTS[part](gateway, it, given.seconds)
                 print(json.dumps({part: figures}, separators=(",", ":")), flush=True)
+                check(not figures.get("unchecked"), "some pages could not be checked")
 
 
 if __name__ == "__main__":

@@ -15,10 +15,10 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from ..questions import Box, Figures, check, spread
-from ..stage import Gateway
+from ..stage import Gateway, RefusedError
 from . import tiles
 from .meter import Meter
-from .world import ENTITIES, REGION_M, World
+from .world import REGION_M, World
 
 PAGES = 500
 PAGES_IN_A_PROCESS = 64
@@ -149,13 +149,19 @@ async def look(run: Run, page: Page, trust: ssl.SSLContext) -> Page:
     return page
 
 
-def check_against_snapshot(gateway: Gateway, page: Page) -> None:
-    while page.views and tiles.head_of(page.views[-1])["stale"]:
+def snapshot_for(gateway: Gateway, page: Page) -> tiles.Places | None:
+    """At the tick of its last whole view. It drops those after that."""
+    while page.views and any(tiles.head_of(page.views[-1])[it] for it in ["stale", "loading"]):
         page.views.pop()
-    head = tiles.head_of(page.views[-1])
-    listed = gateway.caller()(f"/v1/snapshot?{page.box}&tick={head['tick']}")["entities"]
-    truth = {it["id"]: (round(1e3 * it["x_m"]), round(1e3 * it["y_m"])) for it in listed}
-    drawn = tiles.drawn(page.views)
+    with suppress(IndexError, RefusedError):
+        tick = tiles.head_of(page.views[-1])["tick"]
+        listed = gateway.caller()(f"/v1/snapshot?{page.box}&tick={tick}")["entities"]
+        return {it["id"]: (round(1e3 * it["x_m"]), round(1e3 * it["y_m"])) for it in listed}
+    return None
+
+
+def check_against(truth: tiles.Places, page: Page) -> None:
+    head, drawn = tiles.head_of(page.views[-1]), tiles.drawn(page.views)
     if head["sample_of"] is None:
         # One that has crossed to a region off the screen stays until its release is settled.
         check(drawn.items() >= truth.items(), f"the page of {page.box} lacks some")
@@ -176,9 +182,14 @@ def look_all(run: Run, pages: list[Page]) -> list[Page]:
         trust = run.gateway.trust()
         return await asyncio.gather(*(look(run, page, trust) for page in pages))
 
-    for page in asyncio.run(together()):
-        if page.views:
-            check_against_snapshot(run.gateway, page)
+    seen = [page for page in asyncio.run(together()) if page.views]
+    # All are asked for first, since a long run's views take a while to draw.
+    for page, truth in [(it, snapshot_for(run.gateway, it)) for it in seen]:
+        if truth is None:
+            page.counts["unchecked"] += 1
+        else:
+            check_against(truth, page)
+    for page in pages:
         page.views, page.times_ms = [], dict(page.times_ms)
     return pages
 
@@ -204,10 +215,15 @@ def choose(world: World, count: int) -> list[Page]:
     return [page(number) for number in range(count)]
 
 
+def opening_s(world: World) -> float:
+    """How long the pages are open before they are timed."""
+    return OPENING_S + LOADING_S * math.sqrt(world.share)
+
+
 def pages(gateway: Gateway, world: World, seconds: int) -> Figures:
-    chosen = choose(world, round(PAGES * world.entities / ENTITIES))
+    chosen = choose(world, round(PAGES * world.share))
     sends_changes = gateway.opener()("/v1/status/changes").status == 200
-    start = time.time() + OPENING_S + LOADING_S * math.sqrt(world.entities / ENTITIES)
+    start = time.time() + opening_s(world)
     processes = math.ceil(len(chosen) / PAGES_IN_A_PROCESS)
     run = Run(gateway, world, sends_changes, start, start + seconds)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:

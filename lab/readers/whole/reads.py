@@ -12,7 +12,7 @@ from ..questions import Figures, check, spread, timed_s
 from ..reads import check_against_command_line
 from ..stage import Gateway, RefusedError
 from .meter import Meter
-from .world import AGENCIES, AIRCRAFT_IN, ENGINE_IN, World
+from .world import ENGINE_IN, World
 
 # A read that has had no answer for this long counts as having none.
 PATIENCE_S = 90
@@ -36,7 +36,8 @@ def density(gateway: Gateway, world: World, seconds: int) -> Figures:
     def is_whole() -> bool:
         grid = get("/v1/density?columns=240&rows=135")
         # Regions are counted at different ticks, so those who cross count twice or not at all.
-        error = abs(sum(grid["counts"]) / world.entities - 1)
+        lacking = world.entities - sum(grid["counts"]) - sum(grid["fire"])
+        error = max(-lacking, lacking - world.latecomers) / world.entities
         check(grid["loading"] or error < 0.02, f"the density is out by {error:.1%}")
         return not grid["loading"]
 
@@ -104,6 +105,5 @@ def watch(gateway: Gateway, world: World, seconds: int) -> Figures:
     after = meter.read()
     truth = gateway.caller()(f"/v1/snapshot?kind=aircraft&tick={update['tick']}")["entities"]
     check(table == {it["id"]: it["region"] for it in truth}, "a watch differs from a snapshot")
-    each = len(range(1, world.entities // AGENCIES, AIRCRAFT_IN))
-    check(len(table) == AGENCIES * each, f"a watch has {len(table)} aircraft")
+    check(len(table) == world.aircraft, f"a watch has {len(table)} aircraft")
     return {"first": first, "after": after, "lag_ms": spread(lags)}

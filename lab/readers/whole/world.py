@@ -35,6 +35,20 @@ class World:
     def side_m(self) -> int:
         return self.side * REGION_M
 
+    @property
+    def share(self) -> float:
+        """Of the pages and the writes. A larger world gets no more."""
+        return min(1, self.entities / ENTITIES)
+
+    @property
+    def latecomers(self) -> int:
+        """Those of its entities that are not in the genesis, which an early count may lack."""
+        return 0
+
+    @property
+    def aircraft(self) -> int:
+        return AGENCIES * len(range(1, self.entities // AGENCIES, AIRCRAFT_IN))
+
     def ids(self) -> list[int]:
         """Those of the gateway's own agency, in the order of its table."""
         lines = (self.folder / "agency-0.ids.csv").read_text().splitlines()[1:]

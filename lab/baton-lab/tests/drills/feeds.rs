@@ -2,7 +2,7 @@
 
 use crate::drill::{Drill, fault};
 
-const BUSES: &str = r#"
+pub const BUSES: &str = r#"
 [[crowd]]
 name = "buses"
 kind = "vehicle"

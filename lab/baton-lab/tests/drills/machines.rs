@@ -6,7 +6,10 @@ use baton_setup::Ports;
 use baton_transport::now;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::drill::{Drill, fault};
+use crate::{
+    drill::{Drill, fault},
+    feeds::BUSES,
+};
 
 struct Machine(Child);
 
@@ -61,7 +64,7 @@ fn shares_play_their_own_faults_and_one_restarts_unannounced() {
 
 #[test]
 fn drivers_divide_the_load_and_one_judge_checks_all_of_it() {
-    let drill = Drill::new("", &["warmup_s=5"]);
+    let drill = Drill::new(BUSES, &["warmup_s=5"]);
     let ports = Ports::reserve(5).unwrap();
     let (judge, servers) = ports.addresses().split_first().unwrap();
     let list: String = servers.iter().map(|address| format!("{address}\n")).collect();
@@ -76,6 +79,8 @@ fn drivers_divide_the_load_and_one_judge_checks_all_of_it() {
 
     let report = drill.pass(&[&common[..], &["--drivers", "3", "--listen", &judge]].concat());
     assert_eq!(report.figure("commands.offered"), 400.0, "each is offered by one driver");
+    let reports = ["reports.offered", "report_ms.count", "reports.failed"];
+    assert_eq!(reports.map(|it| report.figure(it)), [1_600.0, 1_600.0, 0.0]);
     assert_eq!(report.figure("tick_lag_ms.count"), 4.0 * 80.0);
     assert!(drivers.iter_mut().all(|driver| driver.0.wait().unwrap().success()));
     assert!(!stranger.0.wait().unwrap().success());

@@ -20,8 +20,8 @@ use super::{
 };
 use crate::{
     Stage,
-    measure::{Sieges, Window},
-    report::Latency,
+    measure::{PackedRows, Sieges, Window},
+    report::{Latency, ReportCounts},
     traffic::{Offer, Traffic},
 };
 
@@ -34,24 +34,29 @@ const REPLAYABLE_MAX: usize = 256;
 pub struct Tally {
     /// Of the commands that were due in the timed part. It leaves `unanswered` at zero.
     counts: CommandCounts,
-    waits: Vec<Wait>,
+    /// For each commander, each acknowledged command's agency, due time and end.
+    waits: Vec<PackedRows<3>>,
     /// The agency of each command that got no answer, in the warm-up too.
     unanswered: Vec<AgencyId>,
-}
-
-/// How long one command waited for its acknowledgement.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Wait {
-    agency: AgencyId,
-    due_us: i64,
-    ended_us: i64,
+    /// What feeders have sent.
+    pub reports: ReportCounts,
 }
 
 impl Tally {
-    pub(super) fn add(&mut self, Self { counts, waits, unanswered }: Self) {
+    pub(super) fn of_feeder(reports: ReportCounts) -> Self {
+        Self { reports, ..Self::default() }
+    }
+
+    pub(super) fn add(&mut self, Self { counts, waits, unanswered, reports }: Self) {
         self.counts += counts;
         self.waits.extend(waits);
         self.unanswered.extend(unanswered);
+        self.reports += reports;
+    }
+
+    fn note_wait(&mut self, agency: AgencyId, due_us: i64, ended_us: i64) {
+        self.waits.resize_with(1, PackedRows::default);
+        self.waits[0].push([agency.0.into(), due_us, ended_us]);
     }
 
     pub fn counts(&self, sieges: &Sieges) -> CommandCounts {
@@ -60,8 +65,11 @@ impl Tally {
     }
 
     pub fn latency(&self, sieges: &Sieges, schedule: &Schedule) -> Latency {
-        let waits = self.waits.iter().filter(|it| sieges.counts(it.agency, Some(it.ended_us)));
-        waits.map(|wait| schedule.wait_us(wait.due_us, wait.ended_us)).collect()
+        let wait_us = |[agency, due_us, ended_us]: [i64; 3]| {
+            let counts = sieges.counts(AgencyId(agency as u16), Some(ended_us));
+            counts.then(|| schedule.wait_us(due_us, ended_us))
+        };
+        self.waits.iter().flat_map(PackedRows::iter).filter_map(wait_us).collect()
     }
 }
 
@@ -225,7 +233,7 @@ impl Commander<'_> {
             _ if !self.timed.holds(due_us) => {}
             Ok(_) => {
                 self.tally.counts.acknowledged += 1;
-                self.tally.waits.push(Wait { agency: id.agency, due_us, ended_us: held_us });
+                self.tally.note_wait(id.agency, due_us, held_us);
             }
             Err(_) => self.tally.counts.rejected += 1,
         }
@@ -259,7 +267,7 @@ impl Commander<'_> {
             }
             self.tally.unanswered.push(agency);
             if intent == Intent::Good && self.timed.holds(due_us) {
-                self.tally.waits.push(Wait { agency, due_us, ended_us });
+                self.tally.note_wait(agency, due_us, ended_us);
             }
         }
         self.tally

@@ -1,4 +1,4 @@
-//! The clients that put the load on one part of the map, and time it: commanders, observers and watchers.
+//! The clients that put the load on one part of the map, and time it: commanders, feeders, observers and watchers.
 
 use std::{
     num::NonZero,
@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{
     Tally, ThreadContext,
     commander::{self, Remit},
-    join,
+    feeder, join,
     observer::{self, Arrival},
     watcher,
 };
@@ -54,12 +54,13 @@ impl Part {
 /// Threads that run until the context closes.
 #[derive(Default)]
 pub(super) struct Driver {
+    /// Feeders are among them.
     pub commanders: Vec<JoinHandle<Result<Tally>>>,
     pub readers: Vec<JoinHandle<Result<()>>>,
 }
 
 impl Driver {
-    /// It commands the entities that start in its part, wherever they go.
+    /// It commands and reports the entities that start in its part, wherever they go.
     pub fn start(context: &ThreadContext, part: Part, blocks: &Sender<Arrival>) -> Result<Self> {
         let stage = context.stage();
         let mut regions = part.regions(&stage.world);
@@ -76,6 +77,12 @@ impl Driver {
             driver
                 .commanders
                 .push(context.spawn("commander", |context| commander::run(context, remit))?);
+        }
+        for feed in 0..stage.scenario.feeds.len() {
+            let homes = regions.clone();
+            context.shared.busy_commanders.fetch_add(1, Relaxed);
+            let feed = move |context: &_| feeder::run(context, feed, &homes);
+            driver.commanders.push(context.spawn("feeder", feed)?);
         }
         for (watch, id) in traffic::watches(stage).into_iter().zip(0..) {
             if watch.regions.first().is_some_and(|centre| regions.contains(centre)) {

@@ -1,14 +1,14 @@
-//! A client that sends one feed's position reports on schedule, whether or not answers come.
+//! A client that sends part of one feed's position reports on schedule, whether or not answers come.
 
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::Result;
 use baton_client::{KeyRow, News, Statement, Ticket};
-use baton_protocol::{AgencyId, Entity, Tick};
+use baton_protocol::{AgencyId, Entity, RegionId, Tick};
 use baton_transport::now;
 
 use super::{
-    ThreadContext,
+    Tally, ThreadContext,
     station::{GLANCE, Station},
 };
 use crate::{report::ReportCounts, scenario::millimetres, traffic::Outside};
@@ -25,7 +25,8 @@ struct Feeder<'a> {
     counts: ReportCounts,
 }
 
-pub(super) fn run(context: &ThreadContext, feed: usize) -> Result<()> {
+/// It reports the members that start in `homes`, wherever they go.
+pub(super) fn run(context: &ThreadContext, feed: usize, homes: &[RegionId]) -> Result<Tally> {
     let (stage, outside) = (context.stage(), Outside::new(context.stage(), feed));
     let mut feeder = Feeder {
         context,
@@ -34,18 +35,18 @@ pub(super) fn run(context: &ThreadContext, feed: usize) -> Result<()> {
         open: BTreeMap::new(),
         counts: ReportCounts::default(),
     };
-    let mut movers = Vec::from_iter(outside.members().map(|it| (it.key(), outside.mover(it))));
-    let regions = Vec::from_iter(stage.world.region_ids());
-    feeder.station.session.confirm_time(now(), &regions, PATIENCE)?;
-    let (mut timetable, mut is_busy) = (outside.timetable().peekable(), true);
+    let members = Vec::from_iter(outside.members_from(homes));
+    let mut movers = Vec::from_iter(members.iter().map(|it| (it.key(), outside.mover(*it))));
+    feeder.station.session.confirm_time(now(), homes, PATIENCE)?;
+    let (mut timetable, mut is_busy) = (outside.timetable(&members).peekable(), true);
     while context.is_open() {
         let time = feeder.station.session.time(now());
         let is_ready = time.is_confirmed() && time.check_running().is_ok();
         let mut due = BTreeMap::<_, Vec<_>>::new();
-        while let Some((tick, member)) =
+        while let Some((tick, place)) =
             timetable.next_if(|(tick, _)| is_ready && *tick <= time.tick)
         {
-            let (key, mover) = &mut movers[member.number as usize];
+            let (key, mover) = &mut movers[place];
             let (report, Entity { kind, agency, attributes, .. }) = (mover.at(tick), &mover.entity);
             let statement = Statement::Position {
                 report,
@@ -65,8 +66,7 @@ pub(super) fn run(context: &ThreadContext, feed: usize) -> Result<()> {
             context.shared.busy_commanders.fetch_sub(1, Relaxed);
         }
     }
-    context.shared.feeds().counts += feeder.counts;
-    Ok(())
+    Ok(Tally::of_feeder(feeder.counts))
 }
 
 impl Feeder<'_> {

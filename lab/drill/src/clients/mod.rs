@@ -110,10 +110,6 @@ impl Clients {
             context.shared.busy_commanders.fetch_add(1, Relaxed);
             driver.commanders.push(context.spawn("driver", |context| remote::hear(context, line))?);
         }
-        for feed in 0..stage.scenario.feeds.len() {
-            context.shared.busy_commanders.fetch_add(1, Relaxed);
-            driver.readers.push(context.spawn("feeder", move |it| feeder::run(it, feed))?);
-        }
         driver.readers.push(context.spawn("timekeeper", timekeeper::run)?);
         driver.readers.push(context.spawn("roll call", roll_call::run)?);
         let shared = context.shared.clone();

@@ -47,7 +47,7 @@ use crate::{
 /// Each running server's process.
 type Pids = BTreeMap<ServerId, u32>;
 
-/// Gives each of these servers its key and a disk with its regions' genesis.
+/// Writes a world's folder, in which each of these servers has its key and a disk with its regions' genesis.
 pub fn provision(
     stage: &Stage,
     root: &Path,

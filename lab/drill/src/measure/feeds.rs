@@ -3,6 +3,7 @@
 use baton_protocol::{EntityId, Event, Motion, Point, RegionId, Tick, World};
 use rustc_hash::FxHashMap;
 
+use super::PackedRows;
 use crate::{
     Stage,
     report::{FeedReport, Latency, ReportCounts},
@@ -23,14 +24,15 @@ struct Leg {
 #[derive(Default)]
 struct Life {
     member: Option<Member>,
+    /// Whether it is known to be outside the sample, or not to be fed at all.
+    is_unsampled: bool,
     /// The tick of each report that was applied, and when a client held its block.
-    reports: Vec<(Tick, i64)>,
+    reports: PackedRows<2>,
     legs: Vec<Leg>,
 }
 
 #[derive(Default)]
 pub struct FeedLedger {
-    pub counts: ReportCounts,
     /// One member in this many is in the sample. It is zero if there is no feed.
     sample_step: u32,
     /// By region, how many ids the genesis took. No fed entity has one of those.
@@ -70,48 +72,54 @@ impl FeedLedger {
         // Another region's block may come before the one that has its birth.
         let life = self.lives.entry(id).or_default();
         match event {
-            Event::Spawned(it) => life.member = it.extras.key.as_ref().and_then(Member::with_key),
-            Event::Reported(it) => life.reports.push((it.fix.tick, held_us)),
+            Event::Spawned(it) => {
+                life.member = it.extras.key.as_ref().and_then(Member::with_key);
+                life.is_unsampled =
+                    life.member.is_none_or(|it| !it.number.is_multiple_of(self.sample_step));
+            }
+            Event::Reported(it) => life.reports.push([it.fix.tick.0.into(), held_us]),
             _ => {}
         }
-        if life.member.is_none_or(|it| it.number.is_multiple_of(self.sample_step)) {
+        if !life.is_unsampled {
             life.legs.push(Leg { from, region, motion, stops });
         }
     }
 
-    pub fn report(self, stage: &Stage, closed_us: i64) -> FeedReport {
+    pub fn report(self, stage: &Stage, counts: ReportCounts, closed_us: i64) -> FeedReport {
         let lives = self.lives.into_values().filter_map(|it| Some((it.member?, it.in_order())));
         let (lives, unborn) = (FxHashMap::from_iter(lives), Life::default());
         let life = |member| lives.get(&member).unwrap_or(&unborn);
         let (schedule, timed) = (&stage.clock.schedule, stage.timed());
-        let ticks = || {
-            (schedule.tick_at(timed.start_us).0 + 1..=schedule.tick_at(timed.end_us).0).map(Tick)
-        };
-        let (mut waits_us, mut errors_mm) = (Vec::new(), Vec::new());
-        for (number, feed) in stage.scenario.feeds.iter().enumerate() {
-            let outside = Outside::new(stage, number);
-            for (tick, member) in
-                outside.timetable().filter(|it| timed.holds(schedule.due_us(it.0)))
-            {
-                let (certified, held_us) =
-                    life(member).report_from(tick).unwrap_or((Tick::NEVER, closed_us));
+        let ticks = schedule.tick_at(timed.start_us).0 + 1..=schedule.tick_at(timed.end_us).0;
+        let outside = |member: Member| Outside::new(stage, member.feed);
+        let feeds =
+            Vec::from_iter((0..stage.scenario.feeds.len()).map(|it| Outside::new(stage, it)));
+        let waits_us = |member: Member| {
+            let (outside, alone) = (outside(member), [member]);
+            let due = outside.timetable(&alone).map(|(tick, _)| tick);
+            let due = due.filter(|tick| timed.holds(schedule.due_us(*tick)));
+            let has_tolerance = stage.scenario.feeds[member.feed].tolerance_m != 0.0;
+            let wait_us = |(tick, (certified, held_us))| {
                 // With a tolerance, blocks cannot tell a report that was left out from one that was superseded.
-                if certified == tick || feed.tolerance_m == 0.0 {
-                    waits_us.push(schedule.wait_us(schedule.due_us(tick), held_us));
-                }
-            }
-            for member in outside.members().step_by(self.sample_step.max(1) as usize) {
-                let (mut mover, life) = (outside.mover(member), life(member));
-                errors_mm.extend(
-                    ticks().map(|tick| life.error_mm(mover.at(tick).at, tick, &stage.world)),
-                );
-            }
-        }
-        let per_s = self.counts.applied as f64 * 1e6 / (timed.end_us - timed.start_us) as f64;
+                (certified == tick || !has_tolerance)
+                    .then(|| schedule.wait_us(schedule.due_us(tick), held_us))
+            };
+            Vec::from_iter(life(member).answers(due, closed_us).filter_map(wait_us))
+        };
+        let errors_mm = |member| {
+            let (mut mover, life) = (outside(member).mover(member), life(member));
+            let ticks = ticks.clone().map(Tick);
+            ticks.map(move |tick| life.error_mm(mover.at(tick).at, tick, &stage.world))
+        };
+        let sample =
+            feeds.iter().flat_map(|it| it.members().step_by(self.sample_step.max(1) as usize));
+        let per_s = counts.applied as f64 * 1e6 / (timed.end_us - timed.start_us) as f64;
         FeedReport {
-            reports: ReportCounts { per_s, ..self.counts },
-            report_ms: Latency::from_iter(waits_us),
-            position_error_m: Latency::from_iter(errors_mm),
+            reports: ReportCounts { per_s, ..counts },
+            report_ms: Latency::from_iter(
+                feeds.iter().flat_map(Outside::members).flat_map(waits_us),
+            ),
+            position_error_m: Latency::from_iter(sample.flat_map(errors_mm)),
         }
     }
 }
@@ -119,13 +127,22 @@ impl FeedLedger {
 impl Life {
     fn in_order(mut self) -> Self {
         self.legs.sort_by_key(|leg| leg.from);
-        self.reports.sort_unstable();
         self
     }
 
-    /// The first that is from this tick or later.
-    fn report_from(&self, tick: Tick) -> Option<(Tick, i64)> {
-        self.reports.get(self.reports.partition_point(|(of, _)| *of < tick)).copied()
+    /// Each of these ticks, with the first applied report that is from it or later, and when that was held.
+    fn answers(
+        &self,
+        due: impl Iterator<Item = Tick>,
+        closed_us: i64,
+    ) -> impl Iterator<Item = (Tick, (Tick, i64))> {
+        let reports = self.reports.iter().map(|[tick, held_us]| (Tick(tick as u32), held_us));
+        let mut reports = Vec::from_iter(reports);
+        reports.sort_unstable();
+        due.map(move |tick| {
+            let first = reports.get(reports.partition_point(|(of, _)| *of < tick));
+            (tick, first.copied().unwrap_or((Tick::NEVER, closed_us)))
+        })
     }
 
     /// An entity that the world lacks is as far off as can be.

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Sieges,
+    border::{Border, ReleaseReceipt, VerdictReceipt},
     chains::{ChainVote, Chains},
     closures::{Closures, any_kind},
     turns::{Decided, Turns},
@@ -72,35 +73,12 @@ impl Ending {
     }
 }
 
-/// Releases and verdicts are both in the stream's order, so the nth of one pairs with the nth of
-/// the other, whichever a client received first.
-#[derive(Default)]
-struct Border {
-    releases: Vec<ReleaseReceipt>,
-    verdicts: Vec<VerdictReceipt>,
-}
-
-struct ReleaseReceipt {
-    id: EntityId,
-    reached: Tick,
-    released: Tick,
-    /// When it was first refused for a closure, if this is another try.
-    turned_back: Option<Tick>,
-    at_us: i64,
-}
-
 /// An entity that a closure has refused, and that has neither got across nor turned away.
 #[derive(Clone, Copy)]
 struct TurnedBack {
     to: RegionId,
     since: Tick,
     is_released: bool,
-}
-
-struct VerdictReceipt {
-    /// The kinds of the entity and its riders, or `None` if they were refused.
-    accepted: Option<Kinds>,
-    at_us: i64,
 }
 
 #[derive(Default)]
@@ -200,17 +178,17 @@ impl Ledger {
                 let reached = first_reached(&self.world, here, tick, reached, &motion);
                 let turned_back = retry.map(|it| it.since);
                 let receipt = ReleaseReceipt { id, reached, released: tick, turned_back, at_us };
-                self.borders.entry((here, to)).or_default().releases.push(receipt);
+                self.borders.entry((here, to)).or_default().add_release(receipt);
             }
             Event::Arrived { from, ref entity, ref riders, .. } => {
                 self.accepted += 1;
                 let accepted = Some(riders.iter().chain([&**entity]).map(|it| it.kind).collect());
                 let border = self.borders.entry((from, here)).or_default();
-                border.verdicts.push(VerdictReceipt { accepted, at_us });
+                border.add_verdict(VerdictReceipt { accepted, at_us });
             }
             Event::Refused { from, .. } => {
                 let border = self.borders.entry((from, here)).or_default();
-                border.verdicts.push(VerdictReceipt { accepted: None, at_us });
+                border.add_verdict(VerdictReceipt { accepted: None, at_us });
             }
             Event::Settled { to, id, verdict, .. } => {
                 let since = log.turned_back.remove(&id).map_or(tick, |it| it.since);
@@ -275,7 +253,7 @@ impl Ledger {
 
     /// How many crossings that were due by this tick have yet to end.
     pub fn open_by(&self, tick: Tick) -> usize {
-        let unjudged = self.borders.values().flat_map(|b| b.releases.iter().skip(b.verdicts.len()));
+        let unjudged = self.borders.values().flat_map(Border::unjudged);
         let held = self.regions.iter().flat_map(|log| &log.held);
         let open = (unjudged.map(|release| (release.id, release.reached)))
             .chain(held.map(|(id, (_, since))| (*id, *since)))
@@ -322,9 +300,7 @@ impl Ledger {
 
     pub(super) fn crossings(&self) -> impl Iterator<Item = Crossing> {
         let released = self.borders.iter().flat_map(move |(&(from, to), border)| {
-            let verdicts = border.verdicts.iter().map(Some).chain(std::iter::repeat(None));
-            let pairs = border.releases.iter().zip(verdicts);
-            pairs.map(move |(release, verdict)| self.released(from, to, release, verdict))
+            border.all().map(move |(release, verdict)| self.released(from, to, release, verdict))
         });
         released.chain(self.world.region_ids().flat_map(|from| self.unreleased(from)))
     }
@@ -333,10 +309,10 @@ impl Ledger {
         &self,
         from: RegionId,
         to: RegionId,
-        release: &ReleaseReceipt,
-        verdict: Option<&VerdictReceipt>,
+        release: ReleaseReceipt,
+        verdict: Option<VerdictReceipt>,
     ) -> Crossing {
-        let &ReleaseReceipt { id, reached, released, turned_back, at_us } = release;
+        let ReleaseReceipt { id, reached, released, turned_back, at_us } = release;
         let ending = verdict.map_or(Ending::Open, |verdict| {
             let at_us = verdict.at_us.max(at_us);
             verdict.accepted.map_or(Ending::Refused { at_us }, |_| Ending::Done { at_us })

@@ -4,12 +4,14 @@
 //! the clients stopped listening, so that a stall cannot hide by lasting.
 
 mod amendment;
+mod border;
 mod chains;
 mod clock;
 mod closures;
 mod fault;
 mod feeds;
 mod ledger;
+mod packed;
 mod phases;
 mod sieges;
 mod stampede;
@@ -27,6 +29,7 @@ pub use fault::HEALED_TICKS;
 pub use feeds::FeedLedger;
 pub use ledger::Ledger;
 use ledger::{Crossing, Ending};
+pub use packed::PackedRows;
 pub use sieges::Sieges;
 
 use crate::report::{Flow, Handoffs, Latency};

@@ -3,17 +3,20 @@
 use baton_protocol::{EntityId, RegionId};
 
 use super::{Crossing, Ending, Measure, Window};
-use crate::report::{GroupReport, HandoffSteps, Latency, Phases, TickSpread};
+use crate::report::{GroupReport, HandoffSteps, Phases, TickSpread};
 
 impl Measure<'_> {
     pub fn phases(&self, timed: Window, in_stampede: impl Fn(EntityId) -> bool) -> Phases {
         let mut arrivals = vec![0; self.ledger.world.regions().len()];
-        let [mut background, mut stampede] = [Vec::new(), Vec::new()];
-        for crossing in self.ledger.crossings().filter(|it| timed.holds(self.due_us(it))) {
-            arrivals[crossing.to.index()] += 1;
-            let steps = if in_stampede(crossing.id) { &mut stampede } else { &mut background };
-            steps.extend(self.steps_us(crossing));
-        }
+        let crossings = || self.ledger.crossings().filter(|it| timed.holds(self.due_us(it)));
+        crossings().for_each(|crossing| arrivals[crossing.to.index()] += 1);
+        let steps = |of_stampede| {
+            let [held_ms, release_ms, verdict_ms] = [0, 1, 2].map(|step| {
+                let chosen = crossings().filter(|it| in_stampede(it.id) == of_stampede);
+                chosen.filter_map(|it| Some(self.steps_us(it)?[step])).collect()
+            });
+            HandoffSteps { held_ms, release_ms, verdict_ms }
+        };
         let groups: Vec<_> = self.ledger.chains.regions().collect();
         let lags_us: Vec<_> = groups.iter().map(|it| self.group_lags_us(timed, it)).collect();
         let report = |(regions, lags_us): (Vec<RegionId>, &Vec<i64>)| GroupReport {
@@ -27,8 +30,8 @@ impl Measure<'_> {
             regions,
         };
         Phases {
-            background: handoff_steps(&background),
-            stampede: handoff_steps(&stampede),
+            background: steps(false),
+            stampede: steps(true),
             ticks: spread(&lags_us),
             groups: groups.into_iter().zip(&lags_us).map(report).collect(),
         }
@@ -51,12 +54,6 @@ impl Measure<'_> {
             |a: Vec<i64>, b: Vec<i64>| a.into_iter().zip(b).map(|(a, b)| a.max(b)).collect();
         lags.reduce(later).unwrap_or_default()
     }
-}
-
-fn handoff_steps(steps_us: &[[i64; 3]]) -> HandoffSteps {
-    let [held_ms, release_ms, verdict_ms] =
-        [0, 1, 2].map(|step| steps_us.iter().map(|it| it[step]).collect::<Latency>());
-    HandoffSteps { held_ms, release_ms, verdict_ms }
 }
 
 /// `lags_us` is by group, and then by tick.

@@ -68,7 +68,12 @@ impl Census {
 
     /// The numbers, within the crowd, of its members in this region's genesis.
     pub fn members(&self, crowd: usize, region: RegionId) -> Range<u32> {
-        if self.is_fed[crowd] { 0..0 } else { self.members[crowd][region.index()].clone() }
+        if self.is_fed[crowd] { 0..0 } else { self.starting_in(crowd, region) }
+    }
+
+    /// The same, whether they start in the genesis or with a report.
+    pub fn starting_in(&self, crowd: usize, region: RegionId) -> Range<u32> {
+        self.members[crowd][region.index()].clone()
     }
 
     pub fn home(&self, crowd: usize, member: u32) -> RegionId {

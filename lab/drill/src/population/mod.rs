@@ -9,7 +9,7 @@ mod stampede;
 mod tests;
 mod town;
 
-use baton_protocol::{Checkpoint, Entity, EntityId, RegionId};
+use baton_protocol::{Checkpoint, Entity, EntityId, LabelParts, RegionId};
 pub use census::Census;
 pub(crate) use crowd::{attributes, founder, heading, newcomer};
 pub(crate) use town::{TOWN_LIFETIME, Town};
@@ -33,7 +33,12 @@ pub fn genesis(
         for member in census.members(n, region) {
             let spawn = newcomer(table, region, scenario, map, &mut rng);
             let id = EntityId::new(region, entities.len() as u32);
-            entities.push(founder(spawn, id, census.agency(n, member), table, scenario));
+            let mut entity = founder(spawn, id, census.agency(n, member), table, scenario);
+            if table.named {
+                let label = LabelParts { name: table.name_of(member), ..LabelParts::default() };
+                entity.extras.edit(|parts| parts.label = label.into());
+            }
+            entities.push(entity);
         }
     }
     for (n, table) in scenario.stampedes.iter().enumerate() {

@@ -2,6 +2,7 @@
 
 use std::{fmt, ops::AddAssign};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::Latency;
@@ -15,7 +16,7 @@ pub struct FeedReport {
 }
 
 /// Of the timed part. The four in the middle add up to `offered`.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct ReportCounts {
     pub offered: u64,
     pub left_out: u64,

@@ -32,6 +32,7 @@ use venue::Venue;
 use crate::{
     Draft, Stage,
     clients::{self, Clients},
+    fleet,
     report::Report,
     scenario::Scenario,
 };
@@ -90,6 +91,18 @@ pub fn drive(
 ) -> Result<()> {
     let (stage, _) = stage_on(machines, scenario, false)?;
     clients::drive(&stage, judge, stop)
+}
+
+/// `baton-lab folder`: the world file and the agencies' keys of a run on these machines.
+pub fn write_folder(scenario: Scenario, machines: &Machines, root: &Path) -> Result<()> {
+    ensure!(
+        !WorldFolder::new(root).world_file().exists(),
+        "{} has a world already",
+        root.display()
+    );
+    let addresses = machines.addresses(&scenario)?;
+    let (draft, _) = Draft::new(scenario, |_| false)?;
+    fleet::provision(&draft.open(machines.start_unix_ms, addresses)?, root, &[], &[])
 }
 
 fn stage_on(

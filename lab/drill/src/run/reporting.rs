@@ -77,7 +77,7 @@ pub(super) fn report(
             ..commands.counts(&ledger.sieges)
         },
         command_ms: commands.latency(&ledger.sieges, &ledger.schedule),
-        feeds: feeds.report(stage, closed_us),
+        feeds: feeds.report(stage, commands.reports, closed_us),
         throttled: ledger.throttled.clone(),
         faults,
         amendments: amendments.iter().map(|amended| measure.amendment(amended)).collect(),

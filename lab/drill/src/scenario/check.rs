@@ -208,6 +208,9 @@ impl Table<'_> {
             self.require(ordered, "area", "must go from the south-west to the north-east")?;
         }
         self.within("zipf", crowd.zipf, 0.0..=ZIPF_MAX)?;
+        let can_be_named =
+            crowd.name_of(crowd.count).is_some() && !self.scenario.is_fed(&crowd.name);
+        self.require(can_be_named || !crowd.named, "named", "needs a short name, and no feed")?;
         crowd.agency.map_or(Ok(()), |agency| self.agency("agency", agency))?;
         let bytes = crowd.attribute_bytes as f64;
         self.within("attribute_bytes", bytes, 0.0..=ATTRIBUTE_BYTES_MAX as f64)

@@ -14,7 +14,7 @@ pub(crate) mod tests;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 pub use amend::{Amend, Change, Newcomer, Subject};
-use baton_protocol::{Kind, Limits, Tick};
+use baton_protocol::{Kind, Limits, Name, Tick};
 use baton_setup::AgencyName;
 pub use fault::{Fault, Harm, Lie, Who};
 pub use feed::Feed;
@@ -140,11 +140,22 @@ pub struct Crowd {
     pub speed_mps: Option<[f64; 2]>,
     #[serde(default)]
     pub attribute_bytes: usize,
+    // Names give a search by name something to find. They are off because each takes about 100 bytes
+    // in every replica. Turn them on for a small crowd. See journal/rehearsal.md.
+    #[serde(default)]
+    pub named: bool,
     pub motion: Gait,
     pub turn_s: Option<f64>,
     pub point_m: Option<[f64; 2]>,
     pub leg_m: Option<f64>,
     pub start_s: Option<f64>,
+}
+
+impl Crowd {
+    /// `None` if the crowd's own name is not fit for a label.
+    pub fn name_of(&self, member: u32) -> Option<Name> {
+        format!("{} {member}", self.name).parse().ok()
+    }
 }
 
 /// How a crowd moves.

@@ -2,7 +2,8 @@
 //! seed, so the measuring can work it out again.
 
 use baton_protocol::{
-    AgencyId, Entity, EntityId, EntityKey, Fix, Point, PositionReport, Rect, Tick, Velocity,
+    AgencyId, Entity, EntityId, EntityKey, Fix, Point, PositionReport, Rect, RegionId, Tick,
+    Velocity,
 };
 use baton_region::{Rules, StandardRules};
 
@@ -50,16 +51,24 @@ impl<'a> Outside<'a> {
         (0..self.count()).map(|number| Member { feed: self.feed, number })
     }
 
-    /// Every report of the run, in order: its tick, and whose it is.
-    pub fn timetable(&self) -> impl Iterator<Item = (Tick, Member)> {
+    /// Those that start in these regions, which must be in rising order. So are the members.
+    pub fn members_from(&self, homes: &[RegionId]) -> impl Iterator<Item = Member> {
+        let numbers =
+            homes.iter().flat_map(|home| self.stage.census.starting_in(self.crowd, *home));
+        numbers.map(|number| Member { feed: self.feed, number })
+    }
+
+    /// Every report of these members, in order: its tick, and its member's place in the list. They must
+    /// be in rising order.
+    pub fn timetable(&self, members: &[Member]) -> impl Iterator<Item = (Tick, usize)> {
         let (scenario, count) = (&self.stage.scenario, self.count());
         let (feed, last) = (&scenario.feeds[self.feed], scenario.tick_at(scenario.duration_s));
         let period = feed.every_s * f64::from(scenario.world.tick_hz);
-        let rounds = (0..if count == 0 { 0 } else { u32::MAX }).flat_map(move |round| {
-            self.members().map(move |member| {
+        let rounds = (0..if members.is_empty() { 0 } else { u32::MAX }).flat_map(move |round| {
+            members.iter().enumerate().map(move |(place, member)| {
                 let phase =
                     if feed.together { 0.0 } else { f64::from(member.number) / f64::from(count) };
-                (Tick(((f64::from(round) + phase) * period).round() as u32).next(), member)
+                (Tick(((f64::from(round) + phase) * period).round() as u32).next(), place)
             })
         });
         rounds.take_while(move |(tick, _)| *tick <= last)
