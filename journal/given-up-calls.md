@@ -53,7 +53,7 @@ Python remembers the greatest last tick in doubt for each run, and gives a call 
 
 **What it costs.** Python's `unknown` commands stay in force for 15 s and no longer five minutes, and a call expires if its program or gateway is frozen for that long. A proxy that spreads one caller's calls over several gateways is refused. Each call starts a thread.
 
-**What is left** is in [the limits](../docs/limits.md#calls-that-are-given-up): a caller that is killed tells nobody its last tick. `a_session_has_signed_nothing_until_a_server_may_have_its_command` now asks `signed_until`, and is otherwise unchanged.
+**What was left** is that a caller that is killed told nobody its last tick. [It now writes that down](killed-callers.md). `a_session_has_signed_nothing_until_a_server_may_have_its_command` now asks `signed_until`, and is otherwise unchanged.
 
 ## The lease under test
 

@@ -14,5 +14,6 @@
 That holds wherever a text chooses: filters, searches, names in commands, and choosing shapes. Comparing under two foldings, the default and the Turkish, would have missed `İTFAİYE FIRE`.
 
 **Left.** The relation is no equivalence, so it cannot make keys. Where a name is a key, `Işık` and `IŞIK` are two: in drawing or erasing a shape, in the rows of an event list, which is refused with the name that it lacks, and in the groups of a count.
+All three use one function, `folded`, but no change of it can help. A key that joins `IŞIK` to `Işık`, as it joins `KIR` to `Kir`, joins `Kir` to `Kır` too, which is the fix that was withdrawn. Drawing one would then replace the other. Stored shapes' keys are also hashes of the present folding.
 
 **Tests.** `a_turkish_name_matches_its_capitals_and_no_other_name`, whose first case was the expected failure.

@@ -26,7 +26,6 @@ open at format 10.
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
-- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
 - [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
 - [K44](K44-two-dead-seats-stop-every-region.md): Two dead seats of the council stop every region
@@ -85,6 +84,7 @@ open at format 10.
 - [K21](K21-a-tool-without-tls.md): A tool that is set up for `http://` gives its token to whoever has the port
 - [K23](K23-dis-has-no-authentication.md): Whoever reaches a DIS bridge's port makes the agency's entities
 - [K26](K26-a-copied-knock.md): Whoever copies a knock can have its agency left out in a flood
+- [K27](K27-a-stampede-in-every-region.md): One agency can cause a stampede in every region at once
 - [K34](K34-retired-keys-mislead-an-empty-disk.md): A quorum of retired keys can make an empty disk vote twice
 - [K68](K68-a-doubtful-disk-votes.md): After a power cut, an old disk that nothing exposes votes before it has rejoined
 - [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment
@@ -222,6 +222,7 @@ open at format 10.
 - [B1290](B1290-a-restart-loses-markers-that-are-not-repeated.md): A restart lost the markers that a TAK server does not repeat
 - [B1292](B1292-other-draws-after-a-saved-state.md): From a saved state, other random draws gave other traffic too
 - [B1293](B1293-a-kill-in-the-first-greeting.md): A kill in the first greeting after an upgrade brought deleted markers back
+- [B1801](B1801-a-killed-bridges-tag-came-late.md): A killed TAK bridge's last command could leave a tag wrong
 - [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
 - [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks
 - [C3](C3-two-liars-draw-a-replica-on.md): Two liars halt a group of seven for good
@@ -492,6 +493,7 @@ open at format 10.
 - [G1323](G1323-one-agency-took-away-the-maps-counts.md): One agency's shapes took away all of the map's counts
 - [G1540](G1540-a-faster-speed-ended-a-call.md): A faster speed ended the calls that were under way
 - [G1541](G1541-lost-reports-held-up-commands.md): Reports for many lost entities held up their gateway's commands
+- [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

@@ -54,10 +54,15 @@ impl Connection {
         self.identity.connect(Options { lanes, ..Options::new(ClientId(rand::random())) })
     }
 
-    /// A client whose answers come with their whole blocks.
-    pub fn open_for_proofs(&self) -> Result<Client> {
+    /// A client for [`in_turn`](crate::intents::in_turn), whose answers come with their whole blocks.
+    pub fn open_to_send(&self) -> Result<Client> {
         let (usual, copy_life) = (Options::new(ClientId(rand::random())), Some(COPY_LIFE));
-        self.identity.connect(Options { whole_receipts: true, copy_life, ..usual })
+        self.identity.connect(Options {
+            whole_receipts: true,
+            writes_ahead: true,
+            copy_life,
+            ..usual
+        })
     }
 
     /// The agency with this name, which an amendment that the folder lacks may have admitted.

@@ -14,7 +14,9 @@ use std::{
 
 use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
-use baton_protocol::{Action, EntityId, EntityKey, LabelChange, Order, Tags};
+use baton_protocol::{
+    Action, COMMANDS_LIFETIME_TICKS, EntityId, EntityKey, LabelChange, Order, Tags,
+};
 use tokio::{
     task::block_in_place,
     time::{sleep, timeout},
@@ -80,6 +82,7 @@ impl Inlet {
         if inlet.memory.is_some() {
             tokio::spawn(inlet.clone().keep_saving());
             tokio::spawn(inlet.clone().keep_tagging());
+            tokio::spawn(inlet.clone().outlast_earlier_tags());
         }
         tokio::spawn(inlet.clone().watch_for_stalls());
         tokio::spawn(inlet.clone().keep_reporting());
@@ -259,6 +262,20 @@ impl Inlet {
                 {
                     tokio::spawn(self.clone().tag(key.clone(), entity.id, tags));
                 }
+            }
+        }
+    }
+
+    /// A command of a bridge that was killed can take effect for as long as its list lasts.
+    async fn outlast_earlier_tags(self: Arc<Self>) {
+        let mut last = None;
+        loop {
+            sleep(RETRY).await;
+            let time = self.client.time();
+            // Twice that, since a list is dated a little ahead.
+            let end = time.tick.plus(2 * COMMANDS_LIFETIME_TICKS);
+            if time.is_confirmed() && time.tick > *last.get_or_insert(end) {
+                return lock(&self.tracks).check_tags_again();
             }
         }
     }

@@ -301,6 +301,11 @@ impl Tracks {
         }
     }
 
+    /// An earlier bridge's command may have changed any tag since it was last looked at.
+    pub fn check_tags_again(&mut self) {
+        self.all.values_mut().for_each(|track| track.doubt.check_again());
+    }
+
     /// Whether any thing's entity may have the tag `unconfirmed` wrongly, or lack it.
     pub fn has_tags_due(&self) -> bool {
         self.all.values().any(Track::is_tag_due)

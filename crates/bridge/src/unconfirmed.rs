@@ -27,6 +27,10 @@ impl Doubt {
         self.is_raised = is_raised;
     }
 
+    pub fn check_again(&mut self) {
+        self.is_due = true;
+    }
+
     pub fn awaits_telling(&self) -> bool {
         self.is_due && !self.is_being_told
     }

@@ -13,6 +13,13 @@ use std::{
 
 use crate::{Role, Server, private_file};
 
+/// Where the programs of one user leave word for each other.
+pub fn state_folder() -> io::Result<PathBuf> {
+    let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
+    Ok(state.ok_or(io::Error::other("there is no home folder"))?.join("baton"))
+}
+
 /// Removes the link when it is dropped.
 pub struct TokenLink(PathBuf);
 
@@ -25,10 +32,7 @@ impl TokenLink {
     }
 
     fn create(address: SocketAddr, tokens: &Path) -> io::Result<Self> {
-        let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
-        let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-        let links =
-            state.ok_or(io::Error::other("there is no home folder"))?.join("baton/gateways");
+        let links = state_folder()?.join("gateways");
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&links)?;
         let link = links.join(address.to_string());
         // Remove any link for this address, and any whose folder is gone. A gateway that was killed

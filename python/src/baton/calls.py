@@ -7,7 +7,7 @@ gateway it goes through, and offers a last tick some seconds off, which it prolo
 A call that leaves a write in doubt is remembered for all of the process's connections to that
 agency's gateways. Before the next write through the same run, it is fenced: an empty call with its
 id and generation 1 must be answered. A write through any other run waits for its last tick to pass,
-if it could be undone.
+if it could be undone. The calls of a program that has died are treated alike: see `intents.py`.
 """
 
 import secrets
@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 
 from .doubts import DatedRows, Doubts
 from .errors import Metadata
+from .intents import Intent, Intents, log
 
 RUN_HEADER = "baton-run"
 FIRST_TICK_HEADER = "baton-first-tick"
@@ -30,8 +31,9 @@ Greeting = Callable[[Metadata], Metadata]
 
 
 class Call:
-    def __init__(self, headers: Metadata, last_tick: int) -> None:
-        self._headers, self._last_tick = headers, last_tick
+    def __init__(self, headers: Metadata, last_tick: int, intent: Intent) -> None:
+        self._headers, self._last_tick, self._intent = headers, last_tick, intent
+        intent.write(last_tick)
         self._lock, self._has_ended = threading.Lock(), threading.Event()
         self.is_answered = False
         """Set it once the gateway has answered all of the call. Otherwise it counts as given up."""
@@ -49,7 +51,9 @@ class Call:
             with self._lock:
                 if self._has_ended.is_set():
                     return
-                self._last_tick = max(self._last_tick, offered)
+                if offered > self._last_tick:
+                    self._intent.write(offered)
+                    self._last_tick = offered
             answer = dict(ping((*self._headers, ("baton-prolong", str(self._last_tick)))))
             offered = int(answer.get(LAST_TICK_HEADER, 0))
 
@@ -68,8 +72,9 @@ class _Run:
 
 
 class Calls:
-    def __init__(self) -> None:
+    def __init__(self, intents: Intents) -> None:
         self._by_run: dict[str, _Run] = {}
+        self._intents = intents
 
     @contextmanager
     def begin(
@@ -88,12 +93,15 @@ class Calls:
             # Not before, or another thread's write could pass the fence.
             ours.unfenced.discard(old)
         others = (it.doubts for name, it in self._by_run.copy().items() if name != run)
+        now = int(told.get("baton-tick", 0))
         first_tick = max((it.first_safe_tick(rows) for it in others), default=0)
+        first_tick = max(first_tick, self._pass_the_dead(run, now, fence, rows))
         headers = (*_naming(caller, 0), *to_run, (FIRST_TICK_HEADER, str(first_tick)))
         if first_tick > int(told.get("baton-tick", first_tick)):
             # The gateway answers when that tick has come.
             told = dict(greet(headers))
-        call = Call(headers, int(told.get(LAST_TICK_HEADER, 0)))
+        intent = self._intents.begin(run, caller, rows)
+        call = Call(headers, int(told.get(LAST_TICK_HEADER, 0)), intent)
         try:
             if LAST_TICK_HEADER in told:
                 threading.Thread(target=call.keep_alive, args=[ping], daemon=True).start()
@@ -104,13 +112,36 @@ class Calls:
             last_tick = call.end()
             if call.has_unknown or not call.is_answered:
                 ours.doubts.note(last_tick, rows)
+                intent.give_up()
+            else:
+                intent.erase()
+
+    def _pass_the_dead(self, run: str, now: int, fence: Greeting, rows: DatedRows | None) -> int:
+        """Fences the calls of dead programs at this run, and gives a first tick after the rest."""
+        undoers = []
+        for old in self._intents.of_the_dead(now):
+            if old.run == run and not old.is_fenced and old.doubt.last_tick >= now:
+                fence(_naming(old.caller, 1) + _given(RUN_HEADER, run))
+                old.is_fenced = True
+            if not (old.run == run and old.is_fenced) and old.doubt.could_undo(rows):
+                undoers.append(old)
+        if not (latest := max(undoers, key=lambda it: it.doubt.last_tick, default=None)):
+            return 0
+        if latest.doubt.last_tick > now:
+            log.warning(
+                "waiting for tick %d, until which a write of a program that has ended may take "
+                "effect (see %s)",
+                latest.doubt.last_tick,
+                latest.file,
+            )
+        return latest.doubt.last_tick + 1
 
 
 _by_agency: dict[tuple[str, str | None], Calls] = {}
 
 
 def calls_of(world: str, agency: str | None) -> Calls:
-    return _by_agency.setdefault((world, agency), Calls())
+    return _by_agency.setdefault((world, agency), Calls(Intents(world, agency)))
 
 
 def _naming(caller: str, generation: int) -> Metadata:

@@ -15,7 +15,7 @@ class DatedRows:
 
 
 @dataclass(frozen=True, eq=False)
-class _Doubt:
+class Doubt:
     last_tick: int
     rows_tick: int | None = None
     """That of its newest row. There is none for commands, or for rows that the gateway dates."""
@@ -35,10 +35,10 @@ class Doubts:
 
     def __init__(self) -> None:
         # It has one for dated rows and one for all else, unless threads have noted some at once.
-        self._all: set[_Doubt] = set()
+        self._all: set[Doubt] = set()
 
     def note(self, last_tick: int, rows: DatedRows | None) -> None:
-        new = _Doubt(last_tick, rows.newest, frozenset(rows.removed)) if rows else _Doubt(last_tick)
+        new = Doubt(last_tick, rows.newest, frozenset(rows.removed)) if rows else Doubt(last_tick)
         alike = [it for it in self._all.copy() if (it.rows_tick is None) == (rows is None)]
         self._all.add(_merged([new, *alike]))
         self._all.difference_update(alike)
@@ -48,7 +48,7 @@ class Doubts:
         return max((it.last_tick + 1 for it in self._all.copy() if it.could_undo(later)), default=0)
 
 
-def _merged(doubts: list[_Doubt]) -> _Doubt:
+def _merged(doubts: list[Doubt]) -> Doubt:
     rows_tick = max((it.rows_tick for it in doubts if it.rows_tick is not None), default=None)
     removed = frozenset(key for it in doubts if it.rows_tick == rows_tick for key in it.removed)
-    return _Doubt(max(it.last_tick for it in doubts), rows_tick, removed)
+    return Doubt(max(it.last_tick for it in doubts), rows_tick, removed)

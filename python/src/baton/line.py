@@ -9,7 +9,7 @@ from typing import Any, TypeVar, cast
 
 import grpc
 
-from .calls import Call, Calls, Greeting, calls_of
+from .calls import Call, Greeting, calls_of
 from .doubts import DatedRows
 from .errors import Metadata
 from .v1.command_pb2 import Commands
@@ -34,7 +34,7 @@ class Line:
         self._ends: dict[int, tuple[grpc.Channel, GatewayStub]] = {}
         self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self.metadata: Metadata = self.auth
-        self._calls = Calls()
+        self._calls = calls_of("", None)
 
     @property
     def stub(self) -> GatewayStub:

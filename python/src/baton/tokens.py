@@ -29,13 +29,20 @@ def local_token(address: str, role: Role) -> str | None:
     return local_file(address, f"{role}.token")
 
 
+def state_folder() -> Path:
+    """Raises `FileNotFoundError` if this user has none."""
+    try:
+        return Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser() / "baton"
+    except RuntimeError:
+        raise FileNotFoundError("there is no home folder") from None
+
+
 def local_file(address: str, name: str) -> str | None:
     """Follows the link that a running gateway keeps to its folder of tokens."""
     if not (local := loopback_address(address)):
         return None
-    state = Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser()
     try:
-        return (state / "baton" / "gateways" / local / name).read_text().strip()
+        return (state_folder() / "gateways" / local / name).read_text().strip()
     except FileNotFoundError:
         return None
     except OSError as error:

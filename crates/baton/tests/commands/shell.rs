@@ -19,6 +19,8 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Shell {
     folder: TempDir,
+    /// Or its commands would leave files in the home of whoever runs the tests.
+    state: TempDir,
     ports: Ports,
     /// Added to the environment of each command.
     pub variables: Vec<(&'static str, String)>,
@@ -34,6 +36,7 @@ impl Shell {
     pub fn new() -> Self {
         Self {
             folder: TempDir::new().unwrap(),
+            state: TempDir::new().unwrap(),
             ports: Ports::reserve(16).unwrap(),
             variables: Vec::new(),
         }
@@ -63,7 +66,7 @@ impl Shell {
         let mut command = Command::new(words[0]);
         command.args(&words[1..]);
         command.args(line.split_whitespace()).current_dir(&self.folder).env_clear();
-        command.envs(self.variables.iter().cloned());
+        command.env("XDG_STATE_HOME", self.state.path()).envs(self.variables.iter().cloned());
         command.env("BATON_TIMEOUT", PATIENCE.as_secs().to_string());
         command
     }

@@ -627,7 +627,10 @@ fn an_entitys_tag_follows_the_doubt_by_one_command_at_a_time_and_other_tags_stay
         assert!(!tracks.has_tags_due());
         tracks.on_retagged(&key(), has_succeeded);
     }
-    assert_eq!(tracks.retag(&key(), &tagged), Some(plain));
+    assert_eq!(tracks.retag(&key(), &tagged), Some(plain.clone()));
     tracks.on_retagged(&key(), true);
     assert!(!tracks.has_tags_due());
+    // An earlier bridge's command has come late.
+    tracks.check_tags_again();
+    assert_eq!(tracks.retag(&key(), &tagged), Some(plain));
 }

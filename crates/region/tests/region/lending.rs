@@ -227,9 +227,9 @@ fn from_format_11_stampedes_all_over_a_patch_cost_no_more_in_a_tick_than_one_doe
     assert!(spent_in_a_tick(Format(10), [30_000; 4]).abs_diff(unshared) <= 4 * WAKE_COST as u64);
 }
 
-/// The peak that the regions share is still above this, and the agency's savings pay for it.
+/// No rule can keep to this and carry honest stampedes: see journal/bugs/K27-a-stampede-in-every-region.md.
 #[test]
-#[should_panic(expected = "known issue K27")]
+#[should_panic(expected = "the limit K27")]
 fn stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates() {
     let quotas = Quotas::DEFAULT;
     let mut land = Land::with(&fidgets([15_000; 4]), |it| it.agencies[0].quotas = quotas);
@@ -237,7 +237,7 @@ fn stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates()
     let turns = |region| land.seen(region, |it| matches!(it, Event::Moved { .. }).then_some(()));
     let spent = [A, B, C, D].into_iter().flat_map(turns).count() as i64 * WAKE_COST;
     let burst = i64::from(4 * quotas.motion_bytes_per_s + quotas.patch_bytes_per_s) * BURST_SECONDS;
-    assert!(spent <= burst, "known issue K27: it spent {spent} in a second, against {burst}");
+    assert!(spent <= burst, "the limit K27: it spent {spent} in a second, against {burst}");
 }
 
 #[test]
