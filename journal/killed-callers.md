@@ -69,3 +69,13 @@ The witness does not kill callers. It has no link that delays one, and without t
 | all that use the `Shell` of `crates/baton/tests` | each has a state folder of its own | They used the home of whoever ran them. No check changed |
 | the test of a retagging in `crates/bridge/src/tracks/tests.rs` | one more step at its end | The rest is unchanged |
 | `stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates` | its message calls [K27](bugs/K27-a-stampede-in-every-region.md) a limit | Same load and bound, and still expected to fail |
+
+## Other checks of this code
+
+All were on a machine with about twice as much work as cores.
+
+- The witness, with seed 121800 for 60 s: every promise held, through 17 faults and 34 calls that were given up.
+- The 29 stored worlds of formats 8, 9 and 10 open. `field.toml`, cut to 10 s, passed its audit and missed ten of its bounds, which were for speed, cost and length.
+- Of eight scripts that showed the known wrong answers of format 10, seven pass as they are. The eighth passes once it sends a caller's id.
+- Of 92 scripts that showed older bugs, 84 pass as they are, and two more once their recorder is named. One shows [R714](bugs/R714-renamed-folder-is-doubted.md). That of [O83](bugs/O83-seven-rounds-failed-under-attack.md) passed, which proves little of a race.
+  Five could not tell. Three wait for servers to drop a recorder's ticks, which they no longer do, and two need a program of format 8.
