@@ -16,6 +16,8 @@ pub enum Breach {
     Astray,
     FalseCheckpoint,
     FalseSnapshot,
+    /// A header commits to other names, lists or counts than its region holds.
+    FalseIndex,
     /// Something is missing from the entries, or is not of this world.
     Uncheckable,
 
@@ -101,7 +103,7 @@ impl Breach {
             WrongSettlement | EarlySettlement => "H3",
             SettledWithoutVerdict => "H4",
             WrongHold => "H5",
-            FalseSnapshot => "H6",
+            FalseSnapshot | FalseIndex => "H6",
         }
     }
 }

@@ -60,6 +60,7 @@ fn subject(event: &Event) -> Option<EntityId> {
         | Event::Refused { .. }
         | Event::Closed(_)
         | Event::Uploaded(_)
+        | Event::Unacknowledged { .. }
         | Event::Revised(..)
         | Event::BorderSevered(_)
         | Event::Throttled { .. }

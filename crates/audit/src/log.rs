@@ -46,6 +46,10 @@ impl Log {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
+    }
+
     /// For a proof by an edition that the reader does not know. The notes with it may have been lost.
     pub fn lack_edition(&mut self, edition: EditionId, site: Site) {
         if self.lacked_editions.insert(edition) {

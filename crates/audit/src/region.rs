@@ -134,6 +134,7 @@ impl Region {
         self.served.compare_residents(replay);
         while replay.now() < last {
             if let Some((tick, events)) = ticks.pop_front() {
+                let header = blocks.front().map(|block| block.header().clone());
                 let ended = blocks.pop_front_if(|_| ticks.is_empty());
                 // Skip the ticks after a block that did not decode, since the state before them is
                 // unknown.
@@ -144,6 +145,7 @@ impl Region {
                     Some(happenings) => happenings.extend(replay_tick(replay, self.id, events)),
                     None => replay.tick(events),
                 }
+                header.inspect(|header| replay.check_index(header));
                 if let Some(trace) = &mut self.trace {
                     trace.blocks.extend(ended);
                 }

@@ -8,6 +8,8 @@
 mod answers;
 mod borders;
 mod budgets;
+mod held;
+mod index;
 mod motion;
 mod pace;
 mod population;
@@ -97,6 +99,8 @@ pub struct Replay {
     handoffs: HandoffCounts,
     /// Those that have been taken out in this tick, if anyone wants to know.
     leavers: Option<Vec<Entity>>,
+    /// Those of the block's ticks so far.
+    index_roots: Vec<Hash>,
     pub facts: Facts,
     pub log: Log,
 }
@@ -135,6 +139,7 @@ impl Replay {
             claims_max: budgets::claims_max(&world, region),
             handoffs: HandoffCounts::default(),
             leavers: None,
+            index_roots: Vec::new(),
             facts: Facts::default(),
             log: Log::default(),
             world,
@@ -147,6 +152,8 @@ impl Replay {
         }
         checkpoint.borders.iter().for_each(|border| replay.restore_border(border));
         replay.open_budgets(&checkpoint.accounts);
+        replay.set_aside.iter().for_each(|entity| replay.live.index.count(entity, 1));
+        replay.begin_index();
         replay
     }
 
@@ -242,6 +249,7 @@ impl Replay {
         }
         self.end_tick_at_borders();
         self.end_tick_for_budgets();
+        self.live.index.end_tick(self.now);
     }
 
     /// The same, and returns each entity that it has released or retired, as that last was.
@@ -285,6 +293,7 @@ impl Replay {
             // This cannot be checked. It depends on the size of the commands, which a block does
             // not show to clients.
             Event::Throttled { budget: Budget::Commands, .. } => {}
+            Event::Unacknowledged { by, refusals } => self.unacknowledged(by, refusals),
             Event::Lent { agency, .. } => {
                 let message = format_args!("agency {agency} was lent budget out of turn");
                 self.report(Breach::WrongHold, None, message);

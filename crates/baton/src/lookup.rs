@@ -33,8 +33,6 @@ pub enum Tie {
 }
 
 impl Lookup<'_> {
-    /// It reads the regions whole, since nothing less can show that no second entity has the name.
-    ///
     /// Those with the tie come first. Otherwise another agency could make a name ambiguous, by offering
     /// a namesake, or by renaming what it has borrowed.
     pub fn bearer_of(&self, name: &Name, tie: Tie) -> Result<Found> {

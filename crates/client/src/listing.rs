@@ -23,6 +23,16 @@ pub struct Listed {
     pub is_set_aside: bool,
 }
 
+/// An entity under its owner at one tick.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    pub region: RegionId,
+    pub tick: Tick,
+    pub listed: Listed,
+    /// The vehicle that the entity is aboard, if any.
+    pub vehicle: Option<Entity>,
+}
+
 impl Snapshot {
     pub fn find(&self, id: EntityId) -> Option<(RegionId, &Listed)> {
         self.find_all(id).next()

@@ -1,6 +1,6 @@
 //! Where entities are at a tick, and how they move. An entity holds only the leg that it is on.
 
-use baton_protocol::{Entity, Point, Rect, Status, Tick, Velocity};
+use baton_protocol::{ClassMember, Entity, HeldAs, Point, Rect, Status, Tick, Velocity};
 
 /// One tick of one region. A **carrier** is the vehicle that an entity is aboard, or else itself.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,16 @@ impl Reckoning {
         let Entity { motion, status, .. } = carrier;
         let moves = *status == Status::Free && (motion.since..motion.until).contains(&self.tick);
         if moves { motion.velocity } else { Velocity::default() }
+    }
+
+    /// Where one of the region's listed entities is, and how it moves.
+    pub fn of_member(&self, member: &ClassMember) -> (Point, Velocity) {
+        let carrier = member.vehicle.as_ref().unwrap_or(&member.entity);
+        let HeldAs::Released { tick, .. } = member.held_as else {
+            return (self.position(carrier), self.velocity(carrier));
+        };
+        let stops_at = carrier.motion.reached(tick, self.bounds, self.tick_hz);
+        (self.frozen_position(carrier, stops_at), self.frozen_velocity(carrier, stops_at))
     }
 
     /// One that is released keeps to its path as far as the border, where it [stops](crate::Frozen::stops_at).

@@ -48,3 +48,26 @@ fn are_same_letters(one: &[char], other: &[char]) -> bool {
     let is_same = |(&a, &b): (&char, &char)| a == b || is_capital_of(a, b) || is_capital_of(b, a);
     one.len() == other.len() && one.iter().zip(other).all(is_same)
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::NameKey;
+
+    use super::*;
+
+    /// A key is made a character at a time, and so are folding and decomposing. If newer tables fail this, a
+    /// search must also ask for the keys of the spellings that they have made alike.
+    #[test]
+    fn names_that_match_have_one_key_in_a_regions_index() {
+        for c in '\0'..=char::MAX {
+            let text = format!("a{c}b");
+            let spellings = [folded(&text), text.nfd().collect(), text.nfc().collect()];
+            assert_eq!(spellings.map(|it| NameKey::of(&it)), [NameKey::of(&text); 3], "{c:?}");
+        }
+        for [one, other] in [["IŞIK", "ışık"], ["İTFAİYE", "itfaiye"], ["Straße", "STRASSE"]]
+        {
+            assert!(is_same_text(one, other));
+            assert_eq!(NameKey::of(one), NameKey::of(other));
+        }
+    }
+}

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_protocol::{Checkpoint, Event, RegionId, Verdict, World};
+use baton_protocol::{Checkpoint, Event, RegionId, SquareCounts, Verdict, World};
 
 /// One region's verdicts, as of some tick, on those of its neighbours' releases that may still be open.
 /// A clone is cheap.
@@ -43,6 +43,14 @@ impl Verdicts {
                 }
             }
             (border.neighbour, Border { judged: border.judged, refused: refused.into() })
+        });
+        Self { borders: borders.collect(), ..Self::none(world) }
+    }
+
+    /// As of the tick of that region's counts.
+    pub(crate) fn counted(world: &World, region: RegionId, counts: &SquareCounts) -> Self {
+        let borders = world.neighbours(region).iter().zip(&counts.borders).map(|(source, it)| {
+            (*source, Border { judged: it.judged, refused: Arc::new(it.refused.clone().into()) })
         });
         Self { borders: borders.collect(), ..Self::none(world) }
     }

@@ -1,7 +1,12 @@
 //! Finding the shapes that a question names, and then the regions under them, all at one tick.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    mem,
+    time::{Duration, Instant},
+};
 
+use baton_client::Client;
 use baton_protocol::{RegionId, Tick};
 
 use crate::{
@@ -9,22 +14,57 @@ use crate::{
     atlases::Kept,
     error::Result,
     filter::Filter,
-    mirror::{At, Picture},
+    mirror::{At, Picture, preload},
     question::{Glance, Question},
+    seen::Seen,
     vantage::Vantage,
 };
 
+/// After a load that takes longer, the first regions may have forgotten the tick, so it is asked for again.
+const LONG_LOAD: Duration = Duration::from_secs(1);
+
+pub enum Passing {
+    /// Whatever in the picture passes the filter.
+    Among(Picture, Box<Filter>),
+    /// In order of region and id. No two have one id.
+    Exactly(Tick, Vec<Seen>),
+}
+
 impl Gateway {
-    /// A question's regions and its shapes, all at one tick: that one, or else now.
-    pub(crate) async fn answer(
-        &self,
-        question: &Question,
-        tick: Option<Tick>,
-    ) -> Result<(Picture, Filter)> {
-        self.answer_without(&Kept::default(), question, tick).await
+    /// What passes a question at one tick: that one, or else now.
+    pub(crate) async fn answer(&self, question: &Question, tick: Option<Tick>) -> Result<Passing> {
+        let is_by_name = !question.filter.names().is_empty() && !question.names_shapes();
+        if let (Ok(client), None, true) = (self.client(), tick, is_by_name) {
+            return self.answer_by_name(client, &question.filter).await;
+        }
+        let (picture, filter) = self.answer_without(&Kept::default(), question, tick).await?;
+        Ok(Passing::Among(picture, filter.into()))
     }
 
-    /// The same, but it does not wait for the `late` homes, and takes their shapes as they are given.
+    /// It reads only the regions whose indexes do not say enough.
+    async fn answer_by_name(&self, client: &Client, wanted: &Filter) -> Result<Passing> {
+        let (mut filter, mut has_waited) = (wanted.clone(), false);
+        loop {
+            let turn = self.lookups.take(1, self.timeout).await?;
+            let now = client.confirm_tick(&wanted.regions, self.timeout).await?;
+            let narrowed = client.narrow(&wanted.regions, wanted.names(), now).await?;
+            drop(turn);
+            if let Some(bearers) = narrowed.bearers {
+                let passing = bearers.into_iter().map(Seen::from).filter(|it| filter.passes(it));
+                return Ok(Passing::Exactly(now, passing.collect()));
+            }
+            filter.regions = narrowed.regions;
+            let began = Instant::now();
+            preload(&self.mirror, &filter.regions, now, self.timeout).await?;
+            if began.elapsed() < LONG_LOAD || mem::replace(&mut has_waited, true) {
+                let picture = self.picture_at(&filter, At::Now(now)).await?;
+                return Ok(Passing::Among(picture, filter.into()));
+            }
+        }
+    }
+
+    /// A question's regions and its shapes, all at one tick. It does not wait for the `late` homes,
+    /// and takes their shapes as they are given.
     pub(crate) async fn answer_without(
         &self,
         late: &Kept,

@@ -1,9 +1,10 @@
 //! How many entities are where, over an area too large to show them one by one.
 //!
 //! A grid is made from each region's [`Count`], which all readers share. A running world's come from its
-//! [`Census`], and a recording's from a survey.
+//! [`Census`], and a recording's from a survey. A wide grid needs only the squares that are [`Certified`].
 
 mod census;
+mod certified;
 mod count;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -11,6 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 pub use census::Census;
+pub use certified::{Certified, Owned};
 pub use count::Count;
 use serde::Serialize;
 
@@ -45,6 +47,13 @@ impl Grid {
         let like = Self::of_squares(self.area, side);
         ((like.area, like.columns, like.rows) == (self.area, self.columns, self.rows))
             .then_some(side)
+    }
+
+    /// Whether each of these regions' [`Squares`] lies in one cell, or outside them all.
+    pub fn is_made_of_squares(&self, world: &World, regions: &[RegionId]) -> bool {
+        let divides =
+            |side: i32, it: &RegionId| side % Squares::of(world.region(*it).bounds).side() == 0;
+        self.square_side().is_some_and(|side| regions.iter().all(|it| divides(side, it)))
     }
 
     fn cell_at(&self, point: Point) -> Option<usize> {
@@ -101,5 +110,25 @@ impl Density {
         }
         let (bbox_m, bbox) = ([min.x, min.y, max.x, max.y].map(metres), [west, south, east, north]);
         Self { bbox_m, bbox, columns, rows, counts, fire, regions, loading }
+    }
+
+    /// Adds the squares of the regions that had no count. The grid must be [made of them](Grid::is_made_of_squares).
+    pub fn filled(mut self, world: &World, kinds: Kinds, grid: Grid, all: &Owned) -> Self {
+        let Self { counts, fire, regions, loading, .. } = &mut self;
+        for region in loading.extract_if(.., |region| all.contains_key(region)) {
+            let ((tick, squares), layout) =
+                (&all[&region], Squares::of(world.region(region).bounds));
+            for (square, by_kind) in squares.iter().enumerate() {
+                let Some(cell) = grid.cell_at(layout.area(square).min) else { continue };
+                for kind in kinds.iter() {
+                    let count =
+                        &mut (if kind == Kind::Fire { &mut *fire } else { &mut *counts })[cell];
+                    *count = count.saturating_add(by_kind[kind as usize]);
+                }
+            }
+            regions.push(Source { region, tick: *tick, live: false });
+        }
+        regions.sort_unstable_by_key(|source| source.region);
+        self
     }
 }

@@ -113,6 +113,25 @@ impl Filter {
         !self.label.is_empty()
     }
 
+    /// It passes only entities with one of these names, if there are any.
+    pub fn names(&self) -> &[Name] {
+        &self.label.names
+    }
+
+    pub fn classes(&self) -> ClassChoice {
+        let agencies = BTreeSet::from_iter(self.agencies.iter().copied());
+        ClassChoice { kinds: self.kinds, agencies: Vec::from_iter(agencies) }
+    }
+
+    /// Whether all that it can pass is [notable](Entity::is_notable).
+    pub fn passes_only_notable(&self) -> bool {
+        let LabelFilter { types, tags, min_priority, .. } = &self.label;
+        self.kinds.iter().all(|kind| kind == Kind::Aircraft)
+            || !types.is_empty()
+            || !tags.is_empty()
+            || *min_priority > Some(Priority::Normal)
+    }
+
     pub fn reads(&self, region: RegionId) -> bool {
         self.regions.binary_search(&region).is_ok()
     }

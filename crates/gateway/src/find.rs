@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Gateway,
     api::{self, incoming, outgoing},
+    asking::Passing,
     error::{Code, Result},
     filter::Filter,
     gateway::Origin,
@@ -69,16 +70,25 @@ pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::F
 
 /// The one entity that passes the filter at that tick, or else now.
 async fn only_one(gateway: &Gateway, question: Question, tick: Option<Tick>) -> Result<Seen> {
-    let (picture, mut filter) = gateway.answer(&question, tick).await?;
-    let (turn, tick) = (gateway.drawings.take(1, gateway.timeout).await?, picture.tick());
-    let wanted = filter.clone();
-    let ((some, passed), picture, _turn) =
-        blocking(move || (picture.entities(&wanted, NAMESAKES_LISTED), picture, turn)).await;
-    match &some[..] {
-        [only] => {
-            filter.id = Some(only.entity.id);
-            sole_copy(picture, filter).map(|_| only.clone())
+    let (tick, some, passed) = match gateway.answer(&question, tick).await? {
+        Passing::Exactly(tick, all) => {
+            (tick, all.iter().take(NAMESAKES_LISTED).cloned().collect(), all.len())
         }
+        Passing::Among(picture, mut filter) => {
+            let (turn, tick) = (gateway.drawings.take(1, gateway.timeout).await?, picture.tick());
+            let wanted = filter.clone();
+            let ((some, passed), picture, _turn) =
+                blocking(move || (picture.entities(&wanted, NAMESAKES_LISTED), picture, turn))
+                    .await;
+            if let [only] = &some[..] {
+                filter.id = Some(only.entity.id);
+                sole_copy(picture, *filter)?;
+            }
+            (tick, some, passed)
+        }
+    };
+    match &some[..] {
+        [only] => Ok(only.clone()),
         [] => Err(Code::NotFound.because(format!("no entity passes the filter at tick {tick}"))),
         _ => {
             let some = outgoing::entities(gateway.world(), tick, &some).entities;

@@ -3,19 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_client::{Alarms, Client};
+use baton_protocol::{Phase, RegionId};
 
 use crate::{
-    api,
-    density::Census,
+    Gateway, api,
+    density::{Census, Certified, Counts, Grid, Owned},
     error::Result,
+    filter::Filter,
     frames::Frames,
+    mirror::Picture,
     status::{Survey, Surveyor},
     watch::Timekeeper,
+    world_clock::WorldClock,
 };
 
 pub struct Live {
     pub client: Arc<Client>,
     pub census: Arc<Census>,
+    pub certified: Arc<Certified>,
     pub timekeeper: Arc<Timekeeper>,
     pub frames: Frames,
     surveyor: Surveyor,
@@ -25,8 +30,8 @@ impl Live {
     pub fn new(client: Arc<Client>, timeout: Duration) -> Arc<Self> {
         let timekeeper = Timekeeper::new(client.clone(), timeout);
         let frames = Frames::new(client.clone());
-        let (census, surveyor) = Default::default();
-        Arc::new(Self { client, timekeeper, frames, census, surveyor })
+        let (census, certified, surveyor) = Default::default();
+        Arc::new(Self { client, timekeeper, frames, census, certified, surveyor })
     }
 
     /// Starts the tasks that a gateway needs while it is served.
@@ -35,6 +40,62 @@ impl Live {
         // Asking at once puts a wrong clock in the log before any request comes.
         tokio::spawn(self.client.confirm_time(&[], timeout).into_future());
         tokio::spawn(self.clone().watch_for_stalls());
+    }
+
+    /// What a grid over the filter's regions is made from. Squares never stand beside the mirror's newer counts,
+    /// since whoever had crossed between the two would count twice, or not at all.
+    pub async fn count(
+        &self,
+        gateway: &Arc<Gateway>,
+        (filter, grid): (&Filter, Grid),
+        age_max: Option<Duration>,
+    ) -> ((Counts, Option<Picture>), Arc<Owned>) {
+        let (client, world) = (&self.client, gateway.world());
+        let by_entities = self.count_entities(gateway, filter, age_max);
+        let is_mirrored = || gateway.mirror.followed().iter().any(|it| filter.reads(it.region()));
+        if !Certified::suits(world, &filter.regions, grid)
+            || (age_max < Some(Certified::age_max(world)) && is_mirrored())
+        {
+            return (by_entities.await, Arc::default());
+        }
+        let time =
+            client.confirm_time(&[], gateway.timeout).await.unwrap_or_else(|_| client.time());
+        let Some(squares) = self.certified.last_by(client, time.tick).await else {
+            return (by_entities.await, Arc::default());
+        };
+        let tick_of = |region: &RegionId| squares.owned.get(region).map(|(tick, _)| *tick);
+        let is_paused = matches!(time.phase, Phase::Paused { .. });
+        // The squares are shown until the regions have been played on to the pause.
+        if is_paused && squares.tick < time.tick {
+            let (counts, picture) = by_entities.await;
+            let is_played = |region: &RegionId| {
+                let view = picture.as_ref().and_then(|it| it.view(*region)).map(|it| it.tick());
+                view.or(counts.get(region).map(|it| it.tick)) >= Some(time.tick)
+            };
+            if filter.regions.iter().all(|it| is_played(it) || tick_of(it) != Some(squares.tick)) {
+                return ((counts, picture), squares.owned);
+            }
+        }
+        // A region that has yet to answer is not worth a download.
+        let has_none = |it: &RegionId| (squares.is_final || is_paused) && tick_of(it).is_none();
+        let others = self.census.want(client, filter.regions.iter().copied().filter(has_none));
+        ((others, None), squares.owned)
+    }
+
+    /// With no `age_max`, it gives a picture of the mirror's regions, and counts only the others.
+    async fn count_entities(
+        &self,
+        gateway: &Arc<Gateway>,
+        filter: &Filter,
+        age_max: Option<Duration>,
+    ) -> (Counts, Option<Picture>) {
+        let client = &self.client;
+        if let Some(age_max) = age_max {
+            return (self.census.counts((gateway, client), &filter.regions, age_max).await, None);
+        }
+        let picture = gateway.as_it_stands(filter, &client.beat()).await;
+        let others = filter.regions.iter().copied().filter(|it| picture.view(*it).is_none());
+        (self.census.want(client, others), Some(picture))
     }
 
     pub async fn status(&self) -> Result<Arc<api::Status>> {

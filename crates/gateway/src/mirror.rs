@@ -113,6 +113,10 @@ impl Mirror {
         self.headroom.starved()
     }
 
+    pub fn source(&self) -> &dyn Source {
+        &*self.source
+    }
+
     pub fn world(&self) -> &Arc<World> {
         self.source.world()
     }

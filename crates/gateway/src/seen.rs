@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use baton_client::{Found, Listed};
 use baton_protocol::*;
 
 use crate::api;
@@ -18,6 +19,15 @@ pub struct Seen {
     /// It is frozen, and this neighbour is not known to have accepted it.
     pub crossing_to: Option<RegionId>,
     pub is_set_aside: bool,
+}
+
+impl From<Found> for Seen {
+    fn from(Found { region, tick, listed, vehicle }: Found) -> Self {
+        let Listed { entity, position, velocity, crossing_to, is_set_aside } = listed;
+        let altitude = vehicle.as_ref().unwrap_or(&entity).extras.fix.and_then(|fix| fix.altitude);
+        let entity = entity.into();
+        Self { entity, region, tick, position, velocity, altitude, crossing_to, is_set_aside }
+    }
 }
 
 impl Seen {

@@ -1,7 +1,7 @@
 //! Watches: a snapshot and then changes, made from the mirror only as fast as they are read.
 //!
 //! Each is a task with a [`Table`] of the ids that its reader has. It costs what changes in its
-//! regions, however many entities they hold.
+//! regions, however many entities they hold. One that spans too many for the mirror is [`wide`].
 
 mod beat;
 mod cursor;
@@ -12,6 +12,8 @@ mod run;
 mod table;
 mod updates;
 mod vigil;
+mod wide;
+mod wide_table;
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,13 +29,18 @@ use tokio::{
     time::{sleep, timeout},
 };
 use updates::Updates;
+use wide::WideRun;
 #[cfg(test)]
-pub use {pace::Pace, table::Table};
+pub use {
+    pace::Pace,
+    table::Table,
+    wide_table::{Copies, WideTable},
+};
 
 use crate::{
     api,
     budget::{Budget, Share},
-    error::{Code, Result},
+    error::{Code, Error, Result},
     filter::Filter,
     headroom::{Headroom, Reservation},
     mirror::Mirror,
@@ -41,7 +48,7 @@ use crate::{
     work::{Permits, produced},
 };
 
-/// The most regions that one watch may span, and that all may span together.
+/// The most regions that one watch may read whole, and that all may span together.
 const REGIONS_MAX: usize = 512;
 const ALL_REGIONS_MAX: usize = 100_000;
 /// The most entities in all watches' tables. Each takes about 40 bytes.
@@ -56,6 +63,7 @@ pub struct Watches {
     mirror: Arc<Mirror>,
     /// How long a snapshot waits for regions to load.
     timeout: Duration,
+    narrow_max: usize,
     regions: Permits,
     entities: Budget,
     headroom: Headroom,
@@ -65,6 +73,7 @@ pub struct Watch {
     all: Arc<Watches>,
     filter: Filter,
     every_ticks: u32,
+    is_wide: bool,
     _regions: OwnedSemaphorePermit,
     share: Share,
     /// Until its table is first filled.
@@ -73,7 +82,13 @@ pub struct Watch {
 
 impl Watches {
     pub fn new(mirror: Arc<Mirror>, timeout: Duration) -> Arc<Self> {
+        Self::wide_beyond(REGIONS_MAX, mirror, timeout)
+    }
+
+    /// A watch of over so many regions is wide, if it can be.
+    pub fn wide_beyond(narrow_max: usize, mirror: Arc<Mirror>, timeout: Duration) -> Arc<Self> {
         Arc::new(Self {
+            narrow_max,
             regions: Permits::new(ALL_REGIONS_MAX, "regions of watches"),
             entities: Budget::new(ENTITIES_MAX, "all watches"),
             headroom: Headroom::default(),
@@ -88,12 +103,23 @@ impl Watches {
     }
 
     pub async fn admit(self: &Arc<Self>, filter: Filter, every_ticks: u32) -> Result<Watch> {
-        filter.spans_at_most(REGIONS_MAX)?;
+        let is_listed =
+            filter.passes_only_notable() && self.mirror.world().edition().plays_format11();
+        let is_wide = is_listed && filter.regions.len() > self.narrow_max;
+        if !is_listed {
+            filter.spans_at_most(REGIONS_MAX).map_err(|error| {
+                Error::invalid(format!("{error}, or ask only for aircraft, a type or a tag"))
+            })?;
+        }
         let regions = self.regions.take(filter.regions.len().max(1), Duration::ZERO).await?;
-        let room = timeout(self.timeout, self.headroom.reserve(filter.regions.len())).await;
+        let room = timeout(
+            self.timeout,
+            self.headroom.reserve(if is_wide { 1 } else { filter.regions.len() }),
+        )
+        .await;
         let room = room.map_err(|_| Code::Exhausted.because("memory is short: try again later"))?;
         let (all, share) = (self.clone(), self.entities.share());
-        Ok(Watch { all, filter, every_ticks, share, room: Some(room), _regions: regions })
+        Ok(Watch { all, filter, every_ticks, share, is_wide, room: Some(room), _regions: regions })
     }
 }
 
@@ -109,6 +135,7 @@ impl Watch {
 
     /// The same from a recording. They end with an error at its next gap, or at its end.
     pub fn play(self, playhead: Playhead, is_resumed: bool) -> Result<Stream> {
+        self.filter.spans_at_most(REGIONS_MAX)?;
         let last = playhead.replay.run(&self.filter.regions, playhead.first())?.end;
         Ok(produced(async move |reader| {
             let updates = Updates::new(playhead.replay.world().clone(), reader);
@@ -123,8 +150,14 @@ impl Watch {
         mut resume: Option<Tick>,
     ) -> Result<()> {
         loop {
-            let run = Run::new(&mut self, (time, updates), now, resume);
-            match run.follow(resume.take().is_some()).await {
+            let ended = if self.is_wide {
+                self.room.take();
+                WideRun::new(&mut self, (time, updates), now).follow().await
+            } else {
+                let run = Run::new(&mut self, (time, updates), now, resume);
+                run.follow(resume.take().is_some()).await
+            };
+            match ended {
                 Ok(()) | Err(End::ReaderLeft) => return Ok(()),
                 Err(End::Refused(error)) => return Err(error),
                 Err(End::Broken) => sleep(RESTART).await,

@@ -112,6 +112,12 @@ pub enum Event {
     Uploaded(Hash),
     /// Some of this agency's shapes have been drawn or erased.
     Revised(AgencyId, Arc<ShapeChange>),
+    /// The tick is counted, and this neighbour has yet to acknowledge so many of the newest refusals of its
+    /// releases. Events show no acknowledgement, so without this nobody could check [`SquareCounts`].
+    Unacknowledged {
+        by: RegionId,
+        refusals: u32,
+    },
 }
 
 impl Event {

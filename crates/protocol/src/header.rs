@@ -1,10 +1,12 @@
 //! A block's header, which is what a group signs, and the name of the checkpoint that it vouches for.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Header {
     /// The edition whose roster certifies the block.
     pub edition: EditionId,
@@ -25,6 +27,52 @@ pub struct Header {
     /// The newest checkpoint that the group vouches for.
     pub checkpoint: CheckpointId,
     pub amending: Amending,
+    /// A block has one if it is played by the rules of format 11.
+    pub index: Option<IndexRoots>,
+}
+
+/// Stands ahead of an index, in the place of `amending`'s tag. So a header with none has the bytes that it
+/// had in format 8.
+pub(crate) const INDEX_MARK: u8 = u8::MAX;
+
+impl BorshSerialize for Header {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { edition, region, height, parent, leader, first_tick, last_tick, .. } = self;
+        let Self { inputs, changes, streams, checkpoint, amending, index, .. } = self;
+        (edition, region, height, parent, leader, first_tick, last_tick).serialize(writer)?;
+        (inputs, changes, streams, checkpoint).serialize(writer)?;
+        index.iter().try_for_each(|roots| (INDEX_MARK, roots).serialize(writer))?;
+        amending.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+            T::deserialize_reader(reader)
+        }
+        let (edition, region, height, parent, leader, first_tick, last_tick) = read(reader)?;
+        let (inputs, changes, streams, checkpoint) = read(reader)?;
+        let (index, amending) = match read(reader)? {
+            INDEX_MARK => (Some(read(reader)?), read(reader)?),
+            tag => (None, read(&mut [tag].chain(reader))?),
+        };
+        Ok(Self {
+            edition,
+            region,
+            height,
+            parent,
+            leader,
+            first_tick,
+            last_tick,
+            inputs,
+            changes,
+            streams,
+            checkpoint,
+            amending,
+            index,
+        })
+    }
 }
 
 impl Header {

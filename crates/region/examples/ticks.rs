@@ -1,11 +1,16 @@
 //! What a region's ticks cost, on one core: `cargo run --release -p baton-region --example ticks`.
 //!
 //! Name parts to run only those: `memory`, `idle`, `server`, `town`, `commands`, `checkpoint`,
-//! `stampede`, `jam`, `shares`.
+//! `stampede`, `jam`, `shares`. With `named` as well, everyone has a name of their own, for the index.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
-use std::{hint::black_box, mem, sync::Arc, time::Instant};
+use std::{
+    hint::black_box,
+    mem,
+    sync::{Arc, LazyLock},
+    time::Instant,
+};
 
 use baton_protocol::{testing::Fixture, *};
 use baton_region::*;
@@ -16,6 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const HZ: u32 = 20;
 /// Each region's side, so that about as many walkers cross as in the evacuation.
 const SIDE: i32 = 1_000_000;
+static ARE_NAMED: LazyLock<bool> = LazyLock::new(|| std::env::args().any(|it| it == "named"));
 
 fn main() {
     let parts: [(&str, fn()); 9] = [
@@ -161,11 +167,12 @@ fn summary(mut times: Vec<f64>) -> String {
 }
 
 fn person(serial: u32, at: Point, plan: Plan, start: Tick) -> Entity {
+    let name = || format!("{serial} at {}", at.x ^ at.y).as_bytes().into();
     let entity = Entity {
         id: EntityId(serial.into()),
         speed: 1_500,
         plan,
-        attributes: [0; 16][..].into(),
+        attributes: if *ARE_NAMED { name() } else { [0; 16][..].into() },
         ..Entity::still(Kind::Person, AgencyId(serial as u16 % 4), at)
     };
     StandardRules::set_off(entity, start, HZ)

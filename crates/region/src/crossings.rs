@@ -15,7 +15,7 @@ pub(crate) struct Crossing {
     pub id: EntityId,
     pub hops: u32,
     pub to: RegionId,
-    number: u64,
+    pub number: u64,
 }
 
 impl Crossing {
@@ -39,8 +39,13 @@ pub(crate) struct ByEntity {
 }
 
 impl ByEntity {
+    /// In no order.
+    pub fn of(&self, id: EntityId) -> impl Iterator<Item = &Crossing> {
+        self.table.iter_hash(self.hasher.hash_one(id)).filter(move |it| it.id == id)
+    }
+
     pub fn newest(&self, id: EntityId) -> Option<&Crossing> {
-        self.table.iter_hash(self.hasher.hash_one(id)).filter(|it| it.id == id).max()
+        self.of(id).max()
     }
 
     pub fn salt(&mut self, salt: u64) {

@@ -12,6 +12,7 @@ mod crossings;
 mod departures;
 mod dice;
 mod included;
+mod index;
 mod inputs;
 mod keys;
 mod ledger;
@@ -30,6 +31,7 @@ mod tip;
 mod waiting;
 
 pub use capture::Capture;
+pub use index::{Index, Indexes};
 pub use inputs::InvalidBlock;
 pub use ranges::{action as can_act, spawn as can_spawn};
 pub use region::{Committed, Region, Staged};

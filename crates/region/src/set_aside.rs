@@ -33,6 +33,11 @@ impl SetAside {
         self.copies.values()
     }
 
+    pub fn with_id(&self, id: EntityId) -> impl Iterator<Item = &Resident> {
+        let from_id = self.copies.range((id, Hash::ZERO, 0)..);
+        from_id.take_while(move |((other, ..), _)| *other == id).map(|(_, copy)| copy)
+    }
+
     pub fn holding(&self, agency: AgencyId) -> Holding {
         self.holdings.get(&agency).copied().unwrap_or_default()
     }

@@ -101,6 +101,21 @@ pub fn requests() -> Vec<Request> {
         Request::Time { asked_us: 0 },
         Request::Drafts,
         Request::Petitions,
+        Request::Index {
+            query: 1,
+            regions: vec![region],
+            lookup: IndexLookup::Counts(Tick::NEVER),
+        },
+        Request::Index {
+            query: 2,
+            regions: vec![region],
+            lookup: IndexLookup::Names(Tick(2), vec![NameKey(0)]),
+        },
+        Request::Index {
+            query: 3,
+            regions: vec![region],
+            lookup: IndexLookup::Lists { tick: Tick(3), classes: ClassChoice::all(), known: Some(Tick(2)) },
+        },
         Request::Reach { query: 1 },
         Request::Await { region, tick: Tick(2) },
         Request::Window { region: RegionId(1), blocks: 1 },

@@ -21,9 +21,13 @@ from ..questions import Figures, check
 from . import pages, reads, world, writes
 
 
-def idle(_: stage.Gateway, __: world.World, seconds: int) -> Figures:
-    time.sleep(min(seconds, 5))
-    return {}
+def idle(_: stage.Gateway, it: world.World, seconds: int) -> Figures:
+    def servers_cpu_s() -> float:
+        return sum(stage.cpu_s(Path(f"/proc/{pid}")) for pid in it.pids)
+
+    before, seconds = servers_cpu_s(), min(seconds, 6)
+    time.sleep(seconds)
+    return {"servers_cores": round((servers_cpu_s() - before) / seconds, 3)}
 
 
 PARTS: dict[str, Callable[[stage.Gateway, world.World, int], Figures]] = {
@@ -32,6 +36,7 @@ PARTS: dict[str, Callable[[stage.Gateway, world.World, int], Figures]] = {
     "snapshot": reads.snapshot,
     "name": reads.name,
     "watch": reads.watch,
+    "engines": reads.engines,
     "pages": pages.pages,
     # It adds entities, so it comes last.
     "feed": writes.feed,

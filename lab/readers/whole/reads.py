@@ -1,8 +1,11 @@
 """Reads of the whole world, each from a gateway that has just started."""
 
+import json
 import random
+import subprocess
 import time
 from collections.abc import Callable
+from statistics import mean
 from urllib.parse import quote
 
 import baton
@@ -12,7 +15,7 @@ from ..questions import Figures, check, spread, timed_s
 from ..reads import check_against_command_line
 from ..stage import Gateway, RefusedError
 from .meter import Meter
-from .world import ENGINE_IN, World
+from .world import AGENCIES, ENGINE_IN, World
 
 # A read that has had no answer for this long counts as having none.
 PATIENCE_S = 90
@@ -32,20 +35,25 @@ def until_answered(gateway: Gateway, ask: Callable[[], object]) -> Figures:
 
 def density(gateway: Gateway, world: World, seconds: int) -> Figures:
     get = gateway.caller()
+    exact: list[bool] = []
 
     def is_whole() -> bool:
-        grid = get("/v1/density?columns=240&rows=135")
-        # Regions are counted at different ticks, so those who cross count twice or not at all.
+        grid = get("/v1/density?cell_m=256&max_age_s=60")
         lacking = world.entities - sum(grid["counts"]) - sum(grid["fire"])
-        error = max(-lacking, lacking - world.latecomers) / world.entities
-        check(grid["loading"] or error < 0.02, f"the density is out by {error:.1%}")
+        error = max(-lacking, lacking - world.latecomers)
+        # If regions are counted at different ticks, those who cross count twice or not at all.
+        is_exact = len({it["tick"] for it in grid["regions"]}) == 1
+        exact.append(is_exact and not grid["loading"])
+        most = 0 if is_exact else 0.02 * world.entities
+        check(grid["loading"] or error <= most, f"the density is out by {error}")
         return not grid["loading"]
 
     first, meter, times = until_answered(gateway, is_whole), Meter(gateway), []
     for _ in range(seconds):
         times.append(1e3 * timed_s(is_whole)[0])
         time.sleep(1)
-    return {"first": first, "after": meter.read(), "again_ms": spread(times)}
+    after = meter.read()
+    return {"first": first, "after": after, "again_ms": spread(times), "exact": mean(exact)}
 
 
 def snapshot(gateway: Gateway, world: World, seconds: int) -> Figures:
@@ -68,23 +76,50 @@ def snapshot(gateway: Gateway, world: World, seconds: int) -> Figures:
 def name(gateway: Gateway, world: World, _: int) -> Figures:
     get, ids = gateway.caller(), world.ids()
 
-    def find() -> bool:
-        number = random.randrange(0, len(ids), ENGINE_IN)
+    def find(number: int | None = None) -> bool:
+        number = random.randrange(0, len(ids), ENGINE_IN) if number is None else number
         found = get(f"/v1/entity?handoffs=0&name={quote(f'Engine 0-{number}')}")
         check(found["entity"]["id"] == ids[number], f"engine {number} is another")
         return True
 
+    def miss() -> None:
+        found = get("/v1/snapshot?name=Nobody")["entities"]
+        check(not found, "an entity has a name that was never given")
+
     first = until_answered(gateway, find)
     again = [] if "failed" in first else [1e3 * timed_s(find)[0] for _ in range(5)]
-    return {"first": first, "again_ms": spread(again)}
+
+    def where() -> None:
+        number = random.randrange(0, len(ids), ENGINE_IN)
+        ask = [world.program, "where", f"engine 0-{number}", "--handoffs=0", "--json"]
+        said = subprocess.run([*ask, f"--world={world.folder}"], check=True, capture_output=True)
+        found = json.loads(said.stdout)["entity"]["id"]
+        check(found == ids[number], f"`baton where` has another engine {number}")
+
+    wheres = [1e3 * timed_s(where)[0] for _ in range(5)]
+    misses = [1e3 * timed_s(miss)[0] for _ in range(10)]
+    loaded = [1e3 * timed_s(lambda: find(0))[0] for _ in range(11)][1:]
+    times = {"again_ms": again, "where_ms": wheres, "absent_ms": misses, "loaded_ms": loaded}
+    return {"first": first} | {key: spread(each) for key, each in times.items()}
 
 
 def watch(gateway: Gateway, world: World, seconds: int) -> Figures:
+    return watch_class(gateway, ("kind=aircraft", world.aircraft), seconds)
+
+
+def engines(gateway: Gateway, world: World, seconds: int) -> Figures:
+    each = len(range(0, world.entities // AGENCIES, ENGINE_IN))
+    return watch_class(gateway, ("agency=agency-0&type=fire%20engine", each), seconds)
+
+
+def watch_class(gateway: Gateway, wanted: tuple[str, int], seconds: int) -> Figures:
+    """`wanted` is a filter, and how many entities pass it."""
+    query, count = wanted
     table: dict[int, int] = {}
     now, lags = gateway.caller()("/v1/time"), []
     meter, first, ends = Meter(gateway), None, time.monotonic() + PATIENCE_S
     try:
-        for update in gateway.lines("/v1/watch?kind=aircraft"):
+        for update in gateway.lines(f"/v1/watch?{query}"):
             if update["reset"]:
                 table.clear()
             table.update({it["id"]: it["region"] for it in update["entities"]})
@@ -103,7 +138,7 @@ def watch(gateway: Gateway, world: World, seconds: int) -> Figures:
     except RefusedError as refusal:
         return {"failed": str(refusal)}
     after = meter.read()
-    truth = gateway.caller()(f"/v1/snapshot?kind=aircraft&tick={update['tick']}")["entities"]
+    truth = gateway.caller()(f"/v1/snapshot?{query}&tick={update['tick']}")["entities"]
     check(table == {it["id"]: it["region"] for it in truth}, "a watch differs from a snapshot")
-    check(len(table) == world.aircraft, f"a watch has {len(table)} aircraft")
+    check(len(table) == count, f"a watch has {len(table)} entities, and not {count}")
     return {"first": first, "after": after, "lag_ms": spread(lags)}

@@ -356,8 +356,11 @@ pub fn speed(dice: &mut Dice) -> u32 {
     dice.scale(8_000..=SPEED_MOST.into()) as u32
 }
 
+/// Half of them are text, and so give their entity a name.
 pub fn attributes(dice: &mut Dice) -> Attributes {
-    dice.bytes()[..dice.roll(0..32)].into()
+    let bytes = dice.bytes();
+    let bytes = if bytes[31].is_multiple_of(2) { bytes.map(|it| b'a' + it % 26) } else { bytes };
+    bytes[..dice.roll(0..32)].into()
 }
 
 pub fn heading(dice: &mut Dice) -> Velocity {

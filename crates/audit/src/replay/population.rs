@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
+use super::held::HeldIndex;
 use crate::digest::{Digest, Digests, fingerprint};
 
 pub struct Slot {
@@ -24,6 +25,8 @@ pub struct Population {
     held: BTreeMap<(RegionId, AgencyId), i64>,
     /// Vehicle and rider.
     aboard: BTreeSet<(EntityId, EntityId)>,
+    /// The replay adds the entities that are not live.
+    pub index: HeldIndex,
 }
 
 impl Population {
@@ -35,6 +38,7 @@ impl Population {
             by_agency: Vec::new(),
             held: BTreeMap::new(),
             aboard: BTreeSet::new(),
+            index: HeldIndex::default(),
         }
     }
 
@@ -76,7 +80,22 @@ impl Population {
 
     /// Returns what it replaces.
     pub fn put(&mut self, entity: Entity, now: Tick) -> Option<Slot> {
-        let came = self.slots.get(&entity.id).map_or(now, |earlier| earlier.came);
+        let earlier = self.slots.get(&entity.id);
+        let came = earlier.map_or(now, |earlier| earlier.came);
+        let is_named_alike = |Slot { entity: it, .. }: &Slot| {
+            (it.class(), &it.extras.label, &it.attributes)
+                == (entity.class(), &entity.extras.label, &entity.attributes)
+        };
+        if !earlier.is_some_and(is_named_alike) {
+            earlier.inspect(|slot| self.index.count(&slot.entity, -1));
+            self.index.count(&entity, 1);
+        }
+        self.index.touch(&entity);
+        for (_, rider) in
+            self.aboard.range((entity.id, EntityId(0))..=(entity.id, EntityId(u64::MAX)))
+        {
+            self.slots.get(rider).inspect(|slot| self.index.touch(&slot.entity));
+        }
         let fingerprint = if self.digests == Digests::Whole { fingerprint(&entity) } else { 0 };
         let slot = Slot { fingerprint, written: now, came, entity };
         let Entity { id, agency, status, .. } = slot.entity;
@@ -97,7 +116,10 @@ impl Population {
     }
 
     pub fn take(&mut self, id: EntityId) -> Option<Slot> {
-        self.slots.remove(&id).inspect(|slot| self.discount(slot))
+        let slot = self.slots.remove(&id)?;
+        self.discount(&slot);
+        self.index.count(&slot.entity, -1);
+        Some(slot)
     }
 
     fn discount(&mut self, slot: &Slot) {

@@ -43,6 +43,7 @@ impl Replay {
             self.put(entity.clone());
         } else {
             self.report(Breach::Duplicate, entity.id, "it was live in that region already");
+            self.live.index.count(&at_border, 1);
             self.set_aside.push(at_border);
         }
         is_free
@@ -50,7 +51,7 @@ impl Replay {
 
     pub(super) fn restored(&mut self, entity: Entity) {
         match self.set_aside.iter().position(|kept| *kept == entity) {
-            Some(place) => _ = self.set_aside.swap_remove(place),
+            Some(place) => self.live.index.count(&self.set_aside.swap_remove(place), -1),
             None => self.report(Breach::Seizure, entity.id, "it was restored, and never set aside"),
         }
         self.admit(entity);

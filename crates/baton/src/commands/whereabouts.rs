@@ -23,7 +23,7 @@ Examples:
   baton where 4294967303 --world town
   baton where 'Engine 7' --world town
 
-A name matches in any letter case. It takes a snapshot of every region, or of --regions, to find.
+A name matches in any letter case. Every region, or each of --regions, must answer to find it.
 If several entities have it, their ids are listed.
 
 Handoffs go back as far as the servers keep ticks, which is minutes. If one cannot be had, because

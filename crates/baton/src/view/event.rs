@@ -68,6 +68,10 @@ pub enum EventView {
         kinds: Vec<Kind>,
     },
     Uploaded,
+    Unacknowledged {
+        by: RegionId,
+        refusals: u32,
+    },
     Drawn {
         agency: String,
         shapes: usize,
@@ -172,6 +176,7 @@ impl EventView {
                 kinds: Kind::ALL.into_iter().filter(|k| kinds.contains(*k)).collect(),
             },
             Event::Uploaded(_) => Self::Uploaded,
+            Event::Unacknowledged { by, refusals } => Self::Unacknowledged { by, refusals },
             Event::Revised(owner, ref change) => {
                 let (agency, shapes) = (agency_name(world, owner), change.count());
                 match **change {
@@ -255,6 +260,9 @@ impl fmt::Display for EventView {
             Self::Closed { kinds } if kinds.is_empty() => write!(f, "the region is open to all"),
             Self::Closed { kinds } => {
                 write!(f, "the region is closed to: {}", listed(kinds.iter().map(word)))
+            }
+            Self::Unacknowledged { by, refusals } => {
+                write!(f, "region {by} has yet to acknowledge {refusals} of its refusals")
             }
             Self::Uploaded => write!(f, "part of some shapes has come"),
             Self::Drawn { agency, shapes } => write!(f, "{shapes} of {agency}'s shapes are drawn"),

@@ -8,16 +8,6 @@ use baton_transport::now;
 use super::snapshot_in;
 use crate::{scope::Scope, *};
 
-/// An entity under its owner at one tick, from a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Found {
-    pub region: RegionId,
-    pub tick: Tick,
-    pub listed: Listed,
-    /// The vehicle that the entity is aboard, if any.
-    pub vehicle: Option<Entity>,
-}
-
 /// P2: a handoff that was done, with both its certificates.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handoff {
@@ -61,16 +51,23 @@ impl Client {
         }
     }
 
-    /// Every entity of these regions whose label passes, from one snapshot of "now". It waits for no
-    /// neighbour that only other entities are bound for.
+    /// Every entity of these regions whose label passes, as a snapshot of "now" has it. It waits for no
+    /// neighbour that only other entities are bound for, and reads no region whose index says enough.
     pub fn find_labelled(
         &self,
         filter: &LabelFilter,
         regions: &[RegionId],
         timeout: Duration,
     ) -> Result<(Tick, Vec<Found>), Error> {
-        let what = (regions, Scope::Labelled(filter.clone()));
-        let ask = |it: &mut Session| it.take_snapshot(now(), what, None, timeout);
+        let patience = Patience::from(timeout);
+        let tick = self.confirm_tick(regions, timeout).wait()?;
+        let Narrowed { regions, bearers, .. } = self.narrow(regions, &filter.names, tick).wait()?;
+        if let Some(mut found) = bearers {
+            found.retain(|it| filter.admits(&it.listed.entity));
+            return Ok((tick, found));
+        }
+        let what = (&regions[..], Scope::Labelled(filter.clone()));
+        let ask = |it: &mut Session| it.take_snapshot(now(), what, Some(tick), patience.left());
         let snapshot = self.ask::<_, Error>(ask, snapshot_in).wait()?;
         let mut found = Vec::new();
         for (region, listed) in &snapshot.regions {

@@ -12,6 +12,7 @@ pub(super) enum Question {
     /// A subscription may end in one refusal.
     Subscription,
     Download,
+    Index,
     Locate,
     Status,
     Time,
@@ -73,6 +74,7 @@ pub(super) fn asks(request: &Request) -> impl Iterator<Item = Ask> + use<> {
         Request::FindCheckpoint { .. } | Request::Chunk(_) | Request::Run { .. } => {
             one(Question::Download)
         }
+        Request::Index { .. } => one(Question::Index),
         Request::Locate { .. } => one(Question::Locate),
         Request::Status => one(Question::Status),
         Request::Time { .. } => one(Question::Time),
@@ -128,6 +130,7 @@ pub(super) fn claims(response: &Response, world: &World) -> impl Iterator<Item =
         | Response::Checkpoint { .. }
         | Response::Run { .. }
         | Response::Chunk(_) => one(Question::Download, 2 * CHUNK_BYTES_MAX),
+        Response::Index { .. } => one(Question::Index, 2 * EXCERPT_BYTES_MAX),
         Response::Located { .. } => one(Question::Locate, MIB),
         Response::Time { .. } => one(Question::Time, MIB),
         Response::Reach { .. } => one(Question::Reach, (16 << 10) + 32 * regions),

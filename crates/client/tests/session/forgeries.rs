@@ -4,6 +4,7 @@
 mod answers;
 mod blocks;
 mod checkpoints;
+mod indexes;
 mod previews;
 mod reports;
 mod runs;

@@ -1,4 +1,4 @@
-//! The one source of a running world's counts.
+//! A running world's counts, for a grid that needs each entity's place.
 //!
 //! Following a region costs every event in it. So one that the mirror lacks is counted from its certified
 //! checkpoints, which costs one download a minute.

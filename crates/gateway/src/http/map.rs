@@ -247,25 +247,19 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Respo
     let vantage = gateway.vantage(at, None)?;
     let age_max = params.count("max_age_s", AGE_S_MAX)?.map(|it| Duration::from_secs(it.into()));
     params.finish()?;
-    let (mut counts, picture) = match (&gateway.origin, age_max) {
-        (Origin::Live(live), Some(age_max)) => {
-            (live.census.counts((&gateway, &live.client), &filter.regions, age_max).await, None)
-        }
-        (Origin::Live(live), None) => {
-            let picture = gateway.as_it_stands(&filter, &live.client.beat()).await;
-            let others = filter.regions.iter().copied().filter(|it| picture.view(*it).is_none());
-            (live.census.want(&live.client, others), Some(picture))
-        }
-        (Origin::Replay(replay), _) => {
+    let ((mut counts, picture), squares) = match &gateway.origin {
+        Origin::Live(live) => live.count(&gateway, (&filter, grid), age_max).await,
+        Origin::Replay(replay) => {
             let wanted = (&filter.regions[..], vantage.time().tick);
             let survey = replay.survey(&gateway.mirror, wanted, gateway.timeout).await?;
-            (survey.counts, Some(survey.picture))
+            ((survey.counts, Some(survey.picture)), Default::default())
         }
     };
     let world = gateway.world().clone();
     let work = move || {
         counts.extend(picture.iter().flat_map(|it| Count::of_each(it, &Filter::all(&world))));
-        to_json(&Density::new(&world, &filter, grid, &counts)).into_bytes()
+        let density = Density::new(&world, &filter, grid, &counts);
+        to_json(&density.filled(&world, filter.kinds, grid, &squares)).into_bytes()
     };
     draw(&gateway, JSON, work).await
 }

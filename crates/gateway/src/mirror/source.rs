@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_client::{Client, Error, VerifiedBlock, VerifiedCheckpoint};
+use baton_client::{Client, Error, RegionLists, VerifiedBlock, VerifiedCheckpoint};
 use baton_protocol::{Hash, RegionId, Tick, World};
 use futures_util::{
     StreamExt,
@@ -45,6 +45,17 @@ pub trait Source: Send + Sync {
         Box::pin(async { None })
     }
 
+    /// See [`Session::lists`](baton_client::Session::lists). A source need not have any.
+    fn lists(
+        &self,
+        _regions: &[RegionId],
+        _tick: Tick,
+        known: RegionLists,
+        _timeout: Duration,
+    ) -> BoxFuture<'static, RegionLists> {
+        Box::pin(async { known })
+    }
+
     /// Whether the region's blocks lead from one tick that it has to a later one.
     fn is_unbroken(&self, _region: RegionId, _ticks: [Tick; 2]) -> bool {
         true
@@ -74,6 +85,18 @@ impl Source for Client {
     ) -> BoxFuture<'static, Option<Arc<VerifiedBlock>>> {
         let reply = self.run(region, from, parent);
         Box::pin(async { reply.await.ok()? })
+    }
+
+    fn lists(
+        &self,
+        regions: &[RegionId],
+        tick: Tick,
+        known: RegionLists,
+        timeout: Duration,
+    ) -> BoxFuture<'static, RegionLists> {
+        let none = RegionLists::none_of(known.classes.clone());
+        let reply = self.lists(regions, tick, known, timeout);
+        Box::pin(async { reply.await.unwrap_or(none) })
     }
 
     fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error> {

@@ -26,6 +26,7 @@ mod sharing;
 mod simulation;
 mod stage;
 mod waits;
+mod wide;
 
 const TICKS: u32 = 300;
 const EACH: usize = 12;
@@ -40,17 +41,23 @@ struct History {
     /// By tick from 0, and by H6 alone: an entity is where it last arrived.
     owners: Vec<Owners>,
     refusals: usize,
+    /// By region, then by tick from 1.
+    lists: Vec<Vec<Arc<TickLists>>>,
 }
 
 /// Fast wanderers, and a quota that they often fill, so that some are refused.
 fn crowd_of(each: usize, motion_bytes_per_s: u32) -> Fixture {
+    crowd_of_kind(Kind::Vehicle, each, motion_bytes_per_s)
+}
+
+fn crowd_of_kind(kind: Kind, each: usize, motion_bytes_per_s: u32) -> Fixture {
     let populate = |region, bounds: Rect| {
         let wanderer = |serial| {
             let entity = Entity {
                 id: EntityId::new(region, serial),
                 speed: 200_000,
                 plan: Plan::Wander { turn_ticks: 6 },
-                ..Entity::still(Kind::Vehicle, AgencyId(0), bounds.min)
+                ..Entity::still(kind, AgencyId(0), bounds.min)
             };
             StandardRules::set_off(entity, Tick(0), 20)
         };
@@ -79,7 +86,7 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
     };
     let mut owners = vec![Owners::from_iter(world.region_ids().flat_map(born))];
     let (mut blocks, mut refusals) = (vec![Vec::new(); regions.len()], 0);
-    let mut verifier = Verifier::new(world.clone());
+    let (mut verifier, mut lists) = (Verifier::new(world.clone()), vec![Vec::new(); regions.len()]);
     let mut borders = BTreeMap::<_, VecDeque<Hashed<Batch>>>::new();
 
     for tick in (1..=TICKS).map(Tick) {
@@ -98,6 +105,7 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
                 borders.entry((here, to)).or_default().extend(batches);
             }
             let commit = Arc::new(fixture.certify(Header::clone(&staged.header)));
+            lists[here.index()].extend(lists_of(region, &commit, &mut verifier));
             let block = CertifiedBlock { commit, changes: staged.changes };
             let ticks = block.ticks().unwrap();
             let block = VerifiedBlock { certified: verifier.block(block).unwrap(), ticks };
@@ -111,7 +119,22 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
         }
         owners.push(now);
     }
-    History { fixture, blocks, owners, refusals }
+    History { fixture, blocks, owners, refusals, lists }
+}
+
+/// As a reader gets them, after the block that the region has just committed.
+fn lists_of(
+    region: &Region,
+    commit: &Arc<Commit>,
+    verifier: &mut Verifier,
+) -> Option<Arc<TickLists>> {
+    let lookup = IndexLookup::Lists { tick: Tick::NEVER, classes: ClassChoice::all(), known: None };
+    let mut indexes = baton_region::Indexes::default();
+    indexes.keep(commit, region.index());
+    match verifier.excerpt((&lookup, None), &indexes.excerpt(&lookup)?).unwrap().into_inner() {
+        IndexAnswer::Lists(lists) => Some(lists.into()),
+        other => panic!("{other:?}"),
+    }
 }
 
 fn owners(seen: &[Seen]) -> Owners {

@@ -85,6 +85,7 @@ fn add_named(mirror: &Mirror, event: &Event, ids: &mut Vec<EntityId>) {
         | Event::Barred { .. }
         | Event::Closed(_)
         | Event::Uploaded(_)
+        | Event::Unacknowledged { .. }
         | Event::Revised(..)
         | Event::BorderSevered(_)
         | Event::Carried { .. }

@@ -15,7 +15,7 @@ const GLANCE: Duration = Duration::from_millis(100);
 
 pub struct Timekeeper {
     pub(super) clock: Arc<dyn WorldClock>,
-    pub(super) beats: watch::Sender<Beat>,
+    beats: watch::Sender<Beat>,
     pub(super) roll_call: Arc<RollCall>,
 }
 
@@ -23,6 +23,15 @@ impl Timekeeper {
     pub fn new(clock: Arc<dyn WorldClock>, timeout: Duration) -> Arc<Self> {
         let beats = watch::Sender::new(clock.beat());
         Arc::new(Self { beats, roll_call: RollCall::new(clock.clone(), ASK_AGAIN, timeout), clock })
+    }
+
+    pub(super) fn subscribe(&self) -> watch::Receiver<Beat> {
+        // The last beat may be from before the time was confirmed.
+        self.beats.send_if_modified(|beat| {
+            *beat = self.clock.beat();
+            false
+        });
+        self.beats.subscribe()
     }
 
     /// Sends a beat whenever a tick falls due, for ever. No watch goes on unless this runs.

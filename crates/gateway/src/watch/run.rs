@@ -79,14 +79,10 @@ impl<'a> Run<'a> {
         let from =
             if now.tick.since(first) <= RECENT_TICKS { first.min(now.tick) } else { now.tick };
         let present = Vec::from_iter(filter.regions.iter().map(|it| all.mirror.follow(*it, from)));
-        // The last beat may be from before the time was confirmed.
-        time.beats.send_if_modified(|beat| {
-            *beat = time.clock.beat();
-            false
-        });
-        let due_us = time.beats.borrow().schedule.due_us(first);
+        let beats = time.subscribe();
+        let due_us = beats.borrow().schedule.due_us(first);
         Self {
-            beats: time.beats.subscribe(),
+            beats,
             feeds: present.clone(),
             present,
             table: Some(Table::new(all.mirror.world(), filter.clone())),

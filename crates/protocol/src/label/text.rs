@@ -27,6 +27,7 @@ pub type Term = Line<32, true>;
 const SEPARATORS: [char; 2] = [',', ';'];
 
 impl<const MOST: usize, const LISTED: bool> Line<MOST, LISTED> {
+    pub(crate) const CHARACTERS_MAX: usize = MOST;
     pub const BYTES_MAX: usize = MOST * size_of::<char>();
 
     /// All replicas must agree on this, so it asks nothing of Unicode's tables, which change. XML has
@@ -54,10 +55,16 @@ impl<const MOST: usize, const LISTED: bool> Line<MOST, LISTED> {
 }
 
 impl Name {
+    /// These bytes as they are, if they are text and not blank.
+    #[inline]
+    pub(crate) fn text_in(bytes: &[u8]) -> Option<&str> {
+        let is_text = |text: &&str| text.chars().all(|c| is_space(c) || !Self::forbids(c));
+        str::from_utf8(bytes).ok().filter(is_text).filter(|text| !text.chars().all(is_space))
+    }
+
     /// These bytes, if they are text: on one line, and shortened if they are long.
     pub fn in_bytes(bytes: &[u8]) -> Option<Self> {
-        let is_text = |text: &&str| text.chars().all(|c| c.is_whitespace() || !Self::forbids(c));
-        let text = str::from_utf8(bytes).ok().filter(is_text)?;
+        let text = Self::text_in(bytes)?;
         match text.parse() {
             Err(LabelError::Length { most, given: 1.. }) => {
                 Some(Self(on_one_line(text).chars().take(most - 1).chain(['…']).collect()))
@@ -67,9 +74,16 @@ impl Name {
     }
 }
 
+/// White space as Unicode 16 has it. Replicas index the names that attributes spell, so this is frozen.
+fn is_space(c: char) -> bool {
+    matches!(c, '\t'..='\r' | ' ' | '\u{85}' | '\u{a0}' | '\u{1680}' | '\u{2000}'..='\u{200a}')
+        || matches!(c, '\u{2028}' | '\u{2029}' | '\u{202f}' | '\u{205f}' | '\u{3000}')
+}
+
 fn on_one_line(text: &str) -> String {
+    let words = text.split(is_space).filter(|word| !word.is_empty());
     let mut line = String::with_capacity(text.len());
-    line.extend(text.split_whitespace().flat_map(|word| [" ", word]).skip(1));
+    line.extend(words.flat_map(|word| [" ", word]).skip(1));
     line
 }
 

@@ -3,9 +3,9 @@
 //! hashes that follow from the contents.
 
 use super::{Field, Pack, Packer, Unpacked, Unpacker};
-use crate::*;
+use crate::{header::INDEX_MARK, *};
 
-/// A header in Borsh, without its edition, its checkpoint and what it amends.
+/// A header in Borsh, without its edition, its checkpoint, its index and what it amends.
 const HEADER_BYTES: usize = 143;
 
 /// Where a block is in its region's chain.
@@ -86,6 +86,7 @@ impl Packer<'_> {
             streams,
             checkpoint,
             amending,
+            index,
         } = **header;
         let at = Position { region, height, first_tick, last_tick };
         let guess = expected(self.memory, at, implied);
@@ -94,9 +95,19 @@ impl Packer<'_> {
         self.hash(changes, guess.changes);
         self.hash(streams, guess.streams);
         self.out.near(Field::Small, leader.0, guess.leader.0);
-        let rare = (edition, checkpoint, amending);
-        if !self.flag(rare == (guess.edition, guess.checkpoint, guess.amending)) {
-            self.plain(&rare);
+        // Logs keep packed headers, so one with no index must pack as it did in format 8.
+        let rare = (edition, checkpoint, amending, index.is_some());
+        if !self
+            .flag(rare == (guess.edition, guess.checkpoint, guess.amending, guess.index.is_some()))
+        {
+            self.plain(&(edition, checkpoint));
+            index.iter().for_each(|_| self.plain(&INDEX_MARK));
+            self.plain(&amending);
+        }
+        if let Some(IndexRoots { ticks, counts }) = index {
+            self.hash(ticks, guess.index.map_or(Hash::ZERO, |it| it.ticks));
+            self.flag(counts.is_some());
+            counts.iter().for_each(|hash| self.out.bytes(&hash.0));
         }
         remember(self.memory, header);
     }
@@ -130,13 +141,25 @@ impl Unpacker<'_> {
             *hash = self.hash(*hash)?;
         }
         header.leader.0 = self.input.near(Field::Small, header.leader.0)?;
+        let mut has_index = header.index.is_some();
         if !self.flag()? {
-            (header.edition, header.checkpoint, header.amending) = self.plain()?;
+            (header.edition, header.checkpoint) = self.plain()?;
+            has_index = self.input.next_byte() == Some(INDEX_MARK);
+            has_index.then(|| self.plain::<u8>()).transpose()?;
+            header.amending = self.plain()?;
         }
+        header.index = has_index.then(|| self.index(header.index)).transpose()?;
+        self.charge(header.index.map_or(0, |roots| encoded_len(&roots)))?;
         let again = self.memory.of(at.region).header.clone().filter(|known| **known == header);
         let header = again.unwrap_or_else(|| Hashed::new(header));
         remember(self.memory, &header);
         Ok(header)
+    }
+
+    fn index(&mut self, guess: Option<IndexRoots>) -> Unpacked<IndexRoots> {
+        let ticks = self.hash(guess.map_or(Hash::ZERO, |it| it.ticks))?;
+        let counts = self.flag()?.then(|| self.input.array().map(Hash)).transpose()?;
+        Ok(IndexRoots { ticks, counts })
     }
 
     pub(super) fn hash(&mut self, guess: Hash) -> Unpacked<Hash> {

@@ -48,6 +48,7 @@ pub fn header() -> Header {
         streams: Hash([4; 32]),
         checkpoint: CheckpointId::of(Height(3), Tick(9), b"state"),
         amending: Amending::No,
+        index: None,
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::{iter, mem, sync::Arc};
 
-use baton_protocol::{Tick, prefetch};
+use baton_protocol::{Entity, Tick, prefetch};
 
 use super::EntityRecord;
 
@@ -20,7 +20,7 @@ type Records = Box<[Option<EntityRecord>]>;
 pub(crate) struct Slot(u32);
 
 impl Slot {
-    fn page(self) -> usize {
+    pub(super) fn page(self) -> usize {
         self.0 as usize / PAGE_RECORDS
     }
 
@@ -123,6 +123,25 @@ impl Slab {
             Page::Empty => None,
             Page::Own(records) => records[slot.line()].as_ref(),
             Page::Shared(shared) => shared.get(slot.line()),
+        }
+    }
+
+    pub fn pages(&self) -> usize {
+        self.pages.len()
+    }
+
+    #[inline]
+    pub fn visit_page<'a>(&'a self, page: usize, mut visit: impl FnMut(&'a Entity)) {
+        match &self.pages[page] {
+            Page::Empty => {}
+            Page::Own(records) => {
+                // The processor would fetch too few ahead by itself.
+                records.iter().for_each(prefetch);
+                records.iter().flatten().for_each(|it| visit(&it.entity));
+            }
+            Page::Shared(shared) => (0..PAGE_RECORDS)
+                .filter_map(|line| shared.get(line))
+                .for_each(|it| visit(&it.entity)),
         }
     }
 

@@ -65,6 +65,7 @@ impl View {
             | Event::Throttled { .. }
             | Event::Closed(_)
             | Event::Uploaded(_)
+            | Event::Unacknowledged { .. }
             | Event::Revised(..)
             | Event::Lent { .. }
             | Event::Carried { .. }

@@ -20,6 +20,7 @@ mod forgery;
 mod frame;
 mod frame_up;
 mod grind;
+mod hide;
 mod hoard;
 mod interpreter;
 mod junk;

@@ -136,6 +136,7 @@ impl Told {
             | Event::HadKey { .. }
             | Event::Barred { .. }
             | Event::Uploaded(_)
+            | Event::Unacknowledged { .. }
             | Event::Carried { .. } => return None,
         })
     }

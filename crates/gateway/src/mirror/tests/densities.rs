@@ -73,3 +73,37 @@ fn squares_that_are_summed_once_have_what_each_entity_would_add() {
     }
     assert!(were_summed > 3);
 }
+
+#[test]
+fn squares_are_summed_exactly_into_larger_ones_and_serve_no_other_cells() {
+    let world = baton_protocol::testing::Fixture::grid(3, 2, 1).world;
+    let filter = Filter::all(&world);
+    // There is a person for each square metre, and a fire in each region's first square.
+    let counted = world.region_ids().map(|region| {
+        let layout = Squares::of(world.region(region).bounds);
+        let count = |square| {
+            let Rect { min, max } = layout.area(square);
+            [((max.x - min.x) * (max.y - min.y) / 1_000_000) as u32, 0, 0, (square == 0).into()]
+        };
+        (region, (Tick(40), (0..layout.count()).map(count).collect()))
+    });
+    let owned = counted.collect();
+    let cells = |grid: Grid, key: &str| -> Vec<u32> {
+        assert!(grid.is_made_of_squares(&world, &filter.regions));
+        let density = Density::new(&world, &filter, grid, &Default::default());
+        let density =
+            serde_json::to_value(density.filled(&world, filter.kinds, grid, &owned)).unwrap();
+        assert_eq!(density["loading"], serde_json::json!([]));
+        serde_json::from_value(density[key].clone()).unwrap()
+    };
+    let squares = Grid::of_squares(filter.area, 128_000);
+    assert_eq!(
+        cells(squares, "counts"),
+        [128 * 128, 128 * 128, 44 * 128, 128 * 72, 128 * 72, 44 * 72]
+    );
+    assert_eq!(cells(squares, "fire"), [4, 2, 0, 0, 0, 0]);
+    let cut = Grid { area: filter.area, columns: 30, rows: 20 };
+    for grid in [cut, Grid::of_squares(filter.area, 4_000), Grid::of_squares(filter.area, 12_000)] {
+        assert!(!grid.is_made_of_squares(&world, &filter.regions));
+    }
+}

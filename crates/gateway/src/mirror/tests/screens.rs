@@ -153,7 +153,8 @@ fn a_thinning_keeps_just_those_that_its_sample_has() {
         (0..20_000).map(entity).collect()
     };
     let fixture = Fixture::with(1, 1, 1, populate, |_| {});
-    let history = History { fixture, blocks: Vec::new(), owners: Vec::new(), refusals: 0 };
+    let history =
+        History { fixture, blocks: Vec::new(), owners: Vec::new(), refusals: 0, lists: Vec::new() };
     let picture = Picture::new(Tick(0), Tick(0), View::new(history.sheet(RegionId(0)), Tick(0)));
     let filter = Filter::new(&history.fixture.world, None).unwrap();
     let ids = |all: Vec<Seen>| BTreeSet::from_iter(all.iter().map(|seen| seen.entity.id));

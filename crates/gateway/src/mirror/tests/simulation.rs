@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::Mutex, time::Duration};
 
-use baton_client::{ClockError, Error, Present, Time};
+use baton_client::{ClockError, Error, Present, RegionLists, Time};
 use futures_util::{
     FutureExt, StreamExt,
     future::{BoxFuture, join_all},
@@ -27,6 +27,7 @@ const WATCHERS: u64 = 6;
 
 /// The world as a gateway's client shows it.
 struct Outside {
+    history: Arc<History>,
     blocks: Arc<Playback>,
     schedule: Arc<Schedule>,
     /// By region, the times in which it is not heard.
@@ -53,7 +54,7 @@ impl Outside {
         });
         let span = Span { from_us: 0, speed: Speed::REAL, last: Tick(TICKS) };
         let schedule = Schedule::of_playback(20, Tick(0), span).into();
-        Arc::new(Self { blocks, schedule, stalls, dice: dice.into() })
+        Arc::new(Self { history: history.clone(), blocks, schedule, stalls, dice: dice.into() })
     }
 
     fn roll(&self, range: Range<u64>) -> u64 {
@@ -99,6 +100,30 @@ impl Source for Outside {
         sleep(Duration::from_millis(self.roll(0..1_500))).then(|()| checkpoint).boxed()
     }
 
+    /// A region that is stalled gives nothing, or what it had when it stalled.
+    fn lists(
+        &self,
+        regions: &[RegionId],
+        tick: Tick,
+        mut known: RegionLists,
+        patience: Duration,
+    ) -> BoxFuture<'static, RegionLists> {
+        let mut wait = Duration::from_millis(self.roll(0..100));
+        for region in regions {
+            let stalls = self.stalls[region.index()].iter();
+            let stall =
+                stalls.filter(|it| it.contains(&self.blocks.now_ms())).map(|it| it.start).min();
+            wait = stall.map_or(wait, |_| patience);
+            let newest =
+                stall.map_or(tick, |ms| tick.min(Tick((ms / TICK_MS * self.roll(0..2)) as u32)));
+            if newest > known.regions.get(region).map_or(Tick(0), |it| it.tick) {
+                let lists = &self.history.lists[region.index()][newest.0 as usize - 1];
+                known.regions.insert(*region, lists.clone());
+            }
+        }
+        sleep(wait).map(|()| known).boxed()
+    }
+
     /// One in five ends with an error. The others go silent after the last tick, as in a pause.
     fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error> {
         let blocks = self.blocks.blocks(region, from)?;
@@ -111,9 +136,9 @@ impl Source for Outside {
 }
 
 #[derive(Default)]
-struct Tried {
-    exact: u32,
-    stale: u32,
+pub struct Tried {
+    pub exact: u32,
+    pub stale: u32,
     resets: u32,
     resumes: u32,
 }
@@ -127,7 +152,10 @@ async fn watcher(
 ) -> Tried {
     let (mut table, mut resume, mut tried) = (Owners::new(), None, Tried::default());
     let (every_ticks, dawdles) = ([1, 1, 7, 40][dice.random_range(0..4)], dice.random_bool(0.5));
-    let (began, filter) = (Instant::now(), Filter::new(&history.fixture.world, None).unwrap());
+    let (began, mut filter) = (Instant::now(), Filter::new(&history.fixture.world, None).unwrap());
+    if !history.lists[0][0].lists.0.is_empty() {
+        filter.kinds = Kinds::from_iter([Kind::Aircraft]);
+    }
     sleep(Duration::from_millis(dice.random_range(0..8_000))).await;
     loop {
         let watch = watches.admit(filter.clone(), every_ticks).await.unwrap();
@@ -166,17 +194,16 @@ async fn watcher(
     }
 }
 
-async fn simulate(seed: u64) -> Vec<Tried> {
-    // With so many, sheets keep only their last two seconds, and slow readers need copies of the past.
-    let each = [EACH, 300][seed as usize % 4 / 3];
-    let crowd = crowd_of(each, Quotas::LIFTED.motion_bytes_per_s);
+/// Aircraft are watched through their regions' lists.
+pub async fn simulate(seed: u64, kind: Kind, each: usize) -> Vec<Tried> {
+    let crowd = crowd_of_kind(kind, each, Quotas::LIFTED.motion_bytes_per_s);
     let dice = |purpose: u64| Dice::seed_from_u64(seed * 100 + purpose);
     let history = Arc::new(play_in(crowd, &mut dice(0)));
     let outside = Outside::new(&history, dice(1));
     let (mirror, time) = (Mirror::new(outside.clone()), Timekeeper::new(outside, TIMEOUT));
     tokio::spawn(mirror.clone().keep_sweeping());
     tokio::spawn(time.clone().keep_time());
-    let watches = Watches::new(mirror.clone(), TIMEOUT);
+    let watches = Watches::wide_beyond(0, mirror.clone(), TIMEOUT);
     let all = (0..WATCHERS).map(|n| watcher(&history, (&watches, &time), dice(2 + n), seed));
     let tried = timeout(Duration::from_secs(90), join_all(all)).await;
     let tried = tried.unwrap_or_else(|_| panic!("seed {seed}: a watch never got to the last tick"));
@@ -194,7 +221,9 @@ fn watchers_have_the_true_owners_whenever_nothing_is_stale_and_catch_up_in_the_e
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1);
-        all.extend(runtime.build().unwrap().block_on(simulate(seed)));
+        // With so many, sheets keep only their last two seconds, and slow readers need copies of the past.
+        let each = [EACH, 300][seed as usize % 4 / 3];
+        all.extend(runtime.build().unwrap().block_on(simulate(seed, Kind::Vehicle, each)));
     }
     let sum = |count: fn(&Tried) -> u32| all.iter().map(count).sum::<u32>();
     let counts =

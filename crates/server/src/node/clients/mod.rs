@@ -116,6 +116,13 @@ impl ClientService {
                     .and_then(|_| services.store.history().run(region, from));
                 (Response::Run { region, from, packed: run.unwrap_or_default() }, 0)
             }
+            Request::Index { query, regions, lookup } => {
+                let is_short = lookup.is_short(&services.world);
+                let (excerpts, bytes) =
+                    excerpts(crews, if is_short { &regions } else { &[] }, &lookup);
+                let packed = excerpts.packed(&services.world);
+                (Response::Index { query, packed }, 2 * excerpts.0.len() + bytes / 256)
+            }
             Request::FindCheckpoint { region, at_most } => {
                 (find_checkpoint(crews, services.store.history(), region, at_most), 0)
             }
@@ -191,6 +198,21 @@ fn find_checkpoint(
         Ok(vouched) => Response::Checkpoint { region, at_most, proof: vouched.proof.clone() },
         Err(why) => Response::Unavailable { region, topic: Topic::Checkpoint, why },
     }
+}
+
+/// As many as are at hand and fit in one answer, and the bytes of all that were looked at.
+fn excerpts(crews: &Crews, regions: &[RegionId], lookup: &IndexLookup) -> (Excerpts, usize) {
+    let replicas = regions.iter().take(SIBLINGS_MAX).filter_map(|it| crews.serving(*it).ok());
+    let (mut excerpts, mut room, mut seen) = (Excerpts::default(), EXCERPT_BYTES_MAX, 0);
+    for excerpt in replicas.filter_map(|replica| replica.excerpt(lookup)) {
+        let bytes = encoded_len(&excerpt.part);
+        seen += bytes;
+        if let Some(left) = room.checked_sub(bytes) {
+            room = left;
+            excerpts.0.push(excerpt);
+        }
+    }
+    (excerpts, seen)
 }
 
 fn chunk(crews: &Crews, history: HistoryReader, request: ChunkRequest) -> Response {

@@ -1,0 +1,184 @@
+//! Asking regions' [indexes](IndexRoots) for their counts, their lists, or whether they hold a name.
+//!
+//! One replica is asked for all the regions of a chain, and another if it is slow or leaves any out. A region is
+//! taken to lack a name only on proof, and counts and lists say their tick. So all that a liar can cost is time.
+
+mod goal;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use baton_protocol::*;
+pub(crate) use goal::Goal;
+use goal::Next;
+
+use crate::{
+    Ticket,
+    connection::Connection,
+    servers::Servers,
+    tuning::{INDEX_HEDGE, INDEX_PAUSE_MIN},
+    update::Updates,
+};
+
+struct Job {
+    goal: Goal,
+    deadline: Moment,
+    /// By the query that their answers echo.
+    errands: BTreeMap<u64, Errand>,
+}
+
+/// The siblings that have yet to give a final answer.
+struct Errand {
+    regions: Vec<RegionId>,
+    lookup: IndexLookup,
+    /// How often each replica has been asked, and on which connection its answer is awaited.
+    asked: BTreeMap<ServerId, (u32, Option<Connection>)>,
+    again: Moment,
+    /// How long to wait after an answer that leaves some out. They have usually yet to commit the tick.
+    pause: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct IndexReader {
+    jobs: BTreeMap<Ticket, Job>,
+    queries: u64,
+    /// Those that have kept us waiting since their last whole answer. They are asked last.
+    late: BTreeSet<ServerId>,
+}
+
+impl IndexReader {
+    pub fn add(
+        &mut self,
+        (ticket, deadline): (Ticket, Moment),
+        regions: &[RegionId],
+        goal: Goal,
+        world: &World,
+    ) {
+        let mut chains = BTreeMap::<_, BTreeSet<_>>::new();
+        for region in regions.iter().copied().filter(|it| goal.asks(world, *it)) {
+            let chain =
+                (world.edition().siblings(region).first(), goal.known(region).map(|it| it.tick));
+            chains.entry(chain).or_default().insert(region);
+        }
+        let errand = |regions| {
+            self.queries += 1;
+            let (regions, (asked, again)) = (Vec::from_iter(regions), Default::default());
+            let lookup = goal.lookup(regions[0]);
+            (self.queries, Errand { regions, lookup, asked, again, pause: INDEX_PAUSE_MIN })
+        };
+        let errands = chains.into_values().map(errand).collect();
+        self.jobs.insert(ticket, Job { goal, deadline, errands });
+    }
+
+    pub fn on_answer(
+        &mut self,
+        (now, server): (Now, ServerId),
+        (query, packed): (u64, &[u8]),
+        servers: &mut Servers,
+    ) {
+        let taken = self.jobs.values_mut().find_map(|job| Some((job.errands.remove(&query)?, job)));
+        let Some((mut errand, job)) = taken else { return };
+        if errand.asked.get_mut(&server).and_then(|(_, awaited)| awaited.take()).is_some() {
+            match Excerpts::unpacked(servers.world(), packed) {
+                Ok(excerpts) => errand.take((now, server), excerpts, &mut job.goal, servers),
+                Err(error) => servers.shun(now, server, &error),
+            }
+            errand.again = now.steady + errand.pause;
+            errand.pause = INDEX_HEDGE.min(2 * errand.pause);
+        }
+        if errand.regions.is_empty() {
+            self.late.remove(&server);
+        } else {
+            self.late.insert(server);
+            job.errands.insert(query, errand);
+        }
+    }
+
+    /// Until a new client `is_introduced`, it may believe retired keys, and so asks nothing.
+    pub fn step(
+        &mut self,
+        (now, is_introduced): (Now, bool),
+        servers: &mut Servers,
+        updates: &mut Updates,
+    ) -> Moment {
+        let is_over =
+            |_: &Ticket, job: &mut Job| job.errands.is_empty() || now.steady >= job.deadline;
+        while let Some((ticket, job)) = { self.jobs.extract_if(.., is_over).next() } {
+            match job.goal.end(servers.world(), ticket) {
+                Next::Tell(news) => updates.push(now, news),
+                Next::Ask(regions, goal) => {
+                    self.add((ticket, job.deadline), &regions, goal, servers.world());
+                }
+            }
+        }
+        let mut wake = Moment::NEVER;
+        for Job { deadline, errands, .. } in self.jobs.values_mut() {
+            wake = wake.min(*deadline);
+            for (query, errand) in errands {
+                if now.steady >= errand.again {
+                    servers.want_group(now, errand.regions[0]);
+                    if is_introduced {
+                        errand.ask_next(now, *query, &mut self.late, servers);
+                    }
+                }
+                // If none could be asked, it will take an answer or a new link.
+                if errand.again > now.steady {
+                    wake = wake.min(errand.again);
+                }
+            }
+        }
+        wake
+    }
+}
+
+impl Errand {
+    fn ask_next(
+        &mut self,
+        now: Now,
+        query: u64,
+        late: &mut BTreeSet<ServerId>,
+        servers: &mut Servers,
+    ) {
+        let history = |server: &ServerId| self.asked.get(server).copied().unwrap_or_default();
+        late.extend(self.asked.keys().filter(|it| history(it).1.is_some()));
+        let is_free = |server: &ServerId| {
+            servers.connection(*server).is_some_and(|link| history(server).1 != Some(link))
+                && !servers.is_lost(now, *server)
+        };
+        let free = servers.ranked(now, self.regions[0]).into_iter().filter(is_free);
+        let Some(server) = free.min_by_key(|it| (history(it).0, late.contains(it))) else { return };
+        let request =
+            Request::Index { query, regions: self.regions.clone(), lookup: self.lookup.clone() };
+        self.asked.insert(server, (history(&server).0 + 1, servers.send(server, &request)));
+        self.again = now.steady + INDEX_HEDGE;
+    }
+
+    /// Drops each region that has had its final answer.
+    fn take(
+        &mut self,
+        (now, server): (Now, ServerId),
+        Excerpts(excerpts): Excerpts,
+        goal: &mut Goal,
+        servers: &mut Servers,
+    ) {
+        for excerpt in excerpts.iter().take(SIBLINGS_MAX) {
+            let Header { region, edition, .. } = *excerpt.commit.header;
+            // Leaked keys can certify anything for a changed roster.
+            let is_present =
+                servers.world().edition().roster_age(region, edition) == RosterAge::Present;
+            if !is_present || !self.regions.contains(&region) {
+                continue;
+            }
+            let answer =
+                match servers.verifier().excerpt((&self.lookup, goal.known(region)), excerpt) {
+                    Ok(answer) => answer.into_inner(),
+                    Err(why) => return servers.refuse(now, server, why),
+                };
+            if goal.note(region, answer) {
+                self.regions.retain(|it| *it != region);
+            }
+        }
+    }
+}

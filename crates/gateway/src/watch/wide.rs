@@ -1,0 +1,180 @@
+//! A watch of more regions than the mirror could follow, for entities that the regions' indexes list.
+//!
+//! A few times a second it asks one replica of each chain how the lists of its classes have changed. It follows only
+//! a region in which one of those is crowded. Servers keep no old lists, so it leaves out the ticks in between.
+
+use std::{collections::BTreeSet, mem};
+
+use baton_client::{Present, RegionLists};
+use baton_protocol::{RegionId, Tick};
+use futures_util::{FutureExt, future::BoxFuture};
+use tokio::sync::watch;
+
+use super::{
+    REGIONS_MAX, Watch,
+    beat::Timekeeper,
+    run::End,
+    updates::Updates,
+    vigil::Vigil,
+    wide_table::{Copies, WideTable},
+};
+use crate::{
+    api,
+    error::Code,
+    mirror::{PATIENCE, Picture},
+    work::heavy,
+    world_clock::Beat,
+};
+
+/// Each asking costs about 250 bytes a region, even if nothing has changed.
+const EVERY_TICKS_MIN: u32 = 4;
+/// While the clock stands, so many regions that prove nothing are read whole. One that was restored from a
+/// checkpoint of its last block has no index until its next.
+const UNPROVEN_REGIONS_MAX: usize = 64;
+
+pub struct WideRun<'a> {
+    watch: &'a mut Watch,
+    time: &'a Timekeeper,
+    updates: &'a Updates,
+    beats: watch::Receiver<Beat>,
+    vigil: Vigil,
+    lists: RegionLists,
+    /// The regions that have kept the others waiting. None is waited for again until it has answered in time.
+    late: BTreeSet<RegionId>,
+    /// The tick for which those have been asked, and their answers.
+    asking_late: Option<(Tick, BoxFuture<'static, RegionLists>)>,
+    /// The tick of the last look, and when it was due by the schedule of that moment.
+    last: (Tick, i64),
+}
+
+impl<'a> WideRun<'a> {
+    pub fn new(
+        watch: &'a mut Watch,
+        (time, updates): (&'a Timekeeper, &'a Updates),
+        now: Present,
+    ) -> Self {
+        let beats = time.subscribe();
+        let last = (now.tick, beats.borrow().schedule.due_us(now.tick));
+        let (lists, vigil) =
+            (RegionLists::none_of(watch.filter.classes()), Vigil::new(now.unheard));
+        Self {
+            watch,
+            time,
+            updates,
+            beats,
+            vigil,
+            lists,
+            late: BTreeSet::new(),
+            asking_late: None,
+            last,
+        }
+    }
+
+    pub async fn follow(mut self) -> Result<(), End> {
+        let world = self.watch.all.mirror.world().clone();
+        let mut table = WideTable::new(world, self.watch.filter.clone());
+        let (mut tick, mut told) = (self.last.0, None);
+        loop {
+            self.ask(tick, told.is_none()).await;
+            let copies = self.copies(tick).await?;
+            let stale = self.stale(&copies);
+            if told.as_ref().is_none_or(|(at, was)| (*at, was) != (tick, &stale)) {
+                let news;
+                (news, table) = heavy(move || (table.news(&copies), table)).await;
+                if told.is_none() {
+                    self.watch.share.claim(table.len()).map_err(End::Refused)?;
+                }
+                self.watch.share.set(table.len());
+                self.updates.tell(news, &stale, told.is_none()).await?;
+            }
+            let is_stale = !told.insert((tick, stale)).1.is_empty();
+            tick = self.await_next(is_stale).await?;
+        }
+    }
+
+    /// Brings the lists up to the tick, as far as their regions keep up.
+    async fn ask(&mut self, tick: Tick, is_first: bool) {
+        let Watch { all, filter, .. } = &*self.watch;
+        let source = all.mirror.source();
+        if let Some((asked, answer)) = &mut self.asking_late
+            && let Some(RegionLists { regions, .. }) = answer.now_or_never()
+        {
+            for (region, lists) in regions {
+                if lists.tick == *asked {
+                    self.late.remove(&region);
+                }
+                self.lists.regions.insert(region, lists);
+            }
+            self.asking_late = None;
+        }
+        if self.asking_late.is_none() && !self.late.is_empty() {
+            let (late, mut known) = (Vec::from_iter(self.late.iter().copied()), self.lists.clone());
+            known.regions.retain(|region, _| self.late.contains(region));
+            self.asking_late = Some((tick, source.lists(&late, tick, known, PATIENCE)));
+        }
+        let prompt =
+            Vec::from_iter(filter.regions.iter().copied().filter(|it| !self.late.contains(it)));
+        let known = mem::replace(&mut self.lists, RegionLists::none_of(filter.classes()));
+        // A new gateway has yet to reach its servers.
+        let patience = if is_first { 3 * PATIENCE } else { PATIENCE };
+        self.lists = source.lists(&prompt, tick, known, patience).await;
+        let is_late =
+            |region: &RegionId| self.lists.regions.get(region).is_none_or(|it| it.tick < tick);
+        self.late.extend(prompt.into_iter().filter(is_late));
+    }
+
+    async fn copies(&mut self, tick: Tick) -> Result<Copies, End> {
+        let (Watch { all, filter, .. }, beat) = (&*self.watch, self.beats.borrow().clone());
+        let mut lists = self.lists.clone();
+        let crowded = lists.regions.extract_if(.., |_, it| it.lists.is_crowded_for(&lists.classes));
+        let mut whole = Vec::from_iter(crowded.map(|(region, _)| region));
+        if whole.len() > REGIONS_MAX {
+            return Err(End::Refused(Code::Exhausted.because(format!(
+                "{} regions have too many of these to list, and the most is {REGIONS_MAX}: \
+                 give fewer kinds or agencies, or a smaller area",
+                whole.len()
+            ))));
+        }
+        let unproven = filter.regions.iter().filter(|it| !self.lists.regions.contains_key(it));
+        if !beat.time.phase.is_running() && unproven.clone().count() <= UNPROVEN_REGIONS_MAX {
+            whole.extend(unproven);
+        }
+        let _followed = Vec::from_iter(whole.iter().map(|it| all.mirror.follow(*it, tick)));
+        let picture = Picture::latest(&all.mirror, &whole, (tick, &beat.schedule), PATIENCE).await;
+        self.last = (tick, beat.schedule.due_us(tick));
+        Ok(Copies { lists, picture })
+    }
+
+    fn stale(&self, copies: &Copies) -> Vec<api::Stale> {
+        let heard = self.watch.filter.regions.iter().map(|it| (it, copies.heard_to(*it)));
+        let stale = heard.filter(|(region, tick)| {
+            *tick != Some(copies.picture.tick()) || self.vigil.unheard.contains(region)
+        });
+        stale
+            .map(|(it, tick)| api::Stale { region: it.0.into(), tick: tick.map(|it| it.0) })
+            .collect()
+    }
+
+    /// The tick of the next look. While the clock stands, that is the same again if there is cause to look.
+    async fn await_next(&mut self, is_stale: bool) -> Result<Tick, End> {
+        let (Watch { filter, every_ticks, .. }, (last, due_us)) = (&*self.watch, self.last);
+        let mut has_waited = false;
+        loop {
+            let Beat { time, schedule } = self.beats.borrow_and_update().clone();
+            let has_news = self.vigil.keep(&self.time.roll_call, &filter.regions, time);
+            // The clock has stopped short of our tick, as it does after an outage.
+            if schedule.due_us(last) > due_us && time.tick < last {
+                return Err(End::Broken);
+            } else if time.phase.is_running() {
+                // The tick that has just fallen due is yet to be committed.
+                if time.tick > last.plus(EVERY_TICKS_MIN.max(*every_ticks)) {
+                    return Ok(time.tick.minus(1));
+                }
+            } else if time.tick > last || has_news || (is_stale && has_waited) {
+                return Ok(time.tick.max(last));
+            }
+            self.beats.changed().await.expect("the watch itself keeps the sender");
+            has_waited = true;
+        }
+    }
+}

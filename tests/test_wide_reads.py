@@ -1,0 +1,61 @@
+"""Reads of a world with more regions than a gateway would follow, which load none of them."""
+
+import json
+
+import baton
+import pytest
+
+from conftest import PATIENCE_S, eventually
+
+SIDE = 23
+
+
+@pytest.fixture
+def wide(make_world):
+    world = make_world("--grid", f"{SIDE}x{SIDE}", "--tick-hz", 2)
+    return world, world.gateway()
+
+
+def mirrors(gateway):
+    lines = gateway.open("/metrics").read().decode().splitlines()
+    return next(int(it.split()[1]) for it in lines if it.startswith("baton_gateway_mirrors "))
+
+
+def test_aircraft_are_watched_found_and_counted_in_the_whole_world(wide):
+    world, gateway = wide
+    far = 1000 * SIDE - 500
+    plan = {"goto": {"x_m": 1100, "y_m": 500}}
+    tanker = gateway.spawn("aircraft", 900, 500, name="Tanker 1", speed_mps=50, plan=plan)
+    scout = gateway.spawn("aircraft", far, far)
+    engine = gateway.spawn("vehicle", far, 500, name="Engine 7", type="fire engine")
+    gateway.spawn("vehicle", far, 500)
+
+    table = {}
+    for line in gateway.open("/v1/watch?kind=aircraft"):
+        update = json.loads(line)
+        table = {} if update["reset"] else table
+        table.update({it["id"]: it["region"] for it in update["entities"]})
+        assert not update["gone"]
+        if not update["stale"] and table.get(tanker) == 1:
+            break
+        assert update["tick"] < 2 * 3 * PATIENCE_S
+    assert table == {tanker: 1, scout: SIDE * SIDE - 1}
+
+    with baton.connect(gateway.address) as python:
+        for update in python.watch(agencies=["agency-0"], types=["Fire Engine"]):
+            if not update.stale:
+                break
+            assert update.tick < 2 * 3 * PATIENCE_S
+        assert list(update.entities) == [engine]
+        with pytest.raises(baton.InvalidError, match="the most is 512"):
+            next(iter(python.watch(kinds=["vehicle"])))
+
+    def counts():
+        grid = gateway.json("/v1/density?cell_m=1024&max_age_s=600")
+        return not grid["loading"] and len({it["tick"] for it in grid["regions"]}) == 1
+
+    eventually(counts, "counts of one tick")
+    assert mirrors(gateway) == 0
+    assert gateway.json("/v1/entity?name=engine%207&handoffs=0")["entity"]["id"] == engine
+    found = world.run("where", "TANKER 1", "--handoffs", 0, "--timeout", PATIENCE_S, "--json")
+    assert json.loads(found)["entity"]["id"] == tanker
