@@ -32,6 +32,9 @@ pub fn run(
     command: impl FnOnce() -> anyhow::Result<ExitCode>,
 ) -> ExitCode {
     logs.start(level);
+    // Give freed memory back after one second, and not four, or each checkpoint would leave its
+    // buffers behind. Any sooner, and a crowd's buffers would be new pages in every tick.
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
     // Raise the limit on open files. The usual 1,024 is too few for a server's clients, or for a
     // client's servers.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
