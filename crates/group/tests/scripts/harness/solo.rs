@@ -59,7 +59,9 @@ impl Solo {
     }
 
     pub fn locate(&self, id: EntityId) -> Option<Sighting> {
-        self.only().locate(id)
+        let mut found = Vec::new();
+        self.only().locate(&[id], &mut found);
+        found.pop().map(|(_, sighting)| sighting)
     }
 }
 

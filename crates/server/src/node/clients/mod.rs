@@ -232,12 +232,13 @@ fn locate(
     ids: &[EntityId],
 ) -> Response {
     let is_asked = |it: &&Replica| among.is_none_or(|regions| regions.contains(&it.region()));
-    let replicas = Vec::from_iter(crews.replicas().filter(is_asked));
-    let sightings =
-        |&id| replicas.iter().filter_map(move |replica| Some((id, replica.locate(id)?)));
+    // Each region is asked about all the ids at once, while its tables are in the cache.
+    let mut found = Vec::new();
+    crews.replicas().filter(is_asked).for_each(|replica| replica.locate(ids, &mut found));
+    found.sort_by_key(|(id, _)| *id);
     Response::Located {
         query,
-        found: ids.iter().flat_map(sightings).collect(),
+        found,
         current: crews.iter().flat_map(|crew| crew.current(now)).collect(),
     }
 }
