@@ -156,14 +156,14 @@ impl Crew {
         self.state.on_message(&mut Turn::new(&self.me, self.timing, context), index, from, message)
     }
 
-    /// Offers a client's commands to their region's mempool. If they are too early, it leaves them with
-    /// the caller and returns when to offer them again. Commands that are more than a lifetime ahead
+    /// Offers a client's commands to their region's mempool. If they are too early, it gives them
+    /// back, with when to offer them again. Commands that are more than a lifetime ahead
     /// are dropped.
     pub fn on_commands(
         &mut self,
         context: Context,
-        signed: &SignedCommands,
-    ) -> Result<Option<Moment>, ProofError> {
+        signed: SignedCommands,
+    ) -> Result<Option<(Moment, SignedCommands)>, ProofError> {
         let Some(index) = self.state.patch.index_of(signed.commands.region) else {
             return Ok(None);
         };
@@ -172,9 +172,9 @@ impl Crew {
         let (tick, present) = (signed.commands.tick, turn.timetable.tick_at(turn.now));
         match turn.timetable.pooling_time(tick) {
             at if at > turn.now => {
-                Ok((tick.since(present) <= COMMANDS_LIFETIME_TICKS).then_some(at))
+                Ok((tick.since(present) <= COMMANDS_LIFETIME_TICKS).then_some((at, signed)))
             }
-            _ => state.on_commands(turn, None, signed.clone()).map(|()| None),
+            _ => state.on_commands(turn, None, signed).map(|()| None),
         }
     }
 

@@ -225,7 +225,7 @@ fn a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long() {
     };
     let all = [1, 2, 3].map(sign);
     for signed in &all {
-        victim.call(|replica, context| replica.on_commands(context, signed)).unwrap();
+        victim.call(|replica, context| replica.on_commands(context, signed.clone())).unwrap();
     }
     let want = |commands| Message::Want(Want::Inputs(Lacking { commands, ..Lacking::default() }));
     let [first, _, last] = all.each_ref().map(|signed| signed.commands.hash());

@@ -126,8 +126,8 @@ fn commands_that_come_too_early_are_not_pooled_and_their_server_is_told_when_to_
     let mut offer = |tick| {
         let signed = story.seal(AgencyId(0), commands(1, tick));
         story.say(A, Message::Commands(signed.clone())).unwrap();
-        let later = story[D].call(now, |replica, context| replica.on_commands(context, &signed));
-        (later.unwrap().map(|at| at.0 / 1_000), story[D].replica.held_bytes() > 0)
+        let later = story[D].call(now, |replica, context| replica.on_commands(context, signed));
+        (later.unwrap().map(|(at, _)| at.0 / 1_000), story[D].replica.held_bytes() > 0)
     };
     assert_eq!(offer(4), (Some(80), false));
     assert_eq!(offer(1 + COMMANDS_LIFETIME_TICKS), (Some(4_930), false));

@@ -151,8 +151,8 @@ impl Crews {
         if hosted.crew.awaits_commands() {
             hosted.alarm = Moment(0);
         }
-        match hosted.crew.on_commands(context, &signed) {
-            Ok(Some(until)) => self.postdated.keep(until, agency, signed),
+        match hosted.crew.on_commands(context, signed) {
+            Ok(Some((until, signed))) => self.postdated.keep(until, agency, signed),
             // Its client cannot know just when the region takes up a new key.
             Ok(None) | Err(ProofError::Retired) => {}
             Err(why) => return Err(why),
