@@ -165,7 +165,7 @@ pub enum Plan {
 }
 
 /// One straight leg: at `from` until `since`, moving until `until`, when the entity turns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshDeserialize)]
 pub struct Motion {
     pub from: Point,
     pub velocity: Velocity,
@@ -173,6 +173,19 @@ pub struct Motion {
     pub until: Tick,
     /// How far through its plan the entity is, such as the waypoint that it is heading for.
     pub leg: u16,
+}
+
+/// The bytes that would be derived, in one write. Nearly every event has a motion.
+impl BorshSerialize for Motion {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { from, velocity, since, until, leg } = *self;
+        let mut bytes = [0; 26];
+        let numbers = [from.x, from.y, velocity.x, velocity.y, since.0 as i32, until.0 as i32];
+        bytes[..24].copy_from_slice(numbers.map(i32::to_le_bytes).as_flattened());
+        bytes[24..].copy_from_slice(&leg.to_le_bytes());
+        writer.write_all(&bytes)
+    }
 }
 
 impl Motion {

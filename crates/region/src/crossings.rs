@@ -48,6 +48,12 @@ impl ByEntity {
         self.of(id).max()
     }
 
+    /// Prefetches what it takes to add or remove these entities' crossings.
+    pub fn warm(&self, ids: impl Iterator<Item = EntityId>) {
+        ids.filter_map(|id| self.table.iter_hash(self.hasher.hash_one(id)).next())
+            .for_each(prefetch);
+    }
+
     pub fn salt(&mut self, salt: u64) {
         let hasher = FixedState::with_seed(salt);
         let before = std::mem::replace(self, Self { table: HashTable::new(), hasher });

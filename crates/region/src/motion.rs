@@ -38,7 +38,7 @@ impl Offset {
     /// Its length times `factor`, rounded down.
     pub fn length_times(self, factor: u32) -> u64 {
         let squared = self.length_squared() * u128::from(factor).pow(2);
-        u64::try_from(squared).map_or_else(|_| squared.isqrt() as u64, u64::isqrt)
+        u64::try_from(squared).map_or_else(|_| squared.isqrt() as u64, square_root)
     }
 
     /// The same direction with another length, which must be below 2^31. Zero stays zero.
@@ -50,7 +50,7 @@ impl Offset {
         // short offset.
         let spare = (self.x.unsigned_abs() | self.y.unsigned_abs()).leading_zeros();
         let [x, y] = [self.x, self.y].map(|side| (side << (spare - 1)) >> 33);
-        let norm = (x * x + y * y).isqrt();
+        let norm = square_root((x * x + y * y) as u64) as i64;
         let [x, y] = [x, y].map(|side| divide_rounding(side * i64::from(length), norm));
         Self { x, y }
     }

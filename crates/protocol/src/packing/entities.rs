@@ -20,7 +20,7 @@ fn width(min: i32, max: i32) -> u32 {
 
 /// How fast northward or southward an entity goes, given its speed and its velocity eastward.
 fn remaining_speed(speed: u32, x: i32) -> i64 {
-    u64::from(speed).pow(2).saturating_sub(u64::from(x.unsigned_abs()).pow(2)).isqrt() as i64
+    square_root(u64::from(speed).pow(2).saturating_sub(u64::from(x.unsigned_abs()).pow(2))) as i64
 }
 
 impl Packer<'_> {
