@@ -8,6 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_protocol::*;
+use smallvec::SmallVec;
 
 use crate::{
     message::Message,
@@ -17,6 +18,8 @@ use crate::{
     },
     turn::{Timetable, Turn},
 };
+
+type RoundTrips = SmallVec<[Duration; 6]>;
 
 #[derive(Default)]
 pub(crate) struct Distances {
@@ -75,9 +78,9 @@ impl Distances {
     }
 
     /// The round trips of the 3f other seats, shortest first.
-    fn of_all_but(&self, turn: &Turn, left_out: Seat) -> Vec<Duration> {
+    fn of_all_but(&self, turn: &Turn, left_out: Seat) -> RoundTrips {
         let seats = (0..turn.me.world.group_size() as u8).map(Seat).filter(|it| *it != left_out);
-        let mut all = Vec::from_iter(seats.map(|seat| self.of(turn, seat)));
+        let mut all = RoundTrips::from_iter(seats.map(|seat| self.of(turn, seat)));
         all.sort();
         all
     }
@@ -87,7 +90,7 @@ impl Distances {
 /// the leader and f-1 others, so a leader that lies and its accomplices cannot raise it.
 pub(crate) fn beyond_ours(turn: &Turn, leader: Seat) -> Duration {
     let helpers = turn.me.mates.iter().filter(|mate| **mate != turn.me.server_at(leader));
-    let mut all = Vec::from_iter(helpers.filter_map(|mate| round_trip_to(turn, *mate)));
+    let mut all = RoundTrips::from_iter(helpers.filter_map(|mate| round_trip_to(turn, *mate)));
     all.sort();
     let furthest = all.iter().nth_back(turn.me.world.f() - 1).copied().unwrap_or_default();
     unless_alike(turn, furthest).saturating_sub(turn.timeouts.round_trip())

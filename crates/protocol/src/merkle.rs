@@ -1,39 +1,51 @@
 //! Merkle trees, by which one signature or one vote covers many things.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, iter, ops::Range};
 
 use crate::{Domain, Hash};
 
 /// A tree of one leaf has that leaf as its root.
 #[derive(Debug, PartialEq, Eq)]
 pub struct MerkleTree {
-    /// The leaves come first.
-    levels: Vec<Vec<Hash>>,
+    leaves: usize,
+    /// Level after level, from the leaves to the root.
+    nodes: Vec<Hash>,
 }
 
 impl MerkleTree {
     pub fn new(leaves: impl IntoIterator<Item = Hash>) -> Self {
-        let mut levels = vec![Vec::from_iter(leaves)];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let above =
-                level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |b| parent(&pair[0], b)));
-            levels.push(above.collect());
+        let leaves = leaves.into_iter();
+        let mut nodes =
+            Vec::with_capacity(levels(leaves.size_hint().0).last().map_or(1, |it| it.end + 1));
+        nodes.extend(leaves);
+        let leaves = nodes.len();
+        for level in levels(leaves) {
+            for left in level.clone().step_by(2) {
+                let right = nodes[..level.end].get(left + 1);
+                nodes.push(right.map_or(nodes[left], |right| parent(&nodes[left], right)));
+            }
         }
-        Self { levels }
+        Self { leaves, nodes }
     }
 
     /// It is zero if there are no leaves.
     pub fn root(&self) -> Hash {
-        self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
+        self.nodes.last().copied().unwrap_or_default()
     }
 
     /// The nodes beside those from this leaf up to the root.
     pub fn path(&self, leaf: usize) -> Vec<Hash> {
-        let levels = self.levels.iter().enumerate();
-        let mut path = Vec::with_capacity(self.levels.len() - 1);
+        let mut path = Vec::with_capacity(self.leaves.next_power_of_two().ilog2() as usize);
+        let levels = levels(self.leaves).map(|level| &self.nodes[level]).enumerate();
         path.extend(levels.filter_map(|(depth, level)| level.get((leaf >> depth) ^ 1)));
         path
     }
+}
+
+/// Where each level below the root lies among the nodes of a tree with so many leaves.
+fn levels(leaves: usize) -> impl Iterator<Item = Range<usize>> {
+    let above = |level: &Range<usize>| Some(level.end..level.end + level.len().div_ceil(2));
+    iter::successors(Some(0..leaves), above).take_while(|level| level.len() > 1)
 }
 
 /// The root that a path leads to.

@@ -1,6 +1,8 @@
 //! A block's inputs, named by their hashes. A header commits to this outline, and a proposer sends
 //! nothing more, because clients and neighbours send the inputs themselves to every replica.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
@@ -38,7 +40,24 @@ impl Inputs {
     /// The hash of the outline. It uses the inputs' own hashes, so their bytes are hashed only
     /// once.
     pub fn hash(&self) -> Hash {
-        self.outline().hash()
+        Hash::of(Outline::DOMAIN, &Outlined(self))
+    }
+}
+
+/// It has the bytes of the inputs' [`Outline`], which then need not be made.
+struct Outlined<'a>(&'a Inputs);
+
+impl BorshSerialize for Outlined<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Inputs { ticks, rejoins, amending } = self.0;
+        (ticks.len() as u32).serialize(writer)?;
+        for TickInputs { forks, batches, commands } in ticks {
+            (forks, batches.len() as u32).serialize(writer)?;
+            batches.iter().try_for_each(|(from, batch)| (from, batch.hash()).serialize(writer))?;
+            (commands.len() as u32).serialize(writer)?;
+            commands.iter().try_for_each(|list| list.hash().serialize(writer))?;
+        }
+        (rejoins, amending).serialize(writer)
     }
 }
 

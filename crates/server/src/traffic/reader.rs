@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     sync::Arc,
     vec,
 };
@@ -56,6 +57,8 @@ pub(crate) struct Reader {
     world: Arc<World>,
     /// None of these is empty.
     queues: BTreeMap<(Link, Class), Queue>,
+    /// The last one that was emptied. Most frames are read at once, and so all pass through this.
+    spare: Queue,
     bytes: BTreeMap<Payer, usize>,
     ignored_until: BTreeMap<Party, Moment>,
     unpackers: BTreeMap<(Link, Class), FrameUnpacker>,
@@ -65,8 +68,8 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn new(world: Arc<World>) -> Self {
-        let (queues, bytes, ignored_until, unpackers, stretches) = Default::default();
-        Self { world, queues, bytes, ignored_until, unpackers, stretches }
+        let (queues, spare, bytes, ignored_until, unpackers, stretches) = Default::default();
+        Self { world, queues, spare, bytes, ignored_until, unpackers, stretches }
     }
 
     pub fn payer(&self, link: Link, class: Class) -> Payer {
@@ -101,7 +104,7 @@ impl Reader {
 
     fn grow(&mut self, link: Link, class: Class, bytes: usize) -> &mut VecDeque<(Waiting, usize)> {
         *self.bytes.entry(self.payer(link, class)).or_default() += bytes;
-        let queue = self.queues.entry((link, class)).or_default();
+        let queue = self.queues.entry((link, class)).or_insert_with(|| mem::take(&mut self.spare));
         queue.bytes += bytes;
         &mut queue.frames
     }
@@ -111,7 +114,7 @@ impl Reader {
         let (waiting, bytes) = queue.frames.pop_front()?;
         queue.bytes -= bytes;
         if queue.frames.is_empty() {
-            self.queues.remove(&(link, class));
+            self.spare = self.queues.remove(&(link, class)).unwrap_or_default();
         }
         self.bytes.entry(self.payer(link, class)).and_modify(|held| *held -= bytes);
         Some(waiting)
