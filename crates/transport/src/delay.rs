@@ -123,6 +123,8 @@ pub struct Delay {
     /// The queues that the last few stamps met on their way here, newest first.
     inward: VecDeque<(Moment, Duration)>,
     outward: Option<Duration>,
+    /// How much of either queue our own machine may have caused. The other end leaves out its own.
+    excused: Duration,
     stamped: Moment,
     bulk_since_stamp: usize,
     is_asked: bool,
@@ -153,6 +155,10 @@ impl Delay {
             let quickest = self.quickest.note(now, round_trip.into());
             self.round = micros(quickest) + 2 * STAMP_EVERY;
         }
+    }
+
+    pub fn excuse(&mut self, delay: Duration) {
+        self.excused = delay;
     }
 
     pub fn sent_bulk(&mut self, bytes: usize) {
@@ -195,6 +201,7 @@ impl Delay {
     }
 
     fn sighting(&self, queue: Duration) -> Sighting {
+        let queue = queue.saturating_sub(self.excused);
         Sighting { queue, round: self.round.clamp(ROUND_LEAST, ROUND_MAX) }
     }
 }
@@ -256,6 +263,19 @@ mod tests {
         let cases: [fn(u32) -> u32; 3] = [|n| 60 + n % 5 * 6, |n| 60 + n * 3 / 2, |_| 40];
         for extra_ms in cases {
             assert!(believed(extra_ms)[1..].iter().all(|it| *it >= 40));
+        }
+    }
+
+    #[test]
+    fn what_either_machine_may_have_caused_is_no_queue() {
+        let (mut a, mut b, mut now) = (Delay::default(), Delay::default(), Moment(1_000_000));
+        a.excuse(30 * MS);
+        b.excuse(20 * MS);
+        for (delay_ms, believed_ms) in [(0, 0), (45, 0), (45, 0), (80, 0), (80, 30)] {
+            pass(&mut a, &mut b, (now, now + (15 + delay_ms) * MS));
+            pass(&mut b, &mut a, (now + 100 * MS, now + 115 * MS));
+            assert_eq!(a.outward().unwrap().queue, believed_ms * MS);
+            now = now + 120 * MS;
         }
     }
 

@@ -37,6 +37,7 @@ mod frames;
 mod kept_alive;
 mod knock;
 mod knock_filter;
+mod lateness;
 mod listener;
 mod meter;
 mod overhead;

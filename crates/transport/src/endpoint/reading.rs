@@ -32,6 +32,9 @@ impl Endpoint {
             return true;
         }
         let (now, mut woken, mut in_debt) = (steady(), false, Vec::new());
+        if timeout != Some(Duration::ZERO) {
+            self.lateness.on_wake(now, until);
+        }
         for event in self.readiness.iter().chain(self.passive.glance(now)) {
             let token = event.token();
             woken |= token == WAKER;
@@ -152,6 +155,7 @@ impl Endpoint {
             self.connections.get_mut(&token).and_then(|it| it.take_stamp())
             && let Some(path) = self.paths.get_mut(&server)
         {
+            path.delay.excuse(self.lateness.excused());
             path.delay.on_stamp(now, stamp, arrived);
             self.pulse(steady(), server, false);
         }

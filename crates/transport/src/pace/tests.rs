@@ -169,6 +169,22 @@ fn a_flow_that_waits_for_the_processor_and_not_for_the_link_makes_up_for_some_of
     assert!(after_a_second(3, false) < 50_000, "an idle flow has nothing to make up for");
 }
 
+#[test]
+fn a_download_speeds_up_though_its_server_waits_for_the_processor() {
+    let rate_after_5_s = |run_every_ms: usize| {
+        let mut pace = Pace::new(crate::bounds::DOWNLOADS);
+        for ms in (0..5_000).step_by(run_every_ms) {
+            let now = Now { steady: Moment(1_000 * ms), unix_us: 1_000_000 };
+            pace.update(now, Sighting { queue: Duration::ZERO, round: 50 * MS });
+            pace.spend(pace.allowance());
+            pace.note_waiting();
+        }
+        pace.rate
+    };
+    let rates = [2, 10, 30, 60].map(rate_after_5_s);
+    assert!(rates.iter().all(|rate| *rate > 8e6), "{rates:?}");
+}
+
 /// The longest that bulk of 1 MB/s waits, on an idle link whose route grows by so much after a second.
 fn longest_wait_ms_on_a_longer_route(extra_ms: u32) -> u64 {
     let (mut sender, mut receiver) = (Delay::default(), Delay::default());
