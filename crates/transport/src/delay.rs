@@ -128,7 +128,6 @@ pub struct Delay {
     stamped: Moment,
     bulk_since_stamp: usize,
     is_asked: bool,
-    pub raw: Duration,
 }
 
 impl Delay {
@@ -147,7 +146,6 @@ impl Delay {
             shortest = self.shortest.note(now, level);
         }
         let queue = micros(delay - shortest);
-        self.raw = queue;
         let recent = self.inward.iter().take_while(|(at, _)| now - *at < ROUND_LEAST).count();
         self.inward.truncate(recent.clamp(1, SAMPLES - 1));
         self.inward.push_front((now, queue));

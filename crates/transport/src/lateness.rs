@@ -37,7 +37,7 @@ impl Lateness {
         // One long wait, such as a pause of the process, says nothing about the next packet.
         let mut sorted = self.longest;
         sorted.sort_unstable();
-        self.excused = (PACKET_WAITS + crate::pace::KNOBS[3] as u32) * sorted[PERIODS - 2].saturating_sub(PROMPT);
+        self.excused = PACKET_WAITS * sorted[PERIODS - 2].saturating_sub(PROMPT);
     }
 
     /// The delay that this machine may have caused by itself.

@@ -157,15 +157,6 @@ impl Endpoint {
         {
             path.delay.excuse(self.lateness.excused());
             path.delay.on_stamp(now, stamp, arrived);
-            if crate::pace::KNOBS[2] > 0.0
-                && matches!(self.me, Party::Server(me) if me.0 < 36 || (396..400).contains(&me.0) || (484..488).contains(&me.0))
-                && !self.passive.servers.contains(&server)
-            {
-                let out = path.delay.outward().map_or(-1, |it| it.queue.as_micros() as i64);
-                let raw = if arrived.is_some() { path.delay.raw.as_micros() as i64 } else { -1 };
-                let line = format!("STAMP {} {} {raw} {out} {:.0} {:.0} {:.0} {:.0} {}\n", clock::now().unix_us / 1000, server.0, path.pace.bytes_per_s() / 1e3, self.uplink.bytes_per_s() / 1e3, self.heavy[0].bytes_per_s() / 1e3, self.heavy[1].bytes_per_s() / 1e3, self.lateness.excused().as_millis());
-                _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
-            }
             self.pulse(steady(), server, false);
         }
     }
