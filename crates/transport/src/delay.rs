@@ -25,6 +25,10 @@ pub const QUEUE_KEPT_MAX: Duration = Duration::from_millis(40);
 /// So a longer one drains, or else it swings with the ticks' bursts and with lost packets. A delay that
 /// stays within half of that for this long is no queue, but a longer route.
 const STEADY_FOR: Duration = Duration::from_secs(1);
+/// A late machine's delay comes in spikes, many times what is excused. So there a queue counts only once
+/// it has stood for this many times that. A full link's queue then swings, so a prompt machine never waits.
+const STANDS_FOR: u32 = 24;
+const STANDS_FOR_MAX: Duration = Duration::from_millis(350);
 
 /// What is known of a queue.
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +74,7 @@ impl Stamp {
     }
 }
 
-/// The lowest of the values of the last one or two periods of `MEMORY`.
+/// The lowest of the values of the last one or two periods.
 #[derive(Default)]
 struct Lowest {
     periods: [Option<i64>; 2],
@@ -78,8 +82,10 @@ struct Lowest {
 }
 
 impl Lowest {
-    fn note(&mut self, now: Moment, value: i64) -> i64 {
-        if now - self.period_began >= MEMORY {
+    fn note(&mut self, now: Moment, value: i64, period: Duration) -> i64 {
+        if period.is_zero() {
+            *self = Self::default();
+        } else if now - self.period_began >= period {
             (self.periods, self.period_began) = ([self.periods[1], None], now);
         }
         self.periods[1] = Some(self.periods[1].map_or(value, |it| it.min(value)));
@@ -106,6 +112,21 @@ impl Level {
     }
 }
 
+/// What is believed of the queue in one direction.
+#[derive(Default)]
+struct Believed {
+    standing: Lowest,
+    queue: Option<Duration>,
+}
+
+impl Believed {
+    fn note(&mut self, now: Moment, seen: Option<Duration>, excused: Duration) {
+        let period = (STANDS_FOR * excused).min(STANDS_FOR_MAX);
+        let standing = seen.map(|it| self.standing.note(now, it.as_micros() as i64, period));
+        self.queue = standing.map(|it| micros(it).saturating_sub(excused));
+    }
+}
+
 fn micros(count: i64) -> Duration {
     Duration::from_micros(count.max(0) as u64)
 }
@@ -121,8 +142,9 @@ pub struct Delay {
     quickest: Lowest,
     round: Duration,
     /// The queues that the last few stamps met on their way here, newest first.
-    inward: VecDeque<(Moment, Duration)>,
-    outward: Option<Duration>,
+    met: VecDeque<(Moment, Duration)>,
+    inward: Believed,
+    outward: Believed,
     /// How much of either queue our own machine may have caused. The other end leaves out its own.
     excused: Duration,
     stamped: Moment,
@@ -134,25 +156,26 @@ impl Delay {
     /// `arrived` is when the kernel got the stamp, if that is known.
     pub fn on_stamp(&mut self, now: Moment, stamp: Stamp, arrived: Option<Moment>) {
         self.is_asked |= stamp.asks;
-        self.outward = stamp.queue.map(|it| Duration::from_micros(100 * u64::from(it)));
+        self.outward.note(now, stamp.queue.map(|it| micros(100 * i64::from(it))), self.excused);
         let Some(arrived) = arrived else { return };
         let difference = (arrived.0 as u32).wrapping_sub(stamp.sent);
         let delay =
             i64::from(difference.wrapping_sub(*self.offset.get_or_insert(difference)) as i32);
-        let mut shortest = self.shortest.note(now, delay);
+        let mut shortest = self.shortest.note(now, delay, MEMORY);
         let level = self.level.note(now, delay);
         if let Some(level) = level.filter(|level| micros(level - shortest) > QUEUE_KEPT_MAX) {
             (self.shortest, self.quickest) = Default::default();
-            shortest = self.shortest.note(now, level);
+            shortest = self.shortest.note(now, level, MEMORY);
         }
         let queue = micros(delay - shortest);
-        let recent = self.inward.iter().take_while(|(at, _)| now - *at < ROUND_LEAST).count();
-        self.inward.truncate(recent.clamp(1, SAMPLES - 1));
-        self.inward.push_front((now, queue));
+        let recent = self.met.iter().take_while(|(at, _)| now - *at < ROUND_LEAST).count();
+        self.met.truncate(recent.clamp(1, SAMPLES - 1));
+        self.met.push_front((now, queue));
+        self.inward.note(now, self.met.iter().map(|(_, queue)| *queue).min(), self.excused);
         self.last = Some((stamp.sent, arrived));
         if stamp.queue.is_some() {
             let round_trip = (arrived.0 as u32).wrapping_sub(stamp.echo);
-            let quickest = self.quickest.note(now, round_trip.into());
+            let quickest = self.quickest.note(now, round_trip.into(), MEMORY);
             self.round = micros(quickest) + 2 * STAMP_EVERY;
         }
     }
@@ -192,16 +215,15 @@ impl Delay {
 
     /// The queue on the way here.
     pub fn inward(&self) -> Option<Sighting> {
-        self.inward.iter().map(|(_, queue)| self.sighting(*queue)).min_by_key(|it| it.queue)
+        self.inward.queue.map(|queue| self.sighting(queue))
     }
 
     /// The queue on the way there, as the other end reports it.
     pub fn outward(&self) -> Option<Sighting> {
-        self.outward.map(|queue| self.sighting(queue))
+        self.outward.queue.map(|queue| self.sighting(queue))
     }
 
     fn sighting(&self, queue: Duration) -> Sighting {
-        let queue = queue.saturating_sub(self.excused);
         Sighting { queue, round: self.round.clamp(ROUND_LEAST, ROUND_MAX) }
     }
 }
@@ -266,17 +288,32 @@ mod tests {
         }
     }
 
+    /// The queue that the sender believes after each of 40 stamps, 100 ms apart, that take so much longer than the first.
+    fn believed_between(excused_ms: [u32; 2], extra_ms: impl Fn(u32) -> u32) -> Vec<u128> {
+        let [mut a, mut b] = excused_ms.map(|ms| Delay { excused: ms * MS, ..Delay::default() });
+        pass(&mut a, &mut b, (Moment(1_000_000), Moment(1_015_000)));
+        let queues = (0..40).map(|n| {
+            let sent = Moment(2_000_000) + 100 * n * MS;
+            let arrived = sent + (15 + extra_ms(n)) * MS;
+            pass(&mut a, &mut b, (sent, arrived));
+            pass(&mut b, &mut a, (arrived, arrived + 15 * MS));
+            a.outward().unwrap().queue.as_millis()
+        });
+        queues.collect()
+    }
+
     #[test]
-    fn what_either_machine_may_have_caused_is_no_queue() {
-        let (mut a, mut b, mut now) = (Delay::default(), Delay::default(), Moment(1_000_000));
-        a.excuse(30 * MS);
-        b.excuse(20 * MS);
-        for (delay_ms, believed_ms) in [(0, 0), (45, 0), (45, 0), (80, 0), (80, 30)] {
-            pass(&mut a, &mut b, (now, now + (15 + delay_ms) * MS));
-            pass(&mut b, &mut a, (now + 100 * MS, now + 115 * MS));
-            assert_eq!(a.outward().unwrap().queue, believed_ms * MS);
-            now = now + 120 * MS;
-        }
+    fn the_spikes_of_a_late_machine_are_no_queue_at_either_end() {
+        let spikes = |n| [12, 90, 160, 75][n as usize % 4];
+        assert!(believed_between([0, 0], spikes).iter().any(|it| *it >= 90));
+        assert_eq!(believed_between([20, 0], spikes), [0; 40]);
+        assert_eq!(believed_between([0, 20], spikes), [0; 40]);
+    }
+
+    #[test]
+    fn a_queue_that_stands_is_seen_between_late_machines_too() {
+        let queues = believed_between([20, 30], |n| 120 + n % 2 * 30);
+        assert_eq!(queues[18..], [70; 22]);
     }
 
     #[test]

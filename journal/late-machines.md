@@ -1,0 +1,54 @@
+# A late machine is not a full link
+
+## The problem
+
+At [full size](where-the-time-goes.md) a stampede waited 15 to 33 s, though its groups' threads ran for only a third of the time. The machines that lost most time to their hosts sent 21 to 35 Mbit/s, where the others sent 180.
+Their servers fell behind, and then caught up at 4 ticks a second.
+
+[The pacer](traffic.md#the-pacer) takes any rise in the votes' delay for a queue on the agency's link, and sends less until it is gone. A trace of every stamp on one server of each machine showed delays that no link causes:
+
+| ms over the shortest, with the pacer blind | p50 | p90 | p99 | the p50 and p90 of the shortest in each 300 ms |
+| --- | --- | --- | --- | --- |
+| an ordinary machine | 8 to 12 | 13 to 34 | 21 to 50 | 3 to 6, and 7 to 12 |
+| one that lost 28% to its host | 16 to 18 | 55 to 60 | 165 to 187 | 8 to 10, and 20 to 26 |
+| one that lost 43% | 20 to 25 | 170 to 271 | 762 to 923 | 11 to 12, and 105 to 172 |
+
+They were no shorter with the pacer at work. A large flow's target is 4 ms, so even an ordinary machine held a crowd's blocks to about 1.3 MB/s, and a slow one held all its traffic near the floor.
+
+## The rule
+
+A server notes how late its own timers fire (`transport/src/lateness.rs`). Four times the second longest wait of the last five seconds, beyond 1 ms, is *excused*. Each end of a path takes its own excuse off the delay.
+It also believes only a queue that has stood for 24 times its excuse, up to 350 ms. On a prompt machine both are nothing, and the pacer is as it was.
+
+No peer can make our timers late, and a link's queue cannot either. So the rule has no feedback, and gives a liar nothing.
+
+## The runs
+
+These are p99s in ms, of 20 s of the whole exercise with its stampede and no fault. A transfer is up to 50 more. Each is one run, of a build with no LTO, and the hosts' load changes from run to run. The last two had other machines than the first three.
+
+| | stampede | other handoffs | changes of leader |
+| --- | --- | --- | --- |
+| as it was | 15,361 | 375 | 1,732 |
+| blind to every queue | 1,875 | 302 | 501 |
+| only a queue that has stood for 300 ms lowers the rate | 3,057 | 1,301 | 2,963 |
+| the excuse alone | 2,765 | 377 | 725 |
+| the excuse, and a window of 500 ms | 969 | 461 | 923 |
+
+None broke a promise. The first had 7 commands that the audit could not check, since they were answered after its recording had ended. The trial's commit is "Trial: lower the rate only for a queue that has stood for a while".
+
+## What lost
+
+- **A fixed window,** though it gave the best run. On a link that is really full, the model's p99 queue went from 7 ms to a full buffer with a window of only 150 ms. So the window follows the machine's lateness.
+- **The excuse alone.** We expected a packet's delay to be a few times a timer's. Its p90 is about 6 times, and its p99 over 15, since the kernel favours a thread that has slept. One spike then cut a quiet path to 170 KB/s.
+- **Learning each path's jitter,** which would also cover radio links. It was reasoned, and not built: a flow that swings on a full link causes jitter, would excuse it, and would then swing more.
+- **Waiting for lost packets** before pacing at all. That takes a full buffer, at the start of each stampede.
+
+**A wrong guess.** We first blamed the catching up, which fetches region by region. It was only waiting for the pacer.
+
+**What it costs.** A machine that is both late and on a full link is paced loosely, so its votes wait in the link's queue too. A route that jitters between prompt machines still throttles them, as [a longer one does](bugs/K67-a-longer-route-holds-bulk-up.md).
+
+## Downloads
+
+A download may go 1.1 times as fast as it lately has. A server that woke less often than every 20 ms lost part of its allowance, seemed idle, and so stayed at 1 MB/s for good. What is lost that way now counts as used.
+
+No test was changed.
