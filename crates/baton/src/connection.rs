@@ -47,11 +47,12 @@ impl Connection {
         self.identity.connect(Options::new(ClientId(rand::random())))
     }
 
-    /// A client that reads on half of the machine's cores.
+    /// A client that reads on half of the machine's cores, and as early as it can.
     pub fn open_with_lanes(&self) -> Result<Client> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let lanes = cores.div_ceil(2).min(LANES_MAX);
-        self.identity.connect(Options { lanes, ..Options::new(ClientId(rand::random())) })
+        let usual = Options::new(ClientId(rand::random()));
+        self.identity.connect(Options { lanes, previews_streams: true, ..usual })
     }
 
     /// A client for [`in_turn`](crate::intents::in_turn), whose answers come with their whole blocks.

@@ -60,6 +60,11 @@ pub struct Options {
     /// The most threads on which a [`Client`](crate::Client) reads streams and checkpoints, apart from
     /// the one that does all else. A small world gets fewer.
     pub lanes: usize,
+    // Between distant sites that shortens a block's lag by a hop: from 39 ms to 20 at a round trip of 30. It is
+    // off because every replica must then send a packet for each block, and not only one of them. Turn it on
+    // if answers wait for the stream, as a gateway's do. See journal/packets.md.
+    /// Whether streams ask for previews. The regions that it commands or tracks always do.
+    pub previews_streams: bool,
 }
 
 impl Options {
@@ -78,6 +83,7 @@ impl Options {
             writes_ahead: false,
             tries_every_server: false,
             lanes: 0,
+            previews_streams: false,
         }
     }
 

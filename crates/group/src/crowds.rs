@@ -14,6 +14,13 @@ use crate::tuning::{CROWD_HEIGHTS, CROWDS_IN_A_WINDOW, PUNCTUAL_HEIGHTS};
 /// The next block may have been built by the time that one is committed.
 const TAKES_EFFECT_AFTER: u32 = 2;
 
+/// Whether so many crossings of one region in so many ticks are a crowd.
+pub(crate) fn is_crowd(limits: &Limits, crossings: usize, ticks: usize) -> bool {
+    // A window that is too small for this to come to one entity lets no crowd through.
+    let crowd = (limits.open_releases / CROWDS_IN_A_WINDOW) as usize;
+    (1..=crossings / ticks.max(1)).contains(&crowd)
+}
+
 /// A bit for each of a region's last blocks. The lowest is its tip's.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Recent {
@@ -28,10 +35,7 @@ impl Recent {
     }
 
     fn push(&mut self, limits: &Limits, arrivals: usize, ticks: usize) {
-        // A window that is too small for this to come to one entity lets no crowd through.
-        let crowd = (limits.open_releases / CROWDS_IN_A_WINDOW) as usize;
-        let is_crowd = (1..=arrivals / ticks.max(1)).contains(&crowd);
-        self.crowded = self.crowded << 1 | u128::from(is_crowd);
+        self.crowded = self.crowded << 1 | u128::from(is_crowd(limits, arrivals, ticks));
         self.behind = self.behind << 1 | u128::from(ticks > 1);
     }
 }

@@ -434,6 +434,17 @@ impl Connection {
         if self.silent_sweeps < patience { Ok(()) } else { Err(ending) }
     }
 
+    /// The limits for the other connection of this one's link, as [`Self::sweep`] takes them. While this one
+    /// shows that the link is alive, the other need only show now and then that it is too.
+    pub fn limits_beside(&self) -> (u32, u32) {
+        let is_heard = self.link().is_some() && self.silent_sweeps + 1 < bounds::SILENT_SWEEPS;
+        let has_sent = self.link().is_some() && self.idle_sweeps == 0 && self.backlog() == 0;
+        (
+            if is_heard { bounds::BULK_SILENT_SWEEPS } else { bounds::SILENT_SWEEPS },
+            if has_sent { bounds::BULK_IDLE_SWEEPS } else { bounds::IDLE_SWEEPS },
+        )
+    }
+
     pub fn is_steady(&self) -> bool {
         self.steady_sweeps >= bounds::STEADY_SWEEPS
     }

@@ -5,12 +5,16 @@ mod support;
 use std::{
     io::{Read, Write},
     net::TcpStream,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     thread,
     time::Duration,
 };
 
 use baton_protocol::{LinkEvent::*, *};
-use baton_transport::{Endpoint, EndpointError, KeptAlive, now};
+use baton_transport::{Direction, Endpoint, EndpointError, KeptAlive, now};
 use support::{Member, Stage, until};
 
 const S0: Link = Link::Server(ServerId(0));
@@ -533,4 +537,26 @@ fn is_dialled_after_frames_of(length: usize) -> bool {
 fn a_client_drops_a_server_whose_frames_never_end() {
     assert!(is_dialled_after_frames_of(48 << 20));
     assert!(!is_dialled_after_frames_of(SERVER_FRAME_BYTES_MAX));
+}
+
+#[test]
+fn bulk_between_neighbours_stands_in_for_most_keepalives() {
+    let (_stage, mut low, mut high) = Stage::linked_servers();
+    let keepalives = Arc::new(AtomicU64::new(0));
+    low.endpoint.set_passive(ServerId(1), true);
+    high.endpoint.set_passive(ServerId(0), true);
+    low.endpoint.send(S1, &[Class::BULK_MARK]);
+    until(&mut [&mut low, &mut high], |all| !all[1].events.is_empty());
+    let (counted, began) = (keepalives.clone(), now().steady);
+    low.endpoint.count_bytes_with(Box::new(move |_, class, direction, bytes| {
+        let is_one = (class, direction) == (Class::Votes, Direction::Sent) && bytes > 0;
+        counted.fetch_add(is_one.into(), Ordering::Relaxed);
+    }));
+    while now().steady - began < Duration::from_millis(2_600) {
+        low.endpoint.send(S1, &[Class::BULK_MARK]);
+        low.poll();
+        high.poll();
+    }
+    assert!(keepalives.load(Ordering::Relaxed) <= 1 + (now().steady - began).as_secs() / 2);
+    assert!(low.events.is_empty() && high.frames().len() == high.events.len());
 }

@@ -106,15 +106,19 @@ impl Meters {
     }
 
     pub fn for_links(&self, world: Arc<World>) -> Meter {
-        let (all, mut counters) = (self.link_bytes.clone(), BTreeMap::new());
+        // By agency, traffic and direction. It is called for every packet.
+        let (all, mut counters) = (self.link_bytes.clone(), Vec::<[[Option<_>; 2]; 3]>::new());
         Box::new(move |link, class, direction, bytes| {
-            let counter = counters.entry((link.party(), class, direction)).or_insert_with(|| {
-                let (agency, traffic) = match (link, class) {
-                    (Link::Server(it), Class::Votes) => (world.edition().agency_of(it), "votes"),
-                    (Link::Server(it), Class::Bulk) => (world.edition().agency_of(it), "bulk"),
-                    (Link::Client { agency, .. }, _) => (agency, "clients"),
-                };
-                let direction = if direction == Direction::Sent { "sent" } else { "received" };
+            let (agency, traffic) = match (link, class) {
+                (Link::Server(it), Class::Votes) => (world.edition().agency_of(it), 0),
+                (Link::Server(it), Class::Bulk) => (world.edition().agency_of(it), 1),
+                (Link::Client { agency, .. }, _) => (agency, 2),
+            };
+            let direction = usize::from(direction == Direction::Sent);
+            counters.resize_with(counters.len().max(agency.index() + 1), Default::default);
+            let counter = counters[agency.index()][traffic][direction].get_or_insert_with(|| {
+                let (traffic, direction) =
+                    (["votes", "bulk", "clients"][traffic], ["received", "sent"][direction]);
                 all.with_label_values(&[&agency_name(&world, agency), traffic, direction])
             });
             counter.inc_by(bytes as u64);

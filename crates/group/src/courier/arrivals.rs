@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_protocol::{Height, Moment, RegionId, Tick, Vote};
+use baton_protocol::{Height, Moment, RegionId, Seat, Tick, Vote};
 
 use crate::{
     tuning::{GLANCE_EVERY, NEIGHBOUR_WAIT_MAX, NEIGHBOUR_WAITS_IN_VAIN_MAX, QUIET_HEIGHTS_TOLD},
@@ -28,6 +28,8 @@ struct Neighbour {
     told_until: Height,
     /// How many microseconds after their ticks were due its last few blocks came.
     lateness: VecDeque<i64>,
+    /// The last height of which each seat has said that it has nothing urgent for us.
+    quiet: BTreeMap<Seat, Height>,
 }
 
 impl Neighbour {
@@ -60,6 +62,17 @@ impl Arrivals {
             }
             let due = turn.timetable.due(neighbour.tick);
             neighbour.lateness.push_back(turn.now.0.checked_signed_diff(due.0).unwrap_or(0));
+        }
+    }
+
+    /// A seat says that its block at this height is not worth waiting for. It takes f+1 to end a wait.
+    pub fn note_quiet(&mut self, turn: &Turn, seat: Seat, Vote { region, height, .. }: Vote) {
+        let neighbour = self.0.entry(region).or_default();
+        neighbour.quiet.insert(seat, height);
+        let witnesses = neighbour.quiet.values().filter(|it| **it == height).count();
+        if witnesses > turn.me.world.f() && height > neighbour.height {
+            neighbour.tick = neighbour.tick.plus(height.since(neighbour.height));
+            neighbour.height = height;
         }
     }
 

@@ -1,7 +1,8 @@
 //! Sends the neighbouring chains our notices, seals and certificates.
 //!
-//! Notices and seals go to every seat. Batches go to our partners there, with the first of the three that
-//! leaves. Among near mates there is no hop worth saving, so they send only certificates.
+//! A block is *hurried* to a neighbour for which it has something urgent. Notices and seals then go to every
+//! seat. Batches go to our partners there, with the first of the three that leaves. Among near mates there is no
+//! hop worth saving, and a late chain cannot afford it, so they send only certificates.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -9,11 +10,11 @@ use std::{
 };
 
 use baton_protocol::{
-    Commit, CrewSlice, Hash, Height, RegionId, Round, Seal, Seat, SignedVote, Standing, Stretch,
-    Vote, VoteKind,
+    Commit, CrewSlice, Hash, Height, Moment, RegionId, Round, Seal, Seat, SignedVote, Standing,
+    Stretch, Vote, VoteKind,
 };
 
-use super::Parcel;
+use super::{Parcel, haste::Haste};
 use crate::{
     crew_block::CrewBlock,
     member::Recipients,
@@ -21,6 +22,7 @@ use crate::{
     patch::Patch,
     tuning::{
         CREW_SLICE_BYTES_MAX, DISTANT, EARLY_BLOCKS_MAX, EARLY_BYTES_MAX, QUIET_HEIGHTS_TOLD,
+        RIDE_AWAITED_MAX,
     },
     turn::Turn,
 };
@@ -32,16 +34,23 @@ pub(crate) struct Dispatcher {
     last_prevote: Option<Vote>,
     /// The last that has left for the neighbours before its block was committed, and counts in any quorum.
     last_precommit: Option<Vote>,
-    /// The last height at which each chain hears from us even if we have nothing for it, by anchor.
+    /// The last height at which each chain hears from us even if we have nothing urgent for it, by anchor.
     told_until: BTreeMap<RegionId, Height>,
+    haste: Haste,
+    /// The last block's certificates that wait to share the next notice's packets, by anchor, and until when.
+    riders: Vec<(RegionId, CrewSlice)>,
+    riders_leave: Moment,
 }
 
 /// What has left of one block before its commit.
 #[derive(Default)]
 struct SentAhead {
     block: Hash,
-    /// Its short stretches that wait for a slice, by anchor.
-    waiting: BTreeMap<RegionId, Vec<Stretch>>,
+    /// By anchor, the chains to which it is hurried, each with the short stretches that wait for a slice.
+    /// That holds for the whole block, since a notice promises a seal.
+    hurried: BTreeMap<RegionId, Vec<Stretch>>,
+    /// The chains that have yet to be told that it is quiet.
+    quiet: Vec<RegionId>,
     short: Vec<(RegionId, RegionId)>,
     long: Vec<(RegionId, RegionId)>,
 }
@@ -79,6 +88,28 @@ fn send(turn: &mut Turn, to: Recipients, anchor: RegionId, slice: CrewSlice) {
 }
 
 impl Dispatcher {
+    /// Whether our chain has lately been too late to gain by a hop.
+    pub fn is_late(&self) -> bool {
+        self.haste.is_late()
+    }
+
+    fn hurries(&self, turn: &Turn) -> bool {
+        is_distant(turn) && !self.is_late()
+    }
+
+    /// Sends the certificates that have waited for a notice in vain.
+    pub fn advance(&mut self, turn: &mut Turn) {
+        if !self.riders.is_empty() && turn.timer.wait_until(self.riders_leave) {
+            self.send_riders(turn);
+        }
+    }
+
+    fn send_riders(&mut self, turn: &mut Turn) {
+        for (anchor, slice) in self.riders.drain(..) {
+            send(turn, turn.me.relayers_to(anchor), anchor, slice);
+        }
+    }
+
     /// Takes our newest prevote, which may be ahead of its height.
     pub fn on_prevote(
         &mut self,
@@ -89,11 +120,11 @@ impl Dispatcher {
     ) {
         // Each later round may have a longer block, which may fail too. And a group that has queues gains
         // nothing by more messages, nor could a neighbour count on it.
-        if self.last_prevote.replace(prevote) == Some(prevote)
-            || !is_distant(turn)
-            || prevote.round > Round(0)
-            || turn.timeouts.has_queues()
-        {
+        if self.last_prevote.replace(prevote) == Some(prevote) {
+            return;
+        }
+        self.send_riders(turn);
+        if !self.hurries(turn) || prevote.round > Round(0) || turn.timeouts.has_queues() {
             return;
         }
         let index = self.prepare(turn, patch, block);
@@ -118,18 +149,21 @@ impl Dispatcher {
         SignedVote { vote, seat, seal }: SignedVote,
         block: &CrewBlock,
     ) {
-        if is_distant(turn) {
+        self.last_precommit = Some(vote).filter(|_| !seal.is_doubtful());
+        if self.hurries(turn) || self.ahead.iter().any(|it| it.block == block.header.hash()) {
+            self.send_riders(turn);
             let index = self.prepare(turn, patch, block);
-            self.last_precommit = Some(vote).filter(|_| !seal.is_doubtful());
             self.tell(turn, index, vote, Some((seat, seal)));
         }
     }
 
     /// Shows our mates the certificate, if we have committed before our precommit has left. They may lack a quorum,
     /// since a liar may have sent its own to us alone, and their next precommits would be late for the neighbours.
-    pub fn on_commit(&self, turn: &mut Turn, patch: &Patch) {
+    pub fn on_commit(&mut self, turn: &mut Turn, patch: &Patch) {
+        let commit = patch.replicas[0].state.head();
+        commit.iter().for_each(|it| self.haste.on_commit(turn, it.header.last_tick));
         // After a failed round they are shown it in any case.
-        let commit = patch.replicas[0].state.head().filter(|it| it.certificate.round == Round(0));
+        let commit = commit.filter(|it| it.certificate.round == Round(0));
         if is_distant(turn)
             && commit.as_ref().is_some_and(|it| self.last_precommit != Some(it.vote()))
         {
@@ -144,11 +178,20 @@ impl Dispatcher {
         }
         let mut sent = SentAhead { block: block.header.hash(), ..SentAhead::default() };
         let mut long_bytes = BTreeMap::<RegionId, usize>::new();
-        for Parcel { stretch, is_short } in Parcel::all_of(patch, block) {
+        let (height, parcels) = (block.header.height, Parcel::all_of(patch, block));
+        // The next height may have been prevoted already.
+        self.told_until.retain(|_, until| height <= until.next());
+        for parcel in parcels.iter().filter(|it| it.is_urgent(turn.me.world.limits())) {
+            let anchor = anchor_of(turn, &parcel.stretch);
+            sent.hurried.insert(anchor, Vec::new());
+            self.told_until.insert(anchor, height.plus(QUIET_HEIGHTS_TOLD));
+        }
+        let told = self.told_until.iter().filter(|(_, until)| height <= **until);
+        sent.quiet.extend(told.map(|it| it.0).filter(|it| !sent.hurried.contains_key(it)));
+        for Parcel { stretch, is_short, .. } in parcels {
             let anchor = anchor_of(turn, &stretch);
-            self.told_until.insert(anchor, block.header.height.plus(QUIET_HEIGHTS_TOLD));
             if is_short {
-                sent.waiting.entry(anchor).or_default().push(stretch);
+                sent.hurried.entry(anchor).and_modify(|waiting| waiting.push(stretch));
                 continue;
             }
             // The block before may still be in their room for us.
@@ -167,14 +210,16 @@ impl Dispatcher {
         self.ahead.len() - 1
     }
 
-    /// Sends every busy neighbour our seal on this precommit, or without one a notice of it.
+    /// Sends the neighbours to which it is hurried our seal on this precommit, or without one a notice of it.
     fn tell(&mut self, turn: &mut Turn, index: usize, precommit: Vote, seal: Option<(Seat, Seal)>) {
-        // The next height may have been prevoted already.
-        self.told_until.retain(|_, until| precommit.height <= until.next());
         let sent = &mut self.ahead[index];
-        for (&anchor, _) in self.told_until.iter().filter(|(_, until)| precommit.height <= **until)
-        {
-            let stretches = sent.waiting.get_mut(&anchor).map(take_slice).unwrap_or_default();
+        for anchor in sent.quiet.drain(..) {
+            let precommit = Vote { value: None, ..precommit };
+            let notice = CrewSlice { precommit, seals: vec![], stretches: vec![] };
+            send(turn, turn.me.paired_at(anchor).collect(), anchor, notice);
+        }
+        for (&anchor, waiting) in &mut sent.hurried {
+            let stretches = take_slice(waiting);
             sent.short.extend(stretches.iter().map(Stretch::border));
             let (partners, others) = (turn.me.relayers_to(anchor), others_at(turn, anchor));
             let bare =
@@ -185,11 +230,15 @@ impl Dispatcher {
     }
 
     /// Sends what the replicas have committed since the last call.
-    pub fn send_certified(&self, turn: &mut Turn, patch: &mut Patch) {
+    pub fn send_certified(&mut self, turn: &mut Turn, patch: &mut Patch) {
         let mut all = Vec::from_iter(patch.running_mut().flat_map(|it| it.undelivered.drain(..)));
+        if all.iter().any(|(_, parcel)| parcel.has_crowd(turn.me.world.limits())) {
+            self.haste.on_crowd();
+        }
         while let Some(commit) = all.first().map(|(commit, _)| commit.clone()) {
             let place = commit.certificate.place(&commit.header);
             let of_block = all.extract_if(.., |(it, _)| it.certificate.place(&it.header) == place);
+            self.send_riders(turn);
             self.send_block(turn, &commit, of_block);
         }
     }
@@ -197,19 +246,25 @@ impl Dispatcher {
     /// Our partners get the certificate in any case, since a seal may have been lost or kept from them.
     /// So do the other seats if our own seal has not left, because a quorum may then need a liar's.
     fn send_block(
-        &self,
+        &mut self,
         turn: &mut Turn,
         any: &Commit,
         parcels: impl Iterator<Item = (Arc<Commit>, Parcel)>,
     ) {
         let (precommit, nothing) = (any.vote(), SentAhead::default());
-        let sent =
-            self.ahead.iter().find(|it| Some(it.block) == precommit.value).unwrap_or(&nothing);
-        let is_unsealed = is_distant(turn) && self.last_precommit != Some(precommit);
+        let ahead = self.ahead.iter().find(|it| Some(it.block) == precommit.value);
+        let (sent, is_sealed) = (ahead.unwrap_or(&nothing), self.last_precommit == Some(precommit));
+        // We may not have voted at all.
+        let mut hurried = Vec::from_iter(sent.hurried.keys().copied());
+        let hurries_now = ahead.is_none() && self.hurries(turn);
         let mut chains = BTreeMap::<RegionId, Vec<Stretch>>::new();
         for (commit, parcel) in parcels {
             let (border @ (_, to), anchor) =
                 (parcel.stretch.border(), anchor_of(turn, &parcel.stretch));
+            if hurries_now && parcel.is_urgent(turn.me.world.limits()) {
+                hurried.push(anchor);
+            }
+            let is_unsealed = !is_sealed && hurried.contains(&anchor);
             if parcel.is_short || is_unsealed || sent.short.contains(&border) {
                 chains.entry(anchor).or_default();
             }
@@ -228,14 +283,26 @@ impl Dispatcher {
             }
         }
         let bare = CrewSlice { precommit, seals: any.certificate.seals.clone(), stretches: vec![] };
+        self.riders_leave = turn.now + RIDE_AWAITED_MAX;
+        let is_notice_near = is_sealed
+            && ahead.is_some()
+            && self.last_prevote.is_some_and(|it| it.height == precommit.height)
+            && turn.timetable.prevote_time(any.header.last_tick.next()) < self.riders_leave;
         for (anchor, mut rest) in chains {
+            let is_hurried = hurried.contains(&anchor);
+            // Nobody waits for it, unless a liar withholds its seal and an honest seat is slow.
+            let may_wait = is_notice_near && (!is_hurried || rest.is_empty());
             loop {
                 let slice = CrewSlice { stretches: take_slice(&mut rest), ..bare.clone() };
-                send(turn, turn.me.relayers_to(anchor), anchor, slice);
+                match may_wait {
+                    true => self.riders.push((anchor, slice)),
+                    false => send(turn, turn.me.relayers_to(anchor), anchor, slice),
+                }
                 if rest.is_empty() {
                     break;
                 }
             }
+            let is_unsealed = is_hurried && !is_sealed;
             if is_unsealed {
                 send(turn, others_at(turn, anchor), anchor, bare.clone());
             }

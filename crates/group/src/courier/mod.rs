@@ -9,6 +9,9 @@
 //!   their crew                └──► hold ───────┴──► inbox ◄──┘
 //! ```
 //!
+//! That is for blocks with releases, and for a chain that is on time (`haste`). Otherwise the batches go with the
+//! certificate, to f+1 partners.
+//!
 //! `dispatcher` sends each `parcel`. `collector` holds what has no certificate yet, and `receiving` takes
 //! it from there to the inboxes. `arrivals` has a proposer wait for a neighbour that is a little late.
 //! With notices from all of a neighbour's seats, and by its `record`, a proposer may bet on its batches.
@@ -17,6 +20,7 @@
 mod arrivals;
 mod collector;
 mod dispatcher;
+mod haste;
 mod parcel;
 mod receiving;
 mod record;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use baton_protocol::{
-    Batch, Commit, Cursor, Hash, Hashed, Header, Packed, RegionId, StreamHeads, StreamSlice,
-    Stretch,
+    Batch, Commit, Cursor, Hash, Hashed, Header, Limits, Packed, RegionId, StreamHeads,
+    StreamSlice, Stretch,
 };
 
 use crate::{
     crew_block::CrewBlock,
+    crowds::is_crowd,
     patch::Patch,
     replica::Running,
     tuning::{CREW_SLICE_BYTES_MAX, SHORT_STREAM_BYTES, SLICE_BYTES_FULL},
@@ -18,6 +19,8 @@ pub(crate) struct Parcel {
     pub stretch: Stretch,
     /// Whether it may share a crew slice. A long one travels by itself, so that nothing waits behind it.
     pub is_short: bool,
+    releases: usize,
+    verdicts: usize,
 }
 
 impl Parcel {
@@ -30,10 +33,23 @@ impl Parcel {
     ) -> Self {
         let room =
             unacknowledged.try_fold(SHORT_STREAM_BYTES, |room, it| room.checked_sub(it.size()));
+        let releases = batches.iter().map(|it| it.releases.len()).sum();
+        let verdicts = batches.iter().map(|it| it.verdicts.len()).sum();
         let batches = batches.iter().cloned().map(Into::into).collect();
         let stretch =
             Stretch { header: header.clone(), path, heads: heads.clone(), to, start, batches };
-        Self { is_short: room.is_some() && stretch.size() <= CREW_SLICE_BYTES_MAX, stretch }
+        let is_short = room.is_some() && stretch.size() <= CREW_SLICE_BYTES_MAX;
+        Self { stretch, is_short, releases, verdicts }
+    }
+
+    pub fn has_crowd(&self, limits: &Limits) -> bool {
+        let Header { first_tick, last_tick, .. } = *self.stretch.header;
+        is_crowd(limits, self.releases + self.verdicts, last_tick.since(first_tick) as usize + 1)
+    }
+
+    /// Whether an entity waits for it. A verdict only settles what is done, but a crowd's free its border's window.
+    pub fn is_urgent(&self, limits: &Limits) -> bool {
+        self.releases > 0 || !self.is_short || self.has_crowd(limits)
     }
 
     /// All that a block will have for other chains, if it is executed and not yet committed.

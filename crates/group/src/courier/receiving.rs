@@ -33,7 +33,7 @@ fn is_too_deep(stretch: &Stretch) -> bool {
 }
 
 impl Receiver {
-    /// Takes a notice, a seal or a certificate, with any stretches.
+    /// Takes a notice, a seal or a certificate, with any stretches. A notice of no block stands for a quiet one.
     pub fn on_crew_slice(
         &mut self,
         turn: &mut Turn,
@@ -42,6 +42,12 @@ impl Receiver {
         slice: CrewSlice,
     ) -> Result<(), ProofError> {
         let CrewSlice { precommit, seals, stretches } = &slice;
+        if precommit.value.is_none() && seals.is_empty() && stretches.is_empty() {
+            if let Some((seat, _)) = self.sender(turn, patch, precommit.region, from) {
+                self.arrivals.note_quiet(turn, seat, *precommit);
+            }
+            return Ok(());
+        }
         let (anchor, block) = (precommit.region, precommit.value.ok_or(ProofError::WrongContent)?);
         if precommit.kind != VoteKind::Precommit
             || stretches.iter().any(is_too_deep)
@@ -69,6 +75,10 @@ impl Receiver {
         self.review(turn, patch, slice.precommit);
         slice.into_slices().try_for_each(|it| give(turn, patch, from, it))?;
         self.release(turn, patch, anchor);
+        // A later block's notices may have overtaken these batches.
+        for block in self.chains.get(&anchor).map(Collector::blocks).unwrap_or_default() {
+            self.announce(turn, patch, anchor, block);
+        }
         Ok(())
     }
 

@@ -108,9 +108,9 @@ impl Crew {
         self.replicas().flat_map(move |replica| replica.frontiers_beyond(tick))
     }
 
-    /// Whether its mates are so far away that it pays to save a hop between them.
-    pub fn is_distant(&self) -> bool {
-        self.timing.round_trip >= DISTANT
+    /// Whether it pays to save a hop between its mates: they are far away, and it is not overloaded.
+    pub fn hurries(&self) -> bool {
+        self.timing.round_trip >= DISTANT && !self.state.courier.dispatcher.is_late()
     }
 
     /// The parts of the uncommitted block that has this hash, if it is executed.

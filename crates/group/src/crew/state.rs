@@ -63,6 +63,7 @@ impl State {
     pub fn advance(&mut self, turn: &mut Turn) {
         self.patch.stride.begin_turn(turn.now);
         self.take_turn(turn);
+        self.courier.dispatcher.advance(turn);
         let awaited = self.patch.next_tick();
         self.patch.stride.end_turn(turn, awaited);
     }

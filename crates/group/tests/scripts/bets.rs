@@ -6,8 +6,8 @@ use crate::{
     borders::consumed,
     harness::{
         A, B, C, Complaint, CrewSlice, Cursor, D, EAST, EditionId, F1, FORMAT10, Fence, Hash,
-        Hashed, Header, Height, Message, Path, Round, Seat, ServerId, Story, Vote, VoteKind, east,
-        spoil,
+        Hashed, Header, Height, Message, PROCESSION, Path, Round, Seat, ServerId, Story, Vote,
+        VoteKind, east, spoil,
     },
 };
 
@@ -289,12 +289,14 @@ fn a_neighbour_whose_certificate_was_overdue_once_is_bet_on_again_after_a_second
     assert_eq!(placed[18..], [0, 0, 1, 2, 3, 4, 5, 6]);
 }
 
-/// The heights of the blocks of which each seat has sent `EAST` a notice. The release is in the fifth.
+/// The heights of the blocks of which each seat has sent `EAST` a notice. The releases begin in the fifth.
 fn noticed(story: &Story) -> [Vec<u32>; 4] {
     ALL.map(|ours| {
         let slices = story[ours].told(story.server_of(EAST, 0));
         let heights = slices.filter_map(|it| match it {
-            Message::CrewSlice(it) if it.seals.is_empty() => Some(it.precommit.height.0),
+            Message::CrewSlice(it) if it.seals.is_empty() && it.precommit.value.is_some() => {
+                Some(it.precommit.height.0)
+            }
             _ => None,
         });
         heights.take_while(|height| *height <= 6).collect()
@@ -302,7 +304,7 @@ fn noticed(story: &Story) -> [Vec<u32>; 4] {
 }
 
 fn distant() -> Story {
-    let mut story = Story::group();
+    let mut story = Story::of(&PROCESSION, &ALL);
     ALL.into_iter().for_each(|server| story.measure(server, |_| (30, 0)));
     story
 }
@@ -365,4 +367,15 @@ fn a_group_that_has_queues_places_no_bet() {
         run_to(&mut story, 5, 1);
         assert_eq!(story[A].took(Path::BetPlaced), bets, "queues of {queue_ms} ms");
     }
+}
+
+#[test]
+fn a_batch_whose_notices_overtake_the_certificate_of_the_one_before_is_bet_on() {
+    let (mut story, [second, third, _]) = after_a_gap_of(&F1, 25);
+    run_to(&mut story, 3, 20);
+    story.hear_east(0..4, &third);
+    let seals = (0..3).map(|seat| (Seat(seat), F1.sign(Seat(seat), second.precommit).seal));
+    story.hear_east([0], &CrewSlice { seals: seals.collect(), ..second });
+    run_to(&mut story, 3, 40);
+    assert_eq!(story[A].took(Path::BetPlaced), 1);
 }

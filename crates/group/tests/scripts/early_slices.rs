@@ -190,15 +190,17 @@ fn a_seat_that_commits_before_it_has_precommitted_shows_everybody_the_certificat
 }
 
 #[test]
-fn the_neighbour_gets_our_precommits_for_three_more_heights_and_then_nothing() {
+fn our_partners_are_told_that_three_more_heights_are_quiet_and_then_nothing() {
     let mut story = release_without(|_| false);
     story.run_ticks(10);
-    assert_eq!(sent_to(&story, 3)[0], [(0, 0), (1, 0)].repeat(4));
+    assert_eq!(sent_to(&story, 1)[0], [(0, 1), (1, 0), (3, 0), (0, 0), (0, 0), (0, 0)]);
+    assert_eq!(sent_to(&story, 3)[0], [(0, 0), (1, 0)]);
 }
 
 /// The certificate of each block of `EAST` reaches the leader so many milliseconds after it would have
-/// proposed, or never. The first `busy` have a stretch. Returns how long each proposal was put off.
-fn waits(lateness: &[Option<i64>], busy: usize) -> Vec<u64> {
+/// proposed, or never. The first `busy` have a stretch. Of the others, so many seats send their seals, or say that
+/// they are quiet. Returns how long each proposal was put off.
+fn waits(lateness: &[Option<i64>], busy: usize, (seats, is_quiet): (u8, bool)) -> Vec<u64> {
     let mut story = Story::group();
     story.run_ms(25);
     let proposals = |story: &Story| {
@@ -208,9 +210,12 @@ fn waits(lateness: &[Option<i64>], busy: usize) -> Vec<u64> {
         let (before, mut waited) = (proposals(&story), 0);
         // The leader proposes 11 ms before a tick is due.
         for ms in -14..36 {
-            for seat in (0..3).filter(|_| Some(ms) == *late) {
+            for seat in (0..if index < busy { 3 } else { seats }).filter(|_| Some(ms) == *late) {
                 let mut slice = early(&F1, seat, index as u32 + 1);
                 slice.stretches.retain(|_| index < busy);
+                if is_quiet && index >= busy {
+                    (slice.precommit.value, slice.seals) = (None, Vec::new());
+                }
                 story
                     .send(story.server_of(EAST, seat.into()), A, Message::CrewSlice(slice))
                     .unwrap();
@@ -227,7 +232,7 @@ fn waits(lateness: &[Option<i64>], busy: usize) -> Vec<u64> {
 
 /// The same after twenty punctual blocks, which are left out.
 fn waits_later(lateness: &[Option<i64>], busy: usize) -> Vec<u64> {
-    let mut waits = waits(&[&[Some(-5); 20], lateness].concat(), 20 + busy);
+    let mut waits = waits(&[&[Some(-5); 20], lateness].concat(), 20 + busy, (3, false));
     assert!(waits.drain(..20).all(|wait| wait == 0));
     waits
 }
@@ -245,6 +250,13 @@ fn a_neighbour_that_has_halted_is_waited_for_three_times() {
 #[test]
 fn a_neighbour_that_has_fallen_quiet_is_waited_for_only_while_it_sends_its_precommits() {
     assert_eq!(waits_later(&[Some(2), Some(2), Some(2), None, None], 0), [2, 2, 2, 0, 0]);
+}
+
+#[test]
+fn it_takes_two_seats_word_that_a_block_is_quiet_to_end_the_wait_for_it() {
+    let lateness = [Some(-5); 24];
+    assert_eq!(waits(&lateness, 20, (2, true))[20..], [0, 0, 0, 0]);
+    assert_eq!(waits(&lateness, 20, (1, true))[20..], [10, 10, 10, 0]);
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Previews {
     pub fn on_vote(&mut self, signed: &SignedVote, crew: &Crew) {
         let Vote { region: anchor, height, round, kind, value, .. } = signed.vote;
         let is_followed = self.followers.get(&anchor).is_some_and(|links| !links.is_empty());
-        let Some(value) = value.filter(|_| is_followed && crew.is_distant()) else { return };
+        let Some(value) = value.filter(|_| is_followed && crew.hurries()) else { return };
         let is_new = self.passed_on.get(&anchor).is_none_or(|last| *last < (height, round));
         match kind {
             VoteKind::Prevote => {}
@@ -101,6 +101,11 @@ impl Previews {
         }
         let backed = crew.executed(value).map(|(header, parts)| Backed { anchor, header, parts });
         self.backed.extend(backed);
+    }
+
+    /// Whether the clients have had our own precommit for this, and so probably a quorum's.
+    pub fn has_passed_on(&self, precommit: Vote) -> bool {
+        self.passed_on.get(&precommit.region) == Some(&(precommit.height, precommit.round))
     }
 
     /// Offers each follower this step's precommits, as frames.

@@ -147,8 +147,9 @@ impl Endpoint {
         };
         let strangers = self.strangers.entry(caller).or_default();
         strangers.insert(token);
-        if strangers.len() > most {
-            self.evict_stranger(caller);
+        if let Some(&oldest) = strangers.first().filter(|_| strangers.len() > most) {
+            let is_server = matches!(caller, Some(Party::Server(_)));
+            self.end(oldest, if is_server { Ending::Replaced } else { Ending::Crowded });
         }
     }
 

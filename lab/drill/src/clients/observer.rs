@@ -23,7 +23,7 @@ pub(super) fn run(
     regions: Vec<RegionId>,
     blocks: Sender<Arrival>,
 ) -> Result<()> {
-    let mut station = Station::reader(context.stage(), context.stage().peaceful_agency(0), None)?;
+    let mut station = Station::observer(context.stage(), context.stage().peaceful_agency(0))?;
     for region in regions {
         station.session.subscribe(region, Some(Tick(1)))?;
     }

@@ -22,7 +22,14 @@ impl Station {
     /// One that only reads, from `prefer` first if that is given.
     pub fn reader(stage: &Stage, agency: AgencyId, prefer: Option<ServerId>) -> Result<Self> {
         let drawn = Options::new(ClientId(rand::random()));
-        let options = Options { prefer: Vec::from_iter(prefer), ..drawn };
+        // One that is set to read from a liar must meet its previews too.
+        let (previews_streams, prefer) = (prefer.is_some(), Vec::from_iter(prefer));
+        Self::new(stage, agency, false, Options { prefer, previews_streams, ..drawn })
+    }
+
+    /// One that reads each block as early as a gateway would.
+    pub fn observer(stage: &Stage, agency: AgencyId) -> Result<Self> {
+        let options = Options { previews_streams: true, ..Options::new(ClientId(rand::random())) };
         Self::new(stage, agency, false, options)
     }
 

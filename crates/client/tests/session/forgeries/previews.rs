@@ -69,6 +69,15 @@ fn a_reader_of_new_blocks_asks_every_seat_for_its_precommits_and_asks_again_befo
 }
 
 #[test]
+fn a_stream_asks_for_no_precommits_by_default() {
+    let usual = Options::new(ClientId(0)).previews_streams;
+    let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |it| it.previews_streams = usual);
+    let ticket = bench.subscribe(WEST, 1);
+    bench.run_ticks(5);
+    assert!(bench.blocks(ticket).count() > 0 && bench.asked_for_precommits.is_empty());
+}
+
+#[test]
 fn a_preview_is_shown_with_the_last_precommit_of_a_quorum_whichever_comes_first() {
     let mut reader = Reader::new();
     reader.preview(0, reader.block(101));

@@ -46,14 +46,21 @@ pub fn fixture(f: u8) -> Fixture {
     fixture_with(f, |_| {})
 }
 
+/// The first world again, where an entity leaves `HOME` in `DEPARTURE` and in each of the 39 ticks after it.
+pub static PROCESSION: LazyLock<Fixture> = LazyLock::new(|| with_departures(1, 40, |_| {}));
+
 pub fn fixture_with(f: u8, change: impl Fn(&mut Charter)) -> Fixture {
+    with_departures(f, 1, change)
+}
+
+pub fn with_departures(f: u8, count: u32, change: impl Fn(&mut Charter)) -> Fixture {
     let size = 3 * u16::from(f) + 1;
     let keys = Vec::from_iter((0..3 * size).map(|n| SecretKey::from_seed([n as u8; 32])));
     let populate = |region, bounds: Rect| {
         let eastward = |tick| walker(bounds.max.x, 1, tick);
         let westward = |tick| walker(bounds.min.x, -1, tick);
         match region {
-            HOME => vec![eastward(DEPARTURE.0)],
+            HOME => (DEPARTURE.0..DEPARTURE.0 + count).map(eastward).collect(),
             EAST => vec![westward(1), westward(2), westward(3), eastward(1)],
             _ => Vec::new(),
         }

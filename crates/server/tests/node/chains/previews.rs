@@ -144,6 +144,33 @@ fn no_precommit_goes_to_a_client_before_its_tick_is_due_and_no_preview_a_whole_t
 }
 
 #[test]
+fn a_spare_certificate_shares_the_next_previews_packet() {
+    let mut sites = Sites::new(15);
+    sites.follow();
+    sites.run(200, |_, _, _| false);
+    let mut shared = 0;
+    for _ in 0..500 {
+        sites.sent.clear();
+        sites.run(1, |_, _, _| false);
+        let certificates = sites.count(|it| matches!(it, Response::Certificate { .. }));
+        assert!(certificates == 0 || sites.count(|it| matches!(it, Response::Preview(_))) > 0);
+        shared += certificates;
+    }
+    assert_eq!(shared, 10);
+}
+
+#[test]
+fn the_last_certificate_before_a_stall_leaves_by_itself() {
+    let mut sites = Sites::new(15);
+    sites.follow();
+    sites.run(500, |_, _, _| false);
+    let is_proposal = |it: Vote| matches!(it.kind, VoteKind::Proposal { .. });
+    sites.run(150, |_, _, vote| vote.is_some_and(is_proposal));
+    let mut ours = sites.sent.iter().filter(|it| it.0 == SOURCE);
+    assert!(matches!(ours.next_back(), Some((.., Response::Certificate { .. }))));
+}
+
+#[test]
 fn a_client_gets_neither_unless_it_asks_and_only_as_many_as_it_asks_for() {
     let mut sites = Sites::new(15);
     let early = |it: &Response| matches!(it, Response::Preview(_) | Response::Precommit(_));

@@ -1,0 +1,134 @@
+//! A chain spends packets on saving a hop only where an entity waits for it, and only while it is on time.
+
+use std::sync::LazyLock;
+
+use baton_protocol::testing::Fixture;
+
+use crate::harness::{
+    A, B, C, CrewSlice, D, DEPARTURE, EAST, F1, HOME, Letter, Message, PROCESSION, Story, VoteKind,
+    with_departures,
+};
+
+const NOTICE: usize = 0;
+const SEAL: usize = 1;
+const CERTIFICATE: usize = 3;
+
+fn distant(fixture: &'static Fixture) -> Story {
+    let mut story = Story::of(fixture, &[A, B, C, D]);
+    [A, B, C, D].into_iter().for_each(|server| story.measure(server, |_| (30, 0)));
+    story
+}
+
+/// What `A` has sent a seat of `EAST`, of which the first two are its partners.
+fn slices(story: &Story, seat: usize) -> impl Iterator<Item = &CrewSlice> {
+    story[A].told(story.server_of(EAST, seat)).filter_map(|it| match it {
+        Message::CrewSlice(slice) => Some(slice),
+        _ => None,
+    })
+}
+
+fn sent(story: &Story, seat: usize, height: u32) -> Vec<usize> {
+    let of_height = slices(story, seat).filter(|it| it.precommit.height.0 == height);
+    of_height.map(|it| it.seals.len()).collect()
+}
+
+/// The next block is committed so long after its precommits have left.
+fn commit_late(story: &mut Story, ms: u64) {
+    let height = story[A].height() + 1;
+    story.hold(move |it| it.is(VoteKind::Precommit) && it.vote().unwrap().height.0 >= height);
+    story.run_ms((u64::from(story[A].replica.status().tick.0) + 1) * 50 + ms - story.now.0 / 1_000);
+    story.release();
+}
+
+/// So many blocks are committed 70 ms late, with punctual ones between them.
+fn fall_behind(story: &mut Story, blocks: u32) {
+    story.run_until(|story| story[A].height() == DEPARTURE.0);
+    for _ in 0..blocks {
+        commit_late(story, 70);
+        story.run_ms(31);
+    }
+}
+
+#[test]
+fn a_late_chain_sends_only_certificates_until_it_has_long_been_punctual() {
+    let mut story = distant(&PROCESSION);
+    fall_behind(&mut story, 5);
+    let late = story[A].height() + 2;
+    story.run_ticks(20);
+    for height in late..late + 15 {
+        assert_eq!([1, 2].map(|it| sent(&story, it, height)), [vec![CERTIFICATE], vec![]]);
+    }
+    assert!(!story[A].replica.hurries());
+    story.run_ticks(20);
+    assert!(story[A].replica.hurries());
+}
+
+#[test]
+fn a_few_late_blocks_change_nothing() {
+    let mut story = distant(&PROCESSION);
+    fall_behind(&mut story, 3);
+    story.run_ticks(3);
+    assert_eq!(sent(&story, 2, story[A].height()), [NOTICE, SEAL]);
+}
+
+/// The neighbour may have bet on it.
+#[test]
+fn a_block_of_which_notice_was_given_is_sealed_though_the_chain_has_since_fallen_behind() {
+    let mut story = distant(&PROCESSION);
+    fall_behind(&mut story, 5);
+    story.run_ticks(3);
+    for height in DEPARTURE.0..=story[A].height() {
+        let sent = sent(&story, 2, height);
+        assert!(sent.last() != Some(&NOTICE), "{sent:?} at {height}");
+    }
+}
+
+#[test]
+fn a_crowd_is_hurried_however_late_it_makes_its_chain() {
+    static CROWD: LazyLock<Fixture> = LazyLock::new(|| {
+        with_departures(1, 40, |it| it.limits.open_releases = baton_group::CROWDS_IN_A_WINDOW)
+    });
+    let mut story = distant(&CROWD);
+    fall_behind(&mut story, 5);
+    story.run_ticks(3);
+    assert_eq!(sent(&story, 2, story[A].height()), [NOTICE, SEAL]);
+}
+
+#[test]
+fn verdicts_go_with_the_certificate_and_to_the_partners_alone() {
+    let mut story = distant(&F1);
+    let slice = story.branch(EAST).grown(A, 1).slice(HOME, 0);
+    story.say(story.server_of(EAST, 0), Message::StreamSlice(slice)).unwrap();
+    story.run_until(|story| story[A].height() == DEPARTURE.0 - 1);
+    let shapes =
+        |seat| Vec::from_iter(slices(&story, seat).map(|it| (it.seals.len(), it.stretches.len())));
+    assert_eq!([1, 2].map(shapes), [vec![(CERTIFICATE, 1)], vec![]]);
+}
+
+#[test]
+fn a_spare_certificate_leaves_with_the_next_notice_or_else_after_twenty_ms() {
+    for (has_proposal, waited) in [(true, 11), (false, 20)] {
+        let mut story = distant(&PROCESSION);
+        story.run_until(|story| story[A].height() == DEPARTURE.0);
+        let height = DEPARTURE.0 + 1;
+        let is_next = move |vote: baton_protocol::Vote| vote.height.0 > height;
+        // `B` is the first seat's partner too, and needs the leader's proposal in order to prevote.
+        let is_sent = |story: &Story| {
+            story[B].told(story.server_of(EAST, 1)).any(|it| {
+                matches!(it, Message::CrewSlice(it) if (it.precommit.height.0, it.seals.len()) == (height, CERTIFICATE))
+            })
+        };
+        story.run_ms(49);
+        let is_kept = move |it: &Letter| !has_proposal && it.vote().is_some_and(is_next);
+        story.hold(move |it| it.is(VoteKind::Precommit) || is_kept(it));
+        story.run_ms(u64::from(height) * 50 + 15 - story.now.0 / 1_000);
+        story.drop_held();
+        story.hold(is_kept);
+        let precommit = *story[B].signed.iter().rfind(|it| it.height.0 == height).unwrap();
+        story.cast(&[A, C, D], precommit);
+        assert_eq!(story[B].height(), height);
+        let committed = story.now;
+        story.run_until(is_sent);
+        assert_eq!((story.now - committed).as_millis(), waited);
+    }
+}
