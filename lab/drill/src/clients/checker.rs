@@ -1,12 +1,32 @@
 //! Feeds the audit, and the recording if there is one.
 
-use std::sync::{atomic::Ordering::Relaxed, mpsc::Receiver};
+use std::{
+    iter,
+    sync::{
+        atomic::Ordering::Relaxed,
+        mpsc::{Receiver, TryRecvError},
+    },
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
 use baton_audit::{Auditor, Entry, Findings, Recorder};
 use baton_protocol::EditionId;
 
 use super::Shared;
+
+const REST: Duration = Duration::from_millis(5);
+
+/// It rests and looks again, since a client that had to wake it would pay for that with each entry.
+fn next(entries: &Receiver<Entry>) -> Option<Entry> {
+    loop {
+        match entries.try_recv() {
+            Err(TryRecvError::Empty) => thread::sleep(REST),
+            entry => return entry.ok(),
+        }
+    }
+}
 
 pub(super) fn run(
     shared: &Shared,
@@ -15,7 +35,7 @@ pub(super) fn run(
 ) -> Result<Findings> {
     let (world, mut edition) = (&shared.stage.world, EditionId::FIRST);
     let mut auditor = Auditor::with_coverage(world.detached(), shared.stage.coverage());
-    for entry in entries {
+    for entry in iter::from_fn(|| next(&entries)) {
         shared.backlog.fetch_sub(1, Relaxed);
         // Whoever sent the entry had learnt of the amendments that it rests on.
         let amendments = world.amendments_after(edition).map(|enacted| {

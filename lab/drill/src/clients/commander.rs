@@ -16,13 +16,14 @@ use rustc_hash::FxHashMap;
 
 use super::{
     ThreadContext,
+    dealer::Hand,
     station::{GLANCE, Station},
 };
 use crate::{
     Stage,
     measure::{PackedRows, Sieges, Window},
     report::{Latency, ReportCounts},
-    traffic::{Offer, Traffic},
+    traffic::Offer,
 };
 
 /// Commands that fall due within this time of each other are offered together.
@@ -91,6 +92,7 @@ struct Commander<'a> {
 }
 
 /// The offers that one commander takes: those of every `lanes`th agency, for these regions.
+#[derive(Clone)]
 pub(super) struct Remit {
     /// In rising order.
     pub homes: Vec<RegionId>,
@@ -99,13 +101,13 @@ pub(super) struct Remit {
 }
 
 impl Remit {
-    fn covers(&self, offer: &Offer) -> bool {
+    pub fn covers(&self, offer: &Offer) -> bool {
         offer.agency.index() % self.lanes == self.lane
             && self.homes.binary_search(&offer.home).is_ok()
     }
 }
 
-pub(super) fn run(context: &ThreadContext, remit: Remit) -> Result<Tally> {
+pub(super) fn run(context: &ThreadContext, remit: Remit, mut hand: Hand) -> Result<Tally> {
     let stage = context.stage();
     let mut commander = Commander {
         context,
@@ -116,7 +118,6 @@ pub(super) fn run(context: &ThreadContext, remit: Remit) -> Result<Tally> {
         closures: VecDeque::new(),
         tally: Tally::default(),
     };
-    let mut traffic = Traffic::new(stage);
     let mut busy = true;
     while context.is_open() {
         let now = now();
@@ -128,9 +129,8 @@ pub(super) fn run(context: &ThreadContext, remit: Remit) -> Result<Tally> {
             stage.clock.changes.is_empty()
         };
         let elapsed = stage.clock.world_time(now.unix_us).filter(|_| is_ready);
-        while let Some(offer) = elapsed.and_then(|elapsed| traffic.take_due(elapsed)) {
+        while let Some(offer) = elapsed.and_then(|elapsed| hand.take_due(elapsed)) {
             match offer.order {
-                _ if !remit.covers(&offer) => {}
                 Order::Close { .. } => commander.closures.push_back(offer),
                 _ if stage.has_left(offer.agency, now.unix_us) => {}
                 _ => commander.offer(now, offer)?,
@@ -147,9 +147,9 @@ pub(super) fn run(context: &ThreadContext, remit: Remit) -> Result<Tally> {
         improvised.into_iter().try_for_each(|offer| commander.offer(now, offer))?;
         let until =
             |due| Duration::from_micros((stage.clock.unix_us(due) - now.unix_us).max(0) as u64);
-        commander.station.turn(traffic.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
+        commander.station.turn(hand.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
         commander.take_answers();
-        if busy && traffic.next_due().is_none() && commander.is_answered() {
+        if busy && hand.is_played_out() && commander.is_answered() {
             busy = false;
             context.shared.busy_commanders.fetch_sub(1, Relaxed);
         }

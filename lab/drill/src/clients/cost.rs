@@ -5,7 +5,7 @@ use procfs::process::Process;
 use crate::fleet::Rises;
 
 /// The other threads, such as the observers and the sampler, work for the audit.
-const THREADS: [&str; 3] = ["commander", "feeder", "watcher"];
+const THREADS: [&str; 4] = ["commander", "dealer", "feeder", "watcher"];
 
 pub struct ClientMeter {
     start_us: i64,

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{
     Tally, ThreadContext,
     commander::{self, Remit},
+    dealer::Dealer,
     feeder, join,
     observer::{self, Arrival},
     watcher,
@@ -72,11 +73,13 @@ impl Driver {
                 .push(context.spawn("observer", |context| observer::run(context, shard, blocks))?);
         }
         regions.sort();
+        let mut dealer = Dealer::default();
         for remit in remits(stage, &regions) {
             context.shared.busy_commanders.fetch_add(1, Relaxed);
+            let hand = dealer.seat(remit.clone());
             driver
                 .commanders
-                .push(context.spawn("commander", |context| commander::run(context, remit))?);
+                .push(context.spawn("commander", |context| commander::run(context, remit, hand))?);
         }
         for feed in 0..stage.scenario.feeds.len() {
             let homes = regions.clone();
@@ -84,6 +87,10 @@ impl Driver {
             let feed = move |context: &_| feeder::run(context, feed, &homes);
             driver.commanders.push(context.spawn("feeder", feed)?);
         }
+        driver.readers.push(context.spawn("dealer", |context| {
+            dealer.run(context);
+            Ok(())
+        })?);
         for (watch, id) in traffic::watches(stage).into_iter().zip(0..) {
             if watch.regions.first().is_some_and(|centre| regions.contains(centre)) {
                 driver.watch(context, WatcherId(id), watch.into())?;

@@ -9,6 +9,7 @@ mod checker;
 mod commander;
 mod context;
 mod cost;
+mod dealer;
 mod driver;
 mod feeder;
 mod leader_tracker;
