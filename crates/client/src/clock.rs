@@ -103,6 +103,8 @@ struct Source {
 pub(crate) struct Clock {
     world: Arc<World>,
     pub agreement: Agreement,
+    /// No server's question is due before this.
+    pub next_poll: Moment,
     /// Each set of servers that runs a region, once.
     groups: BTreeSet<Vec<ServerId>>,
     sources: Vec<Source>,
@@ -125,6 +127,7 @@ impl Clock {
             groups: world.edition().groups().map(<[_]>::to_vec).collect(),
             sources: vec![Source::default(); world.edition().servers().len()],
             agreement: Agreement::new(world.clone()),
+            next_poll: Moment(0),
             has_new_samples: false,
             bounds: None,
             is_confirmed: false,
@@ -157,6 +160,7 @@ impl Clock {
             // Either the wall clock was set, or the machine slept and the steady clock stopped.
             // Only the servers can tell which, and what they said before does not count.
             self.sources.fill(Source::default());
+            self.next_poll = Moment(0);
             (self.is_confirmed, self.stepped_at) = (false, machine.steady);
         }
     }
@@ -226,7 +230,9 @@ impl Clock {
     /// Makes a server's next question due at once, unless it has yet to answer the last.
     pub fn hurry(&mut self, server: ServerId) {
         let source = &mut self.sources[server.index()];
-        source.asked = source.asked.filter(|_| source.owes_answer);
+        if source.asked.take_if(|_| !source.owes_answer).is_some() {
+            self.next_poll = Moment(0);
+        }
     }
 
     pub fn has_answered(&self, server: ServerId) -> bool {
