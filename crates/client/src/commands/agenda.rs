@@ -1,5 +1,5 @@
 //! Which queues need work, and when. A queue that only waits for room in a list is in a *line*, where
-//! it costs nothing. So the work of a tick goes by what is sent and answered, whatever the backlog.
+//! it costs nothing. Nor does one that only waits for its answers. So the work of a tick goes by what is sent and answered, whatever the backlog.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

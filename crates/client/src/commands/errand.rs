@@ -25,6 +25,8 @@ pub(super) struct Errand {
     pub behind: BTreeMap<CommandId, Tick>,
     /// Nothing is signed until its region has certified this tick.
     pub needs_certified: Tick,
+    /// A copy has still been outstanding when its list was spent, so no list will have it looked at.
+    pub has_outlived_list: bool,
     /// The pursuit's progress, and the tick that was due when we learnt of it.
     progress: (Tick, Tick),
 }
@@ -32,7 +34,18 @@ pub(super) struct Errand {
 impl Errand {
     pub fn new(queue: Queue, pursuit: Pursuit) -> Self {
         let (entry, given_up, overtaken, behind, needs_certified, progress) = Default::default();
-        Self { queue, pursuit, entry, given_up, overtaken, behind, needs_certified, progress }
+        let has_outlived_list = false;
+        Self {
+            queue,
+            pursuit,
+            entry,
+            given_up,
+            overtaken,
+            behind,
+            needs_certified,
+            has_outlived_list,
+            progress,
+        }
     }
 
     /// When it last got somewhere. News that is read late counts from then, since we can act no sooner.
@@ -75,6 +88,23 @@ impl Errand {
     pub fn end_copies(&mut self, watches: &RegionWatches) -> Vec<Unread> {
         let Some(Route { region, .. }) = self.queue.route() else { return Vec::new() };
         self.queue.end_expired(watches.read(region))
+    }
+
+    /// Whether any of its commands may have to end, or to leave the queue.
+    pub fn is_unsettled(&self, present: Present, watches: &RegionWatches) -> bool {
+        !self.overtaken.is_empty()
+            || !self.behind.is_empty()
+            || self.given_up.is_some()
+            || self.must_give_way(present, watches)
+    }
+
+    /// Whether its copies are where its entity is, and time alone changes nothing for it. Its lists then have
+    /// it looked at when they are spent or their region stalls, so a backlog of such queues costs nothing.
+    pub fn awaits_only_lists(&self, is_in_line: bool) -> bool {
+        self.queue.route().is_some_and(|it| Some(it) == self.pursuit.holder().map(Route::to))
+            && (is_in_line || self.queue.is_all_sent())
+            && self.behind.is_empty()
+            && !self.has_outlived_list
     }
 
     /// Whether a search is to choose the entity for all its commands, and none can have taken effect.

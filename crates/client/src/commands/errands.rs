@@ -24,6 +24,7 @@ use crate::{
     Answer, Error, Issued, News, Receipt,
     feed::Feeds,
     locate::{Lead, Locator, Reach, Seeker},
+    present::RollCall,
     servers::Servers,
     tuning::REVIEW_SENDS,
 };
@@ -324,8 +325,9 @@ impl Errands {
             for command in &list.list {
                 let Some(key) = self.queued.get(&list.id_of(command)) else { continue };
                 let errand = self.errands.get_mut(key).expect("a command has its queue");
-                wasted +=
-                    usize::from(list.last_tick() <= read || !errand.queue.has_copy(command.number));
+                let has_copy = errand.queue.has_copy(command.number);
+                wasted += usize::from(list.last_tick() <= read || !has_copy);
+                errand.has_outlived_list |= has_copy;
                 self.agenda.stir(*key, &mut errand.entry);
             }
             wasted
@@ -343,8 +345,13 @@ impl Errands {
     /// Looks at each queue that something has happened to, or whose time has come.
     pub fn review(&mut self, present: Present, feeds: &mut Feeds, locator: &mut Locator) {
         for key in self.agenda.take_due() {
-            self.settle(key, present);
-            let Some(errand) = self.errands.get_mut(&key) else { continue };
+            let Some(mut errand) = self.errands.get_mut(&key) else { continue };
+            let (region, unread) = (errand.region(), errand.end_copies(&self.watches));
+            if !unread.is_empty() || errand.is_unsettled(present, &self.watches) {
+                self.end_unread(key, region, unread);
+                self.settle(key, region, present);
+                errand = self.errands.get_mut(&key).expect("it was there");
+            }
             if errand.queue.len() == 0 {
                 self.agenda.file(key, &mut errand.entry, None);
                 self.errands.remove(&key);
@@ -366,7 +373,8 @@ impl Errands {
             if self.watches.is_stalled(errand.region(), present) {
                 self.agenda.stalls.add(key);
             }
-            if next.is_none() || has_outstanding || head_is_named {
+            let may_wait = next.is_none() || has_outstanding || head_is_named;
+            if may_wait && (head_is_named || !errand.awaits_only_lists(next.is_some())) {
                 let soonest = Some(errand.pursuit.not_before).filter(|it| *it > send);
                 let latest =
                     send + if is_ambush || !errand.behind.is_empty() { 1 } else { REVIEW_SENDS };
@@ -381,11 +389,8 @@ impl Errands {
         }
     }
 
-    /// Ends the copies and the commands of a queue that have come to their end.
-    fn settle(&mut self, key: Key, present: Present) {
-        let Some(errand) = self.errands.get_mut(&key) else { return };
-        let (region, unread) = (errand.region(), errand.end_copies(&self.watches));
-        self.end_unread(key, region, unread);
+    /// Ends the commands of a queue that have come to their end.
+    fn settle(&mut self, key: Key, region: RegionId, present: Present) {
         for number in self.errands[&key].overtaken.clone() {
             let id = self.id_of(key, number);
             self.withdraw(id, News::Unsent(id, Error::Overtaken(region)));
@@ -432,7 +437,7 @@ impl Errands {
         (now, present, ticks): (Now, Present, (Tick, Tick)),
         servers: &mut Servers,
         feeds: &mut Feeds,
-        locator: &mut Locator,
+        (locator, roll_call): (&mut Locator, &RollCall),
     ) -> Vec<Hashed<Commands>> {
         let (world, mut lists, mut line) = (servers.world().clone(), Vec::new(), None);
         while let Some(next @ (agency, region)) = self.agenda.line_after(line) {
@@ -440,7 +445,8 @@ impl Errands {
             servers.want_group(now, region);
             self.watches.keep(region, Tick(0), present, feeds);
             self.note_stall(next, self.watches.is_stalled(region, present));
-            let dates = self.watches.dates(region, ticks, present);
+            let dates =
+                self.watches.dates(region, ticks, present, || roll_call.vouched(region, &world));
             let Some(dates) = dates.filter(|_| servers.reaches_group(now, region)) else {
                 continue;
             };
@@ -465,6 +471,20 @@ impl Errands {
                 lists.push(Hashed::new(list));
             }
         }
+        // To a client that is behind with its reading every region looks stalled.
+        if !servers.has_unread_frames {
+            self.search_past_stalls(present, &world, locator);
+        }
+        self.review(present, feeds, locator);
+        self.agenda.send += 1;
+        lists
+    }
+
+    fn search_past_stalls(&mut self, present: Present, world: &World, locator: &mut Locator) {
+        for list in self.watches.lists_newly_stalled(present) {
+            let keys = list.list.iter().filter_map(|it| self.queued.get(&list.id_of(it)));
+            keys.for_each(|key| self.agenda.stalls.add(*key));
+        }
         let crews = || {
             let stalled = world.region_ids().filter(|it| self.watches.is_stalled(*it, present));
             BTreeSet::from_iter(stalled.map(|it| world.edition().group(it))).len()
@@ -474,9 +494,6 @@ impl Errands {
             let stalled = errand.filter(|it| self.watches.is_stalled(it.region(), present));
             stalled.map(|errand| ask(locator, key, errand.pursuit.search_past_stall())).is_some()
         });
-        self.review(present, feeds, locator);
-        self.agenda.send += 1;
-        lists
     }
 
     fn note_stall(&mut self, line: (AgencyId, RegionId), is_stalled: bool) {

@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_protocol::{
-    AgencyId, COMMANDS_LIFETIME_TICKS, Commands, EditionId, Header, Moment, RegionId, Tick, World,
+    AgencyId, BLOCK_TICKS_MAX, COMMANDS_LIFETIME_TICKS, Commands, EditionId, Hashed, Header,
+    Moment, RegionId, Tick, World,
 };
 
 use super::{queue::Dates, window::Window};
@@ -34,6 +35,8 @@ struct RegionWatch {
     heard_at: Moment,
     /// Whether it has shown a tick since the subscription began.
     has_shown_life: bool,
+    /// Whether it had stalled when its lists were last asked for.
+    was_stalled: bool,
     /// No answer at or before this tick is still to come.
     read: Tick,
     /// While the region is subscribed to, the tick at which to stop.
@@ -101,16 +104,20 @@ impl RegionWatches {
     }
 
     /// The dates of a list that is meant for tick `aim`, and to be valid until `last`, unless the region
-    /// shows no sign of life.
+    /// shows no sign of life. `reached` gives a tick that an honest replica has precommitted. Without it the
+    /// lists of a client that reads five seconds late would all have expired before they left.
     pub fn dates(
         &self,
         region: RegionId,
         (aim, last): (Tick, Tick),
         present: Present,
+        reached: impl FnOnce() -> Tick,
     ) -> Option<Dates> {
         let watch = &self.0[region.index()];
         let (played, leeway) = (watch.newest(), watch.leeway);
-        let list = aim.clamp(played.next(), played.plus(POSTDATE_TICKS_LEAST + leeway));
+        let is_late = played.plus(BLOCK_TICKS_MAX) < aim;
+        let certified = if is_late { played.max(reached().minus(BLOCK_TICKS_MAX)) } else { played };
+        let list = aim.clamp(played.next(), certified.plus(POSTDATE_TICKS_LEAST + leeway));
         let last = last.max(list.plus(SILENCE_TICKS));
         // An answer before the first tick that is read would be missed.
         (watch.is_current(present) && played >= watch.read).then_some(Dates { played, list, last })
@@ -170,6 +177,18 @@ impl RegionWatches {
         self.0.iter_mut().flat_map(|RegionWatch { read, windows, .. }| {
             windows.values_mut().map(|window| (*read, window))
         })
+    }
+
+    /// The lists that wait for the regions which have stalled since the last call.
+    pub fn lists_newly_stalled(&mut self, present: Present) -> Vec<Hashed<Commands>> {
+        let mut lists = Vec::new();
+        for watch in &mut self.0 {
+            let is_stalled = watch.is_stalled(present);
+            if !std::mem::replace(&mut watch.was_stalled, is_stalled) && is_stalled {
+                lists.extend(watch.windows.values().flat_map(Window::lists).cloned());
+            }
+        }
+        lists
     }
 
     /// Notes the tick of a sighting, which saves a first command the wait for a block.

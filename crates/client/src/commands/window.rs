@@ -113,10 +113,13 @@ impl Window {
         if is_open { self.bytes / 2 } else { 0 }
     }
 
+    pub fn lists(&self) -> impl Iterator<Item = &Hashed<Commands>> {
+        self.flights.iter().map(|flight| &flight.signed.commands)
+    }
+
     /// Whether it holds a full list. Then an answer that is late may have waited for room.
     fn has_backlog(&self) -> bool {
-        let mut lists = self.flights.iter().map(|flight| &flight.signed.commands);
-        lists.any(|it| it.list.len() >= self.commands_max || it.size() >= self.bytes / 2)
+        self.lists().any(|it| it.list.len() >= self.commands_max || it.size() >= self.bytes / 2)
     }
 
     /// `distance` is how many whole ticks a frame takes to reach the servers.
