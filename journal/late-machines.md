@@ -17,7 +17,7 @@ They were no shorter with the pacer at work. A large flow's target is 4 ms, so e
 
 ## The rule
 
-A server notes how late its own timers fire (`transport/src/lateness.rs`). Four times the second longest wait of the last five seconds, beyond 1 ms, is *excused*. Each end of a path takes its own excuse off the delay.
+A server notes how late its own timers fire (`transport/src/lateness.rs`). Four times the second longest wait of the last five seconds, beyond 1 ms, is *excused*, up to 100 ms. Each end of a path takes its own excuse off the delay.
 It also believes only a queue that has stood for 24 times its excuse, up to 350 ms. On a prompt machine both are nothing, and the pacer is as it was.
 
 No peer can make our timers late, and a link's queue cannot either. So the rule has no feedback, and gives a liar nothing.

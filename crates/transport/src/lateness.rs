@@ -15,6 +15,8 @@ const PERIODS: usize = 10;
 /// short to hold one up count for nothing. See `journal/late-machines.md`.
 const PACKET_WAITS: u32 = 4;
 const PROMPT: Duration = Duration::from_millis(1);
+/// However late a machine is, it must still notice a router's buffer that stays full.
+const EXCUSED_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Lateness {
@@ -37,7 +39,7 @@ impl Lateness {
         // One long wait, such as a pause of the process, says nothing about the next packet.
         let mut sorted = self.longest;
         sorted.sort_unstable();
-        self.excused = PACKET_WAITS * sorted[PERIODS - 2].saturating_sub(PROMPT);
+        self.excused = (PACKET_WAITS * sorted[PERIODS - 2].saturating_sub(PROMPT)).min(EXCUSED_MAX);
     }
 
     /// The delay that this machine may have caused by itself.
@@ -76,5 +78,6 @@ mod tests {
     fn waits_that_recur_are_excused_within_a_second_and_forgotten_after_five() {
         let excused = excused_ms(8, |wake| if wake < 20 && wake % 4 == 0 { 21 } else { 0 });
         assert_eq!((excused[0], excused[4], excused[7]), (80, 80, 0));
+        assert_eq!(excused_ms(1, |_| 400), [100]);
     }
 }
