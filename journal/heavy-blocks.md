@@ -49,7 +49,7 @@ So today's main gets the crowd across sooner than the last release, and **its by
 The respite is the commit `32ee8264`, and passed 200 simulator seeds. It is not on main. The server's tests have not been run with it, and it may cost bystanders something. Two of the group's 532 scripts fail:
 its own new one, and `after_a_heavy_block_a_leader_that_is_behind_takes_fewer_ticks_at_a_time`, which lets no time pass for a respite.
 
-What is left, in order:
+[Sketches](sketches.md) have since taken its place, and done the second and fourth of these. What was left, in order:
 
 1. Measure with a core for each hot server. Half of each time above is this machine's.
 2. Execute off the voting thread, and [beside the leader](group-cost.md#where-to-cut-the-voting-thread). Only that takes execution out of the votes' and batches' way, and protects the destination's siblings.

@@ -19,6 +19,8 @@ pub(crate) struct Stride {
     executed: u32,
     /// The same for the turn that is being timed, and when it began.
     timed: Option<(u32, Moment)>,
+    /// What those ticks have taken before, as a sketch.
+    sketched: Duration,
     tick_takes: Duration,
 }
 
@@ -32,9 +34,13 @@ impl Stride {
         self.executed += last.next().since(first).min(BLOCK_TICKS_MAX);
     }
 
+    pub fn note_sketched(&mut self, took: Duration) {
+        self.sketched = took;
+    }
+
     pub fn begin_turn(&mut self, now: Moment) {
         if let Some((ticks, began)) = self.timed.take_if(|(_, began)| now > *began) {
-            self.tick_takes = (now - began) / ticks;
+            self.tick_takes = (now - began + mem::take(&mut self.sketched)) / ticks;
         }
     }
 
@@ -42,7 +48,7 @@ impl Stride {
     pub fn end_turn(&mut self, turn: &mut Turn, awaited: Tick) {
         let ticks = mem::take(&mut self.executed);
         if turn.now - turn.timetable.due(awaited) < USUAL_TICK {
-            self.tick_takes = Duration::ZERO;
+            (self.tick_takes, self.sketched) = Default::default();
         } else if ticks > 0 {
             self.timed.get_or_insert((0, turn.now)).0 += ticks;
         }

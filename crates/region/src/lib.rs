@@ -18,6 +18,7 @@ mod keys;
 mod ledger;
 mod lending;
 mod motion;
+mod play;
 mod population;
 mod ranges;
 mod region;

@@ -31,7 +31,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
     }
     match MessageKind::from(message) {
         Vote | Outline | Polka | Rejoin | Doubt | Head | Editions | RoundTrip | Holds
-        | Remembers => Class::Votes,
+        | Remembers | Sketch => Class::Votes,
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece | NoCheckpoint => {
             Class::Votes
         }
@@ -117,7 +117,9 @@ fn bytes_max(kind: MessageKind) -> usize {
         | Holds => SMALL,
         Complaint | Remembers => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
-        Outline => SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX,
+        Outline | Sketch => {
+            SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX
+        }
         Clock | Council | Editions => {
             SMALL + BILL_BYTES_MAX + RECORDERS_BYTES_MAX + CONVICTIONS_BYTES_MAX
         }

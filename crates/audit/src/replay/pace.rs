@@ -117,11 +117,13 @@ fn moved(
     let is_link =
         was_overdue || pace.allowance < rule.first || (is_even && took > headroom * depth);
     let (target, parts, least) = match is_lump {
-        true => (goal, smoothing, rule.least()),
+        true => (goal, smoothing, if was_overdue { rule.least() } else { rule.first }),
         false => (settled / gap, 2, rule.first.div_ceil(PACE_LINK_LEAST_DIVISOR)),
     };
     let moved = if took <= patience {
-        allowance + goal.saturating_sub(allowance) * (patience - took) / patience / smoothing
+        let spare =
+            if is_lump && pace.allowance >= rule.first { patience } else { patience - took };
+        allowance + goal.saturating_sub(allowance) * spare / patience / smoothing
     } else if (is_link || is_lump) && allowance > target.max(least.into()) {
         (allowance - (allowance - target) / parts).max(least.into())
     } else {

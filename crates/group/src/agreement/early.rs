@@ -95,6 +95,19 @@ impl Early {
         })
     }
 
+    /// The first sketch that a seat has sent for this height, and when it came.
+    pub fn sketch(
+        &self,
+        me: &Member,
+        seat: Seat,
+        height: Height,
+    ) -> Option<(&Arc<CrewOutline>, Moment)> {
+        self.queues.get(&me.server_at(seat))?.iter().find_map(|held| match &held.message {
+            Message::Sketch(it) if held.height == height => Some((it, held.arrived)),
+            _ => None,
+        })
+    }
+
     pub fn bytes_at(&self, height: Height) -> usize {
         self.queues
             .values()
@@ -115,7 +128,8 @@ impl Early {
 
 /// The most memory that a message takes. Each tick of an outline has its lists, even if they are empty.
 fn footprint(message: &Message) -> usize {
-    let parts = if let Message::Outline(it) = message { it.parts() } else { &[] };
+    let parts =
+        if let Message::Outline(it) | Message::Sketch(it) = message { it.parts() } else { &[] };
     let ticks: usize = parts.iter().map(|part| part.outline.ticks.len()).sum();
     2 * encoded_len(message)
         + ticks * size_of::<TickOutline>()
@@ -143,7 +157,7 @@ fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
                 Vote { edition, region, height: *height, round: *round, kind, value: Some(*value) };
             turn.verifier.quorum(&vote, seals)
         }
-        Message::Outline(proposed) => proposed.check(&turn.me.world),
+        Message::Outline(proposed) | Message::Sketch(proposed) => proposed.check(&turn.me.world),
         _ => Ok(()),
     }
 }

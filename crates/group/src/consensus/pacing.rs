@@ -1,5 +1,7 @@
 //! What the pacemaker is told of the voting.
 
+use std::ops::Range;
+
 use baton_protocol::{Height, Moment, Round, Seat, SignedVote, Tick, VoteKind};
 
 use super::Consensus;
@@ -94,6 +96,10 @@ impl RoundState for OpenRound<'_> {
         let mut unfinished =
             self.consensus.assembly.iter().flat_map(|it| it.unfinished(self.patch));
         unfinished.any(|(part, mempool)| part.is_stale(mempool))
+    }
+
+    fn sketched(&self, now: Moment) -> Option<Range<Moment>> {
+        self.consensus.sketched(now)
     }
 
     fn next_tick(&self) -> Tick {

@@ -237,6 +237,18 @@ impl Crew {
         turn.timer.alarm()
     }
 
+    /// When it began the heavy block that it is executing, if it is. Its server must then call
+    /// [`Crew::play_slice`] whenever it has nothing more urgent to do.
+    pub fn sketching_since(&self) -> Option<Moment> {
+        self.session()?.consensus.sketching_since()
+    }
+
+    /// Executes some more of that. Call [`Crew::advance`] afterwards.
+    pub fn play_slice(&mut self) {
+        let State { session, patch, .. } = &mut self.state;
+        session.iter_mut().for_each(|it| it.consensus.play_slice(patch));
+    }
+
     fn session(&self) -> Option<&Session> {
         self.state.session.as_ref()
     }

@@ -26,6 +26,7 @@ const PAST: u64 = 10;
 const PLAIN: u64 = 11;
 const SLICE: u64 = 12;
 const STRETCH: u64 = 13;
+const SKETCH: u64 = 14;
 
 /// What an envelope adds to its message in Borsh.
 const ENVELOPE_BYTES: usize = 6;
@@ -37,7 +38,7 @@ impl Message {
         match self {
             Self::Vote(_) | Self::Outline(_) | Self::Polka { .. } | Self::StreamSlice(_) => true,
             Self::Commands(_) | Self::Head { .. } | Self::Past(_) | Self::CrewSlice(_) => true,
-            Self::Stretch(_) => true,
+            Self::Stretch(_) | Self::Sketch(_) => true,
             Self::Wanted(wanted) => wanted.commands.whole().is_some(),
             Self::Block { header, inputs } => inputs.unpack(header).is_ok(),
             Self::Fetched { blocks, .. } => {
@@ -161,6 +162,10 @@ fn pack_message(to: &mut Packer, Envelope { region, message }: &Envelope) {
             to.small(OUTLINE);
             pack_outline(to, proposed);
         }
+        Message::Sketch(outline) => {
+            to.small(SKETCH);
+            pack_outline(to, outline);
+        }
         Message::Commands(signed) => {
             to.small(COMMANDS);
             signed.pack(to);
@@ -209,6 +214,7 @@ fn unpack_message(from: &mut Unpacker, tag: u64) -> Unpacked<Message> {
         STRETCH => Message::Stretch(Pack::unpack(from)?),
         HEAD => Message::Head { commit: unpack_head(from)?, ask: from.flag()? },
         OUTLINE => Message::Outline(Arc::new(unpack_outline(from)?)),
+        SKETCH => Message::Sketch(Arc::new(unpack_outline(from)?)),
         COMMANDS => Message::Commands(Pack::unpack(from)?),
         WANTED => Message::Wanted(SignedCommands::unpack(from)?.into()),
         POLKA => {

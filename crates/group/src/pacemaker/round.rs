@@ -1,5 +1,7 @@
 //! All that the pacemaker knows of the voting.
 
+use std::ops::Range;
+
 use baton_protocol::{Height, Moment, Round, Seat, Tick};
 
 use crate::{crew_block::CrewHeader, turn::Weight};
@@ -34,6 +36,8 @@ pub(crate) trait RoundState {
     fn lacks_commands(&self) -> bool;
     /// Whether that block names inputs which have been played already.
     fn replays_inputs(&self) -> bool;
+    /// When we have been executing the leader's sketch, if it has sent one.
+    fn sketched(&self, now: Moment) -> Option<Range<Moment>>;
 
     /// The first tick of this height.
     fn next_tick(&self) -> Tick;

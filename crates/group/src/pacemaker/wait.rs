@@ -173,7 +173,12 @@ impl ProposalWait {
         let (plan, further) = watch.distances.latest_plan(turn, proposer);
         // If we are further off than it plans for, it also gets our votes later, and so may be free later.
         let tick = state.next_tick();
-        turn.timetable.expected(free, tick).max(plan.expected(free + further, tick) + further)
+        let expected =
+            turn.timetable.expected(free, tick).max(plan.expected(free + further, tick) + further);
+        // The leader needs as long for its sketch as we do. It gains no more than that by sending one late.
+        let sketched =
+            state.sketched(turn.now).map(|it| it.end.min(expected + (it.end - it.start)));
+        expected.max(sketched.unwrap_or_default())
     }
 
     /// How long to wait for the inputs that we lack. Batches come from the neighbours too, but only

@@ -3,7 +3,8 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use baton_protocol::{
-    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Hash, Moment, Round, Seat, Tick,
+    AmendingStep, BLOCK_EVENT_BYTES_FULL, BLOCK_TICKS_MAX, Block, Hash, Inputs, Moment, Round,
+    Seat, Tick,
 };
 use baton_region::{InvalidBlock, Staged};
 
@@ -16,43 +17,27 @@ use crate::{
     mempool::{Fairness, Uncommitted},
     probes::Probes,
     replica::Running,
+    tuning::SKETCH_BYTES_LEAST,
     turn::{Turn, Weight},
 };
 
 impl Patch {
-    /// Executes the waiting inputs up to this tick, and returns the block that they make.
-    pub fn build(
+    /// The waiting inputs of each region up to this tick, for a block on the tips. With a `parent` it is on top
+    /// of that, which must be staged, and is `None` unless every region can.
+    pub fn gather(
         &mut self,
         turn: &mut Turn,
-        (round, leader): (Round, Seat),
+        parent: Option<&CrewBlock>,
+        round: Round,
         last: Tick,
-    ) -> Result<CrewBlock, InvalidBlock> {
-        self.build_on(turn, &[], (round, leader), last)
-    }
-
-    /// The same on top of a block that is staged, if every region can.
-    pub fn build_ahead(
-        &mut self,
-        turn: &mut Turn,
-        parent: &CrewBlock,
-        leader: Seat,
-        last: Tick,
-    ) -> Option<CrewBlock> {
-        let parents = self.pin(parent).then(|| self.uncommitted(parent))?;
-        self.build_on(turn, &parents, (Round(0), leader), last).ok()
-    }
-
-    fn build_on(
-        &mut self,
-        turn: &mut Turn,
-        parents: &[Uncommitted],
-        (round, leader): (Round, Seat),
-        last: Tick,
-    ) -> Result<CrewBlock, InvalidBlock> {
+    ) -> Option<Vec<Inputs>> {
+        let parents = match parent {
+            Some(parent) => self.pin(parent).then(|| self.uncommitted(parent))?,
+            None => Vec::new(),
+        };
         let ends = parents.iter().map(|it| it.block.header.last_tick.next());
         let first = ends.max().unwrap_or(self.next_tick);
         let last = last.min(first.plus(self.stride.ticks_max() - 1));
-        self.stride.note_executed(first, last);
         let is_adoption = |step: &AmendingStep| matches!(step, AmendingStep::Adopt(_));
         let mut steps = self.running().map(|it| it.mempool.amendments.to_propose(turn.now));
         let adopts = steps.all(|step| step.as_ref().is_some_and(is_adoption));
@@ -63,7 +48,11 @@ impl Patch {
         let adopts = adopts && merge <= Some(last);
         let last = merge.map_or(last, |enacted| last.min(enacted.max(first)));
         // A lost bet fails its round, so the later ones must do without. Queues would delay its certificate.
-        let may_bet = round == Round(0) && self.may_bet(turn.me) && !turn.timeouts.has_queues();
+        // A heavy block gains more by a sketch, which can hold no bet.
+        let may_bet = round == Round(0)
+            && self.may_bet(turn.me)
+            && !turn.timeouts.has_queues()
+            && self.weight.bytes < SKETCH_BYTES_LEAST;
         let (mut bases, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
         self.each(turn, |Running { chain, mempool, .. }, turn| {
             let parent = bases.next();
@@ -72,16 +61,38 @@ impl Patch {
             let base = parent.map(|parent| (parent, chain.region().base_accounts()));
             let mut inputs = mempool.build(turn, base, ticks, may_bet);
             inputs.amending.take_if(|step| is_adoption(step) && !adopts);
-            parts.push(match parent {
-                None => chain.build(turn.me, leader, inputs),
-                Some(parent) => (chain.build_ahead(turn.me, leader, inputs))
-                    .inspect(|_| mempool.command_pool.note_built_on(&parent.block)),
-            });
+            parent.into_iter().for_each(|it| mempool.command_pool.note_built_on(&it.block));
+            parts.push(inputs);
         });
-        let parts = parts.into_iter().collect::<Result<_, _>>()?;
-        let block = self.end_together(turn, parts, !parents.is_empty())?;
-        let bets =
-            Vec::from_iter(self.with_parts(&block).flat_map(|(it, part)| it.mempool.bets_in(part)));
+        Some(parts)
+    }
+
+    /// Executes what has been [gathered](Patch::gather), and returns the block that it makes.
+    pub fn build(
+        &mut self,
+        turn: &mut Turn,
+        is_ahead: bool,
+        leader: Seat,
+        parts: Vec<Inputs>,
+    ) -> Result<CrewBlock, InvalidBlock> {
+        let build = if is_ahead { Chain::build_ahead } else { Chain::build };
+        let (mut built, mut parts) = (Vec::with_capacity(parts.len()), parts.into_iter());
+        self.each(turn, |it, turn| {
+            built.extend(parts.next().map(|inputs| build(&mut it.chain, turn.me, leader, inputs)));
+        });
+        let block =
+            self.end_together(turn, built.into_iter().collect::<Result<_, _>>()?, is_ahead)?;
+        self.stride.note_executed(block.header.first_tick, block.header.last_tick);
+        let bets = self.with_parts(&block).flat_map(|(it, part)| {
+            let region = part.header.region;
+            it.mempool.bets_in(&part.inputs).map(move |(neighbour, end, expected)| Bet {
+                region,
+                neighbour,
+                end,
+                expected,
+            })
+        });
+        let bets = Vec::from_iter(bets);
         if !bets.is_empty() {
             turn.outbox.took(Path::BetPlaced);
         }
@@ -164,7 +175,7 @@ impl Patch {
     }
 
     /// Makes this block the base for the next, if it is staged and every region can.
-    fn pin(&mut self, block: &CrewBlock) -> bool {
+    pub fn pin(&mut self, block: &CrewBlock) -> bool {
         let can_pin = self.with_parts(block).all(|(it, part)| it.chain.can_pin(part));
         can_pin && self.running_mut().all(|it| it.chain.pin())
     }

@@ -6,6 +6,7 @@
 
 mod assembly;
 mod blocks;
+mod sketches;
 
 use std::{collections::BTreeSet, sync::Arc};
 

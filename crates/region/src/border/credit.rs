@@ -6,7 +6,8 @@
 //! A full link is a reason to send less, since everybody's crossings wait in its queue. Being late is
 //! not: a late group spends what it is spared on more blocks, and stays as late. The two differ in their
 //! rhythm. A link spaces batches evenly, a late group passes them on in lumps, and a mere delay in bursts.
-//! So the credit follows a link closely, gives way to lumps only as a backstop, and ignores a delay.
+//! So the credit follows a link closely, grows with lumps, and ignores a delay. Lumps take it below
+//! the first only once the border is overdue.
 
 use baton_protocol::*;
 
@@ -81,11 +82,14 @@ impl Credit {
         // A short queue and a short delay look alike, so only a long queue can begin the fall.
         let is_link_full =
             allowance < self.first || was_overdue || (is_even && took > headroom * depth);
-        let allowance = if took <= patience {
+        let allowance = if took <= patience && is_lump && allowance >= self.first {
+            allowance + goal.saturating_sub(allowance) / smoothing
+        } else if took <= patience {
             // It rises more slowly as a queue forms, or it would overshoot a full link.
             allowance + goal.saturating_sub(allowance) * (patience - took) / (smoothing * patience)
         } else if is_lump {
-            fall(allowance.saturating_sub(goal) / smoothing, self.least())
+            let least = if was_overdue { self.least() } else { self.first };
+            fall(allowance.saturating_sub(goal) / smoothing, least)
         } else if is_link_full {
             fall(
                 allowance.saturating_sub(size / gap) / 2,

@@ -161,7 +161,9 @@ fn no_lasting_delay_short_of_open_ticks_shrinks_the_allowance() {
 /// The neighbour commits one block in so many ticks.
 #[test]
 fn lumps_shrink_the_allowance_only_when_very_late_and_never_far() {
-    for (block_ticks, least) in [(8, FIRST_PEOPLE), (32, FIRST_PEOPLE / PACE_LEAST_DIVISOR)] {
+    for (block_ticks, least) in
+        [(8, FIRST_PEOPLE), (32, FIRST_PEOPLE), (48, FIRST_PEOPLE / PACE_LEAST_DIVISOR)]
+    {
         let mut crossing = Crossing::new(&stampede(20_000, 1));
         crossing.run(6, 1_000, 0);
         for _ in 0..160 / block_ticks {
@@ -171,6 +173,17 @@ fn lumps_shrink_the_allowance_only_when_very_late_and_never_far() {
         }
         assert_eq!(crossing.allowance_in_people() < FIRST_PEOPLE, least < FIRST_PEOPLE);
     }
+}
+
+#[test]
+fn a_late_neighbours_lumps_soon_earn_credit_for_all_of_a_larger_crowd() {
+    let mut crossing = Crossing::new(&stampede(115, 100));
+    crossing.run(6, 1_000, 0);
+    for _ in 0..12 {
+        crossing.run(3, 0, 7);
+        crossing.run(1, 100_000, 7);
+    }
+    assert!(crossing.allowance_in_people() > 190, "{}", crossing.allowance_in_people());
 }
 
 #[test]

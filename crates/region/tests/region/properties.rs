@@ -163,6 +163,34 @@ proptest! {
         }
     }
 
+    /// Its parent is committed between two of its ticks, or it is given up for other inputs.
+    #[test]
+    fn a_sketch_changes_no_result_however_far_it_has_got(story in story(), ticks in 1..6_usize, played in 0..6_usize) {
+        let Land { fixture, history, .. } = play(story);
+        for (steps, id) in history.iter().zip([A, B, C, D]) {
+            let [mut region, mut plain] = [(); 2].map(|()| restore(&fixture, id, &fixture.genesis[id.index()]));
+            let blocks = Vec::from_iter(steps.chunks(ticks).map(|it| block(it.iter().map(|step| step.inputs.clone()))));
+            prop_assert_eq!(region.stage(Seat(0), &blocks[0]), plain.stage(Seat(0), &blocks[0]));
+            for (n, next) in blocks.iter().enumerate().skip(1) {
+                prop_assert!(region.pin());
+                let mut sketched = next.clone();
+                sketched.ticks.extend((n % 3 == 0).then(TickInputs::default));
+                region.begin_sketch(&sketched).ok();
+                (0..played).for_each(|_| _ = region.play_sketch());
+                if n % 5 == 0 {
+                    region.unpin();
+                }
+                let [ours, theirs] = [&mut region, &mut plain].map(|it| {
+                    let Committed { sent, checkpoint } = it.commit();
+                    (sent, checkpoint.map(|capture| capture.encode().1))
+                });
+                prop_assert_eq!(ours, theirs);
+                region.play_sketch();
+                prop_assert_eq!(region.stage(Seat(0), next), plain.stage(Seat(0), next));
+            }
+        }
+    }
+
     #[test]
     fn two_staged_blocks_are_undone_without_a_trace(story in story(), ahead in 1..20_usize) {
         let Land { fixture, history, .. } = play(story);

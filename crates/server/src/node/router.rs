@@ -1,6 +1,6 @@
 //! Hands each message to the part of the server that it is for, and does what concerns several of them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use baton_group::{
     Chamber, CouncilMessage, Councillor, Envelope, Heartbeat, LoggedVotes, Message, Replica,
@@ -17,7 +17,7 @@ use super::{
     signer::Flushed,
     turns::{Between, Turns},
 };
-use crate::ServerError;
+use crate::{ServerError, tuning::SYNC_AWAITED};
 
 /// An outlet that discards everything. It is used while we replay our own log.
 struct Nowhere;
@@ -272,6 +272,20 @@ impl Router {
             }
         }
         Ok(has_more)
+    }
+
+    /// Executes some more of a heavy block, once all else has been sent. Returns when to call again.
+    pub fn play_slice(&mut self, now: Moment, out: &mut dyn Outlet) -> Moment {
+        if self.crews.sketching_since().is_none() {
+            return Moment::NEVER;
+        }
+        let flushing_since = self.services.signer.flushing_since();
+        if flushing_since <= now && now < flushing_since + SYNC_AWAITED {
+            return flushing_since + SYNC_AWAITED;
+        }
+        out.write_now();
+        self.crews.play_slice();
+        now + Duration::from_micros(1)
     }
 
     /// Acts on any amendment or closing that is new since the last step, and returns whether any was.

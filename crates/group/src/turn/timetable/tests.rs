@@ -38,7 +38,9 @@ fn distant_groups_whose_round_trips_differ_a_little_prevote_together() {
 #[test]
 fn a_heavy_region_is_proposed_up_to_three_steps_earlier() {
     let proposal = |bytes| {
-        with_round_trip(0, |it| it.proposal_time(TICK, Weight { bytes, ticks: 1 }).0 / 1_000)
+        with_round_trip(0, |it| {
+            it.proposal_time(TICK, Weight { bytes, for_ticks: 0, ticks: 1 }).0 / 1_000
+        })
     };
     assert_eq!([HEAVY_BYTES - 1, HEAVY_BYTES, 9 * HEAVY_BYTES].map(proposal), [489, 485, 477]);
 }
@@ -55,7 +57,7 @@ fn a_block_takes_in_every_tick_that_is_due_by_the_time_it_can_be_decided() {
 
 #[test]
 fn a_block_that_catches_up_holds_as_many_ticks_as_make_two_megabytes() {
-    let ticks_max = |bytes| Weight { bytes, ticks: 5 }.ticks_max();
+    let ticks_max = |bytes| Weight { bytes, for_ticks: bytes, ticks: 5 }.ticks_max();
     assert_eq!([0, 1 << 20, 1 << 30].map(ticks_max), [BLOCK_TICKS_MAX, 10, CATCH_UP_TICKS_LEAST]);
 }
 

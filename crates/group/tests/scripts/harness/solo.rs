@@ -21,7 +21,12 @@ impl Solo {
     }
 
     pub fn advance(&mut self, context: Context) -> Moment {
-        self.0.advance(context)
+        let (now, alarm) = (context.now, self.0.advance(context));
+        if self.0.sketching_since().is_none() {
+            return alarm;
+        }
+        self.0.play_slice();
+        now
     }
 
     pub fn on_message(

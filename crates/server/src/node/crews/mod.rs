@@ -135,6 +135,23 @@ impl Crews {
         }
     }
 
+    /// When the oldest of the heavy blocks that are being executed was begun.
+    pub fn sketching_since(&self) -> Option<Moment> {
+        self.iter().filter_map(Crew::sketching_since).min()
+    }
+
+    /// Executes some more of that one.
+    pub fn play_slice(&mut self) {
+        let sketching =
+            self.hosted.iter_mut().filter_map(|it| Some((it.crew.sketching_since()?, it)));
+        if let Some((_, hosted)) = sketching.min_by_key(|(since, _)| *since) {
+            hosted.crew.play_slice();
+            if hosted.crew.sketching_since().is_none() {
+                hosted.alarm = Moment(0);
+            }
+        }
+    }
+
     pub fn follow(&mut self, schedule: &Arc<Schedule>, now: Moment) {
         self.postdated.release();
         self.wake_each(|crew| crew.follow(schedule.clone(), now));

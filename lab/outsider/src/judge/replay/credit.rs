@@ -61,10 +61,12 @@ impl Credit {
                 let is_even =
                     gap > 1 && 2 * settled * took > open * gap && 4 * open >= allowance * depth;
                 let fall = |step: i64, least: i64| step.max(least - allowance).min(0);
-                let step = if took <= patience {
+                let step = if took <= patience && is_lump && allowance >= first(world) {
+                    to_goal.max(0) / 4
+                } else if took <= patience {
                     to_goal.max(0) * (patience - took) / (4 * patience)
                 } else if is_lump {
-                    fall(to_goal / 4, least)
+                    fall(to_goal / 4, if was_overdue { least } else { first(world) })
                 } else if allowance < first(world) || was_overdue || is_even && took > 2 * depth {
                     fall((settled / gap - allowance) / 2, divided_up(first(world), 16))
                 } else {

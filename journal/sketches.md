@@ -1,0 +1,62 @@
+# Executing a heavy block beside its leader, in slices
+
+## The problem
+
+[A trace](heavy-blocks.md) had shown that a crowd's block is executed twice in a row, by the leader and then by its mates, and that votes and batches wait for a whole execution at each end.
+A new trace held the destination's four servers to 0.3 cores, under 60,000 people a second. It showed a third cause. **A heavy block lowered the next one's ticks to four,** though its weight came of batches, which a block limits in any case.
+Four ticks took 200 to 330 ms, so the destination fell behind for as long as the crowd lasted, and took its siblings with it.
+
+## What was built
+
+- **A sketch.** A builder whose block should weigh 192 KiB or more first sends the names of its inputs. Its mates execute them beside it, even on top of a block that they have only checked.
+- **Slices.** Everyone executes a sketch a tick or a few at a time. The server plays a slice last in its step, after all else has been sent, and not in the first 5 ms of a sync.
+- **Batches no longer lower a block's ticks.** A destination that is behind takes the ticks that are due, and as much of the crowd as a block may hold. The rest waits in its inbox, and then at the border.
+
+A sketch is only a head start inside `Region`: `stage` goes on from it if it is given the same inputs, and undoes it otherwise. So no rule of voting changed, and nothing is stored.
+
+| what a sketch could have upset | why it does not |
+| --- | --- |
+| A builder prevotes its own block without checking it. | A sketch holds no bet and no step of an amendment. It is dropped if its round ends, or if the clock no longer allows its last tick. |
+| A liar sends sketches to waste work. | Only the builder's first counts at each height, and only with inputs that are proven here. It can at most double the work. |
+| A liar sends a sketch to gain time. | The wait grows only by the time that our own execution took. Lateness is charged as before. |
+| Heartbeats no longer queue behind an execution, so timeouts would shrink. | The server counts a whole sketch as one hiccup. |
+| The leader now echoes probes while it executes, and would seem to censor what came meanwhile. | Omissions are judged from when the sketch came, if the block has its inputs. |
+
+A chain whose last block was heavy places no bets, since they would keep it from sketching.
+
+## Why not a thread
+
+A thread for each hot region was the first plan. But committing the parent, sending its batches and answering searches all need the region, so the thread would have to let go of it between ticks anyway.
+Slices give the same waits with no lock, and the simulator plays them. What a thread would add is a second core, and that is what is left: see below.
+
+[The respite](heavy-blocks.md#what-was-tried) is not needed any more. Keeping a leader that is late because its blocks are heavy is not either, since an heir has executed the parent as soon as its builder has.
+
+## The credit
+
+In `one-border` the crowd was held for 600 ms at the median, and holding it doubled the source's events. Settlements took 12 to 15 ticks, where the allowance grew by a twelfth of the way with each, or less.
+Beyond 18 ticks, lateness alone took it down to a quarter. [The rule](../lab/spec/region.md#credit) has two changes for lumps, which are the sign of a late group:
+
+- An allowance that is at least the first rises by a full quarter of the way to its goal. In the region's test, twelve lumps take it from 100 people a tick to 214.
+- It falls below the first only once the border is overdue.
+
+The cost is a longer queue in front of a destination that cannot keep up: 47,000 people, where it could fall to 12,000. A first trial let every lump rise so, and the queue on the smallest link went from under 10 ticks to 10.7.
+
+## Figures
+
+All runs are audited, with `one-border`'s world of 40 servers, a crowd of 5 s and honest leaders. The Xeon was busy with other work, and the builds had no LTO. They are without the change to the credit.
+Each cell is the crowd's p50/p99 handoff and its bystanders' p99 lag, in ms. A transfer takes up to 50 more.
+
+| | before | with sketches, slices and full ticks |
+| --- | --- | --- |
+| 60,000 a second on 12 cores, in turn | 1,050/2,000, 770; 368/587, 345 | **238/379, 224; 247/415, 239** |
+| the destination held to 0.3 cores | 1,148/2,560, 1,498; 759/1,148, 1,104; 1,125/2,168, 1,348 | 644/1,461, 1,190; 1,750/2,856, 1,268; 1,451/2,250, 1,157 |
+| 120,000 a second on 16 cores | 1,111/1,860, 515 | 1,456/2,425, 692 |
+
+So it gains where the servers have about enough CPU, and **shows no gain where they have not.** In the second row the destination's thread had no idle time left, before or after.
+
+## Tests that changed
+
+| test | change |
+| --- | --- |
+| `after_a_heavy_block_a_leader_that_is_behind_takes_fewer_ticks_at_a_time` | Its weight was a batch, so it now demands the opposite, under a name that says so. The timetable's own test still demands fewer ticks after a block whose ticks were heavy, with the same numbers. |
+| `lumps_shrink_the_allowance_only_when_very_late_and_never_far` | Blocks of 32 ticks must now leave the first allowance. Blocks of 48 must shrink it, to a quarter at most. |
