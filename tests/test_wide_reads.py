@@ -51,7 +51,7 @@ def test_aircraft_are_watched_found_and_counted_in_the_whole_world(wide):
             next(iter(python.watch(kinds=["vehicle"])))
 
     def counts():
-        grid = gateway.json("/v1/density?cell_m=1024&max_age_s=600")
+        grid = gateway.json("/v1/density?cell_m=1024&max_age_s=60")
         return not grid["loading"] and len({it["tick"] for it in grid["regions"]}) == 1
 
     eventually(counts, "counts of one tick")

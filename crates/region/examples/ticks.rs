@@ -1,7 +1,8 @@
 //! What a region's ticks cost, on one core: `cargo run --release -p baton-region --example ticks`.
 //!
 //! Name parts to run only those: `memory`, `idle`, `server`, `town`, `commands`, `checkpoint`,
-//! `stampede`, `jam`, `shares`. With `named` as well, everyone has a name of their own, for the index.
+//! `stampede`, `jam`, `shares`. Three more words give the index work. With `named` everyone's
+//! attributes are a name of their own, with `labelled` everyone has a label, and with `engines` one in 200 has.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -21,7 +22,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const HZ: u32 = 20;
 /// Each region's side, so that about as many walkers cross as in the evacuation.
 const SIDE: i32 = 1_000_000;
-static ARE_NAMED: LazyLock<bool> = LazyLock::new(|| std::env::args().any(|it| it == "named"));
+static NAMING: LazyLock<[bool; 3]> = LazyLock::new(|| {
+    ["named", "labelled", "engines"].map(|word| std::env::args().any(|it| it == word))
+});
 
 fn main() {
     let parts: [(&str, fn()); 9] = [
@@ -167,14 +170,19 @@ fn summary(mut times: Vec<f64>) -> String {
 }
 
 fn person(serial: u32, at: Point, plan: Plan, start: Tick) -> Entity {
-    let name = || format!("{serial} at {}", at.x ^ at.y).as_bytes().into();
-    let entity = Entity {
+    let [are_named, are_labelled, has_engines] = *NAMING;
+    let name = || format!("{serial} at {}", at.x ^ at.y);
+    let mut entity = Entity {
         id: EntityId(serial.into()),
         speed: 1_500,
         plan,
-        attributes: if *ARE_NAMED { name() } else { [0; 16][..].into() },
+        attributes: if are_named { name().as_bytes().into() } else { [0; 16][..].into() },
         ..Entity::still(Kind::Person, AgencyId(serial as u16 % 4), at)
     };
+    if are_labelled || (has_engines && serial.is_multiple_of(199)) {
+        let label = LabelParts { name: name().parse().ok(), ..Default::default() };
+        entity.extras.edit(|parts| parts.label = label.into());
+    }
     StandardRules::set_off(entity, start, HZ)
 }
 

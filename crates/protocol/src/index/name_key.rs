@@ -32,8 +32,10 @@ impl NameKey {
     pub fn of(name: &str) -> Self {
         // FNV-1a, and then a mix, since the trie goes by the top bits.
         let mut hash = 0xcbf2_9ce4_8422_2325_u64;
-        for c in name.chars() {
-            plain_letters(c, |it| hash = (hash ^ u64::from(it)).wrapping_mul(0x100_0000_01b3));
+        let mut add = |it: u32| hash = (hash ^ u64::from(it)).wrapping_mul(0x100_0000_01b3);
+        match name.is_ascii() {
+            true => name.bytes().filter_map(plain_ascii).for_each(add),
+            false => name.chars().for_each(|c| plain_letters(c, &mut add)),
         }
         Self(((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32)
     }
@@ -59,11 +61,14 @@ impl NameKey {
     }
 }
 
+#[inline]
+fn plain_ascii(byte: u8) -> Option<u32> {
+    (byte.is_ascii_graphic() && byte != b'\'').then(|| byte.to_ascii_lowercase().into())
+}
+
 fn plain_letters(c: char, mut each: impl FnMut(u32)) {
     match c {
-        '\'' => {}
-        '!'..='~' => each(c.to_ascii_lowercase().into()),
-        '\0'..='\u{7f}' => {}
+        '\0'..='\u{7f}' => plain_ascii(c as u8).into_iter().for_each(each),
         // A Hangul syllable is two or three letters.
         '\u{ac00}'..='\u{d7a3}' => {
             let n = u32::from(c) - 0xac00;
@@ -108,6 +113,16 @@ mod tests {
             let entity = Entity { attributes: text.as_bytes().into(), ..still.clone() };
             let due = entity.name().map(|name| NameKey::of(&name).borne_by(false));
             assert_eq!(NameKey::of_entity(&entity), due, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn attributes_are_a_name_if_they_are_text_with_no_control_character_but_white_space() {
+        for [a, b] in (0..=u16::MAX).map(u16::to_le_bytes) {
+            let is_allowed = |c: char| c.is_whitespace() || !c.is_control();
+            let bytes = [a, b];
+            let text = str::from_utf8(&bytes).ok().filter(|it| !it.trim().is_empty());
+            assert_eq!(Name::text_in(&bytes), text.filter(|it| it.chars().all(is_allowed)));
         }
     }
 

@@ -58,6 +58,14 @@ impl Name {
     /// These bytes as they are, if they are text and not blank.
     #[inline]
     pub(crate) fn text_in(bytes: &[u8]) -> Option<&str> {
+        // A region asks this of each entity that crosses, and most attributes are plain ASCII or soon show that
+        // they are no text.
+        match bytes.iter().find(|byte| !matches!(byte, b' '..=b'~')) {
+            None if bytes.iter().all(|byte| *byte == b' ') => return None,
+            None => return str::from_utf8(bytes).ok(),
+            Some(..b'\t' | 0x0e..b' ' | 0x7f..0xc2) => return None,
+            Some(_) => {}
+        }
         let is_text = |text: &&str| text.chars().all(|c| is_space(c) || !Self::forbids(c));
         str::from_utf8(bytes).ok().filter(is_text).filter(|text| !text.chars().all(is_space))
     }

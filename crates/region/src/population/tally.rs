@@ -59,7 +59,7 @@ impl Population {
     pub fn sweep(&mut self, world: &World, now: Tick) {
         let Self { tally, slab, riders, tick_hz, .. } = self;
         // A shorter sweep would make its ticks later, and a longer one would need more corrections.
-        let (next, sweep_ticks) = (world.next_counted(now), world.count_ticks() / 2);
+        let (next, sweep_ticks) = (world.next_counted(now), world.count_ticks() / 4);
         if tally.tick != next {
             (tally.tick, tally.swept) = (next, 0);
             tally.squares.fill(KindCounts::default());
