@@ -12,7 +12,7 @@ Each header of format 11 has an *index* of one or two hashes. One request, `Requ
 | --- | --- | --- | --- |
 | names | a trie of 32-bit keys that is up to 31 ticks behind, and the keys that have come since | after every tick | each tick brings one of the trie's 32 parts up to date |
 | lists | for each kind and agency, its aircraft and labelled entities, whole | after every tick | a tick hashes only those that it changed. A class of over 256 or 64 KiB is only counted |
-| counts | each kind in about 16 by 16 squares, the open releases, and the verdicts | every 400th tick, the same in all regions | a sweep over the 200 ticks before, which changes correct |
+| counts | each kind in about 16 by 16 squares, the open releases, and the verdicts | every 400th tick, the same in all regions | a sweep over the 100 ticks before, which changes correct |
 
 - **Each tick has a root of its own,** so a long block proves its middle, and all regions can be read at one tick. A header repeats no hash on a link unless the root has changed.
 - **Nothing is undone, and a checkpoint holds nothing of the index.** Each tick's index shares most of the last one's. What depends on the past, which is the trie's backlog and which classes are crowded, is forgotten whenever a checkpoint is due.
@@ -35,7 +35,7 @@ A server of `lab.readers.whole` spends about 270 ns a second on each entity, so 
 | counts at staggered ticks, or with checkpoints | least | no. Those who cross would count twice or not at all |
 | counts every 40 ticks | **about 10%**, whether swept over 40 ticks or over 10 with prefetching | too dear |
 | counts every 120 ticks, swept over 30 | 3%, *est.*, and 10% in the ticks of the sweep | the first draft |
-| **counts every 400 ticks, swept over 200** | see the figures | chosen. They are still three times newer than the checkpoints that they replace |
+| **counts every 400 ticks, swept over 100** | see the figures | chosen. They are still three times newer than the checkpoints that they replace |
 | every name put into the trie in the block in which it comes | a stampede with distinct names cost **three times** as much to execute | the first draft |
 | no index for a region with many names | nothing | no. Every search would load every town |
 | a hash of each part in turn, with the later headers as the proof | as the chosen one | no. A proof would need 16 headers for each region, and the root would change in every tick |
@@ -47,7 +47,46 @@ A server of `lab.readers.whole` spends about 270 ns a second on each entity, so 
 
 ## Figures
 
-They are yet to be taken.
+All are from a machine of 32 cores whose load was 60 to 90, without LTO, and with a sweep of 200 ticks unless they say otherwise.
+
+**A server's CPU,** as shares of `perf` samples in all servers over 20 s, which is one count. The total of the code before was not timed in turn, since the machine's noise was larger than the difference.
+
+| | counts | names and lists | `Motion::position`, only part of which is the index's | in all, at most |
+| --- | --- | --- | --- | --- |
+| `field`, where only aircraft are listed | 0.5% | 0.3% | 0.7% | 1.5% |
+| `lab.readers.whole --share 0.25`, where one in 200 has a label | 1.6% | 1.3% | 1.9% | 4.8% |
+
+These leave out the index's calls of the allocator and of BLAKE3, which may add 0.7% to the second, *est.* Corrections were half of the counts' own cost, so the sweep was then halved. That gain was not measured by itself.
+
+**A stampede,** from `cargo run --release -p baton-region --example ticks stampede`, in ns for a crossing. The two versions ran in turn.
+
+| | source, before | with the index | destination, before | with the index |
+| --- | --- | --- | --- | --- |
+| no names | 1,306, 1,036, 1,292 | 1,177, 1,152, 1,356 | 1,122, 925, 1,107 | 995, 993, 1,116 |
+| `named` by attributes | 1,011, 1,018, 1,278 | 1,759, 1,626, 2,073 | 884, 893, 1,128 | 1,494, 1,393, 1,729 |
+| `labelled` | 2,203, 1,804, 2,647 | 2,863, 2,444, 3,468 | 1,466, 1,204, 1,785 | 2,136, 1,796, 2,553 |
+
+So names make a stampede 1.6 times as dear to execute, where the first draft made it 3. Two fifths of that was the making of keys, which then got a path for ASCII.
+With that, a named crossing took 1,382, 1,554 and 1,289 ns at the source, and one with no name 1,018, 1,167 and 959: **1.35 times**. Each of those has other changes to the region too.
+A calm region's tick, in `ticks server`, took 28.5, 26.9 and 27.0 µs before, and 29.4, 29.4 and 37.1 with the index. If everyone has a name it took 37.0, 32.5 and 41.9. A server spends about 140 µs on one in all.
+
+**Readers,** from `python -m lab.readers.whole`, on loopback, each from a new gateway. A watch of 256 regions still uses the mirror, so watches were timed on 529. Each watch's last table equalled a snapshot, and each density summed exactly.
+
+| | 256 regions, 2.5 million | 529 regions, 5.2 million | aim |
+| --- | --- | --- | --- |
+| first density, s | 0.09, 0.06 | 0.06 | 5 |
+| all that the gateway takes in after that, with four commanders, MB/s | 0.16, 0.15 | 0.28 | 1 |
+| a name from cold, ms | 100, 50 | 140, 110 | 200 |
+| `baton where NAME`, median and worst of five, ms | 48 and 53, 51 and 56 | 144 and **333**, 156 and **222** | 200 |
+| every aircraft: lag p50 and p99, ms | | 202 and **396** | 250 |
+| one agency's engines: the same | | 93 and **290** | 250 |
+| a single command through an idle gateway meanwhile: p99, ms | | 318, 284 | |
+| a watch's MB/s, for aircraft and then engines | | 1.5, 2.4 and 1.3, 1.6 | 5 |
+| the gateway's memory, MB | 34 | 42 | 1,000 |
+
+**The watch's 250 ms is not shown.** The servers were short of CPU and behind, as the commands show, and it was not run on a quiet machine. An earlier run gave p99s of 248 and 133 ms, but its clock could be up to 50 ms too kind.
+**At 4,096 regions a watch would take 7 to 10 MB/s,** *est.*, and so needs `every_ticks=8` to stay within 5. A replica that is behind answers with an older tick, and each such answer costs as much again.
+The first draft took 500 ms for a cold name on 256 regions, and the code before it 6 to 11 s.
 
 ## Wrong guesses
 
@@ -75,7 +114,7 @@ The liar `mislead` hides entities from counts, searches and lists (`lab/drill/sr
 | every seed of the simulator | Half of all attributes are now text, so that entities have names, and the roamer asks more. No draw was added, but any seed may go another way. |
 | `neglected_by_its_neighbour` in the region's tests | Its count of events leaves out `Unacknowledged`, which the first tick now has. It counts all others as before. |
 | the client's fake group and server, and the gateway's simulation | They keep and serve indexes. The simulation's old seeds make the same draws. |
-| `lab/readers/whole/reads.py` | The density is asked for as the map asks. If its regions have one tick it must be exact, and not within 2%. |
+| `lab/readers/whole/reads.py` | A watch's lag counts from when a tick was due, and no longer from some time after that. The density is asked for as the map asks. If its regions have one tick it must be exact, and not within 2%. |
 
 ## What is left
 

@@ -59,3 +59,21 @@ def test_aircraft_are_watched_found_and_counted_in_the_whole_world(wide):
     assert gateway.json("/v1/entity?name=engine%207&handoffs=0")["entity"]["id"] == engine
     found = world.run("where", "TANKER 1", "--handoffs", 0, "--timeout", PATIENCE_S, "--json")
     assert json.loads(found)["entity"]["id"] == tanker
+
+
+def test_a_density_from_certified_counts_has_no_live_region_beside_them(make_world, tmp_path):
+    rows = [f"{990 + n % 20},{10 + 4 * n},vehicle,wander,40,1" for n in range(200)]
+    table = tmp_path / "cars.csv"
+    table.write_text("\n".join(["x_m,y_m,kind,plan,speed_mps,turn_s", *rows]))
+    gateway = make_world("--grid", "9x9", "--load", f"agency-0={table}").gateway()
+
+    def of_one_tick():
+        gateway.json("/v1/snapshot?region=0")
+        grid = gateway.json("/v1/density?cell_m=128&max_age_s=60")
+        ticks = {it["tick"] for it in grid["regions"]}
+        is_counted = len(ticks) == 1 and ticks.pop() % 400 == 1
+        return grid if is_counted and not grid["loading"] else None
+
+    grid = eventually(of_one_tick, "certified counts of one tick")
+    assert sum(grid["counts"]) == len(rows)
+    assert not any(it["live"] for it in grid["regions"])

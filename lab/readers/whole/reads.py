@@ -116,7 +116,9 @@ def watch_class(gateway: Gateway, wanted: tuple[str, int], seconds: int) -> Figu
     """`wanted` is a filter, and how many entities pass it."""
     query, count = wanted
     table: dict[int, int] = {}
-    now, lags = gateway.caller()("/v1/time"), []
+    get, lags = gateway.caller(), []
+    tick = get("/v1/time")["tick_due"]
+    due_ms = get(f"/v1/time?tick={tick}")["unix_ms"]
     meter, first, ends = Meter(gateway), None, time.monotonic() + PATIENCE_S
     try:
         for update in gateway.lines(f"/v1/watch?{query}"):
@@ -125,7 +127,7 @@ def watch_class(gateway: Gateway, wanted: tuple[str, int], seconds: int) -> Figu
             table.update({it["id"]: it["region"] for it in update["entities"]})
             for gone in update["gone"]:
                 del table[gone]
-            lag_ms = 1e3 * time.time() - now["unix_ms"] - 50 * (update["tick"] - now["tick_due"])
+            lag_ms = 1e3 * time.time() - due_ms - 50 * (update["tick"] - tick)
             is_whole = not update["more"] and not update["stale"]
             if first:
                 lags.append(lag_ms)
