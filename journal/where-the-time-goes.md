@@ -53,3 +53,7 @@ The servers took 130 cores, and the tunnels 31. A server sent 88 packets in each
 - *More work.* In the peak the last was the stampede's destination, which also had two slow hosts.
 
 So the tail was of Baton's own making, and comes first. After that the machines are busy: packets and wakes, then a server's computing, and then the commanders' threads, which were saturated.
+
+## A third question
+
+The pacer, the clients' backlog, the packets and heavy blocks have all changed. Where has the bottleneck moved, and do reports, recorders and a gateway fit beside the rest?
