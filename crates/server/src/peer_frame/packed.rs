@@ -56,7 +56,7 @@ impl PeerFrame {
     ) -> (Unpacked<Option<Self>>, Work) {
         let fits = |Envelope { message, .. }: &Envelope| {
             let bytes_max = bytes_max(message.into());
-            bytes_max > 2 * PACKED_BYTES_MAX || encoded_len(message) <= bytes_max
+            bytes_max > 2 * PACKED_BYTES_MAX || message.size() <= bytes_max
         };
         match unpacker.unpack::<Self>(world, frame, PACKED_BYTES_MAX) {
             (Ok(Some(frame)), work) if !frame.envelopes.iter().all(fits) => {
@@ -109,7 +109,7 @@ fn packable(envelopes: &[impl Borrow<Envelope>]) -> usize {
     let mut bytes = 0;
     let fits = |message: &Message| {
         let room = if bytes == 0 { PACKED_BYTES_MAX } else { PACKED_BYTES_FULL };
-        bytes += encoded_len(message) + OVERHEAD_BYTES;
+        bytes += message.size() + OVERHEAD_BYTES;
         bytes + HEARTBEAT_BYTES_MAX <= room && message.has_packed_form()
     };
     envelopes.iter().map(|it| &it.borrow().message).map(fits).take_while(|fits| *fits).count()

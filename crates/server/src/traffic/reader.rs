@@ -40,7 +40,7 @@ impl Waiting {
             + match self {
                 Self::Frame(frame) | Self::Envelopes(frame, _) => frame.len(),
                 Self::Unpacked(all) => {
-                    all.as_slice().iter().map(|it| UNPACKED_GROWTH * encoded_len(&it.message)).sum()
+                    all.as_slice().iter().map(|it| UNPACKED_GROWTH * it.message.size()).sum()
                 }
                 Self::Commands(all) => all.as_slice().iter().map(SignedCommands::footprint).sum(),
             }

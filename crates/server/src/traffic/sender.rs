@@ -186,7 +186,7 @@ impl Sender {
         let class = if self.answering.is_some() { Class::Bulk } else { class_of(&envelope) };
         let envelope = Arc::new(envelope);
         let mut size = None;
-        let mut size = || *size.get_or_insert_with(|| encoded_len(&envelope.message));
+        let mut size = || *size.get_or_insert_with(|| envelope.message.size());
         let purpose = match (&envelope.message, &self.answering) {
             (Message::StreamSlice(slice), _) => {
                 Some(Purpose::Streams(smallvec![(slice.source(), slice.to)]))
