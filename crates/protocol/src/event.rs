@@ -121,6 +121,16 @@ pub enum Event {
 }
 
 impl Event {
+    /// Encodes an [`Event::Arrived`] from its parts, which spares each arrival a copy and an allocation.
+    pub fn encode_arrival(
+        (from, number): (RegionId, u64),
+        (entity, riders): (&Entity, &[Entity]),
+        bytes: &mut Vec<u8>,
+    ) {
+        const ARRIVED: u8 = 6;
+        encode_into(&(ARRIVED, from, number, entity, riders), bytes);
+    }
+
     /// Takes the next event off encoded ones. Most are turns, whose fixed length spares a check of the
     /// bounds for each field.
     #[inline(always)]
@@ -132,5 +142,19 @@ impl Event {
         let (id, motion) = BorshDeserialize::deserialize(&mut &fields[..]).ok()?;
         *bytes = rest;
         Some(Self::Moved { id, motion })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_arrival_has_the_same_bytes_when_it_is_encoded_from_its_parts() {
+        let [entity, rider] = [Kind::Vehicle, Kind::Person]
+            .map(|it| Entity::still(it, AgencyId(1), Point::default()));
+        let (from, number, riders, mut bytes) = (RegionId(2), 3, vec![rider], Vec::new());
+        Event::encode_arrival((from, number), (&entity, &riders), &mut bytes);
+        assert_eq!(bytes, encode(&Event::Arrived { from, number, entity: entity.into(), riders }));
     }
 }
