@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// Exactly [`u64::isqrt`], in a third of the time. The processor's root is only a first guess, so no
+/// Exactly [`u64::isqrt`], and a quarter to a half quicker. The processor's root is only a first guess, so no
 /// result depends on how it rounds.
 #[inline]
 pub fn square_root(square: u64) -> u64 {
