@@ -107,6 +107,7 @@ No promise of format 10 has changed. A watch of over 512 regions was refused bef
 ## Tests
 
 New: `indexes.rs` in the tests of the client, the audit and the server, `wide.rs` in the gateway's, `tests/test_wide_reads.py`, and 17 planted bugs.
+Fifteen of those were tried, ten and five at a time, and each one's test failed. The tally's rider and the audit's own check were not tried.
 The liar `mislead` hides entities from counts, searches and lists (`lab/drill/src/lies/hide.rs`), and the simulator's roamer checks all three against its snapshots. No test was deleted or loosened. These changed:
 
 | test | change |
