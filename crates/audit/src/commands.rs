@@ -124,7 +124,8 @@ impl Ledgers {
 #[derive(Default)]
 struct Ledger {
     inbox: Vec<(CommandId, CommandRecord)>,
-    incomplete: FxHashMap<CommandId, Records>,
+    /// Millions wait here while any region is stalled. Boxes give their memory back afterwards.
+    incomplete: FxHashMap<CommandId, Box<Records>>,
     /// Answers that are ahead of the slowest region.
     ahead: BTreeMap<Tick, Vec<Answer>>,
     answered: CommandSet,
@@ -288,10 +289,10 @@ impl Ledger {
     fn update(&mut self, id: CommandId, change: impl FnOnce(&mut Records)) {
         let mut entry = match self.incomplete.entry(id) {
             hash_map::Entry::Occupied(entry) => entry,
-            hash_map::Entry::Vacant(entry) => entry.insert_entry(Records::default()),
+            hash_map::Entry::Vacant(entry) => entry.insert_entry(Box::default()),
         };
         change(entry.get_mut());
-        if let Records { offer: Some(_), answer: Some(_), told: Some(_) } = entry.get() {
+        if let Records { offer: Some(_), answer: Some(_), told: Some(_) } = **entry.get() {
             let records = entry.remove();
             self.judge(id, &records);
         }

@@ -1,6 +1,9 @@
 //! A region's live entities, with the running totals that the checks ask for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, hash_map::Entry},
+    mem,
+};
 
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
@@ -17,8 +20,54 @@ pub struct Slot {
     fingerprint: u64,
 }
 
+/// The slots lie side by side. As entities come and go, a hash table of them would be two thirds empty.
+struct Slots {
+    all: Vec<Slot>,
+    places: FxHashMap<EntityId, u32>,
+}
+
+impl Slots {
+    fn with_capacity(count: usize) -> Self {
+        let places = FxHashMap::with_capacity_and_hasher(count, Default::default());
+        Self { all: Vec::with_capacity(count + count / 32), places }
+    }
+
+    fn get(&self, id: EntityId) -> Option<&Slot> {
+        Some(&self.all[*self.places.get(&id)? as usize])
+    }
+
+    fn get_mut(&mut self, id: EntityId) -> Option<&mut Slot> {
+        Some(&mut self.all[*self.places.get(&id)? as usize])
+    }
+
+    fn insert(&mut self, slot: Slot) -> Option<Slot> {
+        match self.places.entry(slot.entity.id) {
+            Entry::Occupied(place) => {
+                Some(mem::replace(&mut self.all[*place.get() as usize], slot))
+            }
+            Entry::Vacant(place) => {
+                place.insert(self.all.len() as u32);
+                if self.all.len() == self.all.capacity() {
+                    self.all.reserve_exact(1 + self.all.len() / 8);
+                }
+                self.all.push(slot);
+                None
+            }
+        }
+    }
+
+    fn remove(&mut self, id: EntityId) -> Option<Slot> {
+        let place = self.places.remove(&id)?;
+        let slot = self.all.swap_remove(place as usize);
+        if let Some(moved) = self.all.get(place as usize) {
+            self.places.insert(moved.entity.id, place);
+        }
+        Some(slot)
+    }
+}
+
 pub struct Population {
-    slots: FxHashMap<EntityId, Slot>,
+    slots: Slots,
     digest: Digest,
     digests: Digests,
     by_agency: Vec<Holding>,
@@ -32,7 +81,7 @@ pub struct Population {
 impl Population {
     pub fn new(entities: usize, digests: Digests) -> Self {
         Self {
-            slots: FxHashMap::with_capacity_and_hasher(entities, Default::default()),
+            slots: Slots::with_capacity(entities),
             digest: Digest::default(),
             digests,
             by_agency: Vec::new(),
@@ -43,16 +92,16 @@ impl Population {
     }
 
     pub fn get(&self, id: EntityId) -> Option<&Entity> {
-        self.slots.get(&id).map(|slot| &slot.entity)
+        self.slots.get(id).map(|slot| &slot.entity)
     }
 
     /// Reads the entity's slot into the cache.
     pub fn warm(&self, id: EntityId) {
-        self.slots.get(&id).inspect(|slot| prefetch(*slot));
+        self.slots.get(id).inspect(|slot| prefetch(*slot));
     }
 
     pub fn slots(&self) -> impl Iterator<Item = &Slot> {
-        self.slots.values()
+        self.slots.all.iter()
     }
 
     pub fn digest(&self) -> Digest {
@@ -80,7 +129,7 @@ impl Population {
 
     /// Returns what it replaces.
     pub fn put(&mut self, entity: Entity, now: Tick) -> Option<Slot> {
-        let earlier = self.slots.get(&entity.id);
+        let earlier = self.slots.get(entity.id);
         let came = earlier.map_or(now, |earlier| earlier.came);
         let is_named_alike = |Slot { entity: it, .. }: &Slot| {
             (it.class(), &it.extras.label, &it.attributes)
@@ -94,29 +143,29 @@ impl Population {
         for (_, rider) in
             self.aboard.range((entity.id, EntityId(0))..=(entity.id, EntityId(u64::MAX)))
         {
-            self.slots.get(rider).inspect(|slot| self.index.touch(&slot.entity));
+            self.slots.get(*rider).inspect(|slot| self.index.touch(&slot.entity));
         }
         let fingerprint = if self.digests == Digests::Whole { fingerprint(&entity) } else { 0 };
         let slot = Slot { fingerprint, written: now, came, entity };
         let Entity { id, agency, status, .. } = slot.entity;
         let size = Holding::of(&slot.entity);
         self.digest += Digest::new(id, slot.fingerprint);
-        let earlier = self.slots.insert(id, slot).inspect(|earlier| self.discount(earlier));
+        let earlier = self.slots.insert(slot).inspect(|earlier| self.discount(earlier));
         self.count(id, agency, status, size, 1);
         earlier
     }
 
     /// Says since when an entity has been here, if that was before the replay began.
     pub fn backdate(&mut self, id: EntityId, came: Tick) {
-        self.slots.entry(id).and_modify(|slot| slot.came = came);
+        self.slots.get_mut(id).into_iter().for_each(|slot| slot.came = came);
     }
 
     pub fn came(&self, id: EntityId) -> Option<Tick> {
-        self.slots.get(&id).map(|slot| slot.came)
+        self.slots.get(id).map(|slot| slot.came)
     }
 
     pub fn take(&mut self, id: EntityId) -> Option<Slot> {
-        let slot = self.slots.remove(&id)?;
+        let slot = self.slots.remove(id)?;
         self.discount(&slot);
         self.index.count(&slot.entity, -1);
         Some(slot)

@@ -35,9 +35,9 @@ const DISPATCH_GAP: Duration = Duration::from_millis(20);
 const GREETING_PATIENCE: Duration = Duration::from_secs(2);
 /// A driver that has said nothing for this long is gone.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
-/// While the audit has this many entries waiting, which take some gigabytes, the judge reads no
+/// While the audit has this many entries waiting, which take about a gigabyte, the judge reads no
 /// more from the drivers.
-const BACKLOG_MAX: usize = 16 << 20;
+const BACKLOG_MAX: usize = 4 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// What a driver sends, after its world's id.
