@@ -28,6 +28,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [two-heights](two-heights.md): replicas prevote the next height too, so that a late group catches up.
 - [previews](previews.md): a client gets a block as a replica votes for it, and puts its certificate together from the precommits.
 - [runs](runs.md): a gateway loads old blocks 64 at a time, under one certificate.
+- [rehearsal](rehearsal.md): the whole exercise with reports, recorders and gateways, and the judge's memory.
 - [whole-exercise](whole-exercise.md): 800 servers at twelve sites on capped links, and what stops them.
 - [release-ahead](release-ahead.md): an entity is released in its last tick inside a region, which hides a tick of its handoff.
 - [one-signature](one-signature.md): a server signs one Merkle root for each flush, and not each vote.
@@ -187,6 +188,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.
 - [machines](machines.md): real partitions and power cuts, on twelve machines.
 - [what-a-reader-does-not-know](what-a-reader-does-not-know.md): a gateway that is behind, and a replay that has yet to read a closure, say `unknown`.
+- [following-a-custody](following-a-custody.md): one entity's owners from their own blocks alone, and why that is not the default.
 - [replay](replay.md): a recording feeds the gateway's mirror, and each request names its own time.
 - [named-recorders](named-recorders.md): servers keep what a named recorder lacks, and the world is held before that outgrows their disks.
 - [recordings-in-parts](recordings-in-parts.md): recordings are compressed, indexed and shared out, and read on every core.

@@ -46,6 +46,11 @@ impl Selection {
         self.runs.keys().copied()
     }
 
+    /// Each region's ticks, from its state to the end of its run.
+    pub fn runs(&self) -> impl Iterator<Item = (RegionId, Span)> {
+        self.runs.iter().map(|(region, run)| (*region, *run))
+    }
+
     /// From the first state to the last block.
     pub fn ticks(&self) -> Span {
         let all = self.runs.values().copied().fold(Span::NONE, Span::joined_with);
@@ -96,16 +101,19 @@ pub struct Round {
     pub entries: Vec<Entry>,
 }
 
+type Chunks = Vec<(PartId, Chunk)>;
+
 /// It ends after the first error.
 pub struct Reading {
     catalogue: Arc<Catalogue>,
     selection: Selection,
     cache: Option<Arc<ChunkCache>>,
     has_begun: bool,
+    windows_at_once: usize,
     /// The parts whose indexes have yet to be read, with the windows that are wanted of each. The
     /// earliest is last.
     unopened: Vec<(PartId, [Window; 2])>,
-    due: BTreeMap<Window, Vec<(PartId, Chunk)>>,
+    due: BTreeMap<Window, Chunks>,
 }
 
 impl Reading {
@@ -135,12 +143,25 @@ impl Reading {
         };
         let mut unopened = Vec::from_iter(wanted.into_iter().filter_map(windows));
         unopened.sort_by_key(|(part, [first, _])| Reverse((*first, *part)));
-        Self { catalogue, selection, cache: None, has_begun: false, unopened, due: BTreeMap::new() }
+        Self {
+            catalogue,
+            selection,
+            cache: None,
+            has_begun: false,
+            windows_at_once: 1,
+            unopened,
+            due: BTreeMap::new(),
+        }
     }
 
     /// It shares the chunks of blocks with the cache's other readers.
     pub fn through(self, cache: Arc<ChunkCache>) -> Self {
         Self { cache: Some(cache), ..self }
+    }
+
+    /// Each round then has so many windows. One region's window is one chunk, which only one core can unpack.
+    pub fn windows_at_once(self, windows_at_once: usize) -> Self {
+        Self { windows_at_once, ..self }
     }
 
     fn next_round(&mut self) -> Result<Option<Round>, RecordingError> {
@@ -149,6 +170,16 @@ impl Reading {
             let entries = self.read(&states)?;
             return Ok(Some(Round { tick: self.selection.ticks().start, entries }));
         }
+        let (mut last, mut chunks) = (None, Vec::new());
+        for _ in 0..self.windows_at_once {
+            let Some((window, more)) = self.next_window()? else { break };
+            last = Some(window);
+            chunks.extend(more);
+        }
+        last.map(|it| Ok(Round { tick: it.last_tick(), entries: self.read(&chunks)? })).transpose()
+    }
+
+    fn next_window(&mut self) -> Result<Option<(Window, Chunks)>, RecordingError> {
         loop {
             let next = self.due.first_key_value().map(|(window, _)| *window);
             let is_due =
@@ -156,8 +187,7 @@ impl Reading {
             let Some((part, windows)) = self.unopened.pop_if(is_due) else { break };
             self.open(part, windows)?;
         }
-        let Some((window, chunks)) = self.due.pop_first() else { return Ok(None) };
-        Ok(Some(Round { tick: window.last_tick(), entries: self.read(&chunks)? }))
+        Ok(self.due.pop_first())
     }
 
     fn open(&mut self, part: PartId, [first, last]: [Window; 2]) -> Result<(), RecordingError> {

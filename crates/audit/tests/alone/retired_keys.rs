@@ -28,8 +28,14 @@ fn retiring(tick: u32, replaced: u16) -> Story {
 
 /// When it was retired, and up to which tick that is known.
 fn told(story: &Story, entries: &[Entry]) -> Result<(Option<Tick>, Tick), CustodyError> {
-    let found = custody(story.fixture.world.detached(), story.record(entries).path(), FIRST)?;
-    Ok((found.retired.map(|proof| proof.tick), found.until))
+    let (dir, world) = (story.record(entries), || story.fixture.world.detached());
+    let brief = |found: Custody| (found.retired.map(|proof| proof.tick), found.until);
+    let found = custody(world(), dir.path(), FIRST).map(brief);
+    let followed = followed_custody(world(), dir.path(), FIRST).map(brief);
+    // A follower stops at the last block that is vouched for, and so may not meet the forgery.
+    let rests_on_no_forgery = followed.iter().all(|(retired, _)| retired.is_none());
+    assert!(found.as_ref().map_or(rests_on_no_forgery, |it| Some(it) == followed.as_ref().ok()));
+    found
 }
 
 fn audited(story: &Story, entries: &[Entry]) -> Findings {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, ops::Range, path::PathBuf, sync::Arc};
 
 use baton_audit::{
     Archive, Breach, Coverage, Entry, Findings, Recording, Source, Span, Timeline, TimelineError,
-    audit_recording, custody, require_unrivalled,
+    audit_recording, custody, followed_custody, require_unrivalled,
 };
 use baton_protocol::{Entity, Event, Header, Point, RegionId, Seat, Tick, World};
 use tempfile::TempDir;
@@ -202,6 +202,8 @@ fn a_timeline_and_a_custody_show_both_sides_of_a_gap_and_nothing_within_it() {
     assert!(matches!(across, Err(TimelineError::InGap { .. })));
     for (_, Entity { id, .. }, _) in &truth[0] {
         let found = custody(world(), dir.path(), *id).unwrap();
+        let followed = followed_custody(world(), dir.path(), *id).unwrap();
+        assert_eq!(format!("{followed:?}"), format!("{found:?}"));
         assert_eq!(found.gaps, std::slice::from_ref(gap));
         assert_eq!(found.until, Tick(TICKS));
         for tick in (0..=TICKS).filter(|tick| !is_missing(tick)) {

@@ -115,7 +115,10 @@ fn custody_agrees_with_the_timeline_for_every_entity() {
         let mut rides = 0;
         for story in owners.chunk_by(|a, b| a.0 == b.0) {
             let (id, last_seen, _) = story[story.len() - 1];
-            let Custody { tenures, retired, .. } = custody(world(), dir.path(), id).unwrap();
+            let found = custody(world(), dir.path(), id).unwrap();
+            let followed = followed_custody(world(), dir.path(), id).unwrap();
+            assert_eq!(format!("{followed:?}"), format!("{found:?}"));
+            let Custody { tenures, retired, .. } = found;
             for (_, tick, owner) in story {
                 assert_eq!(tenures.iter().rfind(|t| t.since <= *tick).unwrap().owner, *owner);
             }
