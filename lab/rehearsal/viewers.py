@@ -50,6 +50,14 @@ class Exercise(world.World):
         return sum(it["count"] for it in self.scenario.tables["crowd"] if it["name"] in fed)
 
     @property
+    def turnover(self) -> float:
+        flows = [
+            (it["per_s"], it.get("mix", {})) for it in self.scenario.tables.get("commands", [])
+        ]
+        per_s = sum(rate * max(mix.get("spawn", 0), mix.get("retire", 0)) for rate, mix in flows)
+        return float(per_s * self.scenario.end_s)
+
+    @property
     def aircraft(self) -> int:
         return sum(it["count"] for it in self.scenario.tables["crowd"] if it["kind"] == "aircraft")
 

@@ -40,7 +40,7 @@ def density(gateway: Gateway, world: World, seconds: int) -> Figures:
     def is_whole() -> bool:
         grid = get("/v1/density?cell_m=256&max_age_s=60")
         lacking = world.entities - sum(grid["counts"]) - sum(grid["fire"])
-        error = max(-lacking, lacking - world.latecomers)
+        error = max(-lacking, lacking - world.latecomers) - world.turnover
         # If regions are counted at different ticks, those who cross count twice or not at all.
         is_exact = len({it["tick"] for it in grid["regions"]}) == 1
         exact.append(is_exact and not grid["loading"])

@@ -46,6 +46,11 @@ class World:
         return 0
 
     @property
+    def turnover(self) -> float:
+        """The most by which commands can have changed the number of its entities."""
+        return 0
+
+    @property
     def aircraft(self) -> int:
         return AGENCIES * len(range(1, self.entities // AGENCIES, AIRCRAFT_IN))
 
