@@ -91,7 +91,7 @@ def name(gateway: Gateway, world: World, _: int) -> Figures:
 
     def where() -> None:
         number = random.randrange(0, len(ids), ENGINE_IN)
-        ask = [world.program, "where", f"engine 0-{number}", "--handoffs=0", "--json"]
+        ask = [str(world.program), "where", f"engine 0-{number}", "--handoffs=0", "--json"]
         said = subprocess.run([*ask, f"--world={world.folder}"], check=True, capture_output=True)
         found = json.loads(said.stdout)["entity"]["id"]
         check(found == ids[number], f"`baton where` has another engine {number}")
