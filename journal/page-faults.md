@@ -38,7 +38,7 @@ Freed blocks of 256 KiB or more [went back to the system at once](remaining-cost
 | freed memory is kept for a second | 5,912, 10, 67 | 21,600 | 14,600 | 133 |
 | **that, with huge pages** | **5,639, 1, 79** | **19,800** | **14,300** | **17** |
 
-**What it costs.** Forty servers take about 3.1 GB, so `evacuation.toml` misses its bound of 2.5. The bound was left as it is. Cores are what the main job is short of, and 17 MB is little on a real server.
+**What it costs.** At that rate forty servers take about 3.1 GB, so `evacuation.toml`, which was not run, will miss its bound of 2.5. The bound was left as it is. Cores are what the main job is short of, and 17 MB is little on a real server.
 `MIMALLOC_ALLOW_THP=0` gives back 12 MB, and `MIMALLOC_ARENA_PURGE_IMMEDIATE_SIZE=256KiB` the other 5. This reverses [the earlier choice](allocator.md).
 
 **Two trials that measured nothing.** Huge pages first seemed to change neither time nor memory. The lab's own allocator had switched them off for its process, and the servers inherited that.
