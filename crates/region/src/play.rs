@@ -15,6 +15,8 @@ pub(crate) struct Ground<'a> {
     pub rules: &'a dyn Rules,
     pub region: RegionId,
     pub base: Tip,
+    /// The terms as of the end of the last tick.
+    pub played_terms: EditionId,
     pub state: &'a mut State,
 }
 
@@ -36,16 +38,16 @@ impl Play {
 
     /// Executes the next tick, and returns the length of its events. After an error the state must be undone.
     pub fn advance(&mut self, ground: Ground, inputs: &Inputs) -> Result<usize, InvalidBlock> {
-        let Ground { world, rules, region, base, state } = ground;
+        let Ground { world, rules, region, base, played_terms, state } = ground;
         let mut events =
             self.events.take().unwrap_or_else(|| Events::begin_block(inputs.ticks.len()));
         let before = events.bytes();
         if before >= BLOCK_EVENT_BYTES_FULL {
             return Err(InvalidBlock::FullAfter(self.ticks_done));
         }
-        let tick = &inputs.ticks[self.ticks_done];
+        let tick = inputs.ticks.get(self.ticks_done);
         self.ticks_done += 1;
-        let is_last = self.ticks_done == inputs.ticks.len();
+        let is_last = self.ticks_done >= inputs.ticks.len();
         let has_new_terms = match inputs.amending {
             Some(AmendingStep::TakeTerms(_)) => true,
             Some(AmendingStep::Adopt(_)) => base.terms() == base.edition,
@@ -55,8 +57,15 @@ impl Play {
         let (edition, bounds) = (base.terms_in(world), world.region(region).bounds);
         let now = base.tick.plus(self.ticks_done as u32);
         let index = &mut self.index;
-        Execution { world, edition, rules, region, bounds, now, state, events: &mut events, index }
-            .run(tick, next);
+        let played = if self.ticks_done == 1 { played_terms } else { edition.id() };
+        match tick {
+            Some(tick) => {
+                let events = &mut events;
+                Execution { world, edition, rules, region, bounds, now, state, events, index }
+                    .run(tick, played, next)
+            }
+            None => next.into_iter().for_each(|next| state.take_up_terms([edition, next])),
+        }
         let bytes = events.bytes() - before;
         match is_last {
             true => self.changes = Some(events.end_block()),

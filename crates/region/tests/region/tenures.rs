@@ -1,8 +1,9 @@
 //! A region goes by the agencies of the edition that it has adopted, whatever its server has heard of.
 
 use baton_protocol::{
-    Action, Agency, AgencyId, Clause, EntityId, Event, Kind, Obstacle, Order, Outcome, Plan,
-    Quotas, Rejection, Seat, SecretKey, Spawn,
+    Action, Agency, AgencyId, AmendingStep, Changes, Clause, EditionId, EntityId, Event, Inputs,
+    Kind, Obstacle, Order, Outcome, Plan, Quotas, Rejection, Seat, SecretKey, Spawn, TickInputs,
+    decode,
 };
 use baton_region::InvalidBlock;
 
@@ -97,6 +98,32 @@ fn a_command_that_waits_for_its_entity_does_not_outlive_its_key() {
         });
         assert_eq!(answers.last().map(|it| it.1), Some(outcome));
     }
+}
+
+#[test]
+fn a_key_that_is_retired_without_a_tick_loses_its_waiting_commands_in_the_next() {
+    let mut land = Land::new(&[eastbound(Kind::Vehicle, 5)]);
+    let (until, action) = (land.now.plus(10), Action::Retire);
+    let command = land.command(Order::Awaiting { id: FIRST, from: A, until, action });
+    land.queue(B, 0, 1, &command);
+    land.run(1);
+    let rekey = Clause::Rekey { agency: AgencyId(0), key: SecretKey::from_seed([60; 32]).public() };
+    let amendments = [land.enact(&[rekey]), land.enact(&[admission()])];
+    let region = &mut land.regions[B.index()];
+    let played = region.tip();
+    for amendment in amendments {
+        let inputs = Inputs { amending: Some(AmendingStep::Adopt(amendment)), ..Inputs::default() };
+        let staged = region.stage(Seat(0), &inputs).unwrap();
+        assert_eq!((staged.header.parent, staged.header.last_tick), (played.hash, played.tick));
+        assert!(decode::<Changes>(&staged.changes).unwrap().is_empty() && !region.pin());
+        region.commit();
+    }
+    let next = region.stage(Seat(0), &block([TickInputs::default()])).unwrap();
+    assert_eq!((next.header.parent, next.header.terms()), (played.hash, EditionId(2)));
+    let missed = Outcome::TryAgain(Obstacle::Missed);
+    let is_dismissal =
+        |it: &Event| matches!(it, Event::Answered { outcome, .. } if *outcome == missed);
+    assert!(decode::<Changes>(&next.changes).unwrap()[0].iter().any(is_dismissal));
 }
 
 #[test]
