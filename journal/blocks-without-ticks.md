@@ -38,8 +38,8 @@ A seat that rejoins in a pause cannot vouch that the pause is final, as before.
 | --- | --- |
 | Each block names the one before, and readers are sent the empty ones too | Not built. Subscriptions, positions, runs, recordings and the mirror all go by ticks, and each would need a second key. A liar's blocks would reach every recording. |
 | Rejoin by a certificate outside the chain | Not built. It is a second protocol, and does nothing for seats. |
-| Move the lead with every block, so that nobody need judge what one holds | Built first, and the model passed it. The simulator's seed 10000000008 did not: a liar deposed an honest leader by asking to rejoin. The model now checks that too. |
-| Let votes for no block say that one is wanted, with no new message | Built second. A seat that a liar had asked alone timed out, and the same seed's leader then lacked its vote at the resume. A leader could also get such votes at will, by proposing what must be refused. |
+| Move the lead with every block, so that nobody need judge what one holds | Tried first, and the model passed it. The simulator's seed 10000000008 did not: a liar deposed an honest leader by asking to rejoin. The model now checks that too. |
+| Let votes for no block say that one is wanted, with no new message | Tried second. A seat that a liar had asked alone timed out, and the same seed's leader then lacked its vote at the resume. A leader could also get such votes at will, by proposing what must be refused. |
 | Refuse any block that leaves a request out | Not built. Twenty regions' requests come at different moments, so honest rounds would fail. |
 | **Blocks that are nobody's parent** | Chosen. The readers needed three changes, all where they had counted on heights that follow each other. |
 
@@ -57,5 +57,8 @@ Promise 40 said: "Nothing commits before the start or in a pause". It now says t
 | --- | --- |
 | `a_seat_is_handed_over_in_a_pause` | It is no longer expected to fail. |
 | `a_header_continues_its_parent_in_height_hash_and_ticks` | A height that is left out is still a breach in format 10. In format 11 it is one only with another parent, or a tick left out. |
+| `invalid_blocks_are_named_and_change_nothing` | Its block of no ticks has moved to a test of its own, for format 10 and for a block that goes ahead. |
+| `a_checkpoint_is_restored_up_to_each_bound_and_no_further` | In format 11 a height may exceed its tick. It now tries height 0, and a header with no tick. Format 10 keeps the old bound, which no test tries now. |
+| `a_pause_at_any_moment_of_a_change_leaves_no_neighbour_without_the_closing` | The same pauses. It now demands that every change ends in them, and that they span an adoption without a tick and one with. |
 | The witness's empty disk in a pause | It has the same time to become whole, and no `step 20`. |
 | The outsider's judge of chains | Heights must rise, and need not follow each other. It still demands each parent's hash and every tick. |

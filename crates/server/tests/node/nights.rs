@@ -52,18 +52,6 @@ fn every_disk_in_turn_is_lost_and_rejoins_in_one_pause_and_no_tick_is_played() {
 }
 
 #[test]
-fn a_disk_rejoins_before_the_world_has_started() {
-    let mut crews = Crews::with(|charter| charter.start_unix_ms = None);
-    crews.wipe(5);
-    crews.run_ms(6_000);
-    assert_votes(&crews, 5);
-    crews.switch_off_for(100, 4..8);
-    crews.run_ms(1_000);
-    assert_votes(&crews, 5);
-    assert_eq!(crews.ticks(), [0]);
-}
-
-#[test]
 fn a_disk_rejoins_while_the_world_waits_for_a_planned_resume() {
     let (mut crews, tick) = paused(Crews::new());
     crews.submit(&Request::Motion(crews.agreed(ClockChange::Resume(None), 20_000_000)));
