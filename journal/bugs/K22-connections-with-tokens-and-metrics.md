@@ -8,7 +8,9 @@
 
 **Fix.** Connections with tokens have half of the files, or 9/16 for commanders and 10/16 for controllers. Further ones are served, but stay strangers. A metrics port waits for 16 requests at once, on its one thread. Nor does it wait for a caller to read: it keeps up to 16 unread answers, and drops the oldest.
 
-**What is left.** Tokens last until they are replaced, and a metrics port has no password. Each would be a new feature, and neither was tried. A token that expired by default would also break every tool that was set up by the released manual.
+[People's own tokens](../named-people.md) expire.
+
+**What is left.** The three shared tokens last until they are replaced, and a metrics port has no password. A shared token that expired by default would also break every tool that was set up by the released manual.
 
 **Tests.** `test_viewers_who_leave_connections_open_do_not_shut_out_a_controller`, `test_silent_connections_do_not_hold_up_a_scrape`, and `callers_who_do_not_read_do_not_hold_up_a_scrape`, which was seen to fail without its fix.
 `a_caller_with_no_password_is_told_nothing` and `test_a_token_that_was_made_ten_years_ago_is_refused` are expected to fail.

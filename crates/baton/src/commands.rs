@@ -16,6 +16,8 @@ mod init;
 mod init_disks;
 mod inject;
 mod load;
+mod orders;
+mod people;
 mod record;
 mod recorders;
 mod send;
@@ -40,6 +42,8 @@ pub enum Command {
     Up(up::Up),
     Serve(serve::Serve),
     Gateway(gateway::Gateway),
+    People(people::PeopleCommand),
+    Orders(orders::Orders),
     Bridge(bridge::BridgeCommand),
     Clock(clock::Clock),
     Status(status::Status),
@@ -87,6 +91,8 @@ impl Command {
             Self::Up(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Gateway(command) => command.run(),
+            Self::People(command) => command.run(),
+            Self::Orders(command) => command.run(),
             Self::Bridge(command) => command.run(),
             Self::Clock(command) => command.run(),
             Self::Status(command) => command.run(),

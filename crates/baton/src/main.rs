@@ -19,6 +19,7 @@ mod progress;
 mod recording_path;
 mod shape_files;
 mod staging;
+mod tokens_folder;
 mod view;
 mod world_path;
 

@@ -25,6 +25,7 @@ pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
         .message_attribute(".baton.v1.Place", "#[serde(remote = \"Self\")]")
         .field_attribute("Update.set_aside", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
         .field_attribute("Answer.ticket", "#[serde(skip_serializing_if = \"Option::is_none\")]")
+        .field_attribute("World.person", "#[serde(skip_serializing_if = \"Option::is_none\")]")
         .field_attribute("World.recording", "#[serde(skip_serializing_if = \"Option::is_none\")]")
         .field_attribute("Entity.tags", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
         .field_attribute("Entity.priority", "#[serde(skip_serializing_if = \"labels::is_normal\")]")

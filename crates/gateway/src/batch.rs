@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use baton_client::{KeyRow, Statement};
-use baton_protocol::Order;
+use baton_protocol::{CommandId, Order};
 use prost::Message;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
@@ -18,6 +18,8 @@ use crate::{
     api::{self, command, incoming, json::from_json, reports},
     error::{Code, Error, Result},
     limits::{COMMAND_BYTES_MAX, COMMANDS_MAX, TURN_TIME},
+    order_log::Entry,
+    roster::Bearer,
     work::blocking,
 };
 
@@ -29,11 +31,19 @@ pub enum Instruction {
     Order(Order),
     /// A spawn with a key, which the client makes by way of the key's home.
     Keyed(Box<KeyRow>),
+    /// A person's, with its words for the log.
+    Unlogged(Box<Self>, Box<RawValue>),
+    /// A person's, with the id that the log has for it.
+    Logged(CommandId, Order),
 }
 
 impl Instruction {
     pub fn order(&self) -> Option<&Order> {
-        if let Self::Order(order) = self { Some(order) } else { None }
+        match self {
+            Self::Order(order) | Self::Logged(_, order) => Some(order),
+            Self::Unlogged(inner, _) => inner.order(),
+            Self::Keyed(_) => None,
+        }
     }
 }
 
@@ -65,7 +75,7 @@ impl Gateway {
 
     pub(crate) async fn read_grpc_batch(
         self: Arc<Self>,
-        role: Role,
+        bearer: Bearer,
         api::Commands { commands }: api::Commands,
     ) -> Result<Batch> {
         check_count(commands.len())?;
@@ -74,7 +84,7 @@ impl Gateway {
         let decode = |bytes: &[u8]| api::Command::decode(bytes).map_err(Error::invalid);
         let order = move |bytes: &[u8]| {
             check_size(bytes.len())?;
-            self.order(role, decode(bytes)?)
+            self.order(&bearer, decode(bytes)?)
         };
         let orders = move || commands.iter().map(|command| order(command)).collect();
         Ok(Batch { orders: blocking(orders).await, memory })
@@ -83,20 +93,28 @@ impl Gateway {
     /// JSON that is not a list of commands fails the whole batch.
     pub(crate) fn read_json_batch(
         &self,
-        role: Role,
+        bearer: &Bearer,
         json: &[u8],
     ) -> Result<Vec<Result<Instruction>>> {
         check_count(from_json::<JsonBatch<IgnoredAny>>(json)?.commands.len())?;
         let commands = from_json::<JsonBatch<&RawValue>>(json)?.commands;
         let order = |command: &RawValue| {
             check_size(command.get().len())?;
-            self.order(role, from_json(command.get().as_bytes())?)
+            self.order(bearer, from_json(command.get().as_bytes())?)
         };
         Ok(commands.into_iter().map(order).collect())
     }
 
-    pub(crate) fn order(&self, role: Role, command: api::Command) -> Result<Instruction> {
-        role.require(Role::needed_for(&command))?;
+    pub(crate) fn order(&self, bearer: &Bearer, command: api::Command) -> Result<Instruction> {
+        bearer.role.require(Role::needed_for(&command))?;
+        if bearer.member.is_none() {
+            return self.instruction(command);
+        }
+        let instruction = self.instruction(command.clone())?;
+        Ok(Instruction::Unlogged(instruction.into(), Entry::words(&command)))
+    }
+
+    fn instruction(&self, command: api::Command) -> Result<Instruction> {
         let key = match &command.order {
             Some(command::Order::Spawn(spawn)) => spawn.key.as_deref().map(reports::key),
             _ => None,

@@ -24,7 +24,10 @@ use baton_client::{Client, Terms, Write};
 use baton_protocol::Tick;
 use maxima::Maxima;
 
-use crate::error::{Code, Error, Result};
+use crate::{
+    error::{Code, Error, Result},
+    roster::Bearer,
+};
 
 pub const CALLER_HEADER: &str = "baton-caller";
 const GENERATION_HEADER: &str = "baton-generation";
@@ -52,6 +55,7 @@ type Name = (Arc<str>, u64, u64);
 /// One request that writes, or one stream of them.
 pub struct Call {
     client: Arc<Client>,
+    pub bearer: Bearer,
     /// It is `None` once the call has been given up.
     live: Mutex<Option<Live>>,
 }
@@ -87,11 +91,16 @@ pub struct OpenCall {
 
 impl Calls {
     /// Returns once the caller's calls of lower generations have been given up.
-    pub fn begin(self: &Arc<Self>, client: Arc<Client>, headers: &HeaderMap) -> Result<OpenCall> {
+    pub fn begin(
+        self: &Arc<Self>,
+        client: Arc<Client>,
+        bearer: Bearer,
+        headers: &HeaderMap,
+    ) -> Result<OpenCall> {
         let first = first_tick_in(headers)?.unwrap_or_default();
         let last = tick_in(headers, LAST_TICK_HEADER)?.unwrap_or(Tick::NEVER);
         let live = Live { ticks: Ticks { first, last }, writes: BTreeSet::new() };
-        let call = Arc::new(Call { client, live: Mutex::new(Some(live)) });
+        let call = Arc::new(Call { client, bearer, live: Mutex::new(Some(live)) });
         let Some((caller, generation)) = caller_in(headers)? else {
             return Ok(OpenCall { call, named: None });
         };

@@ -7,6 +7,7 @@ use std::{sync::Arc, thread};
 use baton_client::KeyFinder;
 use baton_protocol::*;
 use baton_setup::ExerciseTime;
+use serde_json::json;
 
 use self::countersign::Countersigner;
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     },
     error::{Code, Error, Result},
     gateway::Origin,
+    roster::Bearer,
     work::blocking,
 };
 
@@ -77,11 +79,13 @@ impl Gateway {
 
     pub(crate) async fn change_clock(
         self: Arc<Self>,
+        bearer: &Bearer,
         request: api::ClockChange,
     ) -> Result<api::Time> {
         let change = change_in(self.world(), &request)?;
         let at_us =
             request.at_unix_ms.map(|ms| ms.saturating_mul(1_000).min(NEVER_US as u64) as i64);
+        self.log_deed(bearer, json!({"clock": request})).await?;
         // One at a time, or two callers would draft the same number and one would lose.
         let turn = self.clock_turn.clone().lock_owned().await;
         let (gateway, client) = (self.clone(), self.client()?.clone());

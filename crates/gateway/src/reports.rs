@@ -28,6 +28,10 @@ impl Gateway {
     ) -> Result<api::Tally> {
         // Rows with no tick are from the moment of the call, however long they then wait.
         let terms = self.terms_now(table.is_undated() && table.row_count() > 0).await?;
+        // An empty table is a greeting, which any caller may make.
+        if call.bearer.member.is_some() && table.row_count() > 0 {
+            self.log_deed(&call.bearer, table.for_the_log()).await?;
+        }
         let row_bytes = ROW_BYTES + table.copied_bytes();
         let bytes = table.encoded_len() + row_bytes * table.row_count().min(ROWS_MAX);
         let (memory, gateway) = (self.memory_for_batch(bytes, Some(0)).await?, self.clone());

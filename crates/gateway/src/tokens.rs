@@ -1,6 +1,8 @@
-//! The three tokens, what each allows, and the files in which they are kept.
+//! The three shared tokens, what each allows, and the files in which they are kept.
 
 use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
 
 use crate::{
     StartError,
@@ -14,7 +16,8 @@ const TOKEN_CHARACTERS_MIN: usize = 16;
 const TOKEN_PUNCTUATION: &str = "-._~+/=";
 
 /// What a token allows. Each role includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Role {
     /// Reading the world, its status and the gateway's metrics.
     View,

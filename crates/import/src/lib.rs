@@ -10,6 +10,7 @@ mod printed_list;
 mod table;
 
 pub use entities::Importer;
+pub use labels::name_of;
 pub use population::read_population;
 pub use table::{
     Cell, Column, ColumnsRead, Layout, Lookalike, Row, as_shown, check_crs, read_table,

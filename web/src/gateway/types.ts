@@ -37,6 +37,8 @@ export interface World {
   speed_max: number;
   handoff_ticks: number;
   role: "view" | "command" | "control";
+  /** Present if the token is one person's own. */
+  person?: Person;
   f: number;
   bounds: Area;
   agencies: string[];
@@ -44,6 +46,13 @@ export interface World {
   regions: Region[];
   /** Present if the gateway replays one. */
   recording?: Recording;
+}
+
+export interface Person {
+  name: string;
+  expires_unix_ms: number;
+  unit_names: string[];
+  unit_ids: number[];
 }
 
 export interface Recording {

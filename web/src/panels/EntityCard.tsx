@@ -5,11 +5,13 @@ import { State } from "../gateway/view";
 import { agencyCss } from "../map/palette";
 import { isAbsence } from "../model/glimpse";
 import type { Picture } from "../model/picture";
+import { isTheirUnit, loanSteps, unitsOf } from "../model/rights";
 import { HANDOFFS_SHOWN } from "../model/selection";
 import { capitalised, count, exerciseTime, figure, nameOf, position } from "../model/words";
 import { Card } from "./Card";
 import { EntityOrders } from "./EntityOrders";
 import { KindSymbol } from "./Legend";
+import { LoanOrders } from "./LoanOrders";
 import { Prose } from "./Prose";
 import { AgencyTag, ServerTag } from "./ServerTag";
 
@@ -66,11 +68,25 @@ export function EntityCard({ picture, takesOrders }: { picture: Picture; takesOr
         </p>
       )}
       {entity && !isAbsent && <CameraButtons {...{ picture, entity }} />}
-      {found && !isAbsent && takesOrders && found.commander === picture.world.agency && (
-        <EntityOrders picture={picture} entity={found.entity} />
-      )}
+      {found && !isAbsent && takesOrders && <Orders {...{ picture, found }} />}
       {found && !isAbsent && <Custody picture={picture} found={found} />}
     </Card>
+  );
+}
+
+function Orders({ picture, found }: { picture: Picture; found: Found }) {
+  const { world } = picture;
+  if (!isTheirUnit(world, found.entity))
+    return (
+      loanSteps(world, found).length > 0 && (
+        <p class="quiet limit">You may command only {unitsOf(world).join(", ")}.</p>
+      )
+    );
+  return (
+    <>
+      {found.commander === world.agency && <EntityOrders picture={picture} entity={found.entity} />}
+      <LoanOrders {...{ picture, found }} />
+    </>
   );
 }
 

@@ -44,7 +44,8 @@ export function Header({ picture }: { picture: Picture }) {
       <div class="title">
         <h1>{world.name}</h1>
         <p>
-          Baton · {picture.playhead ? "a recording" : `${world.agency}’s gateway`} · world{" "}
+          {world.person ? <bdi class="person">{world.person.name}</bdi> : "Baton"} ·{" "}
+          {picture.playhead ? "a recording" : `${world.agency}’s gateway`} · world{" "}
           {world.id.slice(0, 8)}
         </p>
       </div>

@@ -38,7 +38,7 @@ function TokenForm({ error }: { error: Error }) {
   };
   const fault = hasStrayCharacter()
     ? "That has a character that no token has, such as a curly quote."
-    : "It has refused the token that it was given.";
+    : "It has refused the token that it was given, which may have expired or been revoked.";
   return (
     <form class="notice" onSubmit={submit}>
       <label>
@@ -47,7 +47,8 @@ function TokenForm({ error }: { error: Error }) {
       <button type="submit">Open the map</button>
       <p>
         {hasToken() && error !== earlier && <b>{fault} </b>}
-        The token is in the file view.token, in the folder that the gateway named when it started.
+        Use your own token, or that in the file view.token, in the folder that the gateway named
+        when it started.
       </p>
     </form>
   );

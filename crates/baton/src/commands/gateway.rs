@@ -40,7 +40,8 @@ Examples:
 
 Every request needs a token: one views, one also commands the agency's entities, and one also
 controls the exercise. They are generated at the first start, with a TLS certificate for loopback,
-and Python on this machine finds them by itself. docs/gateway.md has the API.")]
+and Python on this machine finds them by itself. `baton people` gives each person a token of their
+own. docs/gateway.md has the API.")]
 pub struct Gateway {
     /// For HTTP and gRPC both. Beyond loopback it needs --tls-cert
     #[arg(long, default_value = "127.0.0.1:8400", value_name = "IP:PORT")]
@@ -169,6 +170,7 @@ impl Gateway {
         let lacks_map = self.web.is_none() && !baton_gateway::has_map();
         let settings = Settings {
             allows_plain_tokens: self.allow_plain_tokens,
+            people: Some(folder.clone()),
             web: self.web,
             backdrop: self.backdrop.as_deref().map(backdrop::read).transpose()?,
             basemap: self.basemap,

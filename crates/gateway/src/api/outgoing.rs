@@ -3,7 +3,7 @@
 use baton_protocol::*;
 use baton_setup::{Projection, metres, speed_mps};
 
-use crate::{Role, api, seen::Seen};
+use crate::{Person, Role, api, seen::Seen};
 
 impl From<Kind> for api::Kind {
     fn from(kind: Kind) -> Self {
@@ -28,6 +28,7 @@ pub fn world(world: &World, agency: Option<AgencyId>, role: Role) -> api::World 
         id: world.id().to_string(),
         name: world.name().to_owned(),
         agency: agency.map(|it| agency_name(world, it)).unwrap_or_default(),
+        person: None,
         recording: None,
         first_tick: world.first_tick().0,
         speed_max: world.limits().fastest().as_f64(),
@@ -39,6 +40,16 @@ pub fn world(world: &World, agency: Option<AgencyId>, role: Role) -> api::World 
         agencies: world.edition().agencies().iter().map(|agency| agency.name.clone()).collect(),
         servers: world.edition().active_servers().map(|id| server(world, id)).collect(),
         regions: world.region_ids().map(region).collect(),
+    }
+}
+
+pub fn person(person: &Person) -> api::Person {
+    let units = person.units.clone().unwrap_or_default();
+    api::Person {
+        name: person.name.clone(),
+        expires_unix_ms: person.expires_unix_s.saturating_mul(1_000),
+        unit_names: units.names,
+        unit_ids: units.ids,
     }
 }
 

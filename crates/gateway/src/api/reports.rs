@@ -100,6 +100,9 @@ pub trait Table: prost::Message + 'static {
 
     fn is_undated(&self) -> bool;
 
+    /// Its keys, by which its rows are found in a recording.
+    fn for_the_log(&self) -> serde_json::Value;
+
     /// About what each row takes for its own copy of the values that stand for all.
     fn copied_bytes(&self) -> usize {
         0
@@ -110,6 +113,10 @@ pub trait Table: prost::Message + 'static {
 }
 
 impl Table for Reports {
+    fn for_the_log(&self) -> serde_json::Value {
+        serde_json::json!({"reports": {"key": self.key}})
+    }
+
     fn copied_bytes(&self) -> usize {
         let attributes = if let [lone] = &self.attributes[..] { lone.len() } else { 0 };
         let texts = [&self.name, &self.r#type, &self.tags];
@@ -193,6 +200,10 @@ impl Reports {
 }
 
 impl Table for Removals {
+    fn for_the_log(&self) -> serde_json::Value {
+        serde_json::json!({"removals": {"key": self.key}})
+    }
+
     fn row_count(&self) -> usize {
         self.key.len()
     }

@@ -22,7 +22,7 @@ fn headers(given: &[(&'static str, &str)]) -> HeaderMap {
 }
 
 fn begin(gateway: &Gateway, given: &[(&'static str, &str)]) -> Result<OpenCall> {
-    gateway.begin_call(&headers(given))
+    gateway.begin_call(crate::Role::Command.into(), &headers(given))
 }
 
 fn named(gateway: &Gateway, caller: &str, generation: u64) -> Result<OpenCall> {

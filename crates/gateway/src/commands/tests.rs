@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use tokio::time::timeout;
 
 use super::*;
-use crate::{calls::OpenCall, limits::UNANSWERED_MAX};
+use crate::{Role, calls::OpenCall, limits::UNANSWERED_MAX};
 
 /// Of a world whose servers are all down.
 fn fixture() -> Fixture {
@@ -23,7 +23,7 @@ pub fn client() -> Client {
 }
 
 pub fn call(gateway: &Gateway) -> OpenCall {
-    gateway.begin_call(&Default::default()).unwrap()
+    gateway.begin_call(Role::Command.into(), &Default::default()).unwrap()
 }
 
 fn full_batch(gateway: &Gateway) -> Batch {
@@ -111,7 +111,7 @@ async fn a_retired_key_leaves_what_was_taken_in_doubt_and_has_the_rest_refused()
 async fn a_spawn_with_a_key_that_is_unknown_has_a_ticket() {
     let gateway = Gateway::new(client(), Duration::from_millis(100));
     let json = br#"{"spawn": {"kind": "person", "key": "a", "at": {"x_m": 5, "y_m": 5}}}"#;
-    let spawn = gateway.order(Role::Command, api::json::from_json(json).unwrap());
+    let spawn = gateway.order(&Role::Command.into(), api::json::from_json(json).unwrap());
     let call = call(&gateway);
     let answer =
         told(gateway.await_answer(&call, gateway.issue(&call, spawn), Instant::now()).await);

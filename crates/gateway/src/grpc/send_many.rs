@@ -17,7 +17,7 @@ use tonic::Status;
 
 use super::Replies;
 use crate::{
-    Gateway, Role, api,
+    Gateway, api,
     calls::{Call, OpenCall},
     commands::Sent,
     error::{Code, Error, Result},
@@ -32,12 +32,12 @@ type Ask = oneshot::Sender<Option<Result<api::Answers, Status>>>;
 
 pub async fn begin(
     gateway: Arc<Gateway>,
-    (role, call): (Role, OpenCall),
+    call: OpenCall,
     batches: impl Stream<Item = Result<api::Commands, Status>> + Send + 'static,
 ) -> Result<Replies<api::Answers>> {
     let place = gateway.batch_streams.take(1, TURN_TIME).await?;
     let (asks, asked) = mpsc::channel(1);
-    let sent = send_each(gateway.clone(), (role, call.clone()), batches);
+    let sent = send_each(gateway.clone(), call.clone(), batches);
     // A response that is not read is not polled either, so only a task of its own can let go.
     tokio::spawn(answer(gateway, sent, asked, place));
     let replies = try_unfold((asks, call), async |(asks, call)| {
@@ -52,7 +52,7 @@ pub async fn begin(
 /// An error ends the stream, so no later batch is read.
 fn send_each(
     gateway: Arc<Gateway>,
-    (role, call): (Role, Arc<Call>),
+    call: Arc<Call>,
     batches: impl Stream<Item = Result<api::Commands, Status>> + Send + 'static,
 ) -> impl Stream<Item = Result<Sent, Status>> {
     let batches = batches.take_until(gateway.stopping.clone().cancelled_owned()).boxed();
@@ -66,23 +66,18 @@ fn send_each(
             }
         };
         let Some(batch) = batch else { return Ok(None) };
-        let sent = send(gateway.clone(), (role, call.clone()), batch)
-            .await
-            .map_err(Error::in_mid_stream)?;
+        let sent =
+            send(gateway.clone(), call.clone(), batch).await.map_err(Error::in_mid_stream)?;
         Ok(Some((sent, (batches, gateway, call))))
     })
 }
 
 /// It waits its turn in a task, since one who is given a turn and is not polled holds up all behind it.
-async fn send(
-    gateway: Arc<Gateway>,
-    (role, call): (Role, Arc<Call>),
-    batch: api::Commands,
-) -> Result<Sent> {
+async fn send(gateway: Arc<Gateway>, call: Arc<Call>, batch: api::Commands) -> Result<Sent> {
     // Dropping the set ends the task.
     let mut task = JoinSet::new();
     task.spawn(async move {
-        let batch = gateway.clone().read_grpc_batch(role, batch).await?;
+        let batch = gateway.clone().read_grpc_batch(call.bearer.clone(), batch).await?;
         gateway.send_many(call, batch).await
     });
     task.join_all().await.remove(0)

@@ -17,6 +17,7 @@ use crate::{
         reports::{BYTES_MAX, Table},
     },
     intake::Arrival,
+    roster::Bearer,
 };
 
 /// What gRPC puts before a message.
@@ -49,6 +50,6 @@ pub async fn report(
     request: tonic::Request<impl Table>,
 ) -> Reply<api::Tally> {
     let (headers, mut extensions, table) = request.into_parts();
-    let call = gateway.begin_call(headers.as_ref())?;
+    let call = gateway.begin_call(Bearer::of(&extensions)?, headers.as_ref())?;
     Ok(gateway.report(call.clone(), table, extensions.remove::<Arc<Arrival>>()).await?.into())
 }

@@ -100,7 +100,7 @@ fn new_run() -> Run {
 }
 
 fn app(routes: Routes) -> Router {
-    guarded(routes, Tokens::new(Role::ALL.map(token)).unwrap(), new_run())
+    guarded(routes, (Tokens::new(Role::ALL.map(token)).unwrap(), Arc::default()), new_run())
 }
 
 /// Every request names a loopback host, as one through a proxy does.
@@ -194,7 +194,7 @@ async fn without_tls_no_route_admits_a_lasting_token_or_has_a_browser_ask_for_on
 async fn a_pass_allows_what_its_token_does_and_only_in_its_own_run() {
     let (tokens, run) = (Tokens::new(Role::ALL.map(token)).unwrap(), new_run());
     let passes = run.passes(&tokens);
-    let (this_run, next_run) = (guarded(routes(), tokens, run), app(routes()));
+    let (this_run, next_run) = (guarded(routes(), (tokens, Arc::default()), run), app(routes()));
     for (role, expected) in [(View, Some(Code::Forbidden)), (Command, None), (Control, None)] {
         let pass = format!("Bearer {}", passes.get(role));
         for (app, expected) in [(&this_run, expected), (&next_run, Some(Code::Unauthenticated))] {
@@ -212,7 +212,7 @@ async fn a_gateway_that_is_stopping_answers_no_challenge() {
     let run = Run::begin(([127, 0, 0, 1], 8400).into(), stopping.clone());
     let pass = format!("Bearer {}", run.passes(&tokens).get(View));
     let headers = [("authorization", pass.as_str()), (CHALLENGE_HEADER, "7")];
-    let app = guarded(routes(), tokens, run);
+    let app = guarded(routes(), (tokens, Arc::default()), run);
     let answer = async || ask(&app, "GET /v1/world", &headers, Vec::new()).await;
     assert!(answer().await.headers().contains_key(PROOF_HEADER));
     stopping.cancel();

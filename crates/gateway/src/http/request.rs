@@ -15,13 +15,14 @@ use crate::{
     error::{Code, Error, Result},
     intake::Arrival,
     limits::COMMAND_BYTES_MAX,
+    roster::Bearer,
 };
 
 impl FromRequestParts<Arc<Gateway>> for OpenCall {
     type Rejection = Error;
 
     async fn from_request_parts(head: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
-        gateway.begin_call(&head.headers)
+        gateway.begin_call(Bearer::of(&head.extensions)?, &head.headers)
     }
 }
 

@@ -1,8 +1,11 @@
 //! Drawing and erasing our agency's shapes.
 
+use std::sync::Arc;
+
 use baton_client::Write;
 use baton_protocol::{AgencyId, Name, Term};
 use baton_shapes::{BadShape, Naming, Revision, Writer, check_right, read_geojson};
+use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
@@ -17,7 +20,7 @@ use crate::{
 impl Gateway {
     pub(crate) async fn draw(
         &self,
-        call: &Call,
+        call: &Arc<Call>,
         request: api::DrawRequest,
     ) -> Result<api::Revision> {
         let naming = Naming {
@@ -33,18 +36,18 @@ impl Gateway {
             (shapes.and_then(|shapes| Revision::drawing(&world, owner, &shapes)), turn)
         })
         .await;
-        self.revise(call, revision?, turn).await
+        self.revise(call, ("draw", revision?), turn).await
     }
 
     pub(crate) async fn erase(
         &self,
-        call: &Call,
+        call: &Arc<Call>,
         request: api::EraseRequest,
     ) -> Result<api::Revision> {
         let names = request.names.iter().map(|name| name.parse().map_err(under("name")));
         let names = names.collect::<Result<_>>()?;
         let revision = Revision::erasing(self.owner(&request.agency)?, names)?;
-        self.revise(call, revision, self.turn_to_revise().await?).await
+        self.revise(call, ("erase", revision), self.turn_to_revise().await?).await
     }
 
     /// The agency of this name, or else our own.
@@ -64,20 +67,26 @@ impl Gateway {
     /// Only its last command belongs to the call, since uploads change nothing.
     async fn revise(
         &self,
-        call: &Call,
-        revision: Revision,
+        call: &Arc<Call>,
+        (verb, revision): (&str, Revision),
         turn: OwnedSemaphorePermit,
     ) -> Result<api::Revision> {
-        let (names, order) =
+        call.bearer.require_no_limit()?;
+        let (names, order): (Vec<_>, _) =
             (revision.names().map(|name| name.to_string()).collect(), revision.order().clone());
         let writer = Writer { client: self.client()?.clone(), timeout: self.timeout };
         let (uploaded, writer, turn) =
             blocking(move || (writer.upload(&revision), writer, turn)).await;
         uploaded??;
-        let (_, sent) = call.start(|client, ticks| {
-            let sent = client.send_within(order, ticks.range())?;
-            Ok((Write::Command(sent.0.id), sent))
-        })?;
+        let its_call = call.clone();
+        let issue = move |id| {
+            its_call.start(|client, ticks| {
+                let sent = client.send_as(id, order, ticks.range())?;
+                Ok((Write::Command(sent.0.id), sent))
+            })
+        };
+        let deed = json!({verb: {"names": names}});
+        let (_, sent) = self.log_then(&call.bearer, (deed, true), issue).await?;
         let (outcome, _turn) = blocking(move || (writer.outcome(sent), turn)).await;
         Ok(api::Revision { tick: outcome??.0, names })
     }

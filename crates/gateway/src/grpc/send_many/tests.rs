@@ -11,9 +11,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 async fn call(gateway: &Arc<Gateway>, sizes: &[usize]) -> Replies<api::Answers> {
     let batch = |size: &usize| Ok(api::Commands { commands: vec![Default::default(); *size] });
     let batches = stream::iter(Vec::from_iter(sizes.iter().map(batch))).chain(stream::pending());
-    begin(gateway.clone(), (Role::Command, crate::commands::tests::call(gateway)), batches)
-        .await
-        .unwrap()
+    begin(gateway.clone(), crate::commands::tests::call(gateway), batches).await.unwrap()
 }
 
 async fn next(replies: &mut Replies<api::Answers>) -> Result<usize, tonic::Code> {
@@ -53,7 +51,7 @@ async fn a_stream_is_given_up_when_its_caller_hangs_up_and_not_before() {
     let gateway = Gateway::new(client(), PATIENCE);
     let open = crate::commands::tests::call(&gateway);
     let call = Arc::clone(&open);
-    let replies = begin(gateway, (Role::Command, open), stream::pending()).await.unwrap();
+    let replies = begin(gateway, open, stream::pending()).await.unwrap();
     let refusal = || call.start::<()>(|_, _| Err(baton_client::Error::Backlog)).unwrap_err().code;
     assert_eq!(refusal(), Code::Exhausted);
     drop(replies);

@@ -1,0 +1,133 @@
+//! The people who have tokens of their own, and the file that lists them.
+//!
+//! `people.json` is beside the shared tokens. It has only a hash of each token, so it opens nothing.
+
+use std::{
+    fmt,
+    fs::File,
+    os::unix::fs::{MetadataExt, fchown},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use baton_client::is_same_text;
+use baton_protocol::EntityId;
+use baton_setup::{FileError, NewFile, Readers, make_private_folder, read_if_there};
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+pub const PEOPLE_MAX: usize = 10_000;
+pub const UNITS_MAX: usize = 1_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Person {
+    pub name: String,
+    pub role: Role,
+    /// With none, the person may do all that the role allows.
+    pub units: Option<Units>,
+    pub expires_unix_s: u64,
+}
+
+/// The only entities that somebody may command.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Units {
+    pub names: Vec<String>,
+    pub ids: Vec<u64>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Listed {
+    pub person: Person,
+    #[serde(with = "hex")]
+    pub token_blake3: [u8; 32],
+}
+
+/// The list, which nobody else can change while this is held.
+pub struct People {
+    folder: File,
+    path: PathBuf,
+    listed: Vec<Listed>,
+}
+
+impl Person {
+    pub fn expires(&self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_secs(self.expires_unix_s.min(u32::MAX.into()))
+    }
+
+    pub fn has_expired(&self) -> bool {
+        SystemTime::now() >= self.expires()
+    }
+}
+
+impl Units {
+    pub(crate) fn include(&self, id: EntityId, name: Option<&str>) -> bool {
+        self.ids.contains(&id.0)
+            || name.is_some_and(|name| self.names.iter().any(|it| is_same_text(it, name)))
+    }
+}
+
+impl fmt::Display for Units {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ids = self.ids.iter().map(|id| format!("id={id}"));
+        f.pad(&Vec::from_iter(self.names.iter().cloned().chain(ids)).join(", "))
+    }
+}
+
+impl People {
+    /// `folder` is that of a gateway's tokens.
+    pub fn open(folder: &Path) -> Result<Self, FileError> {
+        make_private_folder(folder)?;
+        let held = File::open(folder).and_then(|it| it.lock().map(|()| it));
+        let (held, path) = (held.map_err(|it| FileError::new(folder, it))?, file_in(folder));
+        let listed = parse(&path, read_if_there(&path)?.as_deref())?;
+        Ok(Self { folder: held, path, listed })
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Person> {
+        self.listed.iter().map(|it| &it.person)
+    }
+
+    /// Returns the token of a new person. One who is listed keeps theirs, on these terms.
+    pub fn put(&mut self, person: Person) -> Option<String> {
+        if let Some(place) = self.place_of(&person.name) {
+            self.listed[place].person = person;
+            return None;
+        }
+        let token = hex::encode(rand::random::<[u8; 24]>());
+        self.listed.push(Listed { person, token_blake3: blake3::hash(token.as_bytes()).into() });
+        Some(token)
+    }
+
+    pub fn revoke(&mut self, name: &str) -> Option<Person> {
+        self.place_of(name).map(|place| self.listed.remove(place).person)
+    }
+
+    pub fn save(self) -> Result<(), FileError> {
+        if self.listed.len() > PEOPLE_MAX {
+            return Err(FileError::new(&self.path, format!("it may list {PEOPLE_MAX} people")));
+        }
+        let json = serde_json::to_vec_pretty(&self.listed).expect("it has no map");
+        let new = NewFile::holding(&self.path, Readers::Owner, &json)?;
+        // Root changes the list of a service, which has to read it.
+        let owner = self.folder.metadata().map_err(|it| FileError::new(&self.path, it))?.uid();
+        _ = fchown(new.file(), Some(owner), None);
+        new.replace()
+    }
+
+    fn place_of(&self, name: &str) -> Option<usize> {
+        self.all().position(|it| is_same_text(&it.name, name))
+    }
+}
+
+pub(crate) fn file_in(folder: &Path) -> PathBuf {
+    folder.join("people.json")
+}
+
+pub(crate) fn parse(path: &Path, bytes: Option<&[u8]>) -> Result<Vec<Listed>, FileError> {
+    let damaged = |why| FileError::new(path, format!("{why}. Delete it, and add the people again"));
+    bytes.map_or(Ok(Vec::new()), |it| serde_json::from_slice(it).map_err(damaged))
+}

@@ -1,0 +1,41 @@
+# Named people, and the log of their orders
+
+## The problem
+
+A gateway had three shared tokens. In a trial of a town's evacuation, the command token retired an engine, and neither the log nor the recording said who had used it. To revoke one person took a restart, and a new token for everyone in that role.
+
+## Tokens
+
+`people.json` lists each person's terms and the hash of their token. `baton people` replaces it under a lock, and a gateway looks at it four times a second. These options were reasoned, and not built.
+
+- *A route that adds and revokes people.* It needs a fourth, stronger token, and works only while the gateway runs. A file also serves two gateways with one folder, and a replay.
+- *Signed tokens that carry their terms.* Revoking needs a list all the same, and a change of units would need a new link.
+- *Closing a revoked person's connections.* A proxy sends several people's calls over one. So each request and each answer's body is ended by itself (`guard/eviction.rs`). A write that is cut short is given up, and is `unknown`.
+- *Keeping the last good list when the file is damaged.* The damage may hide a revocation, so after 3 s only the shared tokens are admitted.
+
+A person has no pass, since the gateway would have to keep their token to check one.
+
+**Units** are names or ids, and a name is looked up at each order. Ids alone would be quicker, but crews are listed the week before, when an event list has yet to spawn their engines, and an id means another entity in the next world.
+The price is that whoever may rename an entity, a borrower included, may move it from one crew to another. A bare number is refused, since it could be a call sign or an id.
+A limited person's order therefore fails while its entity cannot be found, where a shared token's would wait.
+
+## The log
+
+A recording names a command only by its id. So the id must be on the disk before the command can leave, and the client used to choose it only as the command was issued. Only the last of these was built.
+
+- *Write after issuing.* A kill in between leaves an order that applied with no name.
+- *Write under the client's lock, and sync later.* That outlasts a kill but not a power cut, and a slow disk stops the client's thread.
+- *`writes_ahead`,* as an event list does. Every list of every caller would wait for each sync, and a full disk would stop the feeds.
+- *A client id for each person.* An entity remembers only 32 clients, and each needs its own links.
+- *The person's number in the low bits of each command's.* The log would need one line for each person, but every agency could follow each person in the recording.
+- *Reserve the id first.* Numbers must rise, but may have gaps. So the client hands out a number two million ahead, which no other command will ever get (`commands/numbers.rs`). One task logs all waiting orders with one sync, and issues them in that order. If two million other commands pass during one sync, or 65,535 between two orders, the order is refused as `exhausted`, and its line names no command.
+
+Other agencies can tell from the gaps that some person gave an order, but not who.
+
+**The shared tokens are not logged.** Their lines would name nobody, and a feed of 33,000 commands a second would write about 4 TB in a week. They take the same path as before. Give a feed a name to have it logged.
+
+A line says that an order was given, and only the recording says that it applied. Rows and spawns with keys are logged by their keys, and a change of the clock by its words, since none of them is one command.
+
+## Tests that changed
+
+The gateway's own tests pass a `Bearer` where they passed a `Role`, and the guard's pass an empty roster. No check changed.
