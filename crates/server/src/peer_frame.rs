@@ -31,7 +31,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
     }
     match MessageKind::from(message) {
         Vote | Outline | Polka | Rejoin | Doubt | Head | Editions | RoundTrip | Holds
-        | Remembers | Sketch => Class::Votes,
+        | Remembers | Sketch | Late => Class::Votes,
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece | NoCheckpoint => {
             Class::Votes
         }
@@ -115,7 +115,7 @@ fn bytes_max(kind: MessageKind) -> usize {
         Vote | Polka | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
         | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Offer | RoundTrip
         | Holds => SMALL,
-        Complaint | Idle | Remembers => SMALL,
+        Complaint | Idle | Remembers | Late => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline | Sketch => {
             SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX

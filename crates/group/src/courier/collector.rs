@@ -89,6 +89,10 @@ impl Collector {
 
     pub fn certificate(&self, block: Hash, f: usize) -> Option<Sealed> {
         let all = self.all_of(block).filter_map(|it| it.sealed.as_ref());
+        // It is asked at every notice and seal, and mostly too soon.
+        if all.clone().map(|it| it.seals.len()).sum::<usize>() <= 2 * f {
+            return None;
+        }
         let with_alike = |Sealed { precommit, .. }: &Sealed| {
             let seals =
                 all.clone().filter(|it| it.precommit == *precommit).flat_map(|it| &it.seals);

@@ -36,7 +36,7 @@ pub(crate) struct Dispatcher {
     last_precommit: Option<Vote>,
     /// The last height at which each chain hears from us even if we have nothing urgent for it, by anchor.
     told_until: BTreeMap<RegionId, Height>,
-    haste: Haste,
+    pub haste: Haste,
     /// The last block's certificates that wait to share the next notice's packets, by anchor, and until when.
     riders: Vec<(RegionId, CrewSlice)>,
     riders_leave: Moment,
@@ -87,14 +87,28 @@ fn send(turn: &mut Turn, to: Recipients, anchor: RegionId, slice: CrewSlice) {
     }
 }
 
+/// A seat that is late gets it only for the batches in it. Its partners' certificates prove those.
+fn send_early(
+    turn: &mut Turn,
+    haste: &Haste,
+    mut to: Recipients,
+    anchor: RegionId,
+    slice: CrewSlice,
+) {
+    to.retain(|it| !slice.stretches.is_empty() || !haste.spares(turn, *it));
+    send(turn, to, anchor, slice);
+}
+
 impl Dispatcher {
-    /// Whether our chain has lately been too late to gain by a hop.
-    pub fn is_late(&self) -> bool {
-        self.haste.is_late()
+    fn hurries(&self, turn: &Turn) -> bool {
+        is_distant(turn) && !self.haste.is_late()
     }
 
-    fn hurries(&self, turn: &Turn) -> bool {
-        is_distant(turn) && !self.is_late()
+    /// The anchor of the chain that it is for, if it is worth hurrying there.
+    fn urgent_for(&self, turn: &Turn, parcel: &Parcel) -> Option<RegionId> {
+        let (anchor, limits) = (anchor_of(turn, &parcel.stretch), turn.me.world.limits());
+        let is_awaited = parcel.has_crowd(limits) || !self.haste.spares_chain(turn, anchor);
+        (parcel.is_urgent(limits) && is_awaited).then_some(anchor)
     }
 
     /// Sends the certificates that have waited for a notice in vain.
@@ -181,8 +195,7 @@ impl Dispatcher {
         let (height, parcels) = (block.header.height, Parcel::all_of(patch, block));
         // The next height may have been prevoted already.
         self.told_until.retain(|_, until| height <= until.next());
-        for parcel in parcels.iter().filter(|it| it.is_urgent(turn.me.world.limits())) {
-            let anchor = anchor_of(turn, &parcel.stretch);
+        for anchor in Vec::from_iter(parcels.iter().filter_map(|it| self.urgent_for(turn, it))) {
             sent.hurried.insert(anchor, Vec::new());
             self.told_until.insert(anchor, height.plus(QUIET_HEIGHTS_TOLD));
         }
@@ -190,8 +203,9 @@ impl Dispatcher {
         sent.quiet.extend(told.map(|it| it.0).filter(|it| !sent.hurried.contains_key(it)));
         for Parcel { stretch, is_short, .. } in parcels {
             let anchor = anchor_of(turn, &stretch);
+            let Some(waiting) = sent.hurried.get_mut(&anchor) else { continue };
             if is_short {
-                sent.hurried.entry(anchor).and_modify(|waiting| waiting.push(stretch));
+                waiting.push(stretch);
                 continue;
             }
             // The block before may still be in their room for us.
@@ -212,11 +226,11 @@ impl Dispatcher {
 
     /// Sends the neighbours to which it is hurried our seal on this precommit, or without one a notice of it.
     fn tell(&mut self, turn: &mut Turn, index: usize, precommit: Vote, seal: Option<(Seat, Seal)>) {
-        let sent = &mut self.ahead[index];
+        let (sent, haste) = (&mut self.ahead[index], &self.haste);
         for anchor in sent.quiet.drain(..) {
             let precommit = Vote { value: None, ..precommit };
             let notice = CrewSlice { precommit, seals: vec![], stretches: vec![] };
-            send(turn, turn.me.paired_at(anchor).collect(), anchor, notice);
+            send_early(turn, haste, turn.me.paired_at(anchor).collect(), anchor, notice);
         }
         for (&anchor, waiting) in &mut sent.hurried {
             let stretches = take_slice(waiting);
@@ -224,8 +238,8 @@ impl Dispatcher {
             let (partners, others) = (turn.me.relayers_to(anchor), others_at(turn, anchor));
             let bare =
                 CrewSlice { precommit, seals: Vec::from_iter(seal.clone()), stretches: vec![] };
-            send(turn, partners, anchor, CrewSlice { stretches, ..bare.clone() });
-            send(turn, others, anchor, bare);
+            send_early(turn, haste, partners, anchor, CrewSlice { stretches, ..bare.clone() });
+            send_early(turn, haste, others, anchor, bare);
         }
     }
 
@@ -261,9 +275,7 @@ impl Dispatcher {
         for (commit, parcel) in parcels {
             let (border @ (_, to), anchor) =
                 (parcel.stretch.border(), anchor_of(turn, &parcel.stretch));
-            if hurries_now && parcel.is_urgent(turn.me.world.limits()) {
-                hurried.push(anchor);
-            }
+            hurried.extend(hurries_now.then(|| self.urgent_for(turn, &parcel)).flatten());
             let is_unsealed = !is_sealed && hurried.contains(&anchor);
             if parcel.is_short || is_unsealed || sent.short.contains(&border) {
                 chains.entry(anchor).or_default();
@@ -291,7 +303,9 @@ impl Dispatcher {
         for (anchor, mut rest) in chains {
             let is_hurried = hurried.contains(&anchor);
             // Nobody waits for it, unless a liar withholds its seal and an honest seat is slow.
-            let may_wait = is_notice_near && (!is_hurried || rest.is_empty());
+            let may_wait = is_notice_near
+                && (!is_hurried || rest.is_empty())
+                && !turn.me.relayers_to(anchor).iter().any(|it| self.haste.spares(turn, *it));
             loop {
                 let slice = CrewSlice { stretches: take_slice(&mut rest), ..bare.clone() };
                 match may_wait {

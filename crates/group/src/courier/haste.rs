@@ -2,19 +2,29 @@
 //!
 //! Notices, seals and previews take four times the packets of plain certificates. A chain that is late for
 //! want of CPU or network gains little by the hop, and would only make itself and its neighbours later.
+//! So it sends none, and asks to be sent none. A seat speaks only for itself in that.
 
-use baton_protocol::Tick;
+use std::collections::BTreeMap;
+
+use baton_protocol::{Moment, RegionId, ServerId, Tick};
 
 use crate::{
-    tuning::{LATE_BLOCK_COSTS, LATE_BLOCKS_BORNE, LATE_BLOCKS_REMEMBERED},
+    message::Message,
+    tuning::{
+        LATE_BLOCK_COSTS, LATE_BLOCKS_BORNE, LATE_BLOCKS_REMEMBERED, LATE_TOLD_EVERY, SPARED_FOR,
+    },
     turn::Turn,
 };
 
 #[derive(Default)]
-pub(super) struct Haste {
+pub(crate) struct Haste {
     /// Rises with each late commit, and falls by one with each other.
     debt: u32,
     is_late: bool,
+    /// When each server next door may next be told that we are late.
+    next_told: BTreeMap<ServerId, Moment>,
+    /// Until when each that has said so itself is spared.
+    spared_until: BTreeMap<ServerId, Moment>,
 }
 
 impl Haste {
@@ -35,6 +45,32 @@ impl Haste {
 
     /// A crowd's blocks are late by their weight, and the packets are few beside it.
     pub fn on_crowd(&mut self) {
-        *self = Self::default();
+        (self.debt, self.is_late) = (0, false);
+    }
+
+    /// A server has sent us a notice or a seal of this anchor's chain.
+    pub fn on_hurried(&mut self, turn: &mut Turn, from: ServerId, anchor: RegionId) {
+        if self.is_late
+            && turn.me.world.edition().seat_of(anchor, from).is_some()
+            && self.next_told.get(&from).is_none_or(|next| *next <= turn.now)
+        {
+            self.next_told.insert(from, turn.now + LATE_TOLD_EVERY);
+            turn.outbox.send([from].into_iter().collect(), anchor, Message::Late);
+        }
+    }
+
+    /// A server says that it is late.
+    pub fn spare(&mut self, turn: &Turn, server: ServerId) {
+        self.spared_until.insert(server, turn.now + SPARED_FOR);
+    }
+
+    pub fn spares(&self, turn: &Turn, server: ServerId) -> bool {
+        self.spared_until.get(&server).is_some_and(|until| turn.now < *until)
+    }
+
+    /// Whether so many of a neighbour's seats are late that its quorums must be.
+    pub fn spares_chain(&self, turn: &Turn, anchor: RegionId) -> bool {
+        let seats = turn.me.world.edition().group(anchor).iter();
+        seats.filter(|it| self.spares(turn, **it)).count() > turn.me.world.f()
     }
 }

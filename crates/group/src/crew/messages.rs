@@ -32,7 +32,14 @@ impl State {
                 self.on_evidence(turn, index, fork)
             }
             Message::StreamSlice(slice) => self.on_slice(turn, index, from, slice),
+            Message::Late => {
+                self.courier.dispatcher.haste.spare(turn, from);
+                Ok(())
+            }
             Message::CrewSlice(slice) => {
+                if slice.is_early() {
+                    self.courier.dispatcher.haste.on_hurried(turn, from, slice.precommit.region);
+                }
                 self.courier.receiver.on_crew_slice(turn, &mut self.patch, from, slice)
             }
             Message::Stretch(stretch) => {

@@ -117,7 +117,7 @@ impl Crew {
 
     /// Whether it pays to save a hop between its mates: they are far away, and it is not overloaded.
     pub fn hurries(&self) -> bool {
-        self.timing.round_trip >= DISTANT && !self.state.courier.dispatcher.is_late()
+        self.timing.round_trip >= DISTANT && !self.state.courier.dispatcher.haste.is_late()
     }
 
     /// The parts of the uncommitted block that has this hash, if it is executed.

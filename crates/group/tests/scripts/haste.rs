@@ -6,7 +6,7 @@ use baton_protocol::testing::Fixture;
 
 use crate::harness::{
     A, B, C, CrewSlice, D, DEPARTURE, EAST, F1, HOME, Letter, Message, PROCESSION, Story, VoteKind,
-    with_departures,
+    east, with_departures,
 };
 
 const NOTICE: usize = 0;
@@ -131,4 +131,40 @@ fn a_spare_certificate_leaves_with_the_next_notice_or_else_after_twenty_ms() {
         story.run_until(is_sent);
         assert_eq!((story.now - committed).as_millis(), waited);
     }
+}
+
+#[test]
+fn only_a_late_seat_says_so_and_once_to_each_server_that_hurries_to_it() {
+    for (late_blocks, told) in [(0, 0), (5, 1)] {
+        let mut story = distant(&PROCESSION);
+        fall_behind(&mut story, late_blocks);
+        east::notices([0; 2]).iter().for_each(|notice| story.hear_east([2], notice));
+        let said = |seat| {
+            story[A].told(story.server_of(EAST, seat)).filter(|it| **it == Message::Late).count()
+        };
+        assert_eq!([1, 2].map(said), [0, told]);
+    }
+}
+
+/// What `A` sends each seat of `EAST` for one block, after these have said that they are late.
+fn sent_after(late: &[usize]) -> [Vec<usize>; 4] {
+    let mut story = distant(&PROCESSION);
+    for seat in late {
+        story.say(story.server_of(EAST, *seat), Message::Late).unwrap();
+    }
+    story.run_until(|story| story[A].height() == DEPARTURE.0 + 39);
+    let last = [0, 1, 2, 3].map(|seat| sent(&story, seat, DEPARTURE.0 + 38));
+    assert!(last.iter().all(|it| it.starts_with(&[NOTICE, SEAL])), "they are still spared");
+    [0, 1, 2, 3].map(|seat| sent(&story, seat, DEPARTURE.0))
+}
+
+#[test]
+fn a_seat_that_says_it_is_late_is_spared_for_a_while_and_its_whole_chain_only_if_two_do() {
+    let (all, early) = (vec![NOTICE, SEAL, CERTIFICATE], vec![NOTICE, SEAL]);
+    assert_eq!(
+        sent_after(&[1]),
+        [all.clone(), vec![NOTICE, CERTIFICATE], early.clone(), early.clone()]
+    );
+    assert_eq!(sent_after(&[3]), [all.clone(), all, early, vec![]]);
+    assert_eq!(sent_after(&[1, 3]), [vec![CERTIFICATE], vec![CERTIFICATE], vec![], vec![]]);
 }
