@@ -5,5 +5,4 @@ Each of these was merged without its changes, because no tester has tried it. Ta
 | commits | what it is | what is left |
 | --- | --- | --- |
 | `32ee8264` | No heavy block is executed just after a vote or a commit, which [halved a huge crowd's wait](heavy-blocks.md). `7434b0a3` is the trace that found it. | Two scripts fail, and the server's tests were not run. |
-| `b323c057`, `f6deda3f` | The lab draws its traffic once, and a client checks the certificates of several frames together. | The second has been neither tested nor timed. |
 | `1377c687` | One list of commands for a whole group. Its entry is `git show 5b4861f0:journal/group-lists.md`. | Nothing uses it yet. It would save only 4 or 5% of a server, by the profile. |

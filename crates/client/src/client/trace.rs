@@ -91,7 +91,7 @@ impl Client {
             Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
             _ if has_slipped => regions.extend(self.world.neighbours(sighting.region)),
             Presence::Released { to, .. } => regions.push(to),
-            Presence::Live { .. } => {}
+            Presence::Live { .. } | Presence::Unissued => {}
         }
         regions.extend(rivals);
         Ok(regions)

@@ -217,11 +217,23 @@ impl Pursuit {
             {
                 self.is_located = true;
             }
-            Lead::Nothing | Lead::Silence | Lead::Rumour(_) | Lead::Retired(_) if is_near => {
+            // One that has been seen or hinted at may be a forgery, which is sought like any other.
+            Lead::Unissued(region) if self.place.tick == Tick(0) && self.misses == 0 => {
+                self.guess(region)
+            }
+            Lead::Nothing
+            | Lead::Silence
+            | Lead::Rumour(_)
+            | Lead::Retired(_)
+            | Lead::Unissued(_)
+                if is_near =>
+            {
                 return self.search_everywhere();
             }
             // Only a copy gets a certified answer, such as that the id was never issued.
-            Lead::Rumour(region) | Lead::Retired(region) => self.guess(region),
+            Lead::Rumour(region) | Lead::Retired(region) | Lead::Unissued(region) => {
+                self.guess(region)
+            }
             Lead::Nothing | Lead::Silence => self.guess(self.place.region),
         }
         None

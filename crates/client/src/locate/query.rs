@@ -60,7 +60,14 @@ impl Query {
             self.reach.includes(*it) && world.edition().seat_of(*it, server).is_some()
         };
         self.searched.extend(current.into_iter().filter(counts).map(|region| (region, server)));
-        for (id, sighting) in found.into_iter().filter(|(_, it)| self.reach.includes(it.region)) {
+        // One who asks the whole world also wants to hear of a forgery, or that there is none.
+        let tells = |(id, it): &(EntityId, Sighting)| match it.presence {
+            Presence::Unissued => id
+                .birth()
+                .is_some_and(|birth| birth == it.region && self.reach == Reach::Among([birth; 2])),
+            _ => self.reach.includes(it.region),
+        };
+        for (id, sighting) in found.into_iter().filter(tells) {
             self.trails.entry(id).and_modify(|trail| trail.add(server, sighting, world));
         }
         if self.reach == Reach::Everywhere {

@@ -81,8 +81,9 @@ impl Trail {
 /// Orders an entity's presences, from the oldest to the newest.
 fn age(presence: Presence) -> (u32, u8) {
     match presence {
-        Presence::Live { hops } => (hops, 0),
-        Presence::Released { hops, .. } => (hops, 1),
-        Presence::Retired => (u32::MAX, 2),
+        Presence::Unissued => (0, 0),
+        Presence::Live { hops } => (hops, 1),
+        Presence::Released { hops, .. } => (hops, 2),
+        Presence::Retired => (u32::MAX, 3),
     }
 }

@@ -39,7 +39,7 @@ impl Searches {
             }
             // A liar can give a rumour every time, so the second counts as nothing.
             Lead::Rumour(region) if !track.heard_rumour => region,
-            Lead::Rumour(_) | Lead::Nothing => {
+            Lead::Rumour(_) | Lead::Nothing | Lead::Unissued(_) => {
                 track.heard_rumour = false;
                 self.uncounted.insert((track.agency, id));
                 return;

@@ -1,8 +1,13 @@
-//! A reader is never much later than the (f+1)th quickest replica, whatever the others do.
+//! A reader is never much later than the (f+1)th quickest replica, and a client that is late or lost adds
+//! little work.
 
 use baton_protocol::*;
 
-use crate::{fake::*, left_behind::two_groups};
+use crate::{
+    commands::{parked, set},
+    fake::*,
+    left_behind::two_groups,
+};
 
 /// The group is two seconds behind the clock and far away, and has just been too slow at every seat. Then
 /// the reader's source makes only four ticks a second, and the next seat falls behind by so many.
@@ -52,4 +57,33 @@ fn strays(client: u64, ms: u64) -> Vec<usize> {
 fn clients_whose_servers_are_down_turn_to_different_others_and_ever_more_slowly() {
     assert_eq!([strays(4, 8), strays(6, 8)], [[4], [6]]);
     assert_eq!([strays(4, 50).len(), strays(4, 500).len()], [3, 4]);
+}
+
+#[test]
+fn a_command_for_an_id_that_was_never_issued_goes_to_no_other_group() {
+    let mut bench = Bench::new(two_groups(1, Vec::new()));
+    bench.run_ticks(20);
+    let id = bench.send(set(EntityId::new(WEST, 9))).id;
+    assert_eq!(bench.answer_to(id), Err(Rejection::UnknownEntity));
+    assert!(bench.servers[4..].iter().all(|it| !it.is_wanted));
+}
+
+/// It gets blocks at half the pace of the world, and so is fifteen seconds late in the end.
+#[test]
+fn the_commands_of_a_client_that_reads_ever_later_do_not_expire_on_their_way() {
+    let mut bench = parked();
+    let mut ids = bench.pester(1, 20);
+    for step in 0..600 {
+        let (reach, newest) = (Some(bench.tick()), Tick(20 + step / 2));
+        bench.servers.iter_mut().for_each(|it| (it.reach, it.newest) = (reach, newest));
+        let (before, now) = (bench.requests.len(), bench.tick());
+        ids.extend(bench.pester(1, 1));
+        for (_, request) in &bench.requests[before..] {
+            let Request::Commands(lists) = request else { continue };
+            assert!(lists.iter().all(|it| it.commands.last_tick() > now), "expired by tick {now}");
+        }
+    }
+    bench.servers.iter_mut().for_each(|it| (it.reach, it.newest) = (None, Tick::NEVER));
+    bench.finish();
+    bench.assert_applied(&ids);
 }

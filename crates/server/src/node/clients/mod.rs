@@ -240,6 +240,7 @@ fn locate(
     // Each region is asked about all the ids at once, while its tables are in the cache.
     let mut found = Vec::new();
     crews.replicas().filter(is_asked).for_each(|replica| replica.locate(ids, &mut found));
+    found.retain(|(_, it)| among.is_some() || it.presence != Presence::Unissued);
     found.sort_by_key(|(id, _)| *id);
     Response::Located {
         query,
