@@ -109,14 +109,18 @@ impl Consensus {
         if self.round() > Round(0) || self.sketched_up_to() >= height {
             return;
         }
-        let assembly = match parent {
-            Some(parent) if outline.header.parent == parent.header.hash() => {
-                CrewAssembly::after(patch, parent, outline.clone())
-            }
-            None if patch.is_parent_of(&outline.header) => Some(CrewAssembly::new(outline.clone())),
-            _ => None,
-        };
-        let Some(block) = assembly.and_then(|mut it| it.complete(patch)) else { return };
+        // Each try goes on from the last, or a liar could have every turn look up thousands of inputs.
+        if self.sketch_assembly.as_ref().is_none_or(|it| !Arc::ptr_eq(&it.proposed, outline)) {
+            self.sketch_assembly = match parent {
+                Some(parent) if outline.header.parent == parent.header.hash() => {
+                    CrewAssembly::after(patch, parent, outline.clone())
+                }
+                None if patch.is_parent_of(&outline.header) => Some(CrewAssembly::new(outline.clone())),
+                _ => None,
+            };
+        }
+        let Some(block) = self.sketch_assembly.as_mut().and_then(|it| it.complete(patch)) else { return };
+        self.sketch_assembly = None;
         let parts = Vec::from_iter(block.parts.iter().map(|part| part.inputs.clone()));
         let is_begun =
             parent.is_none_or(|it| patch.pin(it)) && patch.begin_sketch(parent.is_some(), &parts);
