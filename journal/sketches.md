@@ -54,6 +54,32 @@ Each cell is the crowd's p50/p99 handoff and its bystanders' p99 lag, in ms. A t
 
 So it gains where the servers have about enough CPU, and **shows no gain where they have not.** In the second row the destination's thread had no idle time left, before or after.
 
+These are of one later program, with the new credit and the full ticks, and with sketches switched off and on in turn. So they show what sketches and slices do by themselves.
+
+| | off | on |
+| --- | --- | --- |
+| 120,000 a second on 16 cores | 4,101/6,462, 1,204; 1,422/2,821, 551 | 1,289/2,318, 1,306; 1,571/2,217, 678 |
+| `field-stampede` with its liars, for 19 s on 12 cores | 1,383/1,877, 1,246; 1,575/3,172, 1,456 | 1,685/2,246, 1,002; 1,885/3,714, 999 |
+
+**The aims of 300 and 500 are missed,** and in `field-stampede` sketches helped the bystanders and cost the crowd a fifth. The credit and the full ticks were not timed by themselves.
+
+| single runs at 60,000 a second | |
+| --- | --- |
+| one of the destination's servers is paused | 541/1,252, 505, with three failed rounds in the world |
+| the destination on 0.3 cores | 1,120/1,772, 1,215 |
+| the same with half of `BORDER_BYTES_FULL`, which was not kept | 1,287/1,939, 819 |
+
+With every block sketched and slices of one tick, 216 simulator seeds of nine kinds passed, from 18800000 in each. With the product's threshold few seeds have a sketch, if any.
+A first sweep failed as "spins with nothing to do", since a slice asked for its next step at the same moment. It now asks for one a microsecond later, as a turn does.
+
+## What stands in the way
+
+**One thread's share of a full machine.** In the first of those runs of `field-stampede`, each of the destination's threads ran for 4.0 to 4.6 s of the crowd's 13.2, and waited for a core for 6.1 to 7.2.
+It could just carry 60,000 a second, so the backlog of each liar took seconds to drain. A censor leads for four blocks there, since a chain that is behind has long terms.
+
+Slices were only 3.3 s of the 11 for which it was busy. Unpacking batches took about 1, packing events 1.3, packing the lock 0.4, and committing and the rest of the turns 1.1. Those are spans of over 1 ms, with their waits for a core.
+The packing and unpacking need no region, so they could have a second thread. That would give the server a second share.
+
 ## Tests that changed
 
 | test | change |

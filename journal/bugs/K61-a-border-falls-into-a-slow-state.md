@@ -10,6 +10,6 @@
 
 **Fix.** From format 11 a border has [credit](../border-credit.md), so a source that is 363 ms late no longer throttles itself.
 
-**What is left.** The scenario still has a p99 of 4.6 to 11 s. Votes and batches [wait for heavy blocks to be executed](../heavy-blocks.md).
+**What is left.** With its crowd cut to 5 s, the scenario still has a p99 of over 2 s on a busy machine. The destination's thread [has no time left](../sketches.md#what-stands-in-the-way).
 
 **Tests.** `a_lasting_delay_shrinks_nothing_until_it_is_twice_the_credit_and_never_shuts_the_border`. The bound on speed is the scenario's.

@@ -115,11 +115,15 @@ impl Consensus {
                 Some(parent) if outline.header.parent == parent.header.hash() => {
                     CrewAssembly::after(patch, parent, outline.clone())
                 }
-                None if patch.is_parent_of(&outline.header) => Some(CrewAssembly::new(outline.clone())),
+                None if patch.is_parent_of(&outline.header) => {
+                    Some(CrewAssembly::new(outline.clone()))
+                }
                 _ => None,
             };
         }
-        let Some(block) = self.sketch_assembly.as_mut().and_then(|it| it.complete(patch)) else { return };
+        let Some(block) = self.sketch_assembly.as_mut().and_then(|it| it.complete(patch)) else {
+            return;
+        };
         self.sketch_assembly = None;
         let parts = Vec::from_iter(block.parts.iter().map(|part| part.inputs.clone()));
         let is_begun =
