@@ -14,13 +14,16 @@ Each column is one turn of three audited runs, in this order, of one program wit
 | --- | --- | --- | --- | --- | --- |
 | ahead with one tick, as before | 308/1,300 | 210/587 | 245/902 | 89, 74, 87 | 7, 2, 5 |
 | never ahead | 250/754 | 204/510 | 212/531 | 105, 90, 112 | 0, 0, 11 |
-| **ahead only with two ticks** | 206/1,018 | 171/420 | 215/781 | 69, 66, 84 | 3, 1, 1 |
+| ahead only with two ticks | 206/1,018 | 171/420 | 215/781 | 69, 66, 84 | 3, 1, 1 |
 
-Both beat the old rule in every turn, but one rule's runs differ by as much as the rules do. The last sent 5 to 9% fewer packets. It was chosen because it holds a tick back by one tick at most,
+Both beat the old rule in every turn, but one rule's runs differ by as much as the rules do. The last sent 5 to 9% fewer packets. It was built because it holds a tick back by one tick at most,
 where never going ahead would cost distant groups half a height. Its p99 was worse than that rule's in two turns.
 
-Among queues, followers expect a block that is proposed ahead no sooner than its second tick allows. In the runs above they did not expect one at all, which gave a late leader a round trip more.
+Among queues, followers then expected a block that was proposed ahead no sooner than its second tick allowed. In the runs above they did not expect one at all, which gave a late leader a round trip more.
 `a_leader_that_is_20_ms_late_is_replaced_however_overloaded_its_mates_are` then failed, so that was narrowed. The narrower rule has not been timed.
+
+**It was taken out again.** That test still failed: among queues of 170 ms, a leader that was 20 ms late led for 77 ticks, where the bound is 50. The cause was not traced.
+The rule is in the commit "Propose ahead only two ticks at a time among queues". It is worth trying again, once such a leader is replaced as soon.
 
 ## What was not changed
 

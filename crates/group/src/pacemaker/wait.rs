@@ -154,15 +154,13 @@ impl ProposalWait {
     }
 
     /// When the proposer was free to propose. The leader can usually propose ahead, once the last height
-    /// has begun and it has dealt with that block. Among queues it may have waited for a second tick.
+    /// has begun and it has dealt with that block.
     fn proposer_free(&self, turn: &Turn, state: &impl RoundState) -> Moment {
         let began = state.began();
         if state.round() > Round(0) || !state.was_free_ahead() {
             return began;
         }
         let ahead = self.last_began + carrying(state.last_weight().bytes);
-        let second_tick = turn.timetable.in_reach_from(state.next_tick().next());
-        let ahead = if turn.timeouts.has_queues() { ahead.max(second_tick) } else { ahead };
         ahead.clamp(began - turn.timeouts.round_trip(), began)
     }
 
