@@ -33,7 +33,7 @@ Until the first one's last tick, gateways and regions get the same bytes at the 
 - A file with no note is removed by the next writer. So a finished world leaves one small file, or those of programs that were killed in a call.
 - The 64 dead files with the latest last ticks are kept, and any whose last tick is yet to come. A passed tick can come again when the clock is set back after an outage, so it is not forgotten at once. A live file keeps its given-up lines in the same way.
 - If the folder cannot be written, the program says so once and goes on. To refuse would stop every service that has no home. Windows has no `flock`, and is treated so too.
-- If all of a world's disks are deleted and it is started again under the same id, which Baton does not support, an old note makes writes wait. The message names the file.
+- If all of a world's disks are deleted and it is started again under the same id, which Baton does not support, an old note makes writes wait. The message names the file, and a wait of over 20 minutes is refused ([G1802](bugs/G1802-a-damaged-record-made-callers-wait-for-ever.md)).
 
 ## Figures
 
@@ -69,6 +69,21 @@ The witness does not kill callers. It has no link that delays one, and without t
 | all that use the `Shell` of `crates/baton/tests` | each has a state folder of its own | They used the home of whoever ran them. No check changed |
 | the test of a retagging in `crates/bridge/src/tracks/tests.rs` | one more step at its end | The rest is unchanged |
 | `stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates` | its message calls [K27](bugs/K27-a-stampede-in-every-region.md) a limit | Same load and bound, and still expected to fail |
+
+**A second reader's verdict.** Each is as strict as before.
+
+## A second reader's runs
+
+Each was run once, on real processes. The killed program's removal was held in its link, and delivered after the next program's write through another gateway.
+
+| case | what the next program did | undone |
+| --- | --- | --- |
+| a pause of 16 s after the kill | It was refused as `paused` at once, and waited 14.6 s after the resume | no |
+| killed 20 s into an outage, which then set the clock back | It waited 33 s | no |
+| another world with the same state folder | It did not wait | |
+| a state folder that cannot be made | It warned, and wrote | |
+| a forked pool that is ended in the midst of its calls, three times, with no delay | It wrote through the same gateway at once | no |
+| a record with a tick in the far future | It waited for ever, which is now mended | |
 
 ## Other checks of this code
 

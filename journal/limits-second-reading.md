@@ -17,5 +17,7 @@ The last column says how the answer was checked. "Read" means the code and its t
 | [K23](bugs/K23-dis-has-no-authentication.md) | Asking the kernel which user sent a packet | **Stands between machines.** On the bridge's own, Linux lists the owner of a socket that is still open. So trusting every local user is a choice, and not a proof. It is still among the known issues | The bridge's page says it |
 | The rest of [G1123](bugs/G1123-a-batch-that-timed-out-undoes-the-next.md) | Taking the address or the token for the caller's id | **Stands** for a caller with no id. Two live callers can share both, and must not give up each other's calls | The page was read |
 | The rest of [M832](bugs/M832-evidence-that-readers-refuse.md) | A proof that the seats held before the amendment | **Refuted in part, and fixed** ([M1261](bugs/M1261-an-amendment-overtakes-a-proof.md)). One that first reaches them afterwards does look like a forgery | In made-up time |
+| The rest of [G1800](bugs/G1800-a-killed-caller-undid-the-next.md) | A sync, Windows' own locks, and a hang-up or keepalive as proof of death | **Stands for callers that share no folder.** The link delays a hang-up too, and silence is also a slow link. Windows and a power cut are choices, since a lock and a sync would tell there. **"Play for 15 s" was wrong** after an outage, and the page now says to wait for the last tick | On real processes, that tick was 33 s off after an outage of 26 s |
+| [K27](bugs/K27-a-stampede-in-every-region.md) | Its arithmetic, and one peak for the whole world | **Stands for one shard,** where the same plans cost the same bytes, and its sums are right. **"In every shard at once" is a choice,** since the control plane could grant the peak to a few shards. Its file said that this would spare no server, and now gives the real price. So is the room for a second stampede, which doubles the peak | Read |
 
 `docs/clock.md` said of changes: "None alters a tick that was already due." M713 is the exception, and the page now names it.

@@ -16,6 +16,7 @@ import pytest
 from baton import Metres, Set
 from baton.doubts import DatedRows
 from baton.intents import KEPT, Intents
+from baton.tokens import state_folder
 
 from conftest import BATON, PATIENCE_S, eventually
 
@@ -141,6 +142,23 @@ def test_a_killed_baton_send_is_waited_out(make_world):
         for link in links[1:]:
             link.deliver()
         assert attributes_after(links[0], ours, truck) == b"later"
+
+
+def test_a_record_from_the_far_future_is_named_and_not_waited_for(make_world):
+    world = make_world("--grid", "1x1")
+    with baton.connect(world.gateway().address) as ours:
+        truck = ours.spawn("vehicle", Metres(5, 5))
+        record = state_folder() / "calls" / f"{ours.world.id}-agency-0" / "damaged"
+        record.write_text("400000000\n")
+        send = [BATON, "send", "set", str(truck), "later", "--world", world.folder]
+        refused = subprocess.run(
+            send, capture_output=True, text=True, timeout=PATIENCE_S, check=False
+        )
+        assert (refused.returncode, str(record) in refused.stderr) == (2, True)
+        with pytest.raises(baton.UnavailableError, match="damaged says"):
+            ours.send(Set(truck, "later"))
+        record.unlink()
+        ours.send(Set(truck, "later"))
 
 
 @pytest.fixture

@@ -10,4 +10,4 @@
 
 **Fix.** It looks at all of them once more, when every list of an earlier bridge has expired. Until then, which is about ten seconds, the tag can be wrong.
 
-**Tests.** A test in `crates/bridge/src/tracks/tests.rs` checks that `check_tags_again` mends a tag. None checks when it is called.
+**Tests.** A test in `crates/bridge/src/tracks/tests.rs` checks that `check_tags_again` mends a tag. `an_earlier_bridge_is_outlasted_by_confirmed_ticks_and_not_by_the_wall_clock` checks the wait before it.

@@ -27,8 +27,8 @@ These rules were weighed, and none was built:
 
 - *A cap of 1.416 MB a tick for the shard* passes this bug's test to the letter, which looks at one second. It leaves one stampede 0.4% to spare, so a byte more of attributes, or a late tick, holds the crowd. It fails the test of two, and still allows three times the bound in twelve seconds.
 - *Savings pay only for crossings, and not for turns* passes too, since the test's entities turn. A hostile agency would cross instead, for the same bytes.
-- *One peak for the whole world* spares no server, since each bears only its own shard's.
+- *One peak for the whole world* would spare the other shards, though not the worst one. The control plane would have to grant it before an honest crowd could cross.
 
-What is left costs time alone. A world that expects no stampede can lower the peak, as [the limits](../../docs/limits.md#what-one-agency-can-still-do) say. No second reader has tried to refute this yet.
+What is left costs time alone. A world that expects no stampede can lower the peak, as [the limits](../../docs/limits.md#what-one-agency-can-still-do) say. [A second reading](../limits-second-reading.md) upholds this for one shard.
 
 **Tests.** `stampedes_all_over_a_patch_cost_no_more_than_one_burst_of_the_agencys_rates` is still expected to fail, with the same load and bound. What the rule gains is held by `from_format_11_stampedes_all_over_a_patch_cost_no_more_in_a_tick_than_one_does` and `one_agency_has_two_stampedes_in_one_patch`.

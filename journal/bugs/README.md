@@ -491,6 +491,7 @@ open at format 10.
 - [G1540](G1540-a-faster-speed-ended-a-call.md): A faster speed ended the calls that were under way
 - [G1541](G1541-lost-reports-held-up-commands.md): Reports for many lost entities held up their gateway's commands
 - [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
+- [G1802](G1802-a-damaged-record-made-callers-wait-for-ever.md): A damaged or stale record of a dead caller made every writer wait for ever
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use baton_client::{Client, Unwritten};
 use baton_console::OutcomeUnknown;
 use baton_gateway::state_folder;
@@ -25,6 +25,8 @@ use crate::output::remark;
 
 /// So many files outlast their last ticks, since an outage can bring those back.
 const KEPT: usize = 64;
+/// With the default lease, no outage sets the clock back so far at a steady speed.
+const WAIT_MAX_S: f64 = 1_200.0;
 const GLANCE: Duration = Duration::from_millis(1);
 const GLANCE_AT_CLOCK: Duration = Duration::from_millis(20);
 
@@ -75,6 +77,14 @@ fn await_the_dead(client: &Client, dead: &[(Tick, PathBuf)], timeout: Duration) 
     for (_, old) in dead.iter().rev().skip(KEPT).filter(|(tick, _)| *tick < time.tick) {
         _ = fs::remove_file(old);
     }
+    let speed = client.schedule().speed_at(time.tick.next()).as_f64();
+    let ticks_max = WAIT_MAX_S * speed * f64::from(client.world().tick_hz());
+    ensure!(
+        f64::from(last.0.saturating_sub(time.tick.0)) <= ticks_max,
+        "{} says that a write of a program that has ended may take effect until tick {last}, which \
+         is over 20 minutes off. Unless the clock has just been slowed or set back, delete that file",
+        file.display()
+    );
     if time.tick <= *last && time.check_running().is_ok() {
         remark(format!(
             "waiting for tick {last}, until which a write of a program that has ended may take \

@@ -266,18 +266,9 @@ impl Inlet {
         }
     }
 
-    /// A command of a bridge that was killed can take effect for as long as its list lasts.
     async fn outlast_earlier_tags(self: Arc<Self>) {
-        let mut last = None;
-        loop {
-            sleep(RETRY).await;
-            let time = self.client.time();
-            // Twice that, since a list is dated a little ahead.
-            let end = time.tick.plus(2 * COMMANDS_LIFETIME_TICKS);
-            if time.is_confirmed() && time.tick > *last.get_or_insert(end) {
-                return lock(&self.tracks).check_tags_again();
-            }
-        }
+        outlast_earlier_lists(|| self.client.time()).await;
+        lock(&self.tracks).check_tags_again();
     }
 
     async fn tag(self: Arc<Self>, key: EntityKey, id: EntityId, tags: Tags) {
@@ -352,6 +343,46 @@ async fn count_awake<T>(work: impl Future<Output = T>, awake: &mut Duration) -> 
     }
 }
 
+/// A command of a bridge that was killed can take effect for as long as its list lasts.
+async fn outlast_earlier_lists(time: impl Fn() -> Time) {
+    let mut last = None;
+    loop {
+        sleep(RETRY).await;
+        let time = time();
+        // Twice that, since a list is dated a little ahead.
+        let end = time.tick.plus(2 * COMMANDS_LIFETIME_TICKS);
+        if time.is_confirmed() && time.tick > *last.get_or_insert(end) {
+            return;
+        }
+    }
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it holds the lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, pin::pin};
+
+    use baton_client::ClockError;
+    use baton_protocol::{Phase, Tick};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_earlier_bridge_is_outlasted_by_confirmed_ticks_and_not_by_the_wall_clock() {
+        let now = Cell::new((0, false));
+        let mut wait = pin!(outlast_earlier_lists(|| {
+            let (tick, is_confirmed) = now.get();
+            let clock_error = is_confirmed.then_some(ClockError { ahead_us: 0 });
+            Time { tick: Tick(tick), unix_us: 0, phase: Phase::Interrupted, clock_error }
+        }));
+        let end = 1_000 + 2 * COMMANDS_LIFETIME_TICKS;
+        for time in [(0, false), (1_000, true), (9_000, false), (end, true), (end + 1, true)] {
+            now.set(time);
+            let has_ended = timeout(100 * RETRY, &mut wait).await.is_ok();
+            assert_eq!(has_ended, time == (end + 1, true), "{time:?}");
+        }
+    }
 }

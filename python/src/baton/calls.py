@@ -17,7 +17,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from .doubts import DatedRows, Doubts
-from .errors import Metadata
+from .errors import Metadata, UnavailableError
 from .intents import Intent, Intents, log
 
 RUN_HEADER = "baton-run"
@@ -25,6 +25,8 @@ FIRST_TICK_HEADER = "baton-first-tick"
 LAST_TICK_HEADER = "baton-last-tick"
 # An offer is taken up with the next ping, and both must fit in the 2 s before a change of speed.
 PROLONG_EVERY_S = 0.5
+# 20 minutes. With the default lease, no outage sets the clock back so far at a steady speed.
+WAIT_MAX_LEASES = 80
 
 Greeting = Callable[[Metadata], Metadata]
 """Makes a call that writes nothing with these headers, and returns the headers of its answer."""
@@ -95,7 +97,8 @@ class Calls:
         others = (it.doubts for name, it in self._by_run.copy().items() if name != run)
         now = int(told.get("baton-tick", 0))
         first_tick = max((it.first_safe_tick(rows) for it in others), default=0)
-        first_tick = max(first_tick, self._pass_the_dead(run, now, fence, rows))
+        lease = int(told.get(LAST_TICK_HEADER, 0)) - now
+        first_tick = max(first_tick, self._pass_the_dead(run, (now, lease), fence, rows))
         headers = (*_naming(caller, 0), *to_run, (FIRST_TICK_HEADER, str(first_tick)))
         if first_tick > int(told.get("baton-tick", first_tick)):
             # The gateway answers when that tick has come.
@@ -116,8 +119,11 @@ class Calls:
             else:
                 intent.erase()
 
-    def _pass_the_dead(self, run: str, now: int, fence: Greeting, rows: DatedRows | None) -> int:
+    def _pass_the_dead(
+        self, run: str, ticks: tuple[int, int], fence: Greeting, rows: DatedRows | None
+    ) -> int:
         """Fences the calls of dead programs at this run, and gives a first tick after the rest."""
+        now, lease = ticks
         undoers = []
         for old in self._intents.of_the_dead(now):
             if old.run == run and not old.is_fenced and old.doubt.last_tick >= now:
@@ -127,6 +133,12 @@ class Calls:
                 undoers.append(old)
         if not (latest := max(undoers, key=lambda it: it.doubt.last_tick, default=None)):
             return 0
+        if latest.doubt.last_tick - now > WAIT_MAX_LEASES * lease > 0:
+            raise UnavailableError(
+                f"{latest.file} says that a write of a program that has ended may take effect "
+                f"until tick {latest.doubt.last_tick}, which is over 20 minutes off. Unless the "
+                "clock has just been slowed or set back, delete that file"
+            )
         if latest.doubt.last_tick > now:
             log.warning(
                 "waiting for tick %d, until which a write of a program that has ended may take "

@@ -11,6 +11,7 @@ use baton_gateway::{PEOPLE_MAX, Person, Role, UNITS_MAX, Units};
 use baton_import::{Cell, Column, ColumnsRead, Layout, Lookalike, Row, name_of, read_table};
 use baton_protocol::Name;
 use baton_setup::FileError;
+use chrono::{Datelike, NaiveDate};
 
 use crate::{order::Subject, parse};
 
@@ -67,6 +68,7 @@ pub fn read_people(
 fn given(row: &Row, column: &str) -> Result<String, String> {
     Ok(match row.cell(column) {
         Cell::List(items) => items.join(","),
+        Cell::Other(what) => return Err(format!("{column}: it is {what}. Save the table as CSV")),
         cell if cell.is_missing() => String::new(),
         _ => row.text(column)?.into(),
     })
@@ -121,14 +123,25 @@ fn units_in(text: &str) -> Result<Units, String> {
     }
 }
 
-/// A day alone lasts to its end, in UTC.
 pub fn expiry(text: &str) -> Result<SystemTime, String> {
-    let day =
-        || Some(parse::time(&format!("{text}T00:00:00Z")).ok()? + Duration::from_secs(86_400));
-    match parse::time(text).ok().or_else(day) {
-        Some(time) if time <= SystemTime::now() => Err(format!("{text} has passed")),
-        Some(time) => Ok(time),
-        None => Err(format!("write {text:.60} as 2027-03-08, 2027-03-08T17:00:00Z or +12h")),
+    let time = parse::time(text).or_else(|_| end_of_day(text))?;
+    if time <= SystemTime::now() { Err(format!("{text} has passed")) } else { Ok(time) }
+}
+
+/// In UTC.
+fn end_of_day(text: &str) -> Result<SystemTime, String> {
+    let spaced = Vec::from_iter(text.split(['-', '/', '.', ',', ' ']).filter(|it| !it.is_empty()));
+    let mut orders = vec!["%Y %m %d", "%d %m %Y", "%d %B %Y", "%B %d %Y"];
+    // Nobody who writes dots puts the month first.
+    orders.extend((!text.contains('.')).then_some("%m %d %Y"));
+    let read = |order| NaiveDate::parse_from_str(&spaced.join(" "), order).ok();
+    let days = BTreeSet::from_iter(
+        orders.into_iter().filter_map(read).filter(|it| (1971..=2100).contains(&it.year())),
+    );
+    match Vec::from_iter(days)[..] {
+        [day] => Ok(UNIX_EPOCH + Duration::from_secs(86_400) * (day.to_epoch_days() as u32 + 1)),
+        [one, other] => Err(format!("{text} could be {one} or {other}: write it so")),
+        _ => Err(format!("write {text:.60} as 2027-03-08, 2027-03-08T17:00:00Z or +12h")),
     }
 }
 
@@ -164,7 +177,11 @@ mod tests {
     #[test]
     fn a_day_lasts_to_its_end_and_one_that_is_unclear_or_past_is_refused() {
         assert_eq!(expiry("2099-03-08"), expiry("2099-03-09T00:00:00Z"));
-        assert!(expiry("2099-03-08").is_ok());
+        for day in
+            ["2099/3/28", "28/03/2099", "3/28/2099", "28.3.2099", "28 Mar 2099", "March 28, 2099"]
+        {
+            assert_eq!(expiry(day).unwrap(), expiry("2099-03-28").unwrap(), "{day}");
+        }
         assert!(["01/02/2099", "2001-01-01", "now", "7"].iter().all(|it| expiry(it).is_err()));
     }
 }
