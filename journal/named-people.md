@@ -36,6 +36,22 @@ Other agencies can tell from the gaps that some person gave an order, but not wh
 
 A line says that an order was given, and only the recording says that it applied. Rows and spawns with keys are logged by their keys, and a change of the clock by its words, since none of them is one command.
 
+## Figures
+
+A release build ran four servers, one gateway and the callers on ten cores of a very busy machine. A feed sent 1,650 steers every 50 ms over HTTP, for 32,000 entities in 16 regions, under a raised `command_bytes_per_s`. The three cases took turns, for 6 s each.
+In every run all 198,000 commands were applied within 6.03 s. The code before this change was not run beside it.
+
+| the feed's token | a batch's median, ms | its slowest, ms | the gateway's CPU for each command, µs |
+| --- | --- | --- | --- |
+| shared | 40; 44; 64 | 101; 94; 119 | 8.5; 9.3; 10.5 |
+| shared, beside about 65 orders a second from a person with a named unit | 49; 50; 59 | 220; 107; 73 | 14.6; 15.7; 15.5 |
+| a person's, so that each is logged | 55; 76; 61 | 111; 81; 69 | 10.1; 10.6; 11.1 |
+
+The second row's CPU includes a TLS handshake and a find for each of the person's orders, and the copy of their region that the find keeps. Those orders took 51 ms at the median, and 707 ms at worst.
+A line takes 184 bytes, and `baton orders` listed 595,000 in 2.1 s. It holds them all in memory. Five revoked people's streams ended 0.01 to 0.21 s after `baton people revoke` was started.
+
+The table of people was tried in 58 ways of saving it, and none was misread. Six spellings of a date were refused, so any day that has only one reading is now taken. Two of those can be read both ways, and stay refused, as do a workbook's date cells and serial numbers.
+
 ## Tests that changed
 
 The gateway's own tests pass a `Bearer` where they passed a `Role`, and the guard's pass an empty roster. No check changed.
