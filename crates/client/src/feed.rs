@@ -75,6 +75,11 @@ impl Feeds {
         }
     }
 
+    /// Says whether the region's answers are worth races and previews. They are, unless it is only visited.
+    pub fn hurry(&mut self, region: RegionId, is_hurried: bool) {
+        self.of(region).into_iter().for_each(|feed| feed.are_answers_hurried = is_hurried);
+    }
+
     pub fn places(&self) -> impl Iterator<Item = (RegionId, Tick)> {
         self.feeds.iter().filter_map(|(region, feed)| Some((*region, feed.oldest_wanted()?)))
     }

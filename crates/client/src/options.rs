@@ -6,7 +6,7 @@ use baton_protocol::*;
 
 use crate::tuning::{
     DEFAULT_PLACES_MAX, DEFAULT_UNRESOLVED_MAX, DEFAULT_UNTAKEN_BYTES_MAX,
-    DEFAULT_VALIDITY_SECONDS, DEFAULT_VALIDITY_TICKS,
+    DEFAULT_VALIDITY_SECONDS, DEFAULT_VALIDITY_TICKS, DEFAULT_VISITS_MAX,
 };
 
 #[derive(Clone, Debug)]
@@ -30,6 +30,9 @@ pub struct Options {
     pub untaken_bytes_max: usize,
     /// The most entities whose whereabouts are remembered.
     pub places_max: usize,
+    /// In a world with more regions than this, a key's home is read only until it has answered, and so many
+    /// homes at a time.
+    pub visits_max: usize,
     // Preferring near or trusted servers can keep a client's reading off the links between
     // agencies. That gain was not measured. There are none by default because only the caller knows
     // which are near, and without any the clients spread over all the replicas. Name them if the
@@ -78,6 +81,7 @@ impl Options {
             unresolved_max: DEFAULT_UNRESOLVED_MAX,
             untaken_bytes_max: DEFAULT_UNTAKEN_BYTES_MAX,
             places_max: DEFAULT_PLACES_MAX,
+            visits_max: DEFAULT_VISITS_MAX,
             prefer: Vec::new(),
             whole_receipts: false,
             writes_ahead: false,

@@ -21,6 +21,7 @@ mod tolerance;
 mod track;
 mod tracks;
 mod tuning;
+mod visits;
 mod wishes;
 
 use std::{
@@ -47,10 +48,11 @@ use tuning::{
     BULLETIN_PATIENCE, CERTIFIED_LAG_TICKS, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX,
     STALL_SEARCH_REVIEWS,
 };
+use visits::Visits;
 use wishes::Wish;
 
 use crate::{
-    Error, Failure, Fate, News, Receipt, Ticket, Time,
+    Error, Failure, Fate, News, Options, Receipt, Ticket, Time,
     commands::Commander,
     fetch::Fetches,
     locate::{Lead, Locator},
@@ -86,6 +88,7 @@ struct Flight {
     dates: Dates,
     /// When it was made, or was last seen to wait only for its turn or its entry.
     since: Moment,
+    is_visit: bool,
 }
 
 /// A bulletin's answer, with the replies to its rows.
@@ -100,6 +103,8 @@ pub(crate) struct Dispatch<'a> {
     pub now: Now,
     pub time: Time,
     pub is_running: bool,
+    /// Whether frames wait to be read. Every region may then look stalled.
+    pub is_behind: bool,
     pub schedule: &'a Arc<Schedule>,
     pub commander: &'a mut Commander,
     pub updates: &'a mut Updates,
@@ -113,6 +118,7 @@ pub(crate) struct Reporter {
     batches: Batches,
     searches: Searches,
     sweeps: Sweeps,
+    visits: Visits,
     stragglers: Stragglers,
     shortages: Shortages,
     retirements: Retirements,
@@ -128,9 +134,10 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(world: Arc<World>) -> Self {
+    pub fn new(world: Arc<World>, options: &Options) -> Self {
         Self {
             schedule: world.first_schedule().clone(),
+            visits: Visits::new(&world, options),
             world,
             tracks: Tracks::default(),
             batches: Batches::default(),
@@ -380,7 +387,8 @@ impl Reporter {
             self.retirements
                 .review((self.batches.oldest(), out.time.tick), |id| out.commander.progress(id));
             self.sweeps.review(out.now.steady, &self.tracks, fetches, &self.world);
-            let served = self.review_flights(&mut out);
+            let mut served = self.review_flights(&mut out);
+            served.append(&mut self.visits.take_advanced());
             self.review_tracks(&served, &mut out);
             let creating = self.flights.values().flat_map(|it| it.cargo.creations()).collect();
             self.stragglers.take_settled(creating).for_each(|news| out.updates.push(out.now, news));
@@ -389,21 +397,11 @@ impl Reporter {
         if !out.time.is_confirmed() || (out.is_running && !out.commander.is_sending(out.now)) {
             return;
         }
-        // While the clock stands still, the commander refuses what is new, and so its callers are told.
-        let waiting = self.flights.iter().filter(|(id, it)| {
-            // One that waits only for the block of a recent tick is no sign of a backlog.
-            let is_recent = out.time.tick.since(it.dates.certified) <= CERTIFIED_LAG_TICKS;
-            out.is_running
-                && it.dates.entry <= out.time.tick
-                && !out.commander.has_sent(**id)
-                && !(is_recent && out.commander.is_held(**id))
-        });
-        let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
-        for lane in self.tracks.lanes().into_iter().filter(|lane| !busy.contains(lane)) {
+        for (lane, is_visit) in self.open_lanes(&out) {
             let Self { world, tracks, batches, .. } = self;
             let rows = drafting::take_rows(lane, (tracks, batches), &mut out, world);
             for draft in drafting::draft(rows, out.time.tick) {
-                let bulletin = (draft.bulletin, draft.dates);
+                let bulletin = (draft.bulletin, draft.dates, is_visit);
                 self.send(lane, bulletin, Cargo::Tracks(draft.rows), &mut out);
             }
         }
@@ -411,9 +409,45 @@ impl Reporter {
             && let Some(region) = census.unasked.pop()
         {
             let dates = Dates { not_before: census.cut.next(), ..Dates::default() };
-            let (lane, question) = ((census.agency, region), (census.question(), dates));
+            let (lane, question) = ((census.agency, region), (census.question(), dates, false));
             self.send(lane, question, Cargo::Census(self.searches.censuses), &mut out);
         }
+    }
+
+    /// The lanes whose rows may leave now, each with whether that is a [visit](visits).
+    fn open_lanes(&mut self, out: &Dispatch) -> Vec<(Lane, bool)> {
+        // While the clock stands still, the commander refuses what is new, and so its callers are told.
+        if !out.is_running {
+            return self.tracks.lanes().map(|(lane, _)| (lane, false)).collect();
+        }
+        let waiting = self.flights.iter().filter(|(id, it)| {
+            // One that waits only for the block of a recent tick is no sign of a backlog.
+            let is_recent = out.time.tick.since(it.dates.certified) <= CERTIFIED_LAG_TICKS;
+            it.dates.entry <= out.time.tick
+                && !out.commander.has_sent(**id)
+                && !(is_recent && out.commander.is_held(**id))
+        });
+        let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
+        let (mut open, mut homes) = (Vec::new(), Vec::new());
+        for (lane, is_afield) in self.tracks.lanes().filter(|(lane, _)| !busy.contains(lane)) {
+            if is_afield || !self.visits.are_needed(&self.world) {
+                open.push((lane, false));
+            } else if out.commander.is_reading(lane.1) {
+                open.push((lane, true));
+            } else {
+                homes.push(lane);
+            }
+        }
+        // A home that has stalled brings no blocks, and must not keep the others waiting.
+        let under_way = self.flights.iter().filter(|(id, it)| {
+            it.is_visit
+                && !out.commander.is_reading(it.region)
+                && (out.is_behind || out.commander.stalled_for(out.now, **id).is_none())
+        });
+        let under_way = under_way.map(|(_, flight)| flight.region).collect();
+        let admitted = self.visits.admit(homes, &under_way, &self.world);
+        open.extend(admitted.into_iter().map(|lane| (lane, true)));
+        open
     }
 
     /// Call it after the commander's step. Hands out the batches that have ended, and says when to step again.
@@ -465,7 +499,7 @@ impl Reporter {
     fn send(
         &mut self,
         (agency, region): Lane,
-        (bulletin, dates): (Bulletin, Dates),
+        (bulletin, dates, is_visit): (Bulletin, Dates, bool),
         cargo: Cargo,
         out: &mut Dispatch,
     ) {
@@ -484,8 +518,11 @@ impl Reporter {
             }
         }
         out.commander.hold(id, dates.certified);
+        if is_visit {
+            out.commander.make_visit(id);
+        }
         out.updates.divert(id);
-        self.flights.insert(id, Flight { region, cargo, dates, since: out.now.steady });
+        self.flights.insert(id, Flight { region, cargo, dates, since: out.now.steady, is_visit });
     }
 
     /// A bulletin has ended with no replies, or has got no id. Its rows are made anew, unless the clock
@@ -530,7 +567,7 @@ impl Reporter {
     /// Returns the lanes whose regions have been taking our commands since the last review.
     fn review_flights(&mut self, out: &mut Dispatch) -> BTreeSet<Lane> {
         let (earlier, mut served) = (std::mem::take(&mut self.stalls), BTreeSet::new());
-        for (id, Flight { region, since, dates, cargo }) in &mut self.flights {
+        for (id, Flight { region, since, dates, cargo, .. }) in &mut self.flights {
             let known = self.progress.entry((id.agency, *region)).or_default();
             if let Some(progress) = out.commander.progress(*id).filter(|it| it > known) {
                 *known = progress;
@@ -555,6 +592,9 @@ impl Reporter {
                     matches!(cargo, Cargo::Census(it) if *it == self.searches.censuses);
                 self.searches.census.iter_mut().for_each(|it| it.is_void |= is_current);
             }
+        }
+        if out.is_behind {
+            self.stalls = earlier;
         }
         served
     }
@@ -594,6 +634,7 @@ impl Reporter {
                 if !awaits_room {
                     track.wake();
                 }
+                let region = region.filter(|_| !out.is_behind);
                 if region.is_some_and(|it| stalls.contains_key(&it)) {
                     track.bypass_home(world);
                 }

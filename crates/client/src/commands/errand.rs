@@ -27,6 +27,8 @@ pub(super) struct Errand {
     pub needs_certified: Tick,
     /// A copy has still been outstanding when its list was spent, so no list will have it looked at.
     pub has_outlived_list: bool,
+    /// It is a [visit](super::Commander::make_visit), and counts among its region's.
+    pub is_visit: bool,
     /// The pursuit's progress, and the tick that was due when we learnt of it.
     progress: (Tick, Tick),
 }
@@ -34,7 +36,7 @@ pub(super) struct Errand {
 impl Errand {
     pub fn new(queue: Queue, pursuit: Pursuit) -> Self {
         let (entry, given_up, overtaken, behind, needs_certified, progress) = Default::default();
-        let has_outlived_list = false;
+        let (has_outlived_list, is_visit) = (false, false);
         Self {
             queue,
             pursuit,
@@ -44,6 +46,7 @@ impl Errand {
             behind,
             needs_certified,
             has_outlived_list,
+            is_visit,
             progress,
         }
     }

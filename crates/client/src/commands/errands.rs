@@ -167,6 +167,12 @@ impl Errands {
         self.stir(self.queued[&id]).expect("a command has its queue").needs_certified = certified;
     }
 
+    pub fn make_visit(&mut self, id: CommandId) {
+        let errand = self.errands.get_mut(&self.queued[&id]).expect("a command has its queue");
+        errand.is_visit = true;
+        self.watches.begin_visit(errand.region());
+    }
+
     pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) {
         // A hint does not override an event of the same tick, which may be a release.
         let is_news = |known: Place| match known.basis {
@@ -354,11 +360,15 @@ impl Errands {
             }
             if errand.queue.len() == 0 {
                 self.agenda.file(key, &mut errand.entry, None);
+                if errand.is_visit {
+                    self.watches.end_visit(region, feeds);
+                }
                 self.errands.remove(&key);
                 continue;
             }
             for region in errand.regions() {
-                self.watches.keep(region, errand.pursuit.place.tick, present, feeds);
+                let read = if errand.is_visit { RegionWatches::open } else { RegionWatches::keep };
+                read(&mut self.watches, region, errand.pursuit.place.tick, present, feeds);
             }
             let (send, has_outstanding) = (self.agenda.send, errand.queue.route().is_some());
             errand.note_progress(send, present, &self.watches);
@@ -443,7 +453,9 @@ impl Errands {
         while let Some(next @ (agency, region)) = self.agenda.line_after(line) {
             line = Some(next);
             servers.want_group(now, region);
-            self.watches.keep(region, Tick(0), present, feeds);
+            let is_visit = self.agenda.in_line(next).all(|key| self.errands[&key].is_visit);
+            let read = if is_visit { RegionWatches::open } else { RegionWatches::keep };
+            read(&mut self.watches, region, Tick(0), present, feeds);
             self.note_stall(next, self.watches.is_stalled(region, present));
             let dates =
                 self.watches.dates(region, ticks, present, || roll_call.vouched(region, &world));
@@ -467,7 +479,9 @@ impl Errands {
             if !load.list.is_empty() {
                 let (client, tick, list) = (self.client, dates.list, load.list);
                 let list = Commands { region, agency, client, tick, list };
-                self.watches.cover(&list);
+                if !is_visit {
+                    self.watches.cover(&list);
+                }
                 lists.push(Hashed::new(list));
             }
         }

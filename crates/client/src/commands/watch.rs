@@ -1,5 +1,8 @@
 //! Reading each region for as long as commands are bound for it, and dating them by what it has
 //! certified. Nothing is signed for a region that has shown no block lately.
+//!
+//! A region is read for a list's life after its last command, since more are likely to follow. But a *visit*
+//! has it read only until that visit has ended.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -39,8 +42,9 @@ struct RegionWatch {
     was_stalled: bool,
     /// No answer at or before this tick is still to come.
     read: Tick,
-    /// While the region is subscribed to, the tick at which to stop.
+    /// While the region is subscribed to, the tick at which to stop, once it has no visits.
     until: Option<Tick>,
+    visits: usize,
     /// What lists that expired have added to the ticks by which the next may be postdated.
     leeway: u32,
     /// The newest that its blocks have named.
@@ -52,6 +56,13 @@ struct RegionWatch {
 impl RegionWatch {
     fn newest(&self) -> Tick {
         self.played.max(self.vouched)
+    }
+
+    fn stop_if_done(&mut self, region: RegionId, feeds: &mut Feeds) {
+        if self.visits == 0 && self.until.take_if(|until| *until <= self.read).is_some() {
+            feeds.remove(region, Owner::Commands);
+            (self.leeway, self.windows) = Default::default();
+        }
     }
 
     fn is_recent(&self, present: Present) -> bool {
@@ -123,9 +134,37 @@ impl RegionWatches {
         (watch.is_current(present) && played >= watch.read).then_some(Dates { played, list, last })
     }
 
-    /// Subscribes to the region for another list's life. If it is not being read, that starts after
-    /// tick `after`, if that is recent.
+    /// Subscribes to the region for another list's life. See [`Self::open`] for `after`.
     pub fn keep(&mut self, region: RegionId, after: Tick, present: Present, feeds: &mut Feeds) {
+        self.open(region, after, present, feeds);
+        let watch = &mut self.0[region.index()];
+        if watch.until <= Some(watch.read) {
+            feeds.hurry(region, true);
+        }
+        let newest = watch.read.max(watch.played);
+        watch.until = watch.until.max(Some(newest.plus(COMMANDS_LIFETIME_TICKS)));
+    }
+
+    /// Whether the region is being read for more than visits.
+    pub fn is_kept(&self, region: RegionId) -> bool {
+        let watch = &self.0[region.index()];
+        watch.until > Some(watch.read)
+    }
+
+    pub fn begin_visit(&mut self, region: RegionId) {
+        self.0[region.index()].visits += 1;
+    }
+
+    /// Call it only once the visit has no copy outstanding.
+    pub fn end_visit(&mut self, region: RegionId, feeds: &mut Feeds) {
+        let watch = &mut self.0[region.index()];
+        watch.visits -= 1;
+        watch.stop_if_done(region, feeds);
+    }
+
+    /// Subscribes to the region for as long as it has visits. If it is not being read, that starts after
+    /// tick `after`, if that is recent.
+    pub fn open(&mut self, region: RegionId, after: Tick, present: Present, feeds: &mut Feeds) {
         let watch = &mut self.0[region.index()];
         // The clock has been set back since the subscription began, and no list has been sent.
         if watch.read > watch.newest().max(present.due) && watch.until.take().is_some() {
@@ -138,10 +177,10 @@ impl RegionWatches {
             let first = if watch.is_recent(present) { Tick(0) } else { after.min(lately) };
             (watch.read, watch.heard_at) = (watch.played.max(first), present.steady);
             watch.has_shown_life = false;
+            watch.until = Some(watch.read);
             feeds.add(region, Owner::Commands, Some(watch.read.next()));
+            feeds.hurry(region, false);
         }
-        let newest = watch.read.max(watch.played);
-        watch.until = watch.until.max(Some(newest.plus(COMMANDS_LIFETIME_TICKS)));
     }
 
     /// Keeps the subscription until no block can hold this list.
@@ -219,17 +258,15 @@ impl RegionWatches {
         feeds: &mut Feeds,
         mut on_spent: impl FnMut(&Commands) -> usize,
     ) {
-        let RegionWatch { read, until, windows, leeway, .. } = &mut self.0[region.index()];
+        let watch = &mut self.0[region.index()];
+        let RegionWatch { read, windows, leeway, .. } = watch;
         for window in windows.values_mut() {
             // It may have been too old when it got there, as when a fast world is far away.
             if window.take_spent(*read, &mut on_spent) {
                 *leeway = (*leeway + POSTDATE_TICKS_LEAST).min(POSTDATE_TICKS_MAX);
             }
         }
-        if until.take_if(|until| until <= read).is_some() {
-            feeds.remove(region, Owner::Commands);
-            (*leeway, *windows) = Default::default();
-        }
+        watch.stop_if_done(region, feeds);
     }
 
     /// Reads on from the oldest tick that the region's servers still have.

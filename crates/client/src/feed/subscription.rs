@@ -55,7 +55,7 @@ enum Mode {
 
 pub(super) struct Subscription {
     region: RegionId,
-    may_race: bool,
+    pub may_race: bool,
     pub position: Position,
     /// The block before `position`, and when its first copy came.
     last: Option<(Delivery, Moment)>,

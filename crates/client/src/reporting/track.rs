@@ -185,6 +185,15 @@ impl Track {
         self.digest.home(world.regions().len())
     }
 
+    /// Whether its next row may be for a region other than its home.
+    pub fn is_afield(&self) -> bool {
+        match self.standing {
+            Standing::Unknown | Standing::Reserved(_) | Standing::Gone(_) => false,
+            Standing::Free => self.wishes.first().is_some_and(|it| it.birthplace().is_some()),
+            Standing::Sought(_) | Standing::Unborn(_) | Standing::At(..) => true,
+        }
+    }
+
     /// The region that its next row is for, if it has one.
     pub fn destination(&self, world: &World) -> Option<RegionId> {
         let home = || self.home(world);

@@ -14,6 +14,16 @@ pub(super) struct Slot(u32);
 /// One agency's way to one region.
 pub(super) type Lane = (AgencyId, RegionId);
 
+/// One lane's queues. They also hold tracks that have since gone elsewhere.
+#[derive(Default)]
+struct Waiting {
+    /// The first is for keys that are half way to getting or losing an entity, so that what a backlog has
+    /// begun is also finished.
+    queues: [VecDeque<Slot>; 2],
+    /// Whether any has come for another reason than that this is its home.
+    is_afield: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Tracks {
     tracks: Vec<Option<Track>>,
@@ -21,9 +31,7 @@ pub(super) struct Tracks {
     by_key: FxHashMap<(AgencyId, EntityKey), Slot>,
     suspects: BTreeMap<(AgencyId, KeyDigest), Slot>,
     by_id: FxHashMap<EntityId, Slot>,
-    /// They also hold tracks that have since gone elsewhere. Each lane's first queue is for keys that are
-    /// half way to getting or losing an entity, so that what a backlog has begun is also finished.
-    queues: BTreeMap<Lane, [VecDeque<Slot>; 2]>,
+    queues: BTreeMap<Lane, Waiting>,
 }
 
 impl Tracks {
@@ -118,7 +126,9 @@ impl Tracks {
             Some(region) if track.activity == Activity::Queued(region) => {}
             Some(region) => {
                 track.activity = Activity::Queued(region);
-                let [first, second] = self.queues.entry((track.agency, region)).or_default();
+                let Waiting { queues: [first, second], is_afield } =
+                    self.queues.entry((track.agency, region)).or_default();
+                *is_afield |= track.is_afield();
                 match track.standing {
                     Standing::Reserved(_) | Standing::Unborn(_) | Standing::Gone(_) => first,
                     Standing::Unknown | Standing::Sought(_) | Standing::Free | Standing::At(..) => {
@@ -133,14 +143,15 @@ impl Tracks {
         }
     }
 
-    pub fn lanes(&self) -> Vec<Lane> {
-        self.queues.keys().copied().collect()
+    /// Those that rows wait for, each with whether any is [afield](Track::is_afield).
+    pub fn lanes(&self) -> impl Iterator<Item = (Lane, bool)> {
+        self.queues.iter().map(|(lane, waiting)| (*lane, waiting.is_afield))
     }
 
     /// The track that has waited longest for this lane. It rests, unless the caller sends its row.
     pub fn pop(&mut self, lane @ (agency, region): Lane) -> Option<(Slot, &mut Track)> {
         let is_queued = |it: &Track| it.agency == agency && it.activity == Activity::Queued(region);
-        let queues = self.queues.get_mut(&lane)?;
+        let queues = &mut self.queues.get_mut(&lane)?.queues;
         let found = std::iter::from_fn(|| queues.iter_mut().find_map(VecDeque::pop_front))
             .find(|slot| self.tracks[slot.0 as usize].as_ref().is_some_and(is_queued));
         if queues.iter().all(VecDeque::is_empty) {

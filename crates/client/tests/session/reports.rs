@@ -9,6 +9,7 @@ mod order;
 mod outages;
 mod refusals;
 mod tolerances;
+mod visits;
 
 use std::time::Duration;
 
